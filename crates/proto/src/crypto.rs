@@ -1,0 +1,96 @@
+//! A participant's keys and the public-key operations on them.
+
+use aws_lc_rs::{
+    agreement,
+    signature::{self, Ed25519KeyPair, KeyPair},
+};
+use borsh::BorshSerialize;
+
+use crate::{NodeId, OnionKey, Signature, encode};
+
+/// The secret from which all keys of a node or a ledger are derived.
+pub type Seed = [u8; 32];
+/// The output of a Diffie-Hellman exchange.
+pub type SharedSecret = [u8; 32];
+
+/// The public-key operations of one participant. The daemons use [`Keys`]; the simulator substitutes a cheaper model.
+pub trait Keyring: Send + Sync {
+    fn node_id(&self) -> NodeId;
+    fn onion_key(&self) -> OnionKey;
+    /// Must be deterministic: own signatures are not stored, and a retransmission signs again.
+    fn sign(&self, message: &[u8]) -> Signature;
+    fn verify(&self, signer: &NodeId, message: &[u8], signature: &Signature) -> bool;
+    /// Derives an ephemeral key from `entropy` and returns it with the secret that it shares with `remote_key`.
+    /// Returns `None` if `remote_key` has a low order.
+    fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)>;
+    /// Returns the secret that `ephemeral_key` shares with this participant's onion key.
+    fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret>;
+}
+
+/// A value that is signed. The signature covers `DOMAIN` and the network id, so it is valid for nothing else.
+pub trait Signable: BorshSerialize + Sized {
+    const DOMAIN: &'static str;
+
+    fn compute_signature(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Signature {
+        keyring.sign(&encode(&(Self::DOMAIN, network_id, self)))
+    }
+
+    fn is_signed_by(&self, signer: &NodeId, signature: &Signature, keyring: &dyn Keyring, network_id: &NodeId) -> bool {
+        keyring.verify(signer, &encode(&(Self::DOMAIN, network_id, self)), signature)
+    }
+}
+
+/// An Ed25519 identity key and an X25519 onion key.
+pub struct Keys {
+    signing_key: Ed25519KeyPair,
+    onion_secret: agreement::PrivateKey,
+    onion_key: OnionKey,
+}
+
+impl Keys {
+    pub fn from_seed(seed: &Seed) -> Self {
+        let signing_seed = blake3::derive_key("sablewire 1 identity key", seed);
+        let signing_key = Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("any 32 bytes are an Ed25519 seed");
+        let (onion_secret, onion_key) = derive_x25519_pair(&blake3::derive_key("sablewire 1 onion key", seed));
+        Self { signing_key, onion_secret, onion_key }
+    }
+}
+
+impl Keyring for Keys {
+    fn node_id(&self) -> NodeId {
+        NodeId(self.signing_key.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes"))
+    }
+
+    fn onion_key(&self) -> OnionKey {
+        self.onion_key
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.signing_key.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn verify(&self, signer: &NodeId, message: &[u8], signature: &Signature) -> bool {
+        signature::UnparsedPublicKey::new(&signature::ED25519, &signer.0).verify(message, &signature.0).is_ok()
+    }
+
+    fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
+        let (ephemeral_secret, ephemeral_key) = derive_x25519_pair(entropy);
+        Some((ephemeral_key, compute_shared_secret(&ephemeral_secret, remote_key)?))
+    }
+
+    fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {
+        compute_shared_secret(&self.onion_secret, ephemeral_key)
+    }
+}
+
+fn derive_x25519_pair(entropy: &[u8; 32]) -> (agreement::PrivateKey, OnionKey) {
+    let secret =
+        agreement::PrivateKey::from_private_key(&agreement::X25519, entropy).expect("any 32 bytes are an X25519 key");
+    let public_key = secret.compute_public_key().expect("an X25519 secret has a public key");
+    (secret, OnionKey(public_key.as_ref().try_into().expect("an X25519 public key has 32 bytes")))
+}
+
+fn compute_shared_secret(secret: &agreement::PrivateKey, remote_key: &OnionKey) -> Option<SharedSecret> {
+    let remote_key = agreement::UnparsedPublicKey::new(&agreement::X25519, &remote_key.0);
+    agreement::agree(secret, remote_key, (), |bytes| bytes.try_into().map_err(drop)).ok()
+}

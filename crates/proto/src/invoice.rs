@@ -1,0 +1,65 @@
+//! Payment requests and their text form.
+
+use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Msat, NodeId, PaymentHash, PaymentSecret, Timestamp,
+    crypto::{Keyring, Signable},
+    encode,
+    proof::Signed,
+};
+
+/// The longest description, which keeps the text within the length that the Bech32m checksum protects.
+pub const MAX_DESCRIPTION_BYTES: usize = 400;
+const PREFIX: Hrp = Hrp::parse_unchecked("sw");
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Invoice {
+    pub receiver: NodeId,
+    pub payment_hash: PaymentHash,
+    pub payment_secret: PaymentSecret,
+    pub amount_msat: Msat,
+    pub expires_at_ms: Timestamp,
+    /// How long the receiver intends to hold the payment. The sender's default expiry allows for it.
+    pub hold_ms: u64,
+    pub description: String,
+}
+
+impl Signable for Invoice {
+    const DOMAIN: &'static str = "invoice";
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvoiceError {
+    #[error("invoice is malformed: {0}")]
+    Malformed(String),
+    #[error("invoice signature is invalid, or the invoice belongs to another network")]
+    InvalidSignature,
+    #[error("description length {0} exceeds the limit of {MAX_DESCRIPTION_BYTES} bytes")]
+    DescriptionTooLong(usize),
+}
+
+impl Invoice {
+    /// Returns the signed Bech32m text. `keyring` must be the receiver's.
+    pub fn encode(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Result<String, InvoiceError> {
+        bech32::encode::<Bech32m>(PREFIX, &encode(&Signed::new(self.clone(), keyring, network_id)))
+            .map_err(|_| InvoiceError::DescriptionTooLong(self.description.len()))
+    }
+
+    /// Parses `text` and verifies the receiver's signature.
+    pub fn decode(text: &str, keyring: &dyn Keyring, network_id: &NodeId) -> Result<Self, InvoiceError> {
+        let checked = CheckedHrpstring::new::<Bech32m>(text.trim())
+            .map_err(|error| InvoiceError::Malformed(error.to_string()))?;
+        if checked.hrp() != PREFIX {
+            return Err(InvoiceError::Malformed(format!("prefix is {}, expected {PREFIX}", checked.hrp())));
+        }
+        let invoice: Signed<Self> = borsh::from_slice(&checked.byte_iter().collect::<Vec<_>>())
+            .map_err(|error| InvoiceError::Malformed(error.to_string()))?;
+        if !invoice.is_signed_by(&invoice.body.receiver, keyring, network_id) {
+            return Err(InvoiceError::InvalidSignature);
+        }
+        Ok(invoice.body)
+    }
+}

@@ -1,0 +1,199 @@
+//! What a node and the ledger exchange over one ordered connection.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Msat, NodeId, Preimage, Scid, Side, Signature, Tick, Timestamp,
+    crypto::Signable,
+    graph::{ChannelPolicy, GraphNode, GraphSnapshot, GraphUpdate},
+    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Signed},
+};
+
+/// The most claims in one [`Operation::RegisterPreimages`].
+pub const MAX_CLAIM_COUNT: usize = 128;
+
+/// The ledger's state at tick 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Genesis {
+    pub accounts: Vec<GenesisAccount>,
+    pub nodes: Vec<GraphNode>,
+    pub channels: Vec<GenesisChannel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenesisAccount {
+    pub node_id: NodeId,
+    pub balance_msat: Msat,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenesisChannel {
+    pub scid: Scid,
+    pub nodes: [NodeId; 2],
+    pub deposits: [Msat; 2],
+    pub policies: [ChannelPolicy; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Account {
+    pub balance_msat: Msat,
+    pub fee_paid_msat: Msat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CloseReason {
+    Cooperative,
+    OperatorRequest,
+    ProtocolViolation,
+    /// The peer left an owed HTLC unsettled for `max_stall_ticks`.
+    SettleOverdue,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelStatus {
+    Open,
+    /// Evidence is accepted at ticks before `dispute_end`.
+    Closing {
+        initiator: Side,
+        reason: CloseReason,
+        dispute_end: Tick,
+        has_submitted: [bool; 2],
+    },
+    Closed {
+        initiator: Side,
+        reason: CloseReason,
+        tick: Tick,
+        payouts: [Msat; 2],
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ChannelRecord {
+    pub scid: Scid,
+    pub nodes: [NodeId; 2],
+    /// The initial balances. Their sum is the capacity.
+    pub deposits: [Msat; 2],
+    pub policies: [Option<ChannelPolicy>; 2],
+    pub status: ChannelStatus,
+}
+
+/// A request to register `preimage`, dropped without a fee from the tick `deadline` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    pub preimage: Preimage,
+    pub deadline: Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Registration {
+    pub preimage: Preimage,
+    pub tick: Tick,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    AnnounceNode(GraphNode),
+    /// Moves `capacity` from the author's account into a new channel, of which `push` starts on the peer's side.
+    /// The author is `Side::First`.
+    OpenChannel {
+        peer: NodeId,
+        capacity: Msat,
+        push: Msat,
+        policy: ChannelPolicy,
+    },
+    UpdatePolicy {
+        scid: Scid,
+        policy: ChannelPolicy,
+    },
+    CooperativeClose {
+        agreement: CloseAgreement,
+        signatures: [Signature; 2],
+    },
+    /// Starts the dispute window of an open channel, or responds in that of a closing one.
+    ForceClose {
+        scid: Scid,
+        reason: CloseReason,
+        evidence: Box<ChannelEvidence>,
+    },
+    RegisterPreimages(Vec<Claim>),
+}
+
+/// The ledger applies each `(author, nonce)` at most once, and answers a repeat with the first result.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Transaction {
+    pub author: NodeId,
+    /// Random, so that a node that lost its disk needs no counter.
+    pub nonce: u64,
+    pub operation: Operation,
+}
+
+impl Signable for Transaction {
+    const DOMAIN: &'static str = "transaction";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Receipt {
+    Applied,
+    ChannelOpened(Scid),
+    /// The registration, new or earlier, of each claimed preimage that has one.
+    Registered(Vec<Registration>),
+    Rejected(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LedgerRequest {
+    /// Answered by [`LedgerEvent::Channels`] with every channel of `node_id`, closed ones too, and again on each change.
+    Subscribe { node_id: NodeId },
+    /// Answered by the graph changes after `graph_version`, if there are any, and then by [`LedgerEvent::Heartbeat`].
+    Heartbeat { sent_at: Timestamp, graph_version: u64 },
+    /// Answered by [`LedgerEvent::Receipt`] once the transaction is durable in a block or is rejected, after the
+    /// channel changes that it caused.
+    Submit(Box<Signed<Transaction>>),
+    /// Answered by [`LedgerEvent::Registry`]. At most `MAX_STATEMENT_LOCK_COUNT` locks.
+    QueryRegistry { request_id: u64, locks: Vec<HashLock> },
+}
+
+/// Every change to a subscribed channel through `tick` precedes this on the connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The request's `sent_at`, or `None` if the ledger sent this unrequested because its ticks had stalled.
+    pub requested_at: Option<Timestamp>,
+    pub tick: Tick,
+    pub tick_ms: u64,
+    /// False while the ledger holds its clock at tick 0 until a test network is ready.
+    pub is_ticking: bool,
+    pub dispute_window_ticks: u64,
+    pub account: Account,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RegistryAnswer {
+    pub request_id: u64,
+    /// The newest durable block.
+    pub tick: Tick,
+    /// The registration of each queried hash that has one, timely or not.
+    pub registrations: Vec<Registration>,
+    /// The queried locks with `expiry <= tick` and no registration before `expiry`, if there are any.
+    pub statement: Option<Signed<ExpiryStatement>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LedgerEvent {
+    Channels(Vec<ChannelRecord>),
+    Heartbeat(Heartbeat),
+    Receipt {
+        nonce: u64,
+        receipt: Receipt,
+    },
+    Registry(RegistryAnswer),
+    /// Sent when the requested `graph_version` is older than the retained updates. A genesis graph has version 1.
+    GraphSnapshot(GraphSnapshot),
+    GraphUpdates {
+        version: u64,
+        updates: Vec<GraphUpdate>,
+    },
+}

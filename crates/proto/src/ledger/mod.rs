@@ -1,0 +1,5 @@
+//! The settlement service's messages and rules.
+
+mod messages;
+
+pub use messages::*;

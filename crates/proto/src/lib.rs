@@ -1,0 +1,12 @@
+//! The Sablewire protocol without I/O: types, wire formats, the onion, the channel state machine and the ledger rules.
+
+pub mod crypto;
+pub mod graph;
+pub mod invoice;
+pub mod ledger;
+pub mod onion;
+pub mod proof;
+mod types;
+pub mod wire;
+
+pub use types::*;

@@ -1,0 +1,128 @@
+//! Attributable failures.
+//!
+//! A hop does not know its distance from the failing node, so it adds one MAC for each possible distance. The MAC for
+//! distance `d` covers the failure code and the MACs that the `d` downstream hops made for their own distances. The
+//! sender therefore finds the first hop at which the packet is not authentic, and blames that hop and its predecessor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
+
+/// The code, followed by zeros that mark the layer of the failing node.
+const MESSAGE_BYTES: usize = 16;
+const MAC_BYTES: usize = 4;
+/// Row `r` holds the MACs of the hop `r` steps downstream, which needs `MAX_HOP_COUNT - r` distances.
+const PACKET_BYTES: usize = compute_mac_offset(MAX_HOP_COUNT, 0);
+
+/// The cause of a failure, as far as the failing node reveals it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureCode {
+    /// The outgoing channel lacks slots, or the admission policy refused the HTLC.
+    ChannelCongested,
+    InsufficientBalance,
+    PeerUnavailable,
+    UnknownChannel,
+    /// The node is draining, overloaded or has no recent ledger heartbeat.
+    NodeUnavailable,
+    AmountOutOfRange,
+    FeeInsufficient,
+    ExpiryOutOfRange,
+    OnionReplayed,
+    /// The outgoing HTLC reached its expiry.
+    Expired,
+    /// The receiver has no matching open invoice, or cancelled it.
+    PaymentRejected,
+}
+
+/// A decrypted [`FailurePacket`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// The index in the route of the hop whose payee reported `code`.
+    pub hop_index: usize,
+    /// `None` if the packet is corrupt; then the payer or the payee of hop `hop_index` is responsible.
+    pub code: Option<FailureCode>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FailurePacket(pub Box<[u8; PACKET_BYTES]>);
+
+impl std::fmt::Debug for FailurePacket {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "FailurePacket({})", hex::encode(&self.0[..6]))
+    }
+}
+
+impl FailurePacket {
+    /// The packet of a node that has no [`HopSecret`], because the onion was invalid or was lost with its disk.
+    pub fn unauthenticated() -> Self {
+        Self(Box::new([0; PACKET_BYTES]))
+    }
+
+    pub fn new(secret: &HopSecret, code: FailureCode) -> Self {
+        let mut packet = Self::unauthenticated();
+        packet.0[0] = code as u8;
+        packet.add_layer(secret)
+    }
+
+    /// Authenticates and encrypts a downstream failure for the upstream peer.
+    pub fn add_layer(mut self, secret: &HopSecret) -> Self {
+        for row in (1..MAX_HOP_COUNT).rev() {
+            self.move_row(row - 1, row);
+        }
+        for distance in 0..MAX_HOP_COUNT {
+            let mac = self.compute_mac(secret, distance);
+            self.0[compute_mac_offset(0, distance)..][..MAC_BYTES].copy_from_slice(&mac);
+        }
+        apply_key_stream(&mut self.0[..], &secret.derive_bytes::<PACKET_BYTES>(Purpose::FailureCipher, &[]));
+        self
+    }
+
+    /// Decrypts the packet with the secrets of the attempt's hops, in route order.
+    pub fn decrypt(mut self, secrets: &[HopSecret]) -> Failure {
+        // The indices of the failing hop that are consistent with every MAC checked so far.
+        let mut candidates: Vec<usize> = (0..secrets.len()).collect();
+        for (hop_index, secret) in secrets.iter().enumerate() {
+            apply_key_stream(&mut self.0[..], &secret.derive_bytes::<PACKET_BYTES>(Purpose::FailureCipher, &[]));
+            candidates.retain(|candidate| {
+                candidate.checked_sub(hop_index).is_some_and(|distance| {
+                    is_mac_equal(self.get_mac(0, distance), &self.compute_mac(secret, distance))
+                })
+            });
+            let Some(&nearest_candidate) = candidates.first() else {
+                return Failure { hop_index, code: None };
+            };
+            if nearest_candidate == hop_index && self.0[1..MESSAGE_BYTES].iter().all(|byte| *byte == 0) {
+                return Failure { hop_index, code: borsh::from_slice(&self.0[..1]).ok() };
+            }
+            for row in 1..MAX_HOP_COUNT {
+                self.move_row(row, row - 1);
+            }
+        }
+        Failure { hop_index: secrets.len().saturating_sub(1), code: None }
+    }
+
+    fn move_row(&mut self, source_row: usize, target_row: usize) {
+        let start = compute_mac_offset(source_row, 0);
+        let length = (MAX_HOP_COUNT - source_row.max(target_row)) * MAC_BYTES;
+        self.0.copy_within(start..start + length, compute_mac_offset(target_row, 0));
+    }
+
+    fn get_mac(&self, row: usize, distance: usize) -> &[u8] {
+        &self.0[compute_mac_offset(row, distance)..][..MAC_BYTES]
+    }
+
+    fn compute_mac(&self, secret: &HopSecret, distance: usize) -> [u8; MAC_BYTES] {
+        let mut input = [0; MESSAGE_BYTES + MAX_HOP_COUNT * MAC_BYTES];
+        input[..MESSAGE_BYTES].copy_from_slice(&self.0[..MESSAGE_BYTES]);
+        for (row, target) in (1..=distance).zip(input[MESSAGE_BYTES..].chunks_mut(MAC_BYTES)) {
+            target.copy_from_slice(self.get_mac(row, distance - row));
+        }
+        secret.derive_bytes(Purpose::FailureMac, &input[..MESSAGE_BYTES + distance * MAC_BYTES])
+    }
+}
+
+const fn compute_mac_offset(row: usize, distance: usize) -> usize {
+    MESSAGE_BYTES + (row * (2 * MAX_HOP_COUNT + 1 - row) / 2 + distance) * MAC_BYTES
+}

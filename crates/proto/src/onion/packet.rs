@@ -1,0 +1,125 @@
+//! The forward packet. It has Sphinx's layout, but each layer carries the next hop's own ephemeral key instead of
+//! blinding one key, so that peeling takes one scalar multiplication instead of two.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
+use crate::{
+    Msat, OnionKey, PaymentHash, PaymentSecret, Scid, Tick,
+    crypto::{Keyring, SharedSecret},
+};
+
+const KEY_BYTES: usize = 32;
+const MAC_BYTES: usize = 16;
+const HEADER_BYTES: usize = KEY_BYTES + MAC_BYTES;
+const PAYLOAD_BYTES: usize = 33;
+/// One hop's payload and the next hop's header.
+const LAYER_BYTES: usize = PAYLOAD_BYTES + HEADER_BYTES;
+const BODY_BYTES: usize = LAYER_BYTES * MAX_HOP_COUNT;
+const PACKET_BYTES: usize = HEADER_BYTES + BODY_BYTES;
+const STREAM_BYTES: usize = BODY_BYTES + LAYER_BYTES;
+
+/// The sender's instruction to one hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HopPayload {
+    /// The fields of the outgoing add.
+    Forward {
+        scid: Scid,
+        amount: Msat,
+        expiry: Tick,
+        upfront_fee: Msat,
+    },
+    Receive {
+        amount: Msat,
+        expiry: Tick,
+        payment_secret: PaymentSecret,
+    },
+}
+
+/// An ephemeral key, a MAC of the body, and the encrypted body.
+#[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct OnionPacket(pub Box<[u8; PACKET_BYTES]>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeeledOnion {
+    pub secret: HopSecret,
+    pub payload: HopPayload,
+    /// Meaningless if `payload` is [`HopPayload::Receive`].
+    pub next_packet: OnionPacket,
+}
+
+impl std::fmt::Debug for OnionPacket {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "OnionPacket({})", hex::encode(&self.0[..6]))
+    }
+}
+
+impl OnionPacket {
+    /// Builds the packet for 1 to `MAX_HOP_COUNT` hops from fresh, secret `entropy`, and returns it with each hop's
+    /// secret. The error is the index of a hop whose onion key is invalid.
+    pub fn build(
+        keyring: &dyn Keyring,
+        entropy: &[u8; 32],
+        payment_hash: &PaymentHash,
+        hops: &[(OnionKey, HopPayload)],
+    ) -> Result<(Self, Vec<HopSecret>), usize> {
+        assert!((1..=MAX_HOP_COUNT).contains(&hops.len()), "hop count {} is out of range", hops.len());
+        let mut random_stream = blake3::Hasher::new_keyed(entropy).finalize_xof();
+        let mut layers = Vec::with_capacity(hops.len());
+        for (hop_index, (onion_key, _)) in hops.iter().enumerate() {
+            let mut key_entropy = [0; 32];
+            random_stream.fill(&mut key_entropy);
+            let (ephemeral_key, shared_secret) = keyring.encapsulate(&key_entropy, onion_key).ok_or(hop_index)?;
+            let secret = derive_hop_secret(&shared_secret, &ephemeral_key, payment_hash);
+            layers.push((ephemeral_key, secret, secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[])));
+        }
+
+        // The bytes that the forwarders append, as the receiver sees them.
+        let mut filler = Vec::with_capacity(BODY_BYTES);
+        for (_, _, key_stream) in &layers[..hops.len() - 1] {
+            let filler_length = filler.len() + LAYER_BYTES;
+            filler.resize(filler_length, 0);
+            apply_key_stream(&mut filler, &key_stream[STREAM_BYTES - filler_length..]);
+        }
+
+        // Random padding hides the route length from the receiver.
+        let mut packet = Box::new([0; PACKET_BYTES]);
+        random_stream.fill(&mut packet[..]);
+        for ((_, payload), (ephemeral_key, secret, key_stream)) in hops.iter().zip(&layers).rev() {
+            packet.copy_within(..BODY_BYTES - PAYLOAD_BYTES, LAYER_BYTES);
+            let (header, body) = packet.split_at_mut(HEADER_BYTES);
+            payload.serialize(&mut &mut body[..PAYLOAD_BYTES]).expect("a HopPayload fits in PAYLOAD_BYTES");
+            apply_key_stream(body, key_stream);
+            body[BODY_BYTES - filler.len()..].copy_from_slice(&filler);
+            filler.clear();
+            header[..KEY_BYTES].copy_from_slice(&ephemeral_key.0);
+            header[KEY_BYTES..].copy_from_slice(&secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body));
+        }
+        Ok((Self(packet), layers.iter().map(|(_, secret, _)| *secret).collect()))
+    }
+
+    /// Decrypts this node's layer. Returns `None` unless the packet was built for this node and `payment_hash`.
+    pub fn peel(&self, keyring: &dyn Keyring, payment_hash: &PaymentHash) -> Option<PeeledOnion> {
+        let (header, body) = self.0.split_at(HEADER_BYTES);
+        let (ephemeral_key, mac) = header.split_first_chunk()?;
+        let ephemeral_key = OnionKey(*ephemeral_key);
+        let secret = derive_hop_secret(&keyring.decapsulate(&ephemeral_key)?, &ephemeral_key, payment_hash);
+        if !is_mac_equal(mac, &secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body)) {
+            return None;
+        }
+        let mut plaintext = secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[]);
+        apply_key_stream(&mut plaintext, body);
+        let (payload, next_packet) = plaintext.split_last_chunk()?;
+        Some(PeeledOnion {
+            secret,
+            payload: borsh::from_slice(payload).ok()?,
+            next_packet: Self(Box::new(*next_packet)),
+        })
+    }
+}
+
+/// Binds the secret to the exact key bytes and the payment hash, so that a change to either invalidates the MAC.
+fn derive_hop_secret(shared_secret: &SharedSecret, ephemeral_key: &OnionKey, payment_hash: &PaymentHash) -> HopSecret {
+    let mut hasher = blake3::Hasher::new_derive_key("sablewire 1 onion hop secret");
+    HopSecret(hasher.update(shared_secret).update(&ephemeral_key.0).update(&payment_hash.0).finalize().into())
+}
