@@ -1,1 +1,4 @@
+//! The logic of one node.
 
+pub mod api;
+pub mod config;

@@ -24,7 +24,8 @@ pub enum FailureCode {
     InsufficientBalance,
     PeerUnavailable,
     UnknownChannel,
-    /// The node is draining, overloaded or has no recent ledger heartbeat.
+    NodeOverloaded,
+    /// The node is draining or has no recent ledger heartbeat.
     NodeUnavailable,
     AmountOutOfRange,
     FeeInsufficient,

@@ -1,0 +1,52 @@
+//! The settings of a switch.
+
+use sablewire_admission::AdmissionConfig;
+use sablewire_proto::{NodeId, graph::ChannelPolicy};
+use serde::{Deserialize, Serialize};
+
+/// What the node announces, and the network that it belongs to.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// The ledger's public key.
+    pub network_id: NodeId,
+    pub alias: String,
+    /// The `host:port` on which peers reach the node.
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SwitchConfig {
+    /// The longest that a settle or a removal waits to share a proof and a write with other updates.
+    pub settle_delay_ms: u64,
+    /// The default ticks from sending a payment to the expiry of its last hop, not counting the invoice's hold.
+    pub final_expiry_ticks: u64,
+    /// How long after its expiry an owed HTLC may stay unsettled before the channel is force-closed.
+    pub max_stall_ticks: u64,
+    /// A peer that acknowledges no update for this long receives no new HTLCs until it answers.
+    pub peer_timeout_ms: u64,
+    /// The shortest time between a fulfill and the registration of its preimage, if no settle arrives.
+    pub registration_timeout_ms: u64,
+    pub heartbeat_interval_ms: u64,
+    /// The invoices, and the payments, that are kept. Beyond it the oldest finished ones are dropped.
+    pub history_limit: usize,
+    /// The policy of a new channel.
+    pub default_policy: ChannelPolicy,
+    pub admission: AdmissionConfig,
+}
+
+impl Default for SwitchConfig {
+    fn default() -> Self {
+        Self {
+            settle_delay_ms: 100,
+            final_expiry_ticks: 120,
+            max_stall_ticks: 2016,
+            peer_timeout_ms: 2000,
+            registration_timeout_ms: 2500,
+            heartbeat_interval_ms: 4000,
+            history_limit: 250_000,
+            default_policy: ChannelPolicy::default(),
+            admission: AdmissionConfig::default(),
+        }
+    }
+}
