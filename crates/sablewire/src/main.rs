@@ -1,1 +1,24 @@
-fn main() {}
+//! The `sablewire` command line.
+
+mod commands;
+mod failure;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A payment forwarding network that resists jamming.
+#[derive(Parser)]
+#[command(name = "sablewire", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+// No async runtime exists here: each command builds the one that it needs, and a small node starts no thread.
+fn main() -> ExitCode {
+    match CommandLine::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => failure.report(),
+    }
+}

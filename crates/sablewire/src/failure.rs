@@ -1,0 +1,36 @@
+//! The ways in which a command fails, and their exit statuses.
+
+use std::process::ExitCode;
+
+pub type CommandResult<T = ()> = Result<T, Failure>;
+
+/// The `?` operator converts any error into `Incomplete`.
+pub enum Failure {
+    /// The audit found a safety violation, which the command has already printed.
+    AuditViolation,
+    InvalidInput(anyhow::Error),
+    Incomplete(anyhow::Error),
+}
+
+impl Failure {
+    pub fn invalid_input(error: impl Into<anyhow::Error>) -> Self {
+        Self::InvalidInput(error.into())
+    }
+
+    /// Prints the error to stderr and returns the exit status.
+    pub fn report(self) -> ExitCode {
+        let (exit_status, message) = match self {
+            Self::AuditViolation => (1, "the audit found a safety violation".to_owned()),
+            Self::InvalidInput(error) => (2, format!("{error:#}")),
+            Self::Incomplete(error) => (3, format!("{error:#}")),
+        };
+        eprintln!("error: {message}");
+        ExitCode::from(exit_status)
+    }
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Incomplete(error.into())
+    }
+}
