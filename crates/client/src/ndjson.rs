@@ -1,0 +1,97 @@
+//! Streamed HTTP bodies of newline-delimited JSON, for both the client and the server.
+
+use std::{
+    io,
+    pin::Pin,
+    task::{Context, Poll},
+};
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Frame, Incoming, SizeHint};
+use serde::Serialize;
+use tokio::sync::mpsc;
+
+/// The longest line, and the largest request body that is not streamed.
+pub const MAX_BODY_BYTES: usize = 1 << 20;
+
+pub enum OutgoingBody {
+    Complete(Option<Bytes>),
+    /// Ends when every sender is dropped. An error aborts the connection, so that the peer sees the truncation.
+    Streamed(mpsc::Receiver<io::Result<Bytes>>),
+}
+
+impl hyper::body::Body for OutgoingBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        match self.get_mut() {
+            Self::Complete(bytes) => Poll::Ready(bytes.take().map(Ok)),
+            Self::Streamed(chunks) => chunks.poll_recv(context),
+        }
+        .map_ok(Frame::data)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        matches!(self, Self::Complete(None))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match self {
+            Self::Complete(bytes) => SizeHint::with_exact(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64)),
+            Self::Streamed(_) => SizeHint::default(),
+        }
+    }
+}
+
+pub fn encode_line(value: &impl Serialize) -> Bytes {
+    let mut line = Vec::with_capacity(512);
+    serde_json::to_writer(&mut line, value).expect("API types serialize to JSON");
+    line.push(b'\n');
+    line.into()
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LineError {
+    #[error("line length exceeds the limit of {0} bytes")]
+    TooLong(usize),
+    #[error(transparent)]
+    Http(#[from] hyper::Error),
+}
+
+/// Splits a body into lines. It holds no buffer between lines.
+pub struct LineReader {
+    body: Incoming,
+    unread: Bytes,
+    max_line_bytes: usize,
+}
+
+impl LineReader {
+    pub fn new(body: Incoming, max_line_bytes: usize) -> Self {
+        Self { body, unread: Bytes::new(), max_line_bytes }
+    }
+
+    /// Returns the next line that is not blank, or `None` at the end of the body. Not cancellation safe.
+    pub async fn read_line(&mut self) -> Result<Option<Vec<u8>>, LineError> {
+        let mut line = Vec::new();
+        loop {
+            let consumed_length = io::BufRead::read_until(&mut &self.unread[..], b'\n', &mut line);
+            bytes::Buf::advance(&mut self.unread, consumed_length.expect("reading a slice cannot fail"));
+            if line.len() > self.max_line_bytes {
+                return Err(LineError::TooLong(self.max_line_bytes));
+            }
+            let is_blank = line.trim_ascii().is_empty();
+            if !line.ends_with(b"\n") {
+                match self.body.frame().await {
+                    Some(frame) => self.unread = frame?.into_data().unwrap_or_default(),
+                    None => return Ok((!is_blank).then_some(line)),
+                }
+            } else if is_blank {
+                line.clear();
+            } else {
+                return Ok(Some(line));
+            }
+        }
+    }
+}

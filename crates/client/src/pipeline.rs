@@ -1,0 +1,103 @@
+//! Many concurrent commands over one connection.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hyper::Method;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    ClientError,
+    connection::ConnectionPool,
+    ndjson::{LineReader, MAX_BODY_BYTES, OutgoingBody, encode_line},
+    types::*,
+};
+
+const REQUEST_QUEUE_CAPACITY: usize = 1024;
+/// The response to an invoice batch repeats each description in the invoice's text and in its fields.
+const MAX_RESPONSE_LINE_BYTES: usize = 4 * MAX_BODY_BYTES;
+
+#[derive(Default)]
+struct PendingCommands {
+    next_id: u64,
+    result_senders: HashMap<u64, oneshot::Sender<PipelineResult>>,
+    is_closed: bool,
+}
+
+/// A full-duplex `POST /v1/pipeline` request. Clones share it, and it ends when the last clone is dropped.
+/// It does not reconnect: once `is_closed`, open another.
+#[derive(Clone)]
+pub struct Pipeline {
+    pool: Arc<ConnectionPool>,
+    request_lines: mpsc::Sender<io::Result<Bytes>>,
+    pending: Arc<Mutex<PendingCommands>>,
+}
+
+impl Pipeline {
+    pub(crate) async fn open(pool: Arc<ConnectionPool>) -> Result<Self, ClientError> {
+        let (request_lines, request_body) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
+        let body = pool.request_stream(Method::POST, "/v1/pipeline", OutgoingBody::Streamed(request_body)).await?;
+        let pending = Arc::default();
+        tokio::spawn(dispatch_responses(LineReader::new(body, MAX_RESPONSE_LINE_BYTES), Arc::clone(&pending)));
+        Ok(Self { pool, request_lines, pending })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.request_lines.is_closed() || self.pending.lock().unwrap().is_closed
+    }
+
+    /// Returns once the payment has settled or failed.
+    pub async fn pay(&self, request: PaymentRequest) -> Result<PaymentView, ClientError> {
+        match self.execute_command(PipelineCommand::Pay(Box::new(request))).await? {
+            PipelineResult::Payment(payment) => Ok(payment),
+            result => Err(convert_unexpected_result(result)),
+        }
+    }
+
+    pub async fn create_invoices(&self, batch: InvoiceBatchRequest) -> Result<Vec<CreatedInvoice>, ClientError> {
+        match self.execute_command(PipelineCommand::CreateInvoices(batch)).await? {
+            PipelineResult::Invoices(invoices) => Ok(invoices),
+            result => Err(convert_unexpected_result(result)),
+        }
+    }
+
+    async fn execute_command(&self, command: PipelineCommand) -> Result<PipelineResult, ClientError> {
+        let permit = self.request_lines.reserve().await;
+        let (result_sender, result) = oneshot::channel();
+        let (permit, id) = {
+            let mut pending = self.pending.lock().unwrap();
+            let (Ok(permit), false) = (permit, pending.is_closed) else {
+                return Err(self.pool.describe_connect_error("the pipeline is closed"));
+            };
+            let id = pending.next_id;
+            pending.next_id += 1;
+            pending.result_senders.insert(id, result_sender);
+            (permit, id)
+        };
+        permit.send(Ok(encode_line(&PipelineRequest { id, command })));
+        result.await.map_err(|_| ClientError::Interrupted("the pipeline closed".to_owned()))
+    }
+}
+
+async fn dispatch_responses(mut reader: LineReader, pending: Arc<Mutex<PendingCommands>>) {
+    while let Ok(Some(line)) = reader.read_line().await
+        && let Ok(PipelineResponse { id: Some(id), result }) = serde_json::from_slice(&line)
+    {
+        let result_sender = pending.lock().unwrap().result_senders.remove(&id);
+        if let Some(result_sender) = result_sender {
+            let _ = result_sender.send(result);
+        }
+    }
+    *pending.lock().unwrap() = PendingCommands { is_closed: true, ..PendingCommands::default() };
+}
+
+fn convert_unexpected_result(result: PipelineResult) -> ClientError {
+    match result {
+        PipelineResult::Error(error) => error.into(),
+        _ => ClientError::MalformedResponse(serde::de::Error::custom("the result does not match the command")),
+    }
+}

@@ -1,0 +1,169 @@
+//! Request and response bodies. Those that the switch defines are re-exported.
+
+use sablewire_proto::{Msat, NodeId, Preimage, invoice::Invoice};
+pub use sablewire_switch::api::*;
+use serde::{Deserialize, Serialize};
+
+/// The most invoices in one [`InvoiceBatchRequest`].
+pub const MAX_INVOICE_BATCH_COUNT: usize = 1000;
+/// The most items in one [`Page`].
+pub const MAX_PAGE_LIMIT: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidArgument,
+    Unauthenticated,
+    PermissionDenied,
+    NotFound,
+    /// The request contradicts the node's state, and repeating it does not help.
+    Conflict,
+    PayloadTooLarge,
+    /// The outcome of the request is unknown.
+    Internal,
+    /// The request had no effect and can succeed later.
+    Unavailable,
+}
+
+/// The body of every response with an error status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+impl From<CommandError> for ApiError {
+    fn from(error: CommandError) -> Self {
+        let code = match error {
+            CommandError::InvalidArgument(_) => ErrorCode::InvalidArgument,
+            CommandError::NotFound(_) => ErrorCode::NotFound,
+            CommandError::Conflict(_) => ErrorCode::Conflict,
+            CommandError::Unavailable(_) => ErrorCode::Unavailable,
+        };
+        Self::new(code, error)
+    }
+}
+
+/// The query string of a paged list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PageQuery {
+    pub start_index: u64,
+    /// From 1 to `MAX_PAGE_LIMIT`.
+    pub limit: usize,
+}
+
+impl Default for PageQuery {
+    fn default() -> Self {
+        Self { start_index: 0, limit: 100 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The `start_index` of the next page, or `None` at the end of the list.
+    pub next_index: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InvoiceBatchRequest {
+    pub requests: Vec<InvoiceRequest>,
+    /// Returns the fields only, for a caller that passes them to the sender over its own authenticated channel.
+    #[serde(default)]
+    pub omit_text: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreatedInvoice {
+    /// The signed text, which starts with `sw1`. Empty after `omit_text`.
+    #[serde(rename = "invoice", default, skip_serializing_if = "String::is_empty")]
+    pub text: String,
+    pub fields: Invoice,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected an invoice's text, or an object with all of its fields")]
+pub enum InvoiceSource {
+    /// The sender verifies the receiver's signature.
+    Text(String),
+    /// The caller has authenticated the fields.
+    Fields(Invoice),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentRequest {
+    pub invoice: InvoiceSource,
+    #[serde(flatten)]
+    pub options: PaymentOptions,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SettleInvoiceRequest {
+    /// Required if the invoice was created from a `payment_hash`.
+    pub preimage: Option<Preimage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpenChannelRequest {
+    pub peer: NodeId,
+    pub capacity_msat: Msat,
+    /// The part of the capacity that starts on the peer's side.
+    #[serde(default)]
+    pub push_msat: Msat,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CloseChannelRequest {
+    pub force: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Isolation {
+    pub is_isolated: bool,
+}
+
+/// One line of the request body of `POST /v1/pipeline`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PipelineRequest {
+    /// Repeated in the response.
+    pub id: u64,
+    pub command: PipelineCommand,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PipelineCommand {
+    Pay(Box<PaymentRequest>),
+    CreateInvoices(InvoiceBatchRequest),
+}
+
+/// One line of the response body of `POST /v1/pipeline`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PipelineResponse {
+    /// `None` if the request line had no readable id.
+    pub id: Option<u64>,
+    pub result: PipelineResult,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PipelineResult {
+    Payment(PaymentView),
+    Invoices(Vec<CreatedInvoice>),
+    Error(ApiError),
+}

@@ -1,0 +1,157 @@
+//! The node's TOML configuration. docs/operating.md lists every key.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+};
+
+use sablewire_proto::NodeId;
+pub use sablewire_switch::config::SwitchConfig;
+use serde::{Deserialize, Serialize};
+
+/// Relative paths start at the directory of the configuration file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub alias: String,
+    /// The address on which the node accepts peer connections.
+    pub listen_address: SocketAddr,
+    /// The `host:port` that peers dial. The default is `listen_address`.
+    pub announced_address: Option<String>,
+    /// Holds a 24-word seed phrase, or the seed as 64 hexadecimal digits.
+    #[serde(default = "default_seed_file")]
+    pub seed_file: PathBuf,
+    #[serde(default = "default_data_directory")]
+    pub data_directory: PathBuf,
+    /// A graph file that the nodes of one machine share through a memory map. Without it the node downloads the graph.
+    pub graph_file: Option<PathBuf>,
+    /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. The default
+    /// follows the channel count at startup.
+    pub worker_threads: Option<usize>,
+    pub ledger: LedgerEndpoint,
+    #[serde(default)]
+    pub api: ApiConfig,
+    #[serde(default)]
+    pub switch: SwitchConfig,
+    #[serde(default)]
+    pub history: HistoryConfig,
+    #[serde(default)]
+    pub log: LogConfig,
+    #[serde(default)]
+    pub testing: TestingConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerEndpoint {
+    /// The ledger's public key.
+    pub network_id: NodeId,
+    /// The `host:port` of each replica.
+    pub addresses: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// An address that is not a loopback address requires `tls`.
+    pub listen_address: SocketAddr,
+    /// Changing it revokes all tokens at the next start.
+    pub token_generation: u32,
+    pub tls: Option<TlsConfig>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// The retention limits of the forward history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HistoryConfig {
+    pub max_size_mib: u32,
+    pub max_age_days: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    pub level: LogLevel,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Settings for test networks. They only degrade a node, so they are off by default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TestingConfig {
+    /// Enables `POST /v1/faults/isolation`.
+    pub enable_fault_injection: bool,
+    /// Delays every message to a peer. A link's round trip is the sum of both ends' values.
+    pub link_delay_ms: u32,
+}
+
+impl NodeConfig {
+    /// Returns the defaults for all other keys.
+    pub fn new(alias: String, listen_address: SocketAddr, ledger: LedgerEndpoint) -> Self {
+        Self {
+            alias,
+            listen_address,
+            announced_address: None,
+            seed_file: default_seed_file(),
+            data_directory: default_data_directory(),
+            graph_file: None,
+            worker_threads: None,
+            ledger,
+            api: ApiConfig::default(),
+            switch: SwitchConfig::default(),
+            history: HistoryConfig::default(),
+            log: LogConfig::default(),
+            testing: TestingConfig::default(),
+        }
+    }
+
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 9736).into(), token_generation: 0, tls: None }
+    }
+}
+
+impl Default for HistoryConfig {
+    fn default() -> Self {
+        Self { max_size_mib: 2048, max_age_days: 400 }
+    }
+}
+
+fn default_seed_file() -> PathBuf {
+    "seed".into()
+}
+
+fn default_data_directory() -> PathBuf {
+    "data".into()
+}
