@@ -1,0 +1,28 @@
+use std::io;
+use std::path::PathBuf;
+
+use crate::Segment;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot open {path}: {error}")]
+    Open { path: PathBuf, error: io::Error },
+    #[error("directory {directory} is locked by another process")]
+    Locked { directory: PathBuf },
+    #[error("cannot {operation} {segment}: {error}")]
+    Io { operation: &'static str, segment: Segment, error: io::Error },
+    #[error("{segment} is corrupt: the frame at offset {offset} is invalid, but data written after it exists")]
+    Corrupt { segment: Segment, offset: usize },
+    #[error("{segment} has format version {version}, but this release reads version {supported_version}")]
+    UnsupportedVersion { segment: Segment, version: u16, supported_version: u16 },
+    #[error("payload_length {payload_length} exceeds the frame limit of {} bytes", u32::MAX)]
+    PayloadTooLarge { payload_length: usize },
+    #[error("an earlier write failed; the log must be reopened")]
+    Poisoned,
+}
+
+impl StoreError {
+    pub(crate) fn wrap_io(operation: &'static str, segment: Segment) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Io { operation, segment, error }
+    }
+}

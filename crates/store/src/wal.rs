@@ -1,0 +1,171 @@
+use std::path::Path;
+
+use crate::frame::{COMMIT_MARKER_INDEX, FrameId, HEADER_LENGTH, SNAPSHOT_INDEX, encode_header};
+use crate::recovery::decode_log;
+use crate::{FileStorage, Recovered, Segment, Storage, StoreError, SyncMode};
+
+const MAX_GROWTH_BYTES: usize = 1 << 20;
+/// A larger write buffer is freed after use.
+const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WalOptions {
+    pub sync_mode: SyncMode,
+    /// No snapshot is due before the records occupy this many bytes, and twice the size of the last snapshot.
+    pub min_log_bytes: usize,
+    /// No snapshot is due before this many records, so the log of a writer with large batches grows in proportion.
+    pub min_record_count: u64,
+    /// Overrides `min_record_count` once the records occupy this many bytes. Bounds the recovery time.
+    pub max_log_bytes: usize,
+    /// A file grows by this many zeroed bytes or by a quarter, whichever is more.
+    pub min_growth_bytes: usize,
+}
+
+impl Default for WalOptions {
+    fn default() -> Self {
+        Self {
+            sync_mode: SyncMode::default(),
+            min_log_bytes: 320 << 10,
+            min_record_count: 256,
+            max_log_bytes: 16 << 20,
+            min_growth_bytes: 64 << 10,
+        }
+    }
+}
+
+/// A write-ahead log. After a failed write, every later write fails with [`StoreError::Poisoned`].
+#[derive(Debug)]
+pub struct Wal<S = FileStorage> {
+    storage: S,
+    options: WalOptions,
+    next_id: FrameId,
+    next_offset: usize,
+    snapshot_length: usize,
+    segment_lengths: [usize; 2],
+    buffer: Vec<u8>,
+    is_poisoned: bool,
+}
+
+impl Wal {
+    /// Opens or creates the log in `directory`, which stays locked until the log is dropped.
+    pub fn open(directory: impl AsRef<Path>, options: WalOptions) -> Result<(Self, Recovered), StoreError> {
+        Self::open_storage(FileStorage::open(directory.as_ref(), options.sync_mode)?, options, rand::random())
+    }
+}
+
+impl<S: Storage> Wal<S> {
+    /// Opens the log on `storage`. If it is empty, creates one with `new_log_id`, which peers must not be able to guess.
+    pub fn open_storage(mut storage: S, options: WalOptions, new_log_id: u64) -> Result<(Self, Recovered), StoreError> {
+        let mut read_durable_content = |segment| {
+            storage.sync_segment(segment).map_err(StoreError::wrap_io("sync", segment))?;
+            storage.read_segment(segment).map_err(StoreError::wrap_io("read", segment))
+        };
+        let contents = [read_durable_content(Segment::Even)?, read_durable_content(Segment::Odd)?];
+        let alignment = storage.get_alignment();
+        let mut wal = Self {
+            storage,
+            options,
+            next_id: FrameId { log_id: new_log_id, generation: 0, index: SNAPSHOT_INDEX },
+            next_offset: 0,
+            snapshot_length: 0,
+            segment_lengths: contents.each_ref().map(Vec::len),
+            buffer: Vec::new(),
+            is_poisoned: false,
+        };
+        let mut recovered = Recovered::default();
+        if let Some(log) = decode_log(&contents, alignment)? {
+            recovered = log.recovered;
+            wal.next_id = log.next_id;
+            wal.next_offset = log.end_offset.next_multiple_of(alignment);
+            wal.snapshot_length = recovered.snapshot.as_ref().map_or(0, Vec::len);
+        }
+        while wal.next_id.index <= COMMIT_MARKER_INDEX {
+            wal.append(&[])?;
+        }
+        Ok((wal, recovered))
+    }
+
+    /// Appends `record`, which is durable on return.
+    pub fn append(&mut self, record: &[u8]) -> Result<(), StoreError> {
+        self.poison_on_error(|wal| wal.write_frame(record))
+    }
+
+    /// Returns whether the log is long enough for [`Self::write_snapshot`] to be worth its cost.
+    pub fn should_snapshot(&self) -> bool {
+        let log_bytes = self.next_offset - self.snapshot_length;
+        let record_count = self.next_id.index.saturating_sub(COMMIT_MARKER_INDEX + 1);
+        log_bytes >= self.options.min_log_bytes.max(2 * self.snapshot_length)
+            && (record_count >= self.options.min_record_count || log_bytes >= self.options.max_log_bytes)
+    }
+
+    /// Atomically replaces the previous snapshot and all records with `snapshot`, which is durable on return.
+    pub fn write_snapshot(&mut self, snapshot: &[u8]) -> Result<(), StoreError> {
+        self.poison_on_error(|wal| {
+            let expected_length = wal.next_offset.max(wal.options.min_log_bytes).max(3 * snapshot.len());
+            wal.next_id = FrameId { generation: wal.next_id.generation + 1, index: SNAPSHOT_INDEX, ..wal.next_id };
+            wal.shrink_segment(expected_length.next_multiple_of(wal.storage.get_alignment()))?;
+            (wal.next_offset, wal.snapshot_length) = (0, 0);
+            wal.write_frame(snapshot)?;
+            wal.snapshot_length = snapshot.len();
+            wal.write_frame(&[])
+        })
+    }
+
+    /// Returns the combined size of both files in bytes.
+    pub fn get_disk_usage(&self) -> usize {
+        self.segment_lengths.iter().sum()
+    }
+
+    fn poison_on_error(&mut self, write: impl FnOnce(&mut Self) -> Result<(), StoreError>) -> Result<(), StoreError> {
+        if self.is_poisoned {
+            return Err(StoreError::Poisoned);
+        }
+        write(self).inspect_err(|_| self.is_poisoned = true)
+    }
+
+    /// Frees the space that a past burst left in the segment about to be overwritten.
+    fn shrink_segment(&mut self, expected_length: usize) -> Result<(), StoreError> {
+        let segment = Segment::from_generation(self.next_id.generation);
+        if self.segment_lengths[segment as usize] > 2 * expected_length {
+            self.storage
+                .truncate_segment(segment, expected_length)
+                .map_err(StoreError::wrap_io("truncate", segment))?;
+            self.segment_lengths[segment as usize] = expected_length;
+        }
+        Ok(())
+    }
+
+    fn write_frame(&mut self, payload: &[u8]) -> Result<(), StoreError> {
+        let header = encode_header(self.next_id, payload)?;
+        let segment = Segment::from_generation(self.next_id.generation);
+        let alignment = self.storage.get_alignment();
+        let frame_length = (HEADER_LENGTH + payload.len()).next_multiple_of(alignment);
+        let segment_length = &mut self.segment_lengths[segment as usize];
+        let mut write_length = frame_length;
+        // Growing a file commits metadata, so zeros for the next frames go in the same write. `fallocate` would not
+        // help: the first write to an unwritten extent commits metadata too. A snapshot is not padded, because recovery
+        // recognizes an interrupted initialization by the file's length.
+        if self.next_offset + frame_length > *segment_length && self.next_id.index != SNAPSHOT_INDEX {
+            let growth_bytes = (*segment_length / 4).min(MAX_GROWTH_BYTES).max(self.options.min_growth_bytes);
+            write_length += growth_bytes.next_multiple_of(alignment);
+        }
+        *segment_length = (*segment_length).max(self.next_offset + write_length);
+
+        if self.buffer.len() < write_length + alignment {
+            self.buffer = vec![0; write_length + alignment];
+        }
+        let address = self.buffer.as_ptr().addr();
+        let bytes = &mut self.buffer[address.next_multiple_of(alignment) - address..][..write_length];
+        bytes[..HEADER_LENGTH].copy_from_slice(&header);
+        bytes[HEADER_LENGTH..][..payload.len()].copy_from_slice(payload);
+        bytes[HEADER_LENGTH + payload.len()..].fill(0);
+        self.storage.write_at(segment, self.next_offset, bytes).map_err(StoreError::wrap_io("write", segment))?;
+        self.storage.sync_segment(segment).map_err(StoreError::wrap_io("sync", segment))?;
+        if self.buffer.len() > MAX_RETAINED_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+        self.next_offset += frame_length;
+        self.next_id.index += 1;
+        Ok(())
+    }
+}
