@@ -1,1 +1,57 @@
+//! An encrypted, mutually authenticated message stream over TCP.
+//!
+//! The handshake is `Noise_NN_25519_AESGCM_SHA256`, after which each end signs the handshake hash with its identity
+//! key. Messages are length-prefixed in a byte stream that is cut into Noise frames, so one frame can carry many
+//! messages and one message can span many frames.
 
+mod handshake;
+mod reader;
+mod resolver;
+mod socket;
+mod writer;
+
+use std::time::Duration;
+
+pub use handshake::Transport;
+pub use reader::MessageReader;
+use sablewire_proto::{NodeId, wire::WIRE_VERSION};
+pub use socket::bind_listener;
+pub use writer::MessageWriter;
+
+/// A frame starts with its length as a big-endian `u16`.
+const FRAME_HEADER_BYTES: usize = 2;
+/// A message starts with its length as a big-endian `u32`.
+const MESSAGE_HEADER_BYTES: usize = 4;
+const TAG_BYTES: usize = 16;
+const MAX_FRAME_PAYLOAD_BYTES: usize = u16::MAX as usize - TAG_BYTES;
+
+/// An authenticated connection. The halves can move to different tasks. After any error, drop both.
+pub struct Connection {
+    pub remote_id: NodeId,
+    pub reader: MessageReader,
+    pub writer: MessageWriter,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error("the remote end closed the connection")]
+    Closed,
+    #[error("the handshake exceeded its timeout of {0:?}")]
+    HandshakeTimeout(Duration),
+    #[error("malformed handshake message")]
+    MalformedHandshake,
+    #[error("Noise protocol error: {0}")]
+    Noise(#[from] snow::Error),
+    #[error("remote wire version {0} differs from local wire version {WIRE_VERSION}")]
+    VersionMismatch(u16),
+    #[error("remote network id {remote} differs from local network id {local}")]
+    NetworkMismatch { local: NodeId, remote: NodeId },
+    #[error("remote node id {remote} differs from expected node id {expected}")]
+    IdentityMismatch { expected: NodeId, remote: NodeId },
+    #[error("invalid handshake signature for node id {0}")]
+    InvalidSignature(NodeId),
+    #[error("message length {length} exceeds the limit of {limit} bytes")]
+    MessageTooLong { length: usize, limit: usize },
+}

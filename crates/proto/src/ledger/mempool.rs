@@ -1,0 +1,130 @@
+//! Pending transactions, and their selection for blocks by weighted fair queueing between authors.
+
+use std::collections::BTreeMap;
+
+use super::{Operation, Transaction};
+use crate::NodeId;
+
+pub(super) const MIN_BLOCK_CAPACITY: u64 = 4;
+/// The pending weight of each class. The heaviest transactions have about 512 bytes per unit.
+pub(super) const MAX_QUEUE_WEIGHT: u64 = 1 << 17;
+
+/// Each class has its own queue and a reserved share of every block. Unused space goes to the other classes.
+#[derive(Clone, Copy)]
+pub(super) enum TransactionClass {
+    Registration,
+    DisputeResponse,
+    General,
+}
+
+/// The divisors of the block capacity that give the reserved shares, in the order of [`TransactionClass`].
+const SHARE_DIVISORS: [u64; 3] = [2, 4, 4];
+
+pub(super) fn compute_weight(operation: &Operation) -> u64 {
+    match operation {
+        Operation::RegisterPreimages(claims) => 4 + claims.len() as u64,
+        Operation::ForceClose { evidence, .. } => {
+            let counts =
+                evidence.iter().map(|direction| direction.proof.htlcs.len() + direction.release.body.htlc_ids.len());
+            16 + counts.sum::<usize>() as u64 / 16
+        }
+        _ => 4,
+    }
+}
+
+/// Self-clocked fair queueing: a transaction's finish tag is its weight plus the later of the queue's virtual time
+/// and its author's previous tag. The lowest tag goes first, so an author's backlog delays only that author.
+#[derive(Clone, Default)]
+struct FairQueue {
+    /// Keyed by finish tag and arrival index.
+    transactions: BTreeMap<(u64, u64), Transaction>,
+    /// The last finish tag and the pending transaction count of each author that has any.
+    authors: BTreeMap<NodeId, (u64, usize)>,
+    virtual_time: u64,
+    arrival_count: u64,
+    weight: u64,
+}
+
+impl FairQueue {
+    fn insert(&mut self, transaction: Transaction) {
+        let weight = compute_weight(&transaction.operation);
+        let (last_tag, pending_count) = self.authors.entry(transaction.author).or_insert((self.virtual_time, 0));
+        *last_tag += weight;
+        *pending_count += 1;
+        self.arrival_count += 1;
+        self.weight += weight;
+        self.transactions.insert((*last_tag, self.arrival_count), transaction);
+    }
+
+    fn pop_first(&mut self) -> Option<Transaction> {
+        let key = *self.transactions.first_key_value()?.0;
+        self.virtual_time = key.0;
+        Some(self.remove(key))
+    }
+
+    fn evict_last(&mut self) -> Option<Transaction> {
+        let (key, transaction) = self.transactions.last_key_value()?;
+        self.authors.get_mut(&transaction.author)?.0 = key.0 - compute_weight(&transaction.operation);
+        Some(self.remove(*key))
+    }
+
+    fn remove(&mut self, key: (u64, u64)) -> Transaction {
+        let transaction = self.transactions.remove(&key).expect("the caller found the key");
+        self.weight -= compute_weight(&transaction.operation);
+        let (_, pending_count) = self.authors.get_mut(&transaction.author).expect("a pending author has an entry");
+        *pending_count -= 1;
+        if *pending_count == 0 {
+            self.authors.remove(&transaction.author);
+        }
+        transaction
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Mempool {
+    queues: [FairQueue; 3],
+}
+
+impl Mempool {
+    /// Returns the evicted transactions, which are the newest of the authors with the largest backlog.
+    pub fn insert(&mut self, class: TransactionClass, transaction: Transaction) -> Vec<Transaction> {
+        let queue = &mut self.queues[class as usize];
+        queue.insert(transaction);
+        std::iter::from_fn(|| if queue.weight > MAX_QUEUE_WEIGHT { queue.evict_last() } else { None }).collect()
+    }
+
+    /// Removes and returns the transactions of the general class that satisfy `predicate`.
+    pub fn extract_general(&mut self, predicate: impl Fn(&Transaction) -> bool) -> Vec<Transaction> {
+        let queue = &mut self.queues[TransactionClass::General as usize];
+        let keys: Vec<_> = queue.transactions.iter().filter(|entry| predicate(entry.1)).map(|entry| *entry.0).collect();
+        keys.into_iter().map(|key| queue.remove(key)).collect()
+    }
+
+    /// Removes transactions for one block. Those for which `should_include` is false are dropped and take no space.
+    pub fn select_transactions(
+        &mut self,
+        block_capacity: u64,
+        mut should_include: impl FnMut(&Transaction) -> bool,
+    ) -> Vec<Transaction> {
+        let mut selected = Vec::new();
+        let mut free_weight = block_capacity;
+        for is_reserved_pass in [true, false] {
+            for (queue, divisor) in self.queues.iter_mut().zip(SHARE_DIVISORS) {
+                let share = block_capacity / divisor;
+                let mut budget = if is_reserved_pass { share } else { free_weight };
+                // A weight counts as at most the share, so that every valid transaction fits in some block.
+                while let Some((_, transaction)) = queue.transactions.first_key_value()
+                    && let weight = compute_weight(&transaction.operation).min(share)
+                    && weight <= budget
+                {
+                    if let Some(transaction) = queue.pop_first().filter(&mut should_include) {
+                        budget -= weight;
+                        free_weight -= weight;
+                        selected.push(transaction);
+                    }
+                }
+            }
+        }
+        selected
+    }
+}

@@ -1,0 +1,344 @@
+//! The state transitions: which transactions are valid, what they cost and what they change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Block, ChannelRecord, ChannelStatus, Claim, ClockAction, CloseReason, LedgerState, MAX_CLAIM_COUNT, Operation,
+    Receipt, Registration, Transaction,
+    payout::{compute_payouts, find_claimable_htlcs},
+};
+use crate::{
+    MAX_AMOUNT, MAX_EXPIRY_TICKS, Msat, NodeId, PaymentHash, Scid, Side, Tick,
+    graph::{GraphNode, GraphUpdate},
+    proof::{ChannelEvidence, DirectionEvidence, Release},
+};
+
+const MAX_ALIAS_BYTES: usize = 64;
+const MAX_ADDRESS_BYTES: usize = 255;
+/// How often a channel whose dispute window has ended is checked for newly registered HTLCs.
+const PAYOUT_RECHECK_TICKS: u64 = 16;
+
+pub(super) struct BlockOutcome {
+    /// One for each transaction.
+    pub receipts: Vec<Receipt>,
+    pub changed_scids: BTreeSet<Scid>,
+}
+
+pub(super) fn validate_announcement(node: &GraphNode) -> Result<(), String> {
+    for (field, text, limit) in [("alias", &node.alias, MAX_ALIAS_BYTES), ("address", &node.address, MAX_ADDRESS_BYTES)]
+    {
+        if text.len() > limit {
+            return Err(format!("{field} length {} exceeds the limit of {limit} bytes", text.len()));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn validate_channel(nodes: &[NodeId; 2], capacity: Msat) -> Result<(), String> {
+    if nodes[0] == nodes[1] {
+        return Err(format!("both ends of the channel are node {}", nodes[0]));
+    }
+    if capacity == Msat::ZERO || capacity > MAX_AMOUNT {
+        return Err(format!("capacity {capacity} msat is outside the range 1 to {MAX_AMOUNT} msat"));
+    }
+    Ok(())
+}
+
+impl LedgerState {
+    pub(super) fn apply_block(&mut self, block: &Block) -> BlockOutcome {
+        if block.clock == ClockAction::Advance {
+            self.tick = self.tick.saturating_add(1);
+        } else {
+            assert!(self.tick == Tick(0) || block.transactions.is_empty(), "tick {} is final", self.tick);
+        }
+        self.is_ticking |= block.clock != ClockAction::Hold;
+        let mut changed_scids = BTreeSet::new();
+        let mut receipts = Vec::new();
+        for transaction in &block.transactions {
+            receipts.push(match self.check_transaction(transaction, self.tick) {
+                Ok(fee) => {
+                    changed_scids.extend(self.apply_transaction(transaction, fee));
+                    self.build_receipt(transaction)
+                }
+                Err(receipt) => receipt,
+            });
+        }
+        while let Some(&(tick, scid)) = self.payout_schedule.first()
+            && tick <= self.tick
+        {
+            self.payout_schedule.pop_first();
+            changed_scids.extend(self.settle_dispute(scid));
+        }
+        BlockOutcome { receipts, changed_scids }
+    }
+
+    /// The tick at which the next block's transactions apply.
+    pub(super) fn next_block_tick(&self) -> Tick {
+        self.tick.saturating_add(self.is_ticking.into())
+    }
+
+    /// Returns the fee for applying `transaction` at `tick`, or its receipt if it is a repeat, has no effect or is
+    /// invalid. Does not verify signatures.
+    pub(super) fn check_transaction(&self, transaction: &Transaction, tick: Tick) -> Result<Msat, Receipt> {
+        let is_repeat = self.accounts.get(&transaction.author).is_some_and(|account| {
+            account.recent_nonces.contains(&transaction.nonce)
+                || account.opened_channels.contains_key(&transaction.nonce)
+        });
+        let fee = if is_repeat { None } else { self.check_operation(transaction, tick).map_err(Receipt::Rejected)? };
+        fee.ok_or_else(|| self.build_receipt(transaction))
+    }
+
+    /// Returns the channel `scid` and the side that `author` has in it.
+    pub(super) fn find_own_channel(&self, author: &NodeId, scid: Scid) -> Result<(&ChannelRecord, Side), String> {
+        let channel = self.channels.get(&scid).ok_or_else(|| format!("channel {scid} does not exist"))?;
+        let side = Side::BOTH.into_iter().find(|side| channel.nodes[side.index()] == *author);
+        Ok((channel, side.ok_or_else(|| format!("author {author} is not a party of channel {scid}"))?))
+    }
+
+    /// Whether `transaction` is a side's first evidence in a dispute, for which the initiator has prepaid.
+    pub(super) fn is_dispute_response(&self, transaction: &Transaction) -> bool {
+        let Operation::ForceClose { scid, .. } = transaction.operation else { return false };
+        self.find_own_channel(&transaction.author, scid).is_ok_and(|(channel, side)| {
+            matches!(channel.status, ChannelStatus::Closing { has_submitted, .. } if !has_submitted[side.index()])
+        })
+    }
+
+    /// Returns the fee, or `None` if the operation can never have an effect.
+    fn check_operation(&self, transaction: &Transaction, tick: Tick) -> Result<Option<Msat>, String> {
+        let (author, base_fee) = (&transaction.author, self.parameters.transaction_fee_msat);
+        match &transaction.operation {
+            Operation::AnnounceNode(node) => {
+                validate_announcement(node)?;
+                if node.node_id != *author {
+                    return Err(format!("announced node_id {} differs from author {author}", node.node_id));
+                }
+                self.check_credit(author, if self.nodes.get(author) == Some(node) { Msat::ZERO } else { base_fee })
+            }
+            Operation::OpenChannel { peer, capacity, push, .. } => {
+                validate_channel(&[*author, *peer], *capacity)?;
+                if push > capacity {
+                    return Err(format!("push {push} msat exceeds capacity {capacity} msat"));
+                }
+                let balance = self.get_account(*author).balance_msat;
+                if balance < *capacity + base_fee {
+                    return Err(format!(
+                        "account balance {balance} msat is below capacity {capacity} msat plus fee {base_fee} msat"
+                    ));
+                }
+                Ok(Some(base_fee))
+            }
+            Operation::UpdatePolicy { scid, policy } => {
+                let (channel, side) = self.find_own_channel(author, *scid)?;
+                if channel.status != ChannelStatus::Open {
+                    return Err(format!("channel {scid} is not open"));
+                }
+                let is_unchanged = channel.policies[side.index()] == Some(*policy);
+                self.check_credit(author, if is_unchanged { Msat::ZERO } else { base_fee })
+            }
+            // A channel closes once, so the fee of a close is exempt from the credit limit.
+            Operation::CooperativeClose { agreement, .. } => {
+                let (channel, _) = self.find_own_channel(author, agreement.scid)?;
+                let ([first, second], capacity) = (agreement.payouts, channel.capacity());
+                if first.checked_add(second) != Some(capacity) {
+                    return Err(format!("payouts {first} and {second} msat do not sum to capacity {capacity} msat"));
+                }
+                Ok((!matches!(channel.status, ChannelStatus::Closed { .. })).then_some(base_fee))
+            }
+            Operation::ForceClose { scid, evidence, .. } => {
+                let (channel, side) = self.find_own_channel(author, *scid)?;
+                match channel.status {
+                    ChannelStatus::Open => Ok(Some(base_fee + base_fee)),
+                    ChannelStatus::Closed { .. } => Ok(None),
+                    ChannelStatus::Closing { dispute_end, has_submitted, .. } => {
+                        let (has_submitted, stored) = (has_submitted[side.index()], &self.disputes[scid][side.index()]);
+                        if has_submitted && merge_evidence(stored, evidence) == *stored {
+                            Ok(None)
+                        } else if tick >= dispute_end {
+                            Err(format!("the dispute window of channel {scid} ended at tick {dispute_end}"))
+                        } else {
+                            self.check_credit(author, if has_submitted { base_fee } else { Msat::ZERO })
+                        }
+                    }
+                }
+            }
+            Operation::RegisterPreimages(claims) => {
+                if claims.len() > MAX_CLAIM_COUNT {
+                    return Err(format!("claim count {} exceeds the limit of {MAX_CLAIM_COUNT}", claims.len()));
+                }
+                match self.find_new_registrations(claims, tick).len() as u64 {
+                    0 => Ok(None),
+                    count => {
+                        self.check_credit(author, base_fee + Msat(self.parameters.registration_fee_msat.0 * count))
+                    }
+                }
+            }
+        }
+    }
+
+    fn check_credit(&self, author: &NodeId, fee: Msat) -> Result<Option<Msat>, String> {
+        let account = self.get_account(*author);
+        let credit_limit = self.accounts.get(author).map_or(Msat::ZERO, |account| account.credit_limit);
+        if account.balance_msat >= fee || account.fee_debt_msat < credit_limit {
+            return Ok(Some(fee));
+        }
+        Err(format!(
+            "fee {fee} msat exceeds account balance {} msat, and the credit limit of {credit_limit} msat is reached",
+            account.balance_msat
+        ))
+    }
+
+    fn find_new_registrations(&self, claims: &[Claim], tick: Tick) -> BTreeMap<PaymentHash, Registration> {
+        let timely_claims = claims.iter().filter(|claim| tick < claim.deadline);
+        timely_claims
+            .map(|claim| (claim.preimage.compute_hash(), Registration { preimage: claim.preimage, tick }))
+            .filter(|(payment_hash, _)| !self.registry.contains_key(payment_hash))
+            .collect()
+    }
+
+    fn build_receipt(&self, transaction: &Transaction) -> Receipt {
+        if let Operation::RegisterPreimages(claims) = &transaction.operation {
+            let hashes = claims.iter().take(MAX_CLAIM_COUNT).map(|claim| claim.preimage.compute_hash());
+            return Receipt::Registered(
+                hashes.filter_map(|payment_hash| self.get_registration(&payment_hash)).collect(),
+            );
+        }
+        let account = self.accounts.get(&transaction.author);
+        let scid = account.and_then(|account| account.opened_channels.get(&transaction.nonce));
+        scid.map_or(Receipt::Applied, |scid| Receipt::ChannelOpened(*scid))
+    }
+
+    /// Applies a transaction that passed `check_transaction`, and returns the channel that it changed.
+    fn apply_transaction(&mut self, transaction: &Transaction, fee: Msat) -> Option<Scid> {
+        let author = transaction.author;
+        let account = self.accounts.entry(author).or_default();
+        account.charge_fee(fee);
+        account.record_nonce(transaction.nonce);
+        match &transaction.operation {
+            Operation::AnnounceNode(node) => {
+                if self.nodes.insert(author, node.clone()).as_ref() != Some(node) {
+                    self.transaction_counts.announce_node += 1;
+                    self.publish_graph_update(GraphUpdate::UpsertNode(node.clone()));
+                }
+                None
+            }
+            &Operation::OpenChannel { peer, capacity, push, policy } => {
+                let mut candidates = (self.last_assigned_scid.0 + 1..u64::MAX).map(Scid);
+                let scid = candidates.find(|scid| !self.channels.contains_key(scid)).expect("an scid is unassigned");
+                self.last_assigned_scid = scid;
+                account.funds.balance_msat -= capacity;
+                account.opened_channels.insert(transaction.nonce, scid);
+                let channel = ChannelRecord {
+                    scid,
+                    nodes: [author, peer],
+                    deposits: [capacity - push, push],
+                    policies: [Some(policy), None],
+                    status: ChannelStatus::Open,
+                };
+                self.transaction_counts.open_channel += 1;
+                self.publish_graph_update(GraphUpdate::UpsertChannel(channel.to_graph_channel()));
+                self.insert_channel(channel);
+                Some(scid)
+            }
+            &Operation::UpdatePolicy { scid, policy } => {
+                let (channel, side) = self.get_checked_channel(&author, scid);
+                if channel.policies[side.index()].replace(policy) == Some(policy) {
+                    return None;
+                }
+                let update = GraphUpdate::UpsertChannel(channel.to_graph_channel());
+                self.transaction_counts.update_policy += 1;
+                self.publish_graph_update(update);
+                Some(scid)
+            }
+            Operation::CooperativeClose { agreement, .. } => {
+                let (_, side) = self.get_checked_channel(&author, agreement.scid);
+                self.transaction_counts.cooperative_close += 1;
+                self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts);
+                Some(agreement.scid)
+            }
+            Operation::ForceClose { scid, reason, evidence } => {
+                self.record_evidence(&author, *scid, *reason, evidence);
+                Some(*scid)
+            }
+            Operation::RegisterPreimages(claims) => {
+                self.transaction_counts.register_preimages += 1;
+                self.registry.extend(self.find_new_registrations(claims, self.tick));
+                None
+            }
+        }
+    }
+
+    fn get_checked_channel(&mut self, author: &NodeId, scid: Scid) -> (&mut ChannelRecord, Side) {
+        let (_, side) = self.find_own_channel(author, scid).expect("check_transaction found the channel");
+        (self.channels.get_mut(&scid).expect("check_transaction found the channel"), side)
+    }
+
+    fn record_evidence(&mut self, author: &NodeId, scid: Scid, reason: CloseReason, evidence: &ChannelEvidence) {
+        let dispute_end = self.tick.saturating_add(self.parameters.dispute_window_ticks);
+        let (channel, side) = self.get_checked_channel(author, scid);
+        if let ChannelStatus::Closing { has_submitted, .. } = &mut channel.status {
+            has_submitted[side.index()] = true;
+            self.transaction_counts.dispute_response += 1;
+        } else {
+            let has_submitted = Side::BOTH.map(|submitter| submitter == side);
+            channel.status = ChannelStatus::Closing { initiator: side, reason, dispute_end, has_submitted };
+            self.transaction_counts.force_close += 1;
+            self.payout_schedule.insert((dispute_end, scid));
+            self.publish_graph_update(GraphUpdate::RemoveChannel(scid));
+        }
+        let create_initial =
+            || Box::new([(); 2].map(|()| Side::BOTH.map(|payer| DirectionEvidence::initial(scid, payer))));
+        let stored = &mut self.disputes.entry(scid).or_insert_with(create_initial)[side.index()];
+        *stored = merge_evidence(stored, evidence);
+    }
+
+    /// Pays out a closing channel and returns its scid, or schedules another attempt while an HTLC is unresolved.
+    fn settle_dispute(&mut self, scid: Scid) -> Option<Scid> {
+        let channel = &self.channels[&scid];
+        let ChannelStatus::Closing { initiator, reason, dispute_end, .. } = channel.status else { return None };
+        let submissions = &*self.disputes[&scid];
+        let unresolved_htlcs = submissions
+            .iter()
+            .flat_map(|submission| Side::BOTH.map(|payer| find_claimable_htlcs(submissions, submission, payer)))
+            .flatten()
+            .filter(|htlc| !self.is_registered_in_time(&htlc.lock));
+        // The bound stops a payer from locking the channel's funds with a self-signed HTLC that never expires.
+        let resolution_tick = unresolved_htlcs
+            .fold(Tick(0), |latest, htlc| latest.max(htlc.lock.expiry))
+            .min(dispute_end.saturating_add(MAX_EXPIRY_TICKS));
+        if resolution_tick > self.tick {
+            self.payout_schedule.insert((resolution_tick.min(self.tick.saturating_add(PAYOUT_RECHECK_TICKS)), scid));
+            return None;
+        }
+        let payouts = compute_payouts(channel.deposits, submissions, |lock| self.is_registered_in_time(lock));
+        self.close_channel(scid, initiator, reason, payouts);
+        Some(scid)
+    }
+
+    fn close_channel(&mut self, scid: Scid, initiator: Side, reason: CloseReason, payouts: [Msat; 2]) {
+        let channel = self.channels.get_mut(&scid).expect("the caller found the channel");
+        channel.status = ChannelStatus::Closed { initiator, reason, tick: self.tick, payouts };
+        for (node_id, payout) in channel.nodes.into_iter().zip(payouts) {
+            let account = self.accounts.entry(node_id).or_default();
+            account.credit_limit -= channel.capacity();
+            account.deposit(payout);
+        }
+        // A disputed channel left the graph when its dispute began.
+        if self.disputes.remove(&scid).is_none() {
+            self.publish_graph_update(GraphUpdate::RemoveChannel(scid));
+        }
+    }
+}
+
+/// Keeps the newer proof and the newer release of each direction, so that a replayed submission changes nothing.
+fn merge_evidence(stored: &ChannelEvidence, submitted: &ChannelEvidence) -> ChannelEvidence {
+    let compute_rank = |release: &Release| (release.sequence, release.htlc_ids.len());
+    Side::BOTH.map(|payer| {
+        let (stored, submitted) = (&stored[payer.index()], &submitted[payer.index()]);
+        let is_proof_newer = submitted.proof.header.body.sequence > stored.proof.header.body.sequence;
+        let is_release_newer = compute_rank(&submitted.release.body) > compute_rank(&stored.release.body);
+        DirectionEvidence {
+            proof: if is_proof_newer { submitted } else { stored }.proof.clone(),
+            release: if is_release_newer { submitted } else { stored }.release.clone(),
+        }
+    })
+}

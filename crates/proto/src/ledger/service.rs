@@ -1,0 +1,255 @@
+//! Request handling and block production, without I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use super::{
+    Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, Operation, Receipt,
+    RegistryAnswer, Transaction,
+    mempool::{Mempool, TransactionClass},
+};
+use crate::{
+    NodeId, Side, Timestamp,
+    crypto::{Keyring, Signable},
+    proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
+};
+
+/// Chosen by the driver, and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Clone)]
+struct Connection {
+    node_id: NodeId,
+    subscription: Option<NodeId>,
+}
+
+/// The ledger as its clients see it.
+///
+/// Once per tick the driver calls [`Self::propose_block`], makes the block durable and passes it to
+/// [`Self::apply_block`]. Requests are answered from applied blocks only. After a restart, the driver creates a
+/// service from a stored [`LedgerState`] and applies the later blocks again.
+#[derive(Clone)]
+pub struct LedgerService {
+    state: LedgerState,
+    keyring: Arc<dyn Keyring>,
+    mempool: Mempool,
+    connections: BTreeMap<ConnectionId, Connection>,
+    subscriptions: BTreeSet<(NodeId, ConnectionId)>,
+    /// The connections that await the receipt of each pending `(author, nonce)`.
+    submitters: BTreeMap<(NodeId, u64), Vec<ConnectionId>>,
+    events: VecDeque<(ConnectionId, LedgerEvent)>,
+    is_start_requested: bool,
+}
+
+impl LedgerService {
+    /// The node id of `keyring` is the network id.
+    pub fn new(state: LedgerState, keyring: Arc<dyn Keyring>) -> Self {
+        let (mempool, connections, subscriptions, submitters, events) = Default::default();
+        Self { state, keyring, mempool, connections, subscriptions, submitters, events, is_start_requested: false }
+    }
+
+    pub fn state(&self) -> &LedgerState {
+        &self.state
+    }
+
+    /// Drops everything but the state, as a restart would.
+    pub fn clear_volatile_state(&mut self) {
+        *self = Self::new(std::mem::take(&mut self.state), self.keyring.clone());
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn pending_transaction_count(&self) -> usize {
+        self.submitters.len()
+    }
+
+    /// Registers a connection whose remote end has authenticated as `node_id`.
+    pub fn open_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
+        self.connections.insert(connection_id, Connection { node_id, subscription: None });
+    }
+
+    /// Transactions that the connection submitted stay in the mempool.
+    pub fn close_connection(&mut self, connection_id: ConnectionId) {
+        if let Some(Connection { subscription: Some(node_id), .. }) = self.connections.remove(&connection_id) {
+            self.subscriptions.remove(&(node_id, connection_id));
+        }
+    }
+
+    /// Ignores requests of a connection that is not open.
+    pub fn handle_request(&mut self, connection_id: ConnectionId, request: LedgerRequest) {
+        let Some(connection) = self.connections.get_mut(&connection_id) else { return };
+        let remote_id = connection.node_id;
+        let event = match request {
+            LedgerRequest::Subscribe { node_id } => {
+                if let Some(previous_id) = connection.subscription.replace(node_id) {
+                    self.subscriptions.remove(&(previous_id, connection_id));
+                }
+                self.subscriptions.insert((node_id, connection_id));
+                LedgerEvent::Channels(self.state.find_channels(node_id).cloned().collect())
+            }
+            LedgerRequest::Heartbeat { sent_at, graph_version } => {
+                self.events.extend(self.state.build_graph_event(graph_version).map(|event| (connection_id, event)));
+                build_heartbeat(&self.state, remote_id, Some(sent_at))
+            }
+            LedgerRequest::Submit(transaction) => match self.check_submission(remote_id, &transaction) {
+                Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
+                Err(receipt) => LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt },
+            },
+            LedgerRequest::QueryRegistry { request_id, locks } => self.answer_registry_query(request_id, locks),
+        };
+        self.events.push_back((connection_id, event));
+    }
+
+    /// Makes the next block end `wait_for_start`.
+    pub fn request_start(&mut self) {
+        self.is_start_requested = true;
+    }
+
+    /// Takes the next block from the mempool. Returns `None` if the clock is held and there is nothing to apply.
+    pub fn propose_block(&mut self) -> Option<Block> {
+        let clock = match (self.state.is_ticking, self.is_start_requested) {
+            (true, _) => ClockAction::Advance,
+            (false, true) => ClockAction::Start,
+            (false, false) => ClockAction::Hold,
+        };
+        let mut early_receipts = Vec::new();
+        let transactions = self.mempool.select_transactions(self.state.parameters.block_capacity, |transaction| {
+            let result = self.state.check_transaction(transaction, self.state.next_block_tick());
+            result.map_err(|receipt| early_receipts.push((transaction.author, transaction.nonce, receipt))).is_ok()
+        });
+        for (author, nonce, receipt) in early_receipts {
+            self.deliver_receipt(author, nonce, receipt);
+        }
+        (clock != ClockAction::Hold || !transactions.is_empty()).then_some(Block { clock, transactions })
+    }
+
+    /// Applies a block that is durable, and emits its channel changes and receipts.
+    pub fn apply_block(&mut self, block: &Block) {
+        let outcome = self.state.apply_block(block);
+        let mut changes = BTreeMap::<ConnectionId, Vec<_>>::new();
+        for channel in outcome.changed_scids.iter().map(|scid| &self.state.channels[scid]) {
+            for node_id in channel.nodes {
+                let range = (node_id, ConnectionId(0))..=(node_id, ConnectionId(u64::MAX));
+                for (_, connection_id) in self.subscriptions.range(range) {
+                    changes.entry(*connection_id).or_default().push(channel.clone());
+                }
+            }
+        }
+        self.events.extend(changes.into_iter().map(|(id, channels)| (id, LedgerEvent::Channels(channels))));
+        for (transaction, receipt) in block.transactions.iter().zip(outcome.receipts) {
+            self.deliver_receipt(transaction.author, transaction.nonce, receipt);
+        }
+        // A queued force-close becomes a response, with a deadline, once the other side's force-close is applied.
+        if block.transactions.iter().any(|transaction| matches!(transaction.operation, Operation::ForceClose { .. })) {
+            for response in self.mempool.extract_general(|transaction| self.state.is_dispute_response(transaction)) {
+                self.insert_into_mempool(response);
+            }
+        }
+        if block.clock == ClockAction::Start {
+            self.push_heartbeats();
+        }
+    }
+
+    /// Sends an unrequested heartbeat to every subscriber, to correct its tick estimate after a stall.
+    pub fn push_heartbeats(&mut self) {
+        for &(_, connection_id) in &self.subscriptions {
+            let heartbeat = build_heartbeat(&self.state, self.connections[&connection_id].node_id, None);
+            self.events.push_back((connection_id, heartbeat));
+        }
+    }
+
+    /// Returns the next event to send. The driver drops it if that connection has closed since.
+    pub fn poll_event(&mut self) -> Option<(ConnectionId, LedgerEvent)> {
+        self.events.pop_front()
+    }
+
+    fn check_submission(&self, submitter: NodeId, signed: &Signed<Transaction>) -> Result<(), Receipt> {
+        let (transaction, author) = (&signed.body, signed.body.author);
+        // Since only the author can submit, nobody else can replay a transaction whose nonce has been pruned.
+        if submitter != author && !self.state.is_dispute_response(transaction) {
+            return Err(Receipt::Rejected(format!("submitter {submitter} differs from author {author}")));
+        }
+        self.state.check_transaction(transaction, self.state.next_block_tick())?;
+        self.verify_signatures(signed).map_err(Receipt::Rejected)
+    }
+
+    fn verify_signatures(&self, signed: &Signed<Transaction>) -> Result<(), String> {
+        let (author, keyring, network_id) = (&signed.body.author, &*self.keyring, &self.keyring.node_id());
+        if !signed.is_signed_by(author, keyring, network_id) {
+            return Err(format!("invalid transaction signature for author {author}"));
+        }
+        for side in Side::BOTH {
+            match &signed.body.operation {
+                Operation::CooperativeClose { agreement, signatures } => {
+                    let signer = &self.state.find_own_channel(author, agreement.scid)?.0.nodes[side.index()];
+                    if !agreement.is_signed_by(signer, &signatures[side.index()], keyring, network_id) {
+                        return Err(format!("invalid close signature of node {signer} for channel {}", agreement.scid));
+                    }
+                }
+                Operation::ForceClose { scid, evidence, .. } => {
+                    let nodes = &self.state.find_own_channel(author, *scid)?.0.nodes;
+                    if !evidence[side.index()].is_valid(*scid, side, nodes, keyring, network_id) {
+                        return Err(format!("invalid evidence for payer {} of channel {scid}", nodes[side.index()]));
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn enqueue_transaction(&mut self, connection_id: ConnectionId, transaction: Transaction) {
+        let submitters = self.submitters.entry((transaction.author, transaction.nonce)).or_default();
+        let is_pending = !submitters.is_empty();
+        submitters.retain(|id| *id != connection_id && self.connections.contains_key(id));
+        submitters.push(connection_id);
+        if !is_pending {
+            self.insert_into_mempool(transaction);
+        }
+    }
+
+    fn insert_into_mempool(&mut self, transaction: Transaction) {
+        let class = match transaction.operation {
+            Operation::RegisterPreimages(_) => TransactionClass::Registration,
+            _ if self.state.is_dispute_response(&transaction) => TransactionClass::DisputeResponse,
+            _ => TransactionClass::General,
+        };
+        for evicted in self.mempool.insert(class, transaction) {
+            let reason = format!("the mempool is full and author {} has the largest backlog", evicted.author);
+            self.deliver_receipt(evicted.author, evicted.nonce, Receipt::Rejected(reason));
+        }
+    }
+
+    fn deliver_receipt(&mut self, author: NodeId, nonce: u64, receipt: Receipt) {
+        for connection_id in self.submitters.remove(&(author, nonce)).unwrap_or_default() {
+            self.events.push_back((connection_id, LedgerEvent::Receipt { nonce, receipt: receipt.clone() }));
+        }
+    }
+
+    fn answer_registry_query(&self, request_id: u64, mut locks: Vec<HashLock>) -> LedgerEvent {
+        let tick = self.state.tick;
+        locks.truncate(MAX_STATEMENT_LOCK_COUNT);
+        let registrations = locks.iter().filter_map(|lock| self.state.get_registration(&lock.payment_hash)).collect();
+        locks.retain(|lock| lock.expiry <= tick && !self.state.is_registered_in_time(lock));
+        let statement = (!locks.is_empty())
+            .then(|| Signed::new(ExpiryStatement { locks }, &*self.keyring, &self.keyring.node_id()));
+        LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement })
+    }
+}
+
+fn build_heartbeat(state: &LedgerState, node_id: NodeId, requested_at: Option<Timestamp>) -> LedgerEvent {
+    let account = state.get_account(node_id);
+    LedgerEvent::Heartbeat(Heartbeat {
+        requested_at,
+        tick: state.tick,
+        tick_ms: state.parameters.tick_ms,
+        is_ticking: state.is_ticking,
+        dispute_window_ticks: state.parameters.dispute_window_ticks,
+        account: Account { balance_msat: account.balance_msat, fee_paid_msat: account.fee_paid_msat },
+    })
+}

@@ -1,0 +1,230 @@
+//! The replicated state and its queries.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{Account, ChannelRecord, ChannelStatus, LedgerEvent, LedgerParameters, Registration, Transaction};
+use crate::{
+    Msat, NodeId, PaymentHash, Scid, Tick,
+    graph::{GraphChannel, GraphNode, GraphSnapshot, GraphUpdate},
+    proof::{ChannelEvidence, HashLock},
+};
+
+/// The applied nonces that are retained for each author.
+pub(super) const MAX_NONCE_COUNT: usize = 4096;
+/// The graph updates that are retained. A node that is further behind receives a snapshot.
+pub(super) const MAX_GRAPH_UPDATE_COUNT: usize = 8192;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ClockAction {
+    /// Applies the transactions at the current tick. Once the clock runs, such a block must be empty, because
+    /// statements about that tick may already be signed.
+    #[default]
+    Hold,
+    /// Ends `wait_for_start`, still at tick 0.
+    Start,
+    Advance,
+}
+
+/// One step of the state machine. The mempool has already verified every signature in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub clock: ClockAction,
+    pub transactions: Vec<Transaction>,
+}
+
+/// The applied transactions by operation. Repeats, rejections and transactions without effect are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct TransactionCounts {
+    pub announce_node: u64,
+    pub open_channel: u64,
+    pub update_policy: u64,
+    pub cooperative_close: u64,
+    pub force_close: u64,
+    pub dispute_response: u64,
+    pub register_preimages: u64,
+}
+
+impl TransactionCounts {
+    pub fn total(&self) -> u64 {
+        let close_count = self.cooperative_close + self.force_close + self.dispute_response;
+        self.announce_node + self.open_channel + self.update_policy + close_count + self.register_preimages
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct AccountRecord {
+    pub node_id: NodeId,
+    pub balance_msat: Msat,
+    /// The fees taken from the balance so far, which exclude `fee_debt_msat`.
+    pub fee_paid_msat: Msat,
+    /// The fees that the balance could not cover. The next payout repays them.
+    pub fee_debt_msat: Msat,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct AccountState {
+    pub funds: Account,
+    pub fee_debt: Msat,
+    /// The capacity of the account's unclosed channels: a debt of this size consumes any payout that it could defend.
+    pub credit_limit: Msat,
+    pub scids: Vec<Scid>,
+    pub recent_nonces: VecDeque<u64>,
+    /// The channel that each nonce opened, retained as long as the channel's record.
+    pub opened_channels: BTreeMap<u64, Scid>,
+}
+
+impl AccountState {
+    pub fn deposit(&mut self, amount: Msat) {
+        self.funds.balance_msat += amount;
+        self.repay_debt();
+    }
+
+    pub fn charge_fee(&mut self, fee: Msat) {
+        self.fee_debt = self.fee_debt.saturating_add(fee);
+        self.repay_debt();
+    }
+
+    pub fn record_nonce(&mut self, nonce: u64) {
+        if self.recent_nonces.len() == MAX_NONCE_COUNT {
+            self.recent_nonces.pop_front();
+        }
+        self.recent_nonces.push_back(nonce);
+    }
+
+    fn repay_debt(&mut self) {
+        let repayment = self.fee_debt.min(self.funds.balance_msat);
+        self.fee_debt -= repayment;
+        self.funds.balance_msat -= repayment;
+        self.funds.fee_paid_msat += repayment;
+    }
+}
+
+/// Everything that is durable. Create it with [`LedgerState::from_genesis`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerState {
+    pub(super) parameters: LedgerParameters,
+    pub(super) tick: Tick,
+    pub(super) is_ticking: bool,
+    pub(super) accounts: BTreeMap<NodeId, AccountState>,
+    pub(super) nodes: BTreeMap<NodeId, GraphNode>,
+    pub(super) channels: BTreeMap<Scid, ChannelRecord>,
+    pub(super) last_assigned_scid: Scid,
+    /// The evidence for each closing channel, indexed by the submitter's side.
+    pub(super) disputes: BTreeMap<Scid, Box<[ChannelEvidence; 2]>>,
+    /// The tick at which each closing channel is next considered for its payout.
+    pub(super) payout_schedule: BTreeSet<(Tick, Scid)>,
+    pub(super) registry: BTreeMap<PaymentHash, Registration>,
+    pub(super) graph_version: u64,
+    pub(super) graph_updates: VecDeque<GraphUpdate>,
+    pub(super) transaction_counts: TransactionCounts,
+}
+
+impl ChannelRecord {
+    pub fn capacity(&self) -> Msat {
+        self.deposits[0] + self.deposits[1]
+    }
+
+    pub(super) fn to_graph_channel(&self) -> GraphChannel {
+        GraphChannel { scid: self.scid, nodes: self.nodes, capacity: self.capacity(), policies: self.policies }
+    }
+}
+
+impl LedgerState {
+    pub fn parameters(&self) -> &LedgerParameters {
+        &self.parameters
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    pub fn is_ticking(&self) -> bool {
+        self.is_ticking
+    }
+
+    pub fn graph_version(&self) -> u64 {
+        self.graph_version
+    }
+
+    pub fn transaction_counts(&self) -> TransactionCounts {
+        self.transaction_counts
+    }
+
+    /// Returns an empty account for an unknown `node_id`.
+    pub fn get_account(&self, node_id: NodeId) -> AccountRecord {
+        let (funds, fee_debt_msat) =
+            self.accounts.get(&node_id).map(|account| (account.funds, account.fee_debt)).unwrap_or_default();
+        AccountRecord { node_id, balance_msat: funds.balance_msat, fee_paid_msat: funds.fee_paid_msat, fee_debt_msat }
+    }
+
+    pub fn accounts(&self) -> impl ExactSizeIterator<Item = AccountRecord> {
+        self.accounts.keys().map(|node_id| self.get_account(*node_id))
+    }
+
+    pub fn get_channel(&self, scid: Scid) -> Option<&ChannelRecord> {
+        self.channels.get(&scid)
+    }
+
+    /// Every channel, closed ones too, in ascending order of scid.
+    pub fn channels(&self) -> impl ExactSizeIterator<Item = &ChannelRecord> {
+        self.channels.values()
+    }
+
+    pub fn find_channels(&self, node_id: NodeId) -> impl Iterator<Item = &ChannelRecord> {
+        self.accounts.get(&node_id).into_iter().flat_map(|account| &account.scids).map(|scid| &self.channels[scid])
+    }
+
+    pub fn get_registration(&self, payment_hash: &PaymentHash) -> Option<Registration> {
+        self.registry.get(payment_hash).copied()
+    }
+
+    pub fn registrations(&self) -> impl ExactSizeIterator<Item = &Registration> {
+        self.registry.values()
+    }
+
+    pub fn is_registered_in_time(&self, lock: &HashLock) -> bool {
+        self.registry.get(&lock.payment_hash).is_some_and(|registration| registration.tick < lock.expiry)
+    }
+
+    pub fn build_graph_snapshot(&self) -> GraphSnapshot {
+        let open_channels = self.channels().filter(|channel| channel.status == ChannelStatus::Open);
+        GraphSnapshot {
+            version: self.graph_version,
+            nodes: self.nodes.values().cloned().collect(),
+            channels: open_channels.map(ChannelRecord::to_graph_channel).collect(),
+        }
+    }
+
+    /// Returns the event that brings a graph at `known_version` up to date, or `None` if it is current.
+    pub(super) fn build_graph_event(&self, known_version: u64) -> Option<LedgerEvent> {
+        let oldest_version = self.graph_version - self.graph_updates.len() as u64;
+        if known_version == self.graph_version {
+            None
+        } else if (oldest_version..self.graph_version).contains(&known_version) {
+            let updates = self.graph_updates.range((known_version - oldest_version) as usize..).cloned().collect();
+            Some(LedgerEvent::GraphUpdates { version: self.graph_version, updates })
+        } else {
+            Some(LedgerEvent::GraphSnapshot(self.build_graph_snapshot()))
+        }
+    }
+
+    pub(super) fn publish_graph_update(&mut self, update: GraphUpdate) {
+        if self.graph_updates.len() == MAX_GRAPH_UPDATE_COUNT {
+            self.graph_updates.pop_front();
+        }
+        self.graph_updates.push_back(update);
+        self.graph_version += 1;
+    }
+
+    pub(super) fn insert_channel(&mut self, channel: ChannelRecord) {
+        for node_id in channel.nodes {
+            let account = self.accounts.entry(node_id).or_default();
+            account.scids.push(channel.scid);
+            account.credit_limit += channel.capacity();
+        }
+        self.channels.insert(channel.scid, channel);
+    }
+}

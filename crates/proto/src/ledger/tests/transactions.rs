@@ -1,0 +1,139 @@
+use super::*;
+use crate::{Timestamp, graph::GraphNode};
+
+fn create_open(peer: NodeId, capacity: u64, push: u64) -> Operation {
+    Operation::OpenChannel { peer, capacity: Msat(capacity), push: Msat(push), policy: ChannelPolicy::default() }
+}
+
+fn create_policy_update(scid: Scid, fee_rate_ppm: u32) -> Operation {
+    Operation::UpdatePolicy { scid, policy: ChannelPolicy { fee_rate_ppm, ..ChannelPolicy::default() } }
+}
+
+fn create_announcement(keys: &Keys, alias: &str) -> Operation {
+    let (node_id, onion_key) = (keys.node_id(), keys.onion_key());
+    Operation::AnnounceNode(GraphNode { node_id, onion_key, alias: alias.into(), address: String::new() })
+}
+
+#[test]
+fn invalid_transactions_are_rejected_without_a_fee() {
+    let mut harness = Harness::new(1);
+    let [own_id, peer] = [A, B].map(|node| harness.keys[node].node_id());
+    for (operation, expected_text) in [
+        (create_open(own_id, 10, 0), "both ends"),
+        (create_open(peer, 0, 0), "capacity 0"),
+        (create_open(peer, u64::MAX, 0), "outside the range"),
+        (create_open(peer, 10, 11), "push 11"),
+        (create_open(peer, BALANCE.0 - 999, 0), "account balance"),
+        (create_policy_update(Scid(7), 1), "channel 7 does not exist"),
+        (create_announcement(&harness.keys[B], "b"), "differs from author"),
+        (create_announcement(&harness.keys[A], &"a".repeat(65)), "alias length 65"),
+        (create_registration(0..129, 100), "claim count 129"),
+    ] {
+        assert_rejected(harness.execute_operation(A, operation), expected_text);
+    }
+    let mut transaction = harness.create_transaction(A, create_open(peer, 10, 0));
+    transaction.body.nonce += 1;
+    assert_rejected(harness.execute_transaction(A, &transaction), "invalid transaction signature");
+    assert_eq!(harness.get_account(A).balance_msat, BALANCE);
+}
+
+#[test]
+fn nothing_is_reported_before_its_block_is_applied() {
+    let mut harness = Harness::new(1);
+    harness.send_request(A, LedgerRequest::Subscribe { node_id: harness.keys[A].node_id() });
+    harness.submit_operation(A, create_open(harness.keys[C].node_id(), 10, 0));
+    let block = harness.service.propose_block().unwrap();
+    harness.send_request(A, LedgerRequest::Heartbeat { sent_at: Timestamp(5), graph_version: 1 });
+    assert!(matches!(
+        harness.drain_events()[..],
+        [LedgerEvent::Channels(_), LedgerEvent::Heartbeat(Heartbeat { tick: Tick(0), .. })]
+    ));
+    harness.service.apply_block(&block);
+    harness.send_request(A, LedgerRequest::Heartbeat { sent_at: Timestamp(6), graph_version: 1 });
+    assert!(matches!(
+        harness.drain_events()[..],
+        [
+            LedgerEvent::Channels(_),
+            LedgerEvent::Receipt { receipt: Receipt::ChannelOpened(Scid(2)), .. },
+            LedgerEvent::GraphUpdates { version: 2, .. },
+            LedgerEvent::Heartbeat(Heartbeat { tick: Tick(1), requested_at: Some(Timestamp(6)), .. })
+        ]
+    ));
+}
+
+#[test]
+fn replay_after_pruning_opens_no_channel_and_reverts_no_policy() {
+    let mut harness = Harness::new(1);
+    let open = harness.create_transaction(A, create_open(harness.keys[B].node_id(), 10, 0));
+    let old_policy = harness.create_transaction(A, create_policy_update(SCID, 1));
+    harness.execute_transaction(A, &open);
+    harness.execute_transaction(A, &old_policy);
+    harness.execute_operation(A, create_policy_update(SCID, 2));
+    assert_eq!(harness.execute_transaction(A, &old_policy), Receipt::Applied);
+    assert_eq!(harness.service.state().get_channel(SCID).unwrap().policies[A].unwrap().fee_rate_ppm, 2);
+
+    let author = harness.keys[A].node_id();
+    let transactions = (10..10 + state::MAX_GRAPH_UPDATE_COUNT as u32).map(|index| Transaction {
+        author,
+        nonce: index.into(),
+        operation: create_policy_update(SCID, index),
+    });
+    harness.service.apply_block(&Block { clock: ClockAction::Advance, transactions: transactions.collect() });
+    let expected: LedgerState = borsh::from_slice(&encode(harness.service.state())).unwrap();
+    assert_eq!(expected.accounts[&author].recent_nonces.len(), state::MAX_NONCE_COUNT);
+    assert!(matches!(expected.build_graph_event(3), Some(LedgerEvent::GraphSnapshot(_))));
+    assert!(matches!(expected.build_graph_event(4), Some(LedgerEvent::GraphUpdates { .. })));
+
+    assert_eq!(harness.execute_transaction(A, &open), Receipt::ChannelOpened(Scid(2)));
+    assert_rejected(harness.execute_transaction(B, &old_policy), "differs from author");
+    let state = harness.service.state();
+    assert!(state.channels == expected.channels && state.accounts == expected.accounts);
+}
+
+#[test]
+fn channel_party_with_an_empty_account_pays_fees_from_its_payout() {
+    let mut harness = Harness::new(0);
+    assert_rejected(harness.execute_operation(D, create_announcement(&harness.keys[D], "d")), "credit limit of 0");
+    harness.execute_operation(A, create_open(harness.keys[C].node_id(), 100_000, 50_000));
+    for operation in [
+        create_announcement(&harness.keys[C], "c"),
+        create_announcement(&harness.keys[C], "c"),
+        create_policy_update(SCID, 1),
+        create_registration(0..2, 100),
+        create_force_close(create_initial_evidence(SCID)),
+    ] {
+        assert!(!matches!(harness.execute_operation(C, operation), Receipt::Rejected(_)));
+    }
+    assert_eq!(harness.get_account(C).fee_debt_msat, Msat(5200));
+    harness.advance_ticks(WINDOW);
+    let account = harness.get_account(C);
+    assert_eq!([account.balance_msat, account.fee_paid_msat, account.fee_debt_msat], [44_800, 5200, 0].map(Msat));
+}
+
+#[test]
+fn debt_is_bounded_by_channel_capacity_but_never_blocks_a_close() {
+    let mut harness = Harness::new(0);
+    harness.execute_operation(A, create_open(harness.keys[C].node_id(), 1000, 0));
+    assert_eq!(harness.execute_operation(C, create_policy_update(SCID, 1)), Receipt::Applied);
+    assert_rejected(harness.execute_operation(C, create_policy_update(SCID, 2)), "credit limit of 1000");
+    assert_eq!(harness.execute_operation(C, create_force_close(create_initial_evidence(SCID))), Receipt::Applied);
+}
+
+#[test]
+fn statement_names_exactly_the_locks_that_expired_unregistered() {
+    let mut harness = Harness::new(0);
+    let registration = Registration { preimage: create_preimage(0), tick: Tick(1) };
+    assert_eq!(harness.execute_operation(A, create_registration(0..1, 2)), Receipt::Registered(vec![registration]));
+    assert_eq!(harness.execute_operation(B, create_registration(0..2, 2)), Receipt::Registered(vec![registration]));
+    assert_eq!([A, B].map(|node| harness.get_account(node).fee_paid_msat), [Msat(1100), Msat::ZERO]);
+
+    let locks = vec![create_lock(0, 1), create_lock(0, 2), create_lock(1, 2), create_lock(1, 3)];
+    harness.send_request(C, LedgerRequest::QueryRegistry { request_id: 9, locks: locks.clone() });
+    let Some(LedgerEvent::Registry(answer)) = harness.drain_events().pop() else {
+        panic!("expected a registry answer")
+    };
+    let statement = answer.statement.unwrap();
+    assert_eq!(statement.body.locks, [locks[0], locks[2]]);
+    assert!(statement.is_signed_by(&harness.network_id, &harness.keys[C], &harness.network_id));
+    assert_eq!((answer.request_id, answer.tick, answer.registrations[0]), (9, Tick(2), registration));
+}
