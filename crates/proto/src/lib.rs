@@ -1,5 +1,6 @@
 //! The Sablewire protocol without I/O: types, wire formats, the onion, the channel state machine and the ledger rules.
 
+pub mod channel;
 pub mod crypto;
 pub mod graph;
 pub mod invoice;

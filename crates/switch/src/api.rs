@@ -12,6 +12,8 @@ use sablewire_proto::{
 use serde::{Deserialize, Serialize};
 
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
+/// The `failure_reason` of a payment whose outcome a stale disk lost. Its status stays pending, and `resolved_at_ms` is set.
+pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommandError {
@@ -70,7 +72,7 @@ pub enum InvoiceStatus {
     Cancelled,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct InvoiceView {
     /// The position in this node's invoice history, for paging.
     pub index: u64,

@@ -28,6 +28,8 @@ pub struct SwitchConfig {
     /// The shortest time between a fulfill and the registration of its preimage, if no settle arrives.
     pub registration_timeout_ms: u64,
     pub heartbeat_interval_ms: u64,
+    /// Own payments avoid channels with a higher `upfront_fee_ppm`, whose node would gain from failing them.
+    pub max_upfront_fee_ppm: u32,
     /// The invoices, and the payments, that are kept. Beyond it the oldest finished ones are dropped.
     pub history_limit: usize,
     /// The policy of a new channel.
@@ -42,8 +44,9 @@ impl Default for SwitchConfig {
             final_expiry_ticks: 120,
             max_stall_ticks: 2016,
             peer_timeout_ms: 2000,
-            registration_timeout_ms: 2500,
+            registration_timeout_ms: 2200,
             heartbeat_interval_ms: 4000,
+            max_upfront_fee_ppm: 100_000,
             history_limit: 250_000,
             default_policy: ChannelPolicy::default(),
             admission: AdmissionConfig::default(),

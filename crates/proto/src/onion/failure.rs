@@ -37,6 +37,25 @@ pub enum FailureCode {
     PaymentRejected,
 }
 
+impl FailureCode {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::ChannelCongested => "channel_congested",
+            Self::InsufficientBalance => "insufficient_balance",
+            Self::PeerUnavailable => "peer_unavailable",
+            Self::UnknownChannel => "unknown_channel",
+            Self::NodeOverloaded => "node_overloaded",
+            Self::NodeUnavailable => "node_unavailable",
+            Self::AmountOutOfRange => "amount_out_of_range",
+            Self::FeeInsufficient => "fee_insufficient",
+            Self::ExpiryOutOfRange => "expiry_out_of_range",
+            Self::OnionReplayed => "onion_replayed",
+            Self::Expired => "expired",
+            Self::PaymentRejected => "payment_rejected",
+        }
+    }
+}
+
 /// A decrypted [`FailurePacket`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Failure {

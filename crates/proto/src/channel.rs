@@ -1,0 +1,281 @@
+//! One end's view of a channel: which proofs and releases may follow the newest ones.
+//!
+//! Signatures are checked before a message reaches this module, and this end's own are added when a message is sent.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    HtlcId, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side,
+    crypto::Keyring,
+    proof::{ChannelEvidence, DirectionEvidence, Proof, Release, Signed, hash_htlcs},
+    wire::{Add, ProofDelta, Removal, RemovalKind, Update},
+};
+
+/// A correctly signed message that an honest peer never sends.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("two different proofs have sequence {0}")]
+    ConflictingProof(u64),
+    #[error("the header of proof {0} does not follow from its adds and removals")]
+    HeaderMismatch(u64),
+    #[error("removed HTLC {0} is not in the previous proof, or is out of order")]
+    UnknownRemoval(HtlcId),
+    #[error("HTLC {0} is removed without its preimage, a release or an expiry statement")]
+    UnjustifiedRemoval(HtlcId),
+    #[error("added HTLC {0} has an unexpected id or an amount above the maximum")]
+    InvalidAdd(HtlcId),
+    #[error("the proof has {0} HTLCs, and the limit is {MAX_PROOF_HTLC_COUNT}")]
+    TooManyHtlcs(usize),
+    #[error("proof {0} spends more than the payer's balance")]
+    BalanceExceeded(u64),
+    #[error("the release for sequence {0} names a proof or an HTLC that does not exist, or is unsorted")]
+    InvalidRelease(u64),
+    #[error("the release omits HTLC {0}, which an earlier release named")]
+    ReleaseRetracted(HtlcId),
+}
+
+/// How a valid message relates to the channel's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ordering {
+    Next,
+    Duplicate,
+    /// An earlier update is missing.
+    Gap,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Channel {
+    pub scid: Scid,
+    pub side: Side,
+    pub deposits: [Msat; 2],
+    /// This end's proof and the peer's release.
+    pub outgoing: DirectionEvidence,
+    /// The peer's proof and this end's release.
+    pub incoming: DirectionEvidence,
+    /// Sent updates that may not be durable at the peer.
+    unacknowledged: VecDeque<Update>,
+    /// Released HTLCs that this end has removed, with the sequence of the removing proof. A release of an earlier proof
+    /// must still name them.
+    removed_releases: Vec<(HtlcId, u64)>,
+}
+
+impl Channel {
+    pub fn new(scid: Scid, side: Side, deposits: [Msat; 2]) -> Self {
+        Self {
+            scid,
+            side,
+            deposits,
+            outgoing: DirectionEvidence::initial(scid, side),
+            incoming: DirectionEvidence::initial(scid, side.opposite()),
+            unacknowledged: VecDeque::new(),
+            removed_releases: Vec::new(),
+        }
+    }
+
+    pub fn capacity(&self) -> Msat {
+        self.deposits[0] + self.deposits[1]
+    }
+
+    pub fn local_balance(&self) -> Msat {
+        compute_balance(self.deposits[self.side.index()], &self.incoming.proof, &self.outgoing.proof)
+            .expect("the outgoing proof exceeds the local balance")
+    }
+
+    pub fn remote_balance(&self) -> Msat {
+        self.capacity() - self.local_balance() - self.in_flight()
+    }
+
+    pub fn in_flight(&self) -> Msat {
+        sum_htlcs(&self.outgoing.proof) + sum_htlcs(&self.incoming.proof)
+    }
+
+    /// Returns whether neither of the two proofs spends more than its payer's balance.
+    pub fn is_funded(&self, outgoing: &Proof, incoming: &Proof) -> bool {
+        compute_balance(self.deposits[self.side.index()], incoming, outgoing).is_some()
+            && compute_balance(self.deposits[self.side.opposite().index()], outgoing, incoming).is_some()
+    }
+
+    /// Returns the next outgoing proof, without its signature.
+    pub fn build_delta(&self, removals: Vec<Removal>, adds: Vec<Add>) -> ProofDelta {
+        let proof = compute_next_proof(&self.outgoing.proof, &removals, &adds).expect("own updates are valid");
+        ProofDelta { header: proof.header, removals, adds }
+    }
+
+    pub fn apply_outgoing_update(&mut self, update: Update) {
+        let sequence = update.delta.header.body.sequence;
+        let released = update.delta.removals.iter().filter(|removal| self.outgoing.release.body.contains(removal.id));
+        self.removed_releases.extend(released.map(|removal| (removal.id, sequence)));
+        apply_delta(&mut self.outgoing.proof, &update.delta);
+        assert!(self.is_funded(&self.outgoing.proof, &self.incoming.proof), "proof {sequence} exceeds the balance");
+        self.unacknowledged.push_back(update);
+    }
+
+    pub fn validate_incoming_update(&self, update: &Update) -> Result<Ordering, Violation> {
+        let (previous, header) = (&self.incoming.proof, &update.delta.header.body);
+        let previous_sequence = previous.header.body.sequence;
+        if header.sequence == previous_sequence && *header != previous.header.body {
+            return Err(Violation::ConflictingProof(header.sequence));
+        }
+        if header.sequence <= previous_sequence {
+            return Ok(Ordering::Duplicate);
+        }
+        if header.sequence - 1 > previous_sequence {
+            return Ok(Ordering::Gap);
+        }
+        let next = compute_next_proof(previous, &update.delta.removals, &update.delta.adds)?;
+        if next.header.body != *header {
+            return Err(Violation::HeaderMismatch(header.sequence));
+        }
+        if !self.is_funded(&self.outgoing.proof, &next) {
+            return Err(Violation::BalanceExceeded(header.sequence));
+        }
+        for removal in &update.delta.removals {
+            let lock = previous.find_htlc(removal.id).ok_or(Violation::UnknownRemoval(removal.id))?.lock;
+            let is_justified = match removal.kind {
+                RemovalKind::Settled(preimage) => preimage.compute_hash() == lock.payment_hash,
+                RemovalKind::Released => self.incoming.release.body.contains(removal.id),
+                RemovalKind::Expired => update.statements.iter().any(|statement| statement.body.locks.contains(&lock)),
+            };
+            if !is_justified {
+                return Err(Violation::UnjustifiedRemoval(removal.id));
+            }
+        }
+        Ok(Ordering::Next)
+    }
+
+    pub fn apply_incoming_delta(&mut self, delta: &ProofDelta) {
+        apply_delta(&mut self.incoming.proof, delta);
+    }
+
+    /// Replaces this end's release with one for the newest incoming proof that also names `failed_ids`.
+    pub fn release_incoming(&mut self, failed_ids: &[HtlcId]) {
+        let DirectionEvidence { proof, release: Signed { body: release, .. } } = &mut self.incoming;
+        release.sequence = proof.header.body.sequence;
+        release.htlc_ids.extend(failed_ids);
+        release.htlc_ids.retain(|id| proof.find_htlc(*id).is_some());
+        release.htlc_ids.sort_unstable();
+        release.htlc_ids.dedup();
+    }
+
+    pub fn validate_outgoing_release(&self, release: &Release) -> Result<Ordering, Violation> {
+        let (proof, previous) = (&self.outgoing.proof, &self.outgoing.release.body);
+        if release.sequence > proof.header.body.sequence
+            || release.htlc_ids.len() > MAX_PROOF_HTLC_COUNT
+            || !release.htlc_ids.is_sorted_by(|left, right| left < right)
+            || release.htlc_ids.last().is_some_and(|id| *id >= proof.header.body.next_htlc_id)
+        {
+            return Err(Violation::InvalidRelease(release.sequence));
+        }
+        if release.sequence < previous.sequence || release == previous {
+            return Ok(Ordering::Duplicate);
+        }
+        let pending_ids = previous.htlc_ids.iter().filter(|id| proof.find_htlc(**id).is_some());
+        let removed_later = self.removed_releases.iter().filter(|(_, sequence)| *sequence > release.sequence);
+        match pending_ids.chain(removed_later.map(|(id, _)| id)).find(|id| !release.contains(**id)) {
+            Some(id) => Err(Violation::ReleaseRetracted(*id)),
+            None => Ok(Ordering::Next),
+        }
+    }
+
+    pub fn apply_outgoing_release(&mut self, release: Signed<Release>) {
+        self.removed_releases.retain(|(_, sequence)| *sequence > release.body.sequence);
+        self.acknowledge_sequence(release.body.sequence);
+        self.outgoing.release = release;
+    }
+
+    /// Adopts a proof of this end that is newer than its disk.
+    pub fn restore_outgoing_proof(&mut self, proof: Proof) {
+        self.outgoing.proof = proof;
+        self.unacknowledged.clear();
+    }
+
+    pub fn unacknowledged_updates(&self) -> &VecDeque<Update> {
+        &self.unacknowledged
+    }
+
+    pub fn acknowledged_sequence(&self) -> u64 {
+        self.outgoing.proof.header.body.sequence - self.unacknowledged.len() as u64
+    }
+
+    pub fn acknowledge_sequence(&mut self, sequence: u64) {
+        self.acknowledge_while(|delta| delta.header.body.sequence <= sequence);
+    }
+
+    /// Acknowledges the updates through the one that added `id`.
+    pub fn acknowledge_add(&mut self, id: HtlcId) {
+        self.acknowledge_while(|delta| delta.header.body.next_htlc_id.0 - delta.adds.len() as u64 <= id.0);
+    }
+
+    fn acknowledge_while(&mut self, is_acknowledged: impl Fn(&ProofDelta) -> bool) {
+        let update_count = self.unacknowledged.partition_point(|update| is_acknowledged(&update.delta));
+        self.unacknowledged.drain(..update_count);
+    }
+
+    /// Returns both directions with this end's signatures.
+    pub fn sign_evidence(&self, keyring: &dyn Keyring, network_id: &NodeId) -> ChannelEvidence {
+        let (mut outgoing, mut incoming) = (self.outgoing.clone(), self.incoming.clone());
+        if outgoing.proof.header.body.sequence > 0 {
+            outgoing.proof.header = Signed::new(outgoing.proof.header.body, keyring, network_id);
+        }
+        if incoming.release.body.sequence > 0 {
+            incoming.release = Signed::new(incoming.release.body, keyring, network_id);
+        }
+        match self.side {
+            Side::First => [outgoing, incoming],
+            Side::Second => [incoming, outgoing],
+        }
+    }
+}
+
+fn sum_htlcs(proof: &Proof) -> Msat {
+    proof.htlcs.iter().map(|htlc| htlc.amount).sum()
+}
+
+fn compute_balance(deposit: Msat, received: &Proof, sent: &Proof) -> Option<Msat> {
+    let credit = u128::from(deposit.0) + u128::from(received.header.body.transferred.0);
+    let debit = u128::from(sent.header.body.transferred.0) + u128::from(sum_htlcs(sent).0);
+    credit.checked_sub(debit)?.try_into().ok().map(Msat)
+}
+
+/// Returns the unsigned successor of `previous`.
+fn compute_next_proof(previous: &Proof, removals: &[Removal], adds: &[Add]) -> Result<Proof, Violation> {
+    let mut header = previous.header.body;
+    header.sequence += 1;
+    let overflow = Violation::BalanceExceeded(header.sequence);
+    let mut htlcs = Vec::with_capacity(previous.htlcs.len() + adds.len());
+    let mut removals = removals.iter().peekable();
+    for htlc in &previous.htlcs {
+        match removals.next_if(|removal| removal.id == htlc.id).map(|removal| removal.kind) {
+            None => htlcs.push(*htlc),
+            Some(RemovalKind::Settled(_)) => {
+                header.transferred = header.transferred.checked_add(htlc.amount).ok_or(overflow.clone())?;
+            }
+            Some(RemovalKind::Released | RemovalKind::Expired) => {}
+        }
+    }
+    if let Some(removal) = removals.next() {
+        return Err(Violation::UnknownRemoval(removal.id));
+    }
+    for add in adds {
+        if add.htlc.id != header.next_htlc_id || add.htlc.id.0 == u64::MAX || add.htlc.amount > MAX_AMOUNT {
+            return Err(Violation::InvalidAdd(add.htlc.id));
+        }
+        header.next_htlc_id.0 += 1;
+        header.transferred = header.transferred.checked_add(add.upfront_fee).ok_or(overflow.clone())?;
+        htlcs.push(add.htlc);
+    }
+    if htlcs.len() > MAX_PROOF_HTLC_COUNT {
+        return Err(Violation::TooManyHtlcs(htlcs.len()));
+    }
+    header.htlc_set_hash = hash_htlcs(&htlcs);
+    Ok(Proof { header: Signed::without_signature(header), htlcs })
+}
+
+fn apply_delta(proof: &mut Proof, delta: &ProofDelta) {
+    let mut removals = delta.removals.iter().peekable();
+    proof.htlcs.retain(|htlc| removals.next_if(|removal| removal.id == htlc.id).is_none());
+    proof.htlcs.extend(delta.adds.iter().map(|add| add.htlc));
+    proof.header = delta.header.clone();
+}

@@ -1,0 +1,318 @@
+//! The channel graph as flat arrays, which many processes can map from one file.
+
+use std::{fs, io, path::Path};
+
+use bytemuck::{Pod, Zeroable, cast_slice};
+use sablewire_proto::{
+    Msat, NodeId, OnionKey, Side,
+    graph::{ChannelPolicy, GraphChannel, GraphNode, GraphSnapshot},
+};
+
+/// Names the layout. It also differs in the other byte order.
+const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH1");
+/// The cost in msat of one tick of expiry delta.
+const EXPIRY_COST_MSAT: f32 = 2.0;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    format_tag: u64,
+    version: u64,
+    node_count: u32,
+    channel_count: u32,
+    text_length: u64,
+}
+
+/// Nodes are sorted by id.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct NodeEntry {
+    node_id: [u8; 32],
+    onion_key: [u8; 32],
+    edge_range: [u32; 2],
+    /// The start of the alias, the start of the address, and its end.
+    text_offsets: [u32; 3],
+    is_announced: u32,
+}
+
+/// Channels are sorted by scid.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct ChannelEntry {
+    scid: u64,
+    nodes: [u32; 2],
+}
+
+/// One direction of a channel with its exact policy. A direction without a policy has `max_htlc_count` 0.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Edge {
+    pub scid: u64,
+    amounts: [u64; 4],
+    fee_rate_ppm: u32,
+    upfront_fee_ppm: u32,
+    cltv_expiry_delta: u32,
+    max_htlc_count: u32,
+}
+
+/// The approximate terms of an edge, compact so that a search reads few cache lines.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct EdgeCost {
+    pub neighbor: u32,
+    pub fixed_cost: f32,
+    pub fee_rate: f32,
+    pub min_amount: f32,
+    pub max_amount: f32,
+}
+
+/// The channels of one node. Index `i` of each slice describes the same channel.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Adjacency<'a> {
+    pub edges: &'a [Edge],
+    pub outgoing: &'a [EdgeCost],
+    pub incoming: &'a [EdgeCost],
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct OwnedAdjacency {
+    pub edges: Vec<Edge>,
+    pub outgoing: Vec<EdgeCost>,
+    pub incoming: Vec<EdgeCost>,
+}
+
+enum Storage {
+    Owned(Vec<u64>),
+    Mapped(memmap2::Mmap),
+}
+
+#[derive(Clone, Copy)]
+enum Section {
+    Nodes,
+    Channels,
+    Edges,
+    OutgoingCosts,
+    IncomingCosts,
+    Text,
+}
+
+/// An immutable graph snapshot.
+pub struct Graph {
+    storage: Storage,
+    version: u64,
+    section_offsets: [usize; 7],
+}
+
+impl Edge {
+    pub fn new(channel: &GraphChannel, payer: Side) -> Self {
+        let policy =
+            channel.policies[payer.index()].unwrap_or(ChannelPolicy { max_htlc_count: 0, ..Default::default() });
+        Self {
+            scid: channel.scid.0,
+            amounts: [policy.base_fee_msat, policy.min_htlc_msat, policy.max_htlc_msat, policy.max_in_flight_msat]
+                .map(|amount| amount.0),
+            fee_rate_ppm: policy.fee_rate_ppm,
+            upfront_fee_ppm: policy.upfront_fee_ppm,
+            cltv_expiry_delta: policy.cltv_expiry_delta.into(),
+            max_htlc_count: policy.max_htlc_count.into(),
+        }
+    }
+
+    pub fn to_policy(self) -> ChannelPolicy {
+        let [base_fee_msat, min_htlc_msat, max_htlc_msat, max_in_flight_msat] = self.amounts.map(Msat);
+        ChannelPolicy {
+            base_fee_msat,
+            fee_rate_ppm: self.fee_rate_ppm,
+            upfront_fee_ppm: self.upfront_fee_ppm,
+            cltv_expiry_delta: self.cltv_expiry_delta as u16,
+            max_htlc_count: self.max_htlc_count as u16,
+            min_htlc_msat,
+            max_htlc_msat,
+            max_in_flight_msat,
+        }
+    }
+}
+
+impl EdgeCost {
+    fn new(channel: &GraphChannel, payer: Side, neighbor: u32) -> Self {
+        let policy = Edge::new(channel, payer).to_policy();
+        let max_amount = policy.max_htlc_msat.min(policy.max_in_flight_msat).min(channel.capacity);
+        Self {
+            neighbor,
+            fixed_cost: policy.base_fee_msat.0 as f32 + EXPIRY_COST_MSAT * f32::from(policy.cltv_expiry_delta),
+            fee_rate: policy.fee_rate_ppm as f32 / 1e6,
+            min_amount: policy.min_htlc_msat.0 as f32,
+            max_amount: if policy.max_htlc_count == 0 { 0.0 } else { max_amount.0 as f32 },
+        }
+    }
+}
+
+impl OwnedAdjacency {
+    /// Appends `channel` to the list of its node on `side`.
+    pub fn push_channel(&mut self, channel: &GraphChannel, side: Side, neighbor: u32) {
+        self.edges.push(Edge::new(channel, side));
+        self.outgoing.push(EdgeCost::new(channel, side, neighbor));
+        self.incoming.push(EdgeCost::new(channel, side.opposite(), neighbor));
+    }
+}
+
+impl Default for Graph {
+    fn default() -> Self {
+        Self::from_snapshot(&GraphSnapshot::default())
+    }
+}
+
+impl Graph {
+    pub fn from_snapshot(snapshot: &GraphSnapshot) -> Self {
+        let mut announcements = std::collections::BTreeMap::new();
+        announcements.extend(snapshot.channels.iter().flat_map(|channel| channel.nodes).map(|node_id| (node_id, None)));
+        announcements.extend(snapshot.nodes.iter().map(|node| (node.node_id, Some(node))));
+        let node_ids: Vec<NodeId> = announcements.keys().copied().collect();
+
+        let mut adjacencies = vec![OwnedAdjacency::default(); node_ids.len()];
+        let mut channels = Vec::with_capacity(snapshot.channels.len());
+        for channel in &snapshot.channels {
+            let nodes = channel.nodes.map(|node_id| node_ids.partition_point(|other| *other < node_id) as u32);
+            channels.push(ChannelEntry { scid: channel.scid.0, nodes });
+            for side in Side::BOTH {
+                adjacencies[nodes[side.index()] as usize].push_channel(channel, side, nodes[side.opposite().index()]);
+            }
+        }
+        channels.sort_unstable_by_key(|channel| channel.scid);
+
+        let (mut nodes, mut merged, mut text) = (Vec::new(), OwnedAdjacency::default(), Vec::<u8>::new());
+        for ((node_id, announcement), adjacency) in announcements.into_iter().zip(adjacencies) {
+            let (alias, address) = announcement.map_or(("", ""), |node| (node.alias.as_str(), node.address.as_str()));
+            let edge_start = merged.edges.len() as u32;
+            merged.edges.extend(adjacency.edges);
+            merged.outgoing.extend(adjacency.outgoing);
+            merged.incoming.extend(adjacency.incoming);
+            nodes.push(NodeEntry {
+                node_id: node_id.0,
+                onion_key: announcement.map_or([0; 32], |node| node.onion_key.0),
+                edge_range: [edge_start, merged.edges.len() as u32],
+                text_offsets: ["", alias, address].map(|part| {
+                    text.extend(part.as_bytes());
+                    text.len() as u32
+                }),
+                is_announced: announcement.is_some().into(),
+            });
+        }
+        text.resize(text.len().next_multiple_of(8), 0);
+        let header = Header {
+            format_tag: FORMAT_TAG,
+            version: snapshot.version,
+            node_count: nodes.len() as u32,
+            channel_count: channels.len() as u32,
+            text_length: text.len() as u64,
+        };
+        let sections = [
+            bytemuck::bytes_of(&header),
+            cast_slice(&nodes),
+            cast_slice(&channels),
+            cast_slice(&merged.edges),
+            cast_slice(&merged.outgoing),
+            cast_slice(&merged.incoming),
+            &text,
+        ];
+        let words = sections.concat().chunks_exact(8).map(bytemuck::pod_read_unaligned).collect();
+        Self::from_storage(Storage::Owned(words)).expect("the sections match the header")
+    }
+
+    /// Replaces the file by a rename, so that processes that map the old one are not affected.
+    pub fn write_file(&self, path: impl AsRef<Path>) -> io::Result<()> {
+        let temporary_path = path.as_ref().with_extension("tmp");
+        fs::write(&temporary_path, self.storage.as_bytes())?;
+        fs::File::open(&temporary_path)?.sync_all()?;
+        fs::rename(temporary_path, path)
+    }
+
+    #[allow(unsafe_code)]
+    pub fn open_file(path: impl AsRef<Path>) -> io::Result<Self> {
+        // SAFETY: `write_file` never modifies a file in place, so the mapped bytes do not change.
+        let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(&path)?)? };
+        Self::from_storage(Storage::Mapped(mapping)).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, format!("{} is not a graph file", path.as_ref().display()))
+        })
+    }
+
+    fn from_storage(storage: Storage) -> Option<Self> {
+        let header: Header = bytemuck::pod_read_unaligned(storage.as_bytes().get(..size_of::<Header>())?);
+        let edge_count = 2 * header.channel_count as usize;
+        let lengths = [
+            size_of::<Header>(),
+            header.node_count as usize * size_of::<NodeEntry>(),
+            header.channel_count as usize * size_of::<ChannelEntry>(),
+            edge_count * size_of::<Edge>(),
+            edge_count * size_of::<EdgeCost>(),
+            edge_count * size_of::<EdgeCost>(),
+            header.text_length as usize,
+        ];
+        let mut offset = 0usize;
+        let section_offsets = lengths.map(|length| {
+            offset = offset.saturating_add(length);
+            offset
+        });
+        let is_valid = header.format_tag == FORMAT_TAG && offset == storage.as_bytes().len();
+        is_valid.then_some(Self { storage, version: header.version, section_offsets })
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    fn get_section<T: Pod>(&self, section: Section) -> &[T] {
+        let index = section as usize;
+        cast_slice(&self.storage.as_bytes()[self.section_offsets[index]..self.section_offsets[index + 1]])
+    }
+
+    fn nodes(&self) -> &[NodeEntry] {
+        self.get_section(Section::Nodes)
+    }
+
+    pub(crate) fn node_count(&self) -> u32 {
+        self.nodes().len() as u32
+    }
+
+    pub(crate) fn find_node_index(&self, node_id: &NodeId) -> Option<u32> {
+        self.nodes().binary_search_by(|node| node.node_id.cmp(&node_id.0)).ok().map(|index| index as u32)
+    }
+
+    pub(crate) fn find_channel_nodes(&self, scid: u64) -> Option<[u32; 2]> {
+        let channels: &[ChannelEntry] = self.get_section(Section::Channels);
+        channels.binary_search_by_key(&scid, |channel| channel.scid).ok().map(|index| channels[index].nodes)
+    }
+
+    pub(crate) fn get_keys(&self, node_index: u32) -> (NodeId, Option<OnionKey>) {
+        let node = &self.nodes()[node_index as usize];
+        (NodeId(node.node_id), (node.is_announced != 0).then_some(OnionKey(node.onion_key)))
+    }
+
+    pub(crate) fn get_announcement(&self, node_index: u32) -> Option<GraphNode> {
+        let offsets = self.nodes().get(node_index as usize)?.text_offsets.map(|offset| offset as usize);
+        let [alias, address] = [0, 1].map(|index| {
+            String::from_utf8_lossy(&self.get_section(Section::Text)[offsets[index]..offsets[index + 1]]).into_owned()
+        });
+        let (node_id, onion_key) = self.get_keys(node_index);
+        Some(GraphNode { node_id, onion_key: onion_key?, alias, address })
+    }
+
+    pub(crate) fn get_adjacency(&self, node_index: u32) -> Adjacency<'_> {
+        let Some(node) = self.nodes().get(node_index as usize) else { return Adjacency::default() };
+        let range = node.edge_range[0] as usize..node.edge_range[1] as usize;
+        Adjacency {
+            edges: &self.get_section(Section::Edges)[range.clone()],
+            outgoing: &self.get_section(Section::OutgoingCosts)[range.clone()],
+            incoming: &self.get_section(Section::IncomingCosts)[range],
+        }
+    }
+}
+
+impl Storage {
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Owned(words) => cast_slice(words),
+            Self::Mapped(mapping) => mapping,
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! Carries the result of an HTLC to its other half. Fulfills and failures travel upstream, and payment downstream.
+
+use sablewire_admission::{Resolution, Settlement};
+use sablewire_proto::{
+    Msat, Preimage, Scid,
+    onion::{FailureCode, FailurePacket},
+    wire::{PeerMessage, RemovalKind},
+};
+
+use crate::{
+    Output, Switch,
+    api::{ForwardEvent, ForwardStatus, InvoiceStatus},
+    htlc::{HtlcKey, IncomingState, OutgoingHtlc, Role, Source},
+    timers::Deadline,
+    wal::Event,
+};
+
+/// A removal waits at most this fraction of the time to the HTLC's expiry, so that the settles of a whole route arrive
+/// before the receiver has to register.
+const REMOVAL_DELAY_DIVISOR: u64 = 20;
+
+/// Why the payee can no longer claim an outgoing HTLC.
+pub(crate) enum FailureCause {
+    Released(FailurePacket),
+    Expired,
+}
+
+impl Switch {
+    /// Handles the payee's preimage for an outgoing HTLC.
+    pub(crate) fn fulfill_outgoing(&mut self, key: HtlcKey, preimage: Preimage) {
+        let link = self.state.link(key.scid);
+        let Some(outgoing) = link.outgoing.get(&key.id).filter(|outgoing| !link.is_unclaimable(outgoing)) else {
+            return;
+        };
+        let source = outgoing.source;
+        self.free_slot(key, true);
+        match source {
+            Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, preimage),
+            Source::Payment { payment_index } => {
+                self.settle_outgoing(key, preimage);
+                self.settle_payment(payment_index, preimage);
+            }
+            Source::Unmatched => self.register_outgoing_preimage(key, preimage),
+            Source::Resolved => {}
+        }
+    }
+
+    /// Reveals the preimage to the payer of a pending incoming HTLC. A failed one ignores it.
+    pub(crate) fn fulfill_incoming(&mut self, key: HtlcKey, preimage: Preimage) {
+        let link = self.state.link(key.scid);
+        let Some(incoming) = link.incoming.get(&key.id).filter(|incoming| incoming.is_pending()) else { return };
+        let message = PeerMessage::Fulfill { scid: key.scid, id: key.id, preimage };
+        // A forwarded add was durable before its successor was sent, and the payee repeats a forgotten preimage.
+        if matches!(incoming.role, Role::Forward(_)) && incoming.secret.is_some() && link.is_active() {
+            self.outbox.push_immediate(Output::Message { peer: link.peer(), message });
+        } else {
+            self.send_message(message);
+        }
+        self.state.update_incoming(key, |incoming| incoming.state = IncomingState::Fulfilled(preimage));
+        self.schedule_registration(key);
+    }
+
+    /// Counts an incoming HTLC as paid, by a settle or a timely registration, and pays its outgoing HTLC.
+    pub(crate) fn credit_incoming(&mut self, key: HtlcKey, preimage: Preimage) {
+        let Some(incoming) = self.state.get_incoming(key) else { return };
+        let (amount, is_failed) = (incoming.htlc.amount, matches!(incoming.state, IncomingState::Failed(_)));
+        match incoming.role {
+            _ if matches!(incoming.state, IncomingState::Owed(_)) => return,
+            Role::Receive { invoice_index } => {
+                self.state.totals.received_msat += amount;
+                self.resolve_invoice(invoice_index, InvoiceStatus::Settled);
+            }
+            Role::Forward(outgoing_key) => {
+                let outgoing_amount = self.state.get_outgoing(outgoing_key).map(|outgoing| outgoing.htlc.amount);
+                let fee = amount - outgoing_amount.unwrap_or_default();
+                self.state.totals.success_fee_earned_msat += fee;
+                self.state.totals.settled_forward_count += 1;
+                self.log_forward(key, ForwardStatus::Settled, |event| {
+                    event.success_fee_msat = fee;
+                    // A settle overrides a release, whose event has already reported the upfront fee.
+                    if is_failed {
+                        event.upfront_fee_msat = Msat::ZERO;
+                    }
+                });
+                self.free_slot(outgoing_key, true);
+                self.observe_settlement(key, outgoing_key, true);
+                self.settle_outgoing(outgoing_key, preimage);
+            }
+            // The payer missed the release, and another payment with the same hash was registered.
+            Role::Refused => self.state.totals.success_fee_earned_msat += amount,
+            Role::Unmatched { .. } => {}
+        }
+        self.state.update_incoming(key, |incoming| incoming.state = IncomingState::Owed(preimage));
+    }
+
+    /// Decides to pay an outgoing HTLC, even one that is released or expired.
+    pub(crate) fn settle_outgoing(&mut self, key: HtlcKey, preimage: Preimage) {
+        self.state.update_outgoing(key, |outgoing| {
+            outgoing.settle_preimage = Some(preimage);
+            if outgoing.source != Source::Unmatched {
+                outgoing.source = Source::Resolved;
+            }
+        });
+        self.schedule_removal(key);
+    }
+
+    /// Handles a release of an outgoing HTLC, or the ledger's statement that it expired.
+    pub(crate) fn fail_outgoing(&mut self, key: HtlcKey, cause: FailureCause) {
+        let Some(outgoing) = self.state.get_outgoing(key) else { return };
+        let (source, is_fresh, is_restored) = (outgoing.source, outgoing.is_fresh, outgoing.grant.is_none());
+        self.free_slot(key, false);
+        match source {
+            Source::Forward(incoming_key) if is_restored => self.query_before_failing(incoming_key),
+            Source::Forward(incoming_key) => self.fail_forward(incoming_key, cause),
+            Source::Payment { payment_index } => {
+                self.state.update_outgoing(key, |outgoing| outgoing.source = Source::Resolved);
+                // A stale disk may have lost a later attempt.
+                if self.state.has_lost_data && !is_fresh {
+                    self.mark_payment_lost(payment_index);
+                } else {
+                    self.fail_attempt(payment_index, cause);
+                }
+            }
+            Source::Resolved | Source::Unmatched => {}
+        }
+        self.schedule_removal(key);
+    }
+
+    fn fail_forward(&mut self, key: HtlcKey, cause: FailureCause) {
+        let Some(incoming) = self.state.get_incoming(key).filter(|incoming| incoming.is_pending()) else { return };
+        let (secret, is_late) = (incoming.secret, self.tick() >= incoming.htlc.lock.expiry);
+        self.state.totals.failed_forward_count += 1;
+        self.state.totals.late_failure_count += u64::from(is_late);
+        self.log_forward(key, ForwardStatus::Failed, |_| {});
+        match (cause, secret) {
+            (FailureCause::Released(packet), Some(secret)) => self.fail_incoming(key, packet.add_layer(&secret)),
+            _ => self.fail_incoming_with_code(key, FailureCode::Expired),
+        }
+    }
+
+    pub(crate) fn fail_incoming_with_code(&mut self, key: HtlcKey, code: FailureCode) {
+        let secret = self.state.get_incoming(key).and_then(|incoming| incoming.secret);
+        self.fail_incoming(
+            key,
+            secret.map_or_else(FailurePacket::unauthenticated, |secret| FailurePacket::new(&secret, code)),
+        );
+    }
+
+    /// Fails a pending incoming HTLC. One whose preimage is known is never failed.
+    pub(crate) fn fail_incoming(&mut self, key: HtlcKey, packet: FailurePacket) {
+        if self.state.get_incoming(key).is_some_and(|incoming| incoming.is_pending()) {
+            self.state.update_incoming(key, |incoming| incoming.state = IncomingState::Failed(packet));
+            self.resume_incoming(key);
+        }
+    }
+
+    /// Drops an incoming HTLC that has left the proof, or whose result on a closing channel is final.
+    pub(crate) fn remove_incoming(&mut self, key: HtlcKey) {
+        self.cancel_registration(key);
+        let Some(incoming) = self.state.replace_incoming(key, None) else { return };
+        self.state.totals.incoming_removed_count += 1;
+        match incoming.role {
+            Role::Unmatched { .. } => {
+                self.unmatched_htlcs.remove(&key);
+            }
+            _ if matches!(incoming.state, IncomingState::Owed(_)) => {}
+            Role::Receive { invoice_index } => self.resolve_invoice(invoice_index, InvoiceStatus::Cancelled),
+            Role::Forward(outgoing_key) => {
+                self.observe_settlement(key, outgoing_key, false);
+                self.state.update_outgoing(outgoing_key, |outgoing| outgoing.source = Source::Resolved);
+                self.schedule_removal(outgoing_key);
+            }
+            Role::Refused => {}
+        }
+    }
+
+    pub(crate) fn remove_outgoing(&mut self, key: HtlcKey) -> Option<Box<OutgoingHtlc>> {
+        let outgoing = self.state.replace_outgoing(key, None)?;
+        self.timers.by_tick.remove(&(outgoing.htlc.lock.expiry, Deadline::QueryOutgoing(key)));
+        Some(outgoing)
+    }
+
+    /// Stages the removal of an outgoing HTLC if its result is final.
+    pub(crate) fn schedule_removal(&mut self, key: HtlcKey) {
+        let link = self.state.link(key.scid);
+        let Some(outgoing) = link.outgoing.get(&key.id) else { return };
+        let expiry = outgoing.htlc.lock.expiry;
+        let stall_end = expiry.saturating_add(self.config.max_stall_ticks);
+        let kind = match outgoing.settle_preimage {
+            Some(preimage) => RemovalKind::Settled(preimage),
+            None if !link.is_unclaimable(outgoing) => return,
+            None if self.may_be_settled_upstream(outgoing) && self.tick() < stall_end => {
+                self.timers.by_tick.insert((stall_end, Deadline::OutgoingStalled(key)));
+                return;
+            }
+            None if outgoing.statement.is_some() => RemovalKind::Expired,
+            None => RemovalKind::Released,
+        };
+        if link.is_frozen() {
+            // On a closing channel only a registration can pay the peer.
+            if let RemovalKind::Settled(preimage) = kind {
+                self.register_outgoing_preimage(key, preimage);
+            }
+            self.remove_outgoing(key);
+        } else if link.is_active() {
+            let max_delay_ms = self.ledger.clock.to_ms(expiry.ticks_since(self.tick())) / REMOVAL_DELAY_DIVISOR;
+            let is_late = outgoing
+                .fulfilled_at
+                .is_some_and(|time| self.now.ms_since(time) >= self.config.registration_timeout_ms / 2);
+            self.stage_removal(key, kind, if is_late { 0 } else { self.config.settle_delay_ms.min(max_delay_ms) });
+        }
+    }
+
+    /// Returns whether the preimage may have travelled upstream, so that a settle can still override the failure.
+    fn may_be_settled_upstream(&self, outgoing: &OutgoingHtlc) -> bool {
+        match outgoing.source {
+            Source::Forward(_) => outgoing.fulfilled_at.is_some() || !outgoing.is_fresh,
+            Source::Unmatched => self.has_unconfirmed_links(),
+            Source::Payment { .. } | Source::Resolved => false,
+        }
+    }
+
+    /// Repeats the messages and restores the timers that a link's HTLCs need after a restart, a reconnection or a close.
+    pub(crate) fn resume_htlcs(&mut self, scid: Scid) {
+        for key in self.state.list_incoming_keys(scid) {
+            if self.state.get_incoming(key).is_some_and(|incoming| self.lacks_claimable_partner(incoming)) {
+                self.query_before_failing(key);
+            }
+            self.resume_incoming(key);
+        }
+        for key in self.state.list_outgoing_keys(scid) {
+            if let Some(outgoing) = self.state.get_outgoing(key) {
+                self.timers.by_tick.insert((outgoing.htlc.lock.expiry, Deadline::QueryOutgoing(key)));
+                self.schedule_removal(key);
+            }
+        }
+    }
+
+    /// Does what the state of an incoming HTLC requires next.
+    pub(crate) fn resume_incoming(&mut self, key: HtlcKey) {
+        let link = self.state.link_mut(key.scid);
+        let Some(incoming) = link.incoming.get(&key.id) else { return };
+        let (expiry, preimage) = (incoming.htlc.lock.expiry, incoming.preimage());
+        if let Role::Unmatched { .. } = incoming.role {
+            self.unmatched_htlcs.insert(key);
+        }
+        match incoming.state {
+            IncomingState::Pending if link.is_frozen() => {
+                self.timers.by_tick.insert((expiry, Deadline::QueryIncoming(key)));
+            }
+            IncomingState::Fulfilled(_) => self.schedule_registration(key),
+            _ if link.is_frozen() => self.remove_incoming(key),
+            IncomingState::Owed(_) => {
+                self.timers
+                    .by_tick
+                    .insert((expiry.saturating_add(self.config.max_stall_ticks), Deadline::IncomingStalled(key)));
+            }
+            IncomingState::Failed(_) if link.is_active() && !link.channel.incoming.release.body.contains(key.id) => {
+                link.staged.failed_ids.push(key.id);
+                self.outbox.request_flush(key.scid);
+            }
+            IncomingState::Pending | IncomingState::Lapsed(_) | IncomingState::Failed(_) => {}
+        }
+        if let Some(preimage) = preimage {
+            self.send_message(PeerMessage::Fulfill { scid: key.scid, id: key.id, preimage });
+        }
+    }
+
+    pub(crate) fn free_slot(&mut self, key: HtlcKey, is_fulfilled: bool) {
+        let link = self.state.link(key.scid);
+        let Some(outgoing) = link.outgoing.get(&key.id).filter(|outgoing| outgoing.holds_slot) else { return };
+        let now = self.now;
+        let resolution = Resolution {
+            now_ms: now.0,
+            hold_ms: now.ms_since(outgoing.added_at.max(self.resumed_at)),
+            is_fulfilled,
+            was_peer_offline: link.was_offline_since(outgoing.added_at, now),
+        };
+        if let Some(grant) = outgoing.grant.clone() {
+            self.log_event(Event::SlotFreed(grant, resolution));
+        }
+        self.state.update_outgoing(key, |outgoing| {
+            (outgoing.holds_slot, outgoing.fulfilled_at) = (false, is_fulfilled.then_some(now));
+        });
+    }
+
+    fn observe_settlement(&mut self, incoming_key: HtlcKey, outgoing_key: HtlcKey, is_paid: bool) {
+        if let Some(OutgoingHtlc { grant: Some(grant), fulfilled_at: Some(fulfilled_at), .. }) =
+            self.state.get_outgoing(outgoing_key)
+        {
+            let settlement = Settlement {
+                now_ms: self.now.0,
+                delay_ms: self.now.ms_since(self.resumed_at.max(*fulfilled_at)),
+                is_paid,
+                was_peer_offline: self.state.link(incoming_key.scid).was_offline_since(*fulfilled_at, self.now),
+            };
+            self.log_event(Event::SettlementObserved(grant.clone(), settlement));
+        }
+    }
+
+    /// Adds a finished forward to the history. `complete` sets the fields that depend on `status`.
+    pub(crate) fn log_forward(
+        &mut self,
+        key: HtlcKey,
+        status: ForwardStatus,
+        complete: impl FnOnce(&mut ForwardEvent),
+    ) {
+        let Some(incoming) = self.state.get_incoming(key) else { return };
+        let outgoing_key = if let Role::Forward(outgoing_key) = incoming.role { Some(outgoing_key) } else { None };
+        let mut event = Box::new(ForwardEvent {
+            index: self.state.next_forward_index,
+            status,
+            received_at_ms: incoming.received_at,
+            resolved_at_ms: self.now,
+            incoming_scid: key.scid,
+            outgoing_scid: outgoing_key.map(|key| key.scid),
+            amount_msat: incoming.htlc.amount,
+            success_fee_msat: Msat::ZERO,
+            upfront_fee_msat: incoming.upfront_fee,
+            is_endorsed: incoming.is_endorsed,
+            bucket: outgoing_key.and_then(|key| Some(self.state.get_outgoing(key)?.grant.as_ref()?.bucket)),
+            refusal: None,
+        });
+        complete(&mut event);
+        self.log_event(Event::ForwardFinished(event));
+    }
+}

@@ -1,0 +1,97 @@
+//! The public-key work on peer messages. It needs no channel state, so any thread can do it.
+
+use std::sync::Arc;
+
+use sablewire_proto::{
+    NodeId, Scid,
+    crypto::{Keyring, Signable},
+    onion::PeeledOnion,
+    proof::MAX_STATEMENT_LOCK_COUNT,
+    wire::{MAX_UPDATE_ADD_COUNT, MAX_UPDATE_STATEMENT_COUNT, PeerMessage, Update},
+};
+
+#[derive(Clone)]
+pub struct MessageCodec {
+    keyring: Arc<dyn Keyring>,
+    network_id: NodeId,
+}
+
+/// A message whose signatures are the peer's and the ledger's. A `Reestablish` is verified only if the switch needs it.
+#[derive(Clone, Debug)]
+pub struct VerifiedMessage {
+    pub(crate) peer: NodeId,
+    pub(crate) message: PeerMessage,
+    /// One entry for each add of an update; `None` for an invalid onion.
+    pub(crate) onions: Vec<Option<PeeledOnion>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    #[error("a message for channel {0} has an invalid signature")]
+    InvalidSignature(Scid),
+    #[error("an update for channel {0} has too many adds or statements, or not one onion for each add")]
+    InvalidUpdateSize(Scid),
+}
+
+impl VerifiedMessage {
+    pub fn message(&self) -> &PeerMessage {
+        &self.message
+    }
+}
+
+impl MessageCodec {
+    pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId) -> Self {
+        Self { keyring, network_id }
+    }
+
+    /// Verifies the signatures of a message from `peer` and peels its onions. On an error, drop the connection.
+    pub fn verify(&self, peer: NodeId, message: PeerMessage) -> Result<VerifiedMessage, VerifyError> {
+        let (keyring, network_id) = (&*self.keyring, &self.network_id);
+        let is_signed = match &message {
+            PeerMessage::Update(update) if !has_valid_size(update) => {
+                return Err(VerifyError::InvalidUpdateSize(message.scid()));
+            }
+            PeerMessage::Update(update) => {
+                update.delta.header.is_signed_by(&peer, keyring, network_id)
+                    && update.statements.iter().all(|statement| statement.is_signed_by(network_id, keyring, network_id))
+            }
+            PeerMessage::Release { release, .. } => release.is_signed_by(&peer, keyring, network_id),
+            PeerMessage::CloseSigned(agreement) => agreement.is_signed_by(&peer, keyring, network_id),
+            _ => true,
+        };
+        if !is_signed {
+            return Err(VerifyError::InvalidSignature(message.scid()));
+        }
+        let onions = match &message {
+            PeerMessage::Update(update) => std::iter::zip(&update.delta.adds, &update.routing)
+                .map(|(add, routing)| routing.onion.peel(keyring, &add.htlc.lock.payment_hash))
+                .collect(),
+            _ => Vec::new(),
+        };
+        Ok(VerifiedMessage { peer, message, onions })
+    }
+
+    /// Adds this node's signature to an outgoing message.
+    pub fn sign(&self, message: &mut PeerMessage) {
+        let (keyring, network_id) = (&*self.keyring, &self.network_id);
+        match message {
+            PeerMessage::Update(update) => {
+                update.delta.header.signature = update.delta.header.body.compute_signature(keyring, network_id);
+            }
+            PeerMessage::Release { release, .. } => {
+                release.signature = release.body.compute_signature(keyring, network_id)
+            }
+            PeerMessage::CloseSigned(agreement) => {
+                agreement.signature = agreement.body.compute_signature(keyring, network_id);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn has_valid_size(update: &Update) -> bool {
+    update.delta.adds.len() <= MAX_UPDATE_ADD_COUNT
+        && update.routing.len() == update.delta.adds.len()
+        && update.statements.len() <= MAX_UPDATE_STATEMENT_COUNT
+        && update.statements.iter().all(|statement| statement.body.locks.len() <= MAX_STATEMENT_LOCK_COUNT)
+}

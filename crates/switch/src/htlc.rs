@@ -1,0 +1,143 @@
+//! What a node knows about each pending HTLC beyond the proof that contains it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::Grant;
+use sablewire_proto::{
+    HtlcId, Msat, Preimage, Scid, Timestamp,
+    onion::{FailurePacket, HopSecret},
+    proof::{ExpiryStatement, HashLock, Htlc, Signed},
+    wire::AddRouting,
+};
+
+/// Identifies an HTLC among the incoming ones, or among the outgoing ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HtlcKey {
+    pub scid: Scid,
+    pub id: HtlcId,
+}
+
+/// An outgoing HTLC before admission.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Offer {
+    pub scid: Scid,
+    pub amount: Msat,
+    pub lock: HashLock,
+    pub upfront_fee: Msat,
+    pub routing: AddRouting,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Role {
+    /// The HTLC has no successor: it was refused, or is about to be examined.
+    Refused,
+    Forward(HtlcKey),
+    Receive {
+        invoice_index: u64,
+    },
+    /// A stale disk may have lost the outgoing HTLC. `offer` is `None` if it lost the onion too.
+    Unmatched {
+        offer: Option<Box<Offer>>,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum IncomingState {
+    Pending,
+    Fulfilled(Preimage),
+    /// Fulfilled, but too late to register. Only the payer's settle can still pay it.
+    Lapsed(Preimage),
+    /// The preimage was registered in time, so the HTLC counts as paid.
+    Owed(Preimage),
+    Failed(FailurePacket),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IncomingHtlc {
+    pub htlc: Htlc,
+    pub role: Role,
+    pub state: IncomingState,
+    pub secret: Option<HopSecret>,
+    pub received_at: Timestamp,
+    /// The part of the upfront fee that this node keeps.
+    pub upfront_fee: Msat,
+    pub is_endorsed: bool,
+    #[borsh(skip)]
+    pub register_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Source {
+    Forward(HtlcKey),
+    Payment {
+        payment_index: u64,
+    },
+    /// The incoming HTLC or the attempt is resolved.
+    Resolved,
+    /// A stale disk lost the incoming HTLC or the payment.
+    Unmatched,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutgoingHtlc {
+    pub htlc: Htlc,
+    pub source: Source,
+    /// `None` for an HTLC that was restored from the peer.
+    pub grant: Option<Grant>,
+    pub holds_slot: bool,
+    pub added_at: Timestamp,
+    pub fulfilled_at: Option<Timestamp>,
+    /// Set once this node has decided to pay.
+    pub settle_preimage: Option<Preimage>,
+    /// Set once the ledger has stated that the HTLC expired. It is requested again after a restart.
+    #[borsh(skip)]
+    pub statement: Option<Arc<Signed<ExpiryStatement>>>,
+    /// The HTLC was added since the last start. Otherwise a relayed fulfill may have been forgotten.
+    #[borsh(skip)]
+    pub is_fresh: bool,
+}
+
+impl IncomingHtlc {
+    pub fn new(htlc: Htlc, role: Role, received_at: Timestamp) -> Self {
+        Self {
+            htlc,
+            role,
+            state: IncomingState::Pending,
+            secret: None,
+            received_at,
+            upfront_fee: Msat::ZERO,
+            is_endorsed: false,
+            register_at: None,
+        }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self.state, IncomingState::Pending)
+    }
+
+    pub fn preimage(&self) -> Option<Preimage> {
+        match self.state {
+            IncomingState::Fulfilled(preimage) | IncomingState::Lapsed(preimage) | IncomingState::Owed(preimage) => {
+                Some(preimage)
+            }
+            IncomingState::Pending | IncomingState::Failed(_) => None,
+        }
+    }
+}
+
+impl OutgoingHtlc {
+    pub fn new(htlc: Htlc, source: Source, grant: Option<Grant>, added_at: Timestamp) -> Self {
+        Self {
+            htlc,
+            source,
+            grant,
+            holds_slot: true,
+            added_at,
+            fulfilled_at: None,
+            settle_preimage: None,
+            statement: None,
+            is_fresh: source != Source::Unmatched,
+        }
+    }
+}

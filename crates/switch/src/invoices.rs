@@ -1,0 +1,230 @@
+//! Receiving payments.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::Rng;
+use sablewire_proto::{
+    MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage,
+    invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
+    onion::FailureCode,
+    proof::Htlc,
+};
+
+use crate::{
+    Output, Switch,
+    api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceStatus, InvoiceView},
+    forward::MIN_EXPIRY_TICKS,
+    history::HistoryEntry,
+    htlc::{HtlcKey, Role},
+    timers::Timer,
+};
+
+const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
+/// How often a finished hold checks whether the ledger is reachable again.
+const HOLD_RETRY_MS: u64 = 100;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InvoiceEntry {
+    view: InvoiceView,
+    preimage: Option<Preimage>,
+    hold_action: HoldAction,
+    htlc_key: Option<HtlcKey>,
+}
+
+impl HistoryEntry for InvoiceEntry {
+    fn index(&self) -> u64 {
+        self.view.index
+    }
+
+    fn payment_hash(&self) -> PaymentHash {
+        self.view.invoice.payment_hash
+    }
+}
+
+impl Switch {
+    /// Creates an invoice. `Invoice::encode` turns the view's `invoice` into the text for the payer.
+    pub fn create_invoice(&mut self, request: InvoiceRequest) -> Result<InvoiceView, CommandError> {
+        let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash } = request;
+        let default_action = if payment_hash.is_some() { HoldAction::Wait } else { HoldAction::Settle };
+        let hold = hold.unwrap_or(Hold { duration_ms: 0, action: default_action });
+        if !(Msat(1)..=MAX_AMOUNT).contains(&amount_msat) {
+            return Err(CommandError::InvalidArgument(format!(
+                "amount_msat {amount_msat} is outside 1 to {MAX_AMOUNT}"
+            )));
+        }
+        if description.len() > MAX_DESCRIPTION_BYTES {
+            return Err(CommandError::InvalidArgument(InvoiceError::DescriptionTooLong(description.len()).to_string()));
+        }
+        if payment_hash.is_some() && hold.action == HoldAction::Settle {
+            return Err(CommandError::InvalidArgument(
+                "hold.action settle needs the preimage; omit payment_hash".into(),
+            ));
+        }
+        let own_preimage = Preimage(self.rng.random());
+        let (payment_hash, preimage) =
+            payment_hash.map_or((own_preimage.compute_hash(), Some(own_preimage)), |hash| (hash, None));
+        if self.state.invoices.find_by_hash(&payment_hash).is_some() {
+            return Err(CommandError::Conflict(format!("an invoice with payment_hash {payment_hash} exists")));
+        }
+        let (now, limit) = (self.now, self.config.history_limit);
+        self.state.invoices.evict(limit, |entry| match entry.view.status {
+            InvoiceStatus::Open => entry.view.invoice.expires_at_ms <= now,
+            InvoiceStatus::Accepted => false,
+            InvoiceStatus::Settled | InvoiceStatus::Cancelled => true,
+        });
+        if self.state.invoices.len() / 2 > limit {
+            return Err(CommandError::Unavailable(format!("open invoices exceed twice the history_limit of {limit}")));
+        }
+        let invoice = Invoice {
+            receiver: self.node_id,
+            payment_hash,
+            payment_secret: PaymentSecret(self.rng.random()),
+            amount_msat,
+            expires_at_ms: now.add_ms(expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
+            hold_ms: hold.duration_ms,
+            description,
+        };
+        let index = self.state.invoices.next_index();
+        let view =
+            InvoiceView { index, invoice, status: InvoiceStatus::Open, accepted_at_ms: None, resolved_at_ms: None };
+        self.state.invoices.insert(InvoiceEntry {
+            view: view.clone(),
+            preimage,
+            hold_action: hold.action,
+            htlc_key: None,
+        });
+        Ok(view)
+    }
+
+    /// Ends the hold of an accepted invoice. `preimage` is required if the invoice was created from a hash.
+    pub fn settle_invoice(
+        &mut self,
+        payment_hash: &PaymentHash,
+        preimage: Option<Preimage>,
+    ) -> Result<InvoiceView, CommandError> {
+        let entry = self.find_invoice_entry(payment_hash)?;
+        let preimage = preimage.or(entry.preimage).filter(|preimage| preimage.compute_hash() == *payment_hash);
+        let Some(preimage) = preimage else {
+            return Err(CommandError::InvalidArgument(format!("preimage is missing or does not match {payment_hash}")));
+        };
+        let view = entry.view.clone();
+        match (view.status, entry.htlc_key) {
+            (InvoiceStatus::Accepted, Some(key)) => self.reveal_preimage(view.index, key, preimage)?,
+            (InvoiceStatus::Settled, _) => {}
+            (status, _) => {
+                return Err(CommandError::Conflict(format!("invoice {payment_hash} is {status:?}, not Accepted")));
+            }
+        }
+        Ok(view)
+    }
+
+    /// Cancels an invoice whose preimage has not been revealed, and fails its HTLC.
+    pub fn cancel_invoice(&mut self, payment_hash: &PaymentHash) -> Result<InvoiceView, CommandError> {
+        let entry = self.find_invoice_entry(payment_hash)?;
+        let (index, htlc_key) = (entry.view.index, entry.htlc_key);
+        let is_revealed = htlc_key.and_then(|key| self.state.get_incoming(key)?.preimage()).is_some();
+        if is_revealed || entry.view.status == InvoiceStatus::Settled {
+            return Err(CommandError::Conflict(format!("invoice {payment_hash} is already fulfilled")));
+        }
+        self.reject_invoice(index, htlc_key);
+        Ok(self.find_invoice_entry(payment_hash)?.view.clone())
+    }
+
+    pub fn find_invoice(&self, payment_hash: &PaymentHash) -> Option<&InvoiceView> {
+        self.state.invoices.find_by_hash(payment_hash).map(|entry| &entry.view)
+    }
+
+    /// Returns the retained invoices from `start_index` on, oldest first.
+    pub fn list_invoices(&self, start_index: u64) -> impl DoubleEndedIterator<Item = &InvoiceView> {
+        self.state.invoices.iter_from(start_index).map(|entry| &entry.view)
+    }
+
+    fn find_invoice_entry(&self, payment_hash: &PaymentHash) -> Result<&InvoiceEntry, CommandError> {
+        let entry = self.state.invoices.find_by_hash(payment_hash);
+        entry.ok_or_else(|| CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
+    }
+
+    /// Matches the last hop's HTLC to an invoice. `payment_secret` is `None` if the HTLC contradicts its onion.
+    pub(crate) fn receive_htlc(&mut self, key: HtlcKey, htlc: Htlc, payment_secret: Option<PaymentSecret>) {
+        if let Err(error) = self.check_incoming_limits(self.state.link(key.scid)) {
+            return self.fail_incoming_with_code(key, error.failure_code());
+        }
+        let view = self.find_invoice(&htlc.lock.payment_hash).filter(|InvoiceView { status, invoice, .. }| {
+            *status == InvoiceStatus::Open
+                && Some(invoice.payment_secret) == payment_secret
+                && htlc.amount >= invoice.amount_msat
+                && self.now < invoice.expires_at_ms
+                && htlc.lock.expiry.ticks_since(self.tick()) >= MIN_EXPIRY_TICKS
+        });
+        let Some(entry) = view.map(|view| view.index).and_then(|index| self.state.invoices.get_mut(index)) else {
+            return self.fail_incoming_with_code(key, FailureCode::PaymentRejected);
+        };
+        (entry.view.status, entry.view.accepted_at_ms, entry.htlc_key) =
+            (InvoiceStatus::Accepted, Some(self.now), Some(key));
+        let invoice_index = entry.view.index;
+        self.timers.by_time.insert((self.now.add_ms(entry.view.invoice.hold_ms), Timer::EndHold { invoice_index }));
+        let update = Output::InvoiceUpdated(Box::new(entry.view.clone()));
+        // An application that decides the hold waits for this event.
+        if entry.hold_action == HoldAction::Wait {
+            self.outbox.push_durable(update);
+        } else {
+            self.outbox.push_notification(update);
+        }
+        self.state.update_incoming(key, |incoming| incoming.role = Role::Receive { invoice_index });
+    }
+
+    pub(crate) fn end_hold(&mut self, invoice_index: u64) {
+        let entry = self.state.invoices.get(invoice_index).filter(|entry| entry.view.status == InvoiceStatus::Accepted);
+        match entry.map(|entry| (entry.hold_action, entry.htlc_key, entry.preimage)) {
+            Some((HoldAction::Settle, Some(key), Some(preimage))) => {
+                if let Err(CommandError::Unavailable(_)) = self.reveal_preimage(invoice_index, key, preimage) {
+                    self.timers.by_time.insert((self.now.add_ms(HOLD_RETRY_MS), Timer::EndHold { invoice_index }));
+                }
+            }
+            Some((HoldAction::Fail, htlc_key, _)) => self.reject_invoice(invoice_index, htlc_key),
+            _ => {}
+        }
+    }
+
+    /// Fulfills the HTLC unless it is too late to register the preimage, which the payer would then get for free.
+    fn reveal_preimage(&mut self, invoice_index: u64, key: HtlcKey, preimage: Preimage) -> Result<(), CommandError> {
+        let Some(incoming) = self.state.get_incoming(key).filter(|incoming| incoming.is_pending()) else {
+            return Ok(());
+        };
+        let expiry = incoming.htlc.lock.expiry;
+        if !self.ledger.is_fresh(self.now) {
+            return Err(CommandError::Unavailable("the ledger is unreachable".into()));
+        }
+        if expiry.ticks_since(self.tick()) < MIN_EXPIRY_TICKS - 1 {
+            self.reject_invoice(invoice_index, Some(key));
+            return Err(CommandError::Conflict(format!("the HTLC expires at tick {expiry}, too soon to be claimed")));
+        }
+        self.fulfill_incoming(key, preimage);
+        Ok(())
+    }
+
+    fn reject_invoice(&mut self, invoice_index: u64, htlc_key: Option<HtlcKey>) {
+        if htlc_key.and_then(|key| self.state.get_incoming(key)?.preimage()).is_none() {
+            self.resolve_invoice(invoice_index, InvoiceStatus::Cancelled);
+            htlc_key.into_iter().for_each(|key| self.fail_incoming_with_code(key, FailureCode::PaymentRejected));
+        }
+    }
+
+    pub(crate) fn resolve_invoice(&mut self, invoice_index: u64, status: InvoiceStatus) {
+        if self.state.invoices.get(invoice_index).is_some_and(|entry| entry.view.status != status)
+            && let Some(entry) = self.state.invoices.get_mut(invoice_index)
+        {
+            (entry.view.status, entry.view.resolved_at_ms) = (status, Some(self.now));
+            self.outbox.push_notification(Output::InvoiceUpdated(Box::new(entry.view.clone())));
+        }
+    }
+
+    pub(crate) fn resume_invoices(&mut self) {
+        self.state.invoices.rebuild_index();
+        for view in self.state.invoices.iter_from(0).map(|entry| &entry.view) {
+            if let (InvoiceStatus::Accepted, Some(accepted_at)) = (view.status, view.accepted_at_ms) {
+                let timer = Timer::EndHold { invoice_index: view.index };
+                self.timers.by_time.insert((accepted_at.add_ms(view.invoice.hold_ms), timer));
+            }
+        }
+    }
+}

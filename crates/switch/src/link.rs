@@ -1,0 +1,239 @@
+//! A channel together with this node's records about it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Side, Tick, Timestamp,
+    channel::Channel,
+    graph::ChannelPolicy,
+    ledger::{ChannelRecord, ChannelStatus, CloseReason},
+    wire::{Add, AddRouting, RemovalKind},
+};
+
+use crate::htlc::{IncomingHtlc, IncomingState, OutgoingHtlc};
+
+/// A peer with this many unacknowledged updates receives no new HTLCs.
+const MAX_UNACKNOWLEDGED_UPDATE_COUNT: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum CloseProgress {
+    NotStarted,
+    /// This node adds no more HTLCs. The initiator submits the agreement.
+    Shutdown {
+        is_initiator: bool,
+    },
+    /// This node has signed the payouts, so the balances must not change.
+    Agreed {
+        is_initiator: bool,
+    },
+    /// The operator asked for a force-close, which waits until the disk is known not to be stale.
+    ForceRequested {
+        requested_at: Timestamp,
+    },
+    Forced(CloseReason),
+}
+
+/// The durable, rarely changing part of a link.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkInfo {
+    pub record: ChannelRecord,
+    pub side: Side,
+    pub policy: ChannelPolicy,
+    pub is_policy_published: bool,
+    /// Senders may use the previous fees and expiry delta until the given time.
+    pub previous_policy: Option<(ChannelPolicy, Timestamp)>,
+    pub close: CloseProgress,
+    pub rebuilt_at: Option<Tick>,
+    /// Another channel proved the disk stale, and this one's peer has not been heard since.
+    pub may_be_stale: bool,
+    pub peak_usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Usage {
+    pub htlc_count: u32,
+    pub amount: Msat,
+}
+
+/// Sums over a link's HTLCs, which `State` keeps current.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Counters {
+    /// HTLCs that hold a slot.
+    pub outgoing: Usage,
+    pub incoming: Usage,
+    /// Incoming HTLCs that are fulfilled and await their settle.
+    pub unsettled: Usage,
+    /// Incoming HTLCs whose settle did not arrive within the registration timeout.
+    pub overdue: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Session {
+    #[default]
+    Inactive,
+    /// This node has sent its `Reestablish` and awaits the peer's.
+    Reestablishing,
+    /// Updates through `retransmitted_sequence` were signed before this connection.
+    Active { retransmitted_sequence: u64 },
+}
+
+/// Changes that the next proof or release will contain.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Staged {
+    pub adds: Vec<Add>,
+    pub routing: Vec<AddRouting>,
+    /// The amounts and upfront fees of `adds`.
+    pub added_amount: Msat,
+    pub removals: BTreeMap<HtlcId, RemovalKind>,
+    pub removal_deadline: Option<Timestamp>,
+    pub failed_ids: Vec<HtlcId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Liveness {
+    /// Every add is acknowledged.
+    #[default]
+    Idle,
+    Waiting {
+        ping_at: Timestamp,
+    },
+    Pinged {
+        timeout_at: Timestamp,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Link {
+    pub info: LinkInfo,
+    pub channel: Channel,
+    pub incoming: BTreeMap<HtlcId, Box<IncomingHtlc>>,
+    pub outgoing: BTreeMap<HtlcId, Box<OutgoingHtlc>>,
+    #[borsh(skip)]
+    pub counters: Counters,
+    #[borsh(skip)]
+    pub session: Session,
+    #[borsh(skip)]
+    pub staged: Staged,
+    #[borsh(skip)]
+    pub liveness: Liveness,
+    /// The channel has been reestablished since the last start, so its state is not stale.
+    #[borsh(skip)]
+    pub is_confirmed: bool,
+    #[borsh(skip)]
+    pub has_peer_shut_down: bool,
+    /// The end of the peer's last disconnection or timeout.
+    #[borsh(skip)]
+    pub responsive_since: Timestamp,
+}
+
+impl Usage {
+    pub fn add(&mut self, amount: Msat) {
+        self.htlc_count += 1;
+        self.amount += amount;
+    }
+
+    pub fn remove(&mut self, amount: Msat) {
+        self.htlc_count -= 1;
+        self.amount -= amount;
+    }
+}
+
+impl Counters {
+    /// Applies `change` to the sum that `incoming` belongs to.
+    pub fn count_incoming(&mut self, incoming: &IncomingHtlc, change: fn(&mut Usage, Msat)) {
+        let usage = match incoming.state {
+            IncomingState::Pending => &mut self.incoming,
+            IncomingState::Fulfilled(_) => &mut self.unsettled,
+            IncomingState::Lapsed(_) | IncomingState::Owed(_) => &mut self.overdue,
+            IncomingState::Failed(_) => return,
+        };
+        change(usage, incoming.htlc.amount);
+    }
+
+    pub fn count_outgoing(&mut self, outgoing: &OutgoingHtlc, change: fn(&mut Usage, Msat)) {
+        if outgoing.holds_slot {
+            change(&mut self.outgoing, outgoing.htlc.amount);
+        }
+    }
+}
+
+impl Link {
+    pub fn new(info: LinkInfo) -> Self {
+        Self {
+            channel: Channel::new(info.record.scid, info.side, info.record.deposits),
+            info,
+            incoming: BTreeMap::new(),
+            outgoing: BTreeMap::new(),
+            counters: Counters::default(),
+            session: Session::Inactive,
+            staged: Staged::default(),
+            liveness: Liveness::Idle,
+            is_confirmed: false,
+            has_peer_shut_down: false,
+            responsive_since: Timestamp(0),
+        }
+    }
+
+    pub fn peer(&self) -> NodeId {
+        self.info.record.nodes[self.info.side.opposite().index()]
+    }
+
+    pub fn peer_policy(&self) -> ChannelPolicy {
+        self.info.record.policies[self.info.side.opposite().index()].unwrap_or_default()
+    }
+
+    pub fn slot_limit(&self) -> u32 {
+        self.info.policy.max_htlc_count.min(MAX_SLOT_COUNT).into()
+    }
+
+    /// The channel accepts no more proofs or releases, and the ledger decides its HTLCs.
+    pub fn is_frozen(&self) -> bool {
+        self.info.record.status != ChannelStatus::Open || matches!(self.info.close, CloseProgress::Forced(_))
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.info.record.status == ChannelStatus::Open && self.info.close == CloseProgress::NotStarted
+    }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self.info.record.status, ChannelStatus::Closed { .. })
+    }
+
+    pub fn close_reason(&self) -> Option<CloseReason> {
+        match (self.info.record.status, self.info.close) {
+            (ChannelStatus::Closing { reason, .. } | ChannelStatus::Closed { reason, .. }, _)
+            | (_, CloseProgress::Forced(reason)) => Some(reason),
+            (_, CloseProgress::Shutdown { .. } | CloseProgress::Agreed { .. }) => Some(CloseReason::Cooperative),
+            (_, CloseProgress::ForceRequested { .. }) => Some(CloseReason::OperatorRequest),
+            (_, CloseProgress::NotStarted) => None,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        matches!(self.session, Session::Active { .. })
+    }
+
+    pub fn is_responsive(&self, now: Timestamp) -> bool {
+        self.is_active()
+            && !matches!(self.liveness, Liveness::Pinged { timeout_at } if timeout_at <= now)
+            && self.channel.unacknowledged_updates().len() < MAX_UNACKNOWLEDGED_UPDATE_COUNT
+    }
+
+    pub fn is_usable(&self, now: Timestamp) -> bool {
+        self.is_open() && self.is_responsive(now)
+    }
+
+    pub fn was_offline_since(&self, start: Timestamp, now: Timestamp) -> bool {
+        !self.is_responsive(now) || self.responsive_since > start
+    }
+
+    pub fn spendable_balance(&self) -> Msat {
+        self.channel.local_balance() - self.staged.added_amount
+    }
+
+    /// Returns whether the peer can no longer claim `outgoing`.
+    pub fn is_unclaimable(&self, outgoing: &OutgoingHtlc) -> bool {
+        outgoing.statement.is_some() || self.channel.outgoing.release.body.contains(outgoing.htlc.id)
+    }
+}

@@ -1,0 +1,209 @@
+//! The start of a channel's session on a new connection: retransmission, and rebuilding after a stale disk.
+
+use sablewire_proto::{
+    Msat, Scid,
+    channel::Channel,
+    onion::FailurePacket,
+    proof::{DirectionEvidence, Proof, Release},
+    wire::{PeerMessage, Reestablish},
+};
+
+use crate::{
+    Alert, Output, Switch,
+    circuit::FailureCause,
+    htlc::{HtlcKey, IncomingHtlc, IncomingState, OutgoingHtlc, Role, Source},
+    link::Session,
+    wal::Event,
+};
+
+fn is_release_newer(release: &Release, other: &Release) -> bool {
+    (release.sequence, release.htlc_ids.len()) > (other.sequence, other.htlc_ids.len())
+}
+
+fn get_sequence(direction: &DirectionEvidence) -> u64 {
+    direction.proof.header.body.sequence
+}
+
+impl Switch {
+    pub(crate) fn register_link(&mut self, scid: Scid) {
+        self.peers.entry(self.state.link(scid).peer()).or_default().scids.push(scid);
+    }
+
+    /// Sends the `Reestablish` once the peer is connected and the ledger shows the channel open.
+    pub(crate) fn start_session(&mut self, scid: Scid) {
+        let link = self.state.link_mut(scid);
+        let peer = &self.peers[&link.peer()];
+        if link.session == Session::Inactive && peer.is_connected && !link.is_frozen() && self.ledger.is_fresh(self.now)
+        {
+            link.session = Session::Reestablishing;
+            if peer.has_dropped_reestablish {
+                self.outbox.push_durable(Output::Message { peer: link.peer(), message: PeerMessage::Ping { scid } });
+            }
+            // Adds that were staged on the previous connection must be in the proof that the peer is shown.
+            self.send_updates(scid);
+            self.send_reestablish(scid);
+        }
+    }
+
+    pub(crate) fn end_session(&mut self, scid: Scid) {
+        self.cancel_ping(scid);
+        let link = self.state.link_mut(scid);
+        link.session = Session::Inactive;
+        link.staged.removals.clear();
+        link.staged.failed_ids.clear();
+    }
+
+    pub(crate) fn send_reestablish(&mut self, scid: Scid) {
+        let link = self.state.link(scid);
+        let message = PeerMessage::Reestablish(Box::new(Reestablish {
+            scid,
+            evidence: link.channel.sign_evidence(&*self.keyring, &self.identity.network_id),
+            acknowledged_sequence: link.channel.acknowledged_sequence(),
+        }));
+        self.outbox.push_durable(Output::Message { peer: link.peer(), message });
+    }
+
+    pub(crate) fn handle_reestablish(&mut self, message: Reestablish) {
+        let scid = message.scid;
+        match self.plan_rebuild(&message) {
+            Ok(None) => {}
+            Ok(Some(channel)) => self.rebuild_channel(channel),
+            Err(reason) => return self.disconnect_peer(scid, reason.into()),
+        }
+        if self.state.link(scid).info.may_be_stale {
+            self.state.link_info_mut(scid).may_be_stale = false;
+        }
+        let link = self.state.link_mut(scid);
+        let side = link.channel.side;
+        let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
+        link.session = Session::Active { retransmitted_sequence: get_sequence(incoming) };
+        (link.is_confirmed, link.responsive_since) = (true, self.now);
+
+        // A peer that is behind the acknowledged sequence has lost data, and adopts the proof that it was just shown.
+        let has_peer_lost_data = get_sequence(outgoing) < link.channel.acknowledged_sequence();
+        if !has_peer_lost_data {
+            link.channel.acknowledge_sequence(get_sequence(outgoing));
+            for update in link.channel.unacknowledged_updates().clone() {
+                self.send_message(PeerMessage::Update(Box::new(update)));
+            }
+        }
+        self.await_acknowledgement(scid);
+        let release = &self.state.link(scid).channel.incoming.release.body;
+        if is_release_newer(release, &incoming.release.body) {
+            self.send_message(self.build_release_message(scid, &release.htlc_ids));
+        }
+        self.resume_htlcs(scid);
+        self.resume_close(scid);
+        self.match_htlcs();
+    }
+
+    /// Returns the channel as the peer shows it, if that is newer than this node's disk.
+    fn plan_rebuild(&self, message: &Reestablish) -> Result<Option<Channel>, &'static str> {
+        let link = self.state.link(message.scid);
+        let (current, side) = (&link.channel, link.channel.side);
+        let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
+        let has_newer_proof = get_sequence(outgoing) > get_sequence(&current.outgoing);
+        let has_newer_release = is_release_newer(&incoming.release.body, &current.incoming.release.body);
+        let is_loss_proven = has_newer_proof || has_newer_release;
+        if !is_loss_proven && message.acknowledged_sequence <= get_sequence(&current.incoming) {
+            return Ok(None);
+        }
+        let is_valid = |direction: &DirectionEvidence, payer| {
+            direction.is_valid(message.scid, payer, &link.info.record.nodes, &*self.keyring, &self.identity.network_id)
+        };
+        if !is_valid(outgoing, side) || !is_valid(incoming, side.opposite()) {
+            return Err("the reestablish message has invalid evidence");
+        }
+        let mut channel = current.clone();
+        if has_newer_proof {
+            channel.restore_outgoing_proof(outgoing.proof.clone());
+        }
+        if has_newer_release {
+            channel.incoming.release = incoming.release.clone();
+        }
+        if get_sequence(incoming) > get_sequence(&current.incoming) {
+            if !is_successor(&current.incoming.proof, &incoming.proof) {
+                return Err("the peer's proof contradicts an earlier one");
+            }
+            if !is_loss_proven && !self.is_exposure_covered(message.scid, &incoming.proof) {
+                return Err("the peer skips updates and removes HTLCs that it may owe");
+            }
+            channel.incoming.proof = incoming.proof.clone();
+        }
+        if channel == *current
+            || channel.incoming.release.body.sequence > get_sequence(&channel.incoming)
+            || !channel.is_funded(&channel.outgoing.proof, &channel.incoming.proof)
+        {
+            return Err("the reestablish message has inconsistent evidence");
+        }
+        Ok(Some(channel))
+    }
+
+    /// Returns whether `proof` pays at least every HTLC that it omits and for which this node may have given value.
+    /// Without its own signature as proof of the loss, the node accepts a gap only on that condition.
+    fn is_exposure_covered(&self, scid: Scid, proof: &Proof) -> bool {
+        let link = self.state.link(scid);
+        let omitted = link.incoming.values().filter(|incoming| proof.find_htlc(incoming.htlc.id).is_none());
+        let exposed = omitted.filter(|incoming| match incoming.state {
+            IncomingState::Pending => !matches!(incoming.role, Role::Receive { .. }),
+            IncomingState::Fulfilled(_) | IncomingState::Owed(_) => true,
+            IncomingState::Lapsed(_) | IncomingState::Failed(_) => false,
+        });
+        let exposure: Msat = exposed.map(|incoming| incoming.htlc.amount).sum();
+        proof.header.body.transferred >= link.channel.incoming.proof.header.body.transferred.saturating_add(exposure)
+    }
+
+    fn rebuild_channel(&mut self, channel: Channel) {
+        let scid = channel.scid;
+        self.log_event(Event::ChannelRebuilt(Box::new(channel.clone())));
+        self.outbox.push_durable(Output::Alert(Alert::DataLoss { scid }));
+        self.state.link_info_mut(scid).rebuilt_at = Some(self.tick());
+        let unconfirmed = self.state.links.values().filter(|link| !link.is_confirmed && !link.info.may_be_stale);
+        for other_scid in unconfirmed.map(|link| link.channel.scid).collect::<Vec<_>>() {
+            self.state.link_info_mut(other_scid).may_be_stale = true;
+        }
+
+        for key in self.state.list_outgoing_keys(scid) {
+            if channel.outgoing.proof.find_htlc(key.id).is_none() {
+                self.forget_outgoing(key);
+            }
+        }
+        for key in self.state.list_incoming_keys(scid) {
+            if channel.incoming.proof.find_htlc(key.id).is_none() {
+                self.forget_incoming(key);
+            }
+        }
+        for htlc in channel.outgoing.proof.htlcs {
+            let key = HtlcKey { scid, id: htlc.id };
+            if self.state.get_outgoing(key).is_none() {
+                self.state.replace_outgoing(key, Some(OutgoingHtlc::new(htlc, Source::Unmatched, None, self.now)));
+                if channel.outgoing.release.body.contains(key.id) {
+                    self.fail_outgoing(key, FailureCause::Released(FailurePacket::unauthenticated()));
+                }
+            }
+        }
+        for htlc in channel.incoming.proof.htlcs {
+            let key = HtlcKey { scid, id: htlc.id };
+            if self.state.get_incoming(key).is_none() {
+                self.state.totals.incoming_add_count += 1;
+                self.state
+                    .replace_incoming(key, Some(IncomingHtlc::new(htlc, Role::Unmatched { offer: None }, self.now)));
+            }
+            if channel.incoming.release.body.contains(key.id) {
+                self.fail_incoming(key, FailurePacket::unauthenticated());
+            }
+        }
+    }
+}
+
+/// Returns whether some series of updates can lead from `previous` to `proof`.
+fn is_successor(previous: &Proof, proof: &Proof) -> bool {
+    let (previous_header, header) = (&previous.header.body, &proof.header.body);
+    header.sequence < u64::MAX / 2
+        && header.transferred >= previous_header.transferred
+        && header.next_htlc_id >= previous_header.next_htlc_id
+        && proof
+            .htlcs
+            .iter()
+            .all(|htlc| htlc.id >= previous_header.next_htlc_id || previous.find_htlc(htlc.id) == Some(htlc))
+}

@@ -1,0 +1,231 @@
+//! The node's use of the ledger's preimage registry: it registers when a settle is late, and asks at an expiry.
+
+use sablewire_proto::{
+    PaymentHash, Preimage, Timestamp,
+    ledger::{Claim, LedgerRequest, MAX_CLAIM_COUNT, Operation, Registration, RegistryAnswer},
+    proof::{HashLock, MAX_STATEMENT_LOCK_COUNT},
+};
+
+use crate::{
+    Output, Switch,
+    circuit::FailureCause,
+    htlc::{HtlcKey, IncomingState, Source},
+    timers::{Deadline, Timer},
+};
+
+/// The registration timeout falls from twice the configured value to that value over this many remaining ticks. The
+/// node next to a stall has a later expiry than those behind it, so it registers first and settles for them.
+const REGISTRATION_STAGGER_TICKS: u64 = 500;
+/// Further queries wait for an answer, so that a mass expiry does not overrun the ledger connection.
+const MAX_PENDING_QUERY_COUNT: usize = 64;
+
+/// An HTLC that a query or a registration is about.
+#[derive(Clone, Copy)]
+pub(crate) struct Subject {
+    deadline: Deadline,
+    lock: HashLock,
+}
+
+pub(crate) struct Query {
+    sent_at: Timestamp,
+    subjects: Vec<Subject>,
+}
+
+struct Registrations(foldhash::HashMap<PaymentHash, Registration>);
+
+impl Registrations {
+    fn new(registrations: Vec<Registration>) -> Self {
+        Self(
+            registrations
+                .into_iter()
+                .map(|registration| (registration.preimage.compute_hash(), registration))
+                .collect(),
+        )
+    }
+
+    fn find_timely(&self, lock: &HashLock) -> Option<Preimage> {
+        let registration = self.0.get(&lock.payment_hash)?;
+        (registration.tick < lock.expiry).then_some(registration.preimage)
+    }
+}
+
+impl Switch {
+    pub(crate) fn schedule_registration(&mut self, key: HtlcKey) {
+        let (tick, is_clock_set) = (self.tick(), self.ledger.is_fresh(self.now));
+        let link = self.state.link_mut(key.scid);
+        let is_frozen = link.is_frozen();
+        let Some(incoming) = link.incoming.get_mut(&key.id) else { return };
+        let remaining_ticks = incoming.htlc.lock.expiry.ticks_since(tick);
+        let stagger_ticks = 2 * REGISTRATION_STAGGER_TICKS - remaining_ticks.min(REGISTRATION_STAGGER_TICKS);
+        let mut timeout_ms = self.config.registration_timeout_ms * stagger_ticks / REGISTRATION_STAGGER_TICKS;
+        if is_frozen {
+            timeout_ms = 0;
+        } else if is_clock_set {
+            timeout_ms = timeout_ms.min(self.ledger.clock.to_ms(remaining_ticks.saturating_sub(8)) / 4 * 3);
+        }
+        let register_at = self.now.add_ms(timeout_ms);
+        if incoming.register_at.is_none_or(|previous| register_at < previous) {
+            if let Some(previous) = incoming.register_at.replace(register_at) {
+                self.timers.by_time.remove(&(previous, Timer::RegisterPreimage(key)));
+            }
+            self.timers.by_time.insert((register_at, Timer::RegisterPreimage(key)));
+        }
+    }
+
+    pub(crate) fn cancel_registration(&mut self, key: HtlcKey) {
+        if let Some(register_at) = self.state.get_incoming(key).and_then(|incoming| incoming.register_at) {
+            self.timers.by_time.remove(&(register_at, Timer::RegisterPreimage(key)));
+        }
+    }
+
+    pub(crate) fn register_incoming_preimage(&mut self, key: HtlcKey) {
+        if let Some(incoming) = self.state.get_incoming(key)
+            && let IncomingState::Fulfilled(preimage) = incoming.state
+        {
+            self.ledger
+                .claims
+                .push((preimage, Subject { deadline: Deadline::QueryIncoming(key), lock: incoming.htlc.lock }));
+        }
+    }
+
+    pub(crate) fn register_outgoing_preimage(&mut self, key: HtlcKey, preimage: Preimage) {
+        if let Some(outgoing) = self.state.get_outgoing(key) {
+            self.ledger
+                .claims
+                .push((preimage, Subject { deadline: Deadline::QueryOutgoing(key), lock: outgoing.htlc.lock }));
+        }
+    }
+
+    pub(crate) fn submit_claims(&mut self) {
+        if !self.ledger.is_ready() {
+            return;
+        }
+        for batch in std::mem::take(&mut self.ledger.claims).chunks(MAX_CLAIM_COUNT) {
+            let (claims, subjects) = batch
+                .iter()
+                .map(|&(preimage, subject)| (Claim { preimage, deadline: subject.lock.expiry }, subject))
+                .unzip();
+            self.submit_operation(Operation::RegisterPreimages(claims), subjects);
+        }
+    }
+
+    pub(crate) fn handle_registrations(&mut self, subjects: Vec<Subject>, registrations: Vec<Registration>) {
+        let registrations = Registrations::new(registrations);
+        for subject in subjects {
+            match registrations.find_timely(&subject.lock) {
+                Some(preimage) => self.apply_timely_registration(subject.deadline, preimage),
+                None => {
+                    self.timers.by_tick.insert((subject.lock.expiry, subject.deadline));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn query_registry(&mut self, deadlines: Vec<Deadline>) {
+        self.ledger.due_queries.extend(deadlines);
+        while self.ledger.is_ready() && self.ledger.queries.len() < MAX_PENDING_QUERY_COUNT {
+            let mut subjects = Vec::new();
+            let mut channel = None;
+            // A statement goes to the channel's peer, so each query covers one channel.
+            while subjects.len() < MAX_STATEMENT_LOCK_COUNT
+                && let Some(&deadline) = self.ledger.due_queries.first()
+            {
+                if let Some((key, lock)) = self.find_undecided_lock(deadline) {
+                    let direction = (key.scid, matches!(deadline, Deadline::QueryOutgoing(_)));
+                    if *channel.get_or_insert(direction) != direction {
+                        break;
+                    }
+                    subjects.push(Subject { deadline, lock });
+                }
+                self.ledger.due_queries.pop_first();
+            }
+            if subjects.is_empty() {
+                return;
+            }
+            let request_id = self.ledger.allocate_request_id();
+            let locks = subjects.iter().map(|subject| subject.lock).collect();
+            self.outbox.push_immediate(Output::Ledger(LedgerRequest::QueryRegistry { request_id, locks }));
+            self.ledger.queries.insert(request_id, Query { sent_at: self.now, subjects });
+        }
+    }
+
+    fn find_undecided_lock(&self, deadline: Deadline) -> Option<(HtlcKey, HashLock)> {
+        match deadline {
+            Deadline::QueryOutgoing(key) => {
+                let outgoing = self.state.get_outgoing(key)?;
+                let is_undecided =
+                    outgoing.settle_preimage.is_none() && !self.state.link(key.scid).is_unclaimable(outgoing);
+                is_undecided.then_some((key, outgoing.htlc.lock))
+            }
+            Deadline::QueryIncoming(key) => {
+                let incoming = self.state.get_incoming(key)?;
+                matches!(incoming.state, IncomingState::Pending | IncomingState::Fulfilled(_))
+                    .then_some((key, incoming.htlc.lock))
+            }
+            Deadline::OutgoingStalled(_) | Deadline::IncomingStalled(_) => None,
+        }
+    }
+
+    /// Returns the queries of a lost connection to the queue.
+    pub(crate) fn requeue_queries(&mut self) {
+        let subjects = std::mem::take(&mut self.ledger.queries).into_values().flat_map(|query| query.subjects);
+        self.ledger.due_queries.extend(subjects.map(|subject| subject.deadline));
+    }
+
+    pub(crate) fn handle_registry_answer(&mut self, answer: RegistryAnswer) {
+        let Some(query) = self.ledger.queries.remove(&answer.request_id) else { return };
+        self.ledger.clock.observe_tick(answer.tick, query.sent_at, self.now);
+        let registrations = Registrations::new(answer.registrations);
+        let statement = answer.statement.map(std::sync::Arc::new);
+        for Subject { deadline, lock } in query.subjects {
+            let Some((key, _)) = self.find_undecided_lock(deadline) else { continue };
+            let statement = statement.as_ref().filter(|statement| statement.body.locks.contains(&lock));
+            match (registrations.find_timely(&lock), deadline, statement) {
+                (Some(preimage), _, _) => self.apply_timely_registration(deadline, preimage),
+                (None, Deadline::QueryOutgoing(_), Some(statement)) => {
+                    let holds_slot = self.state.update_outgoing(key, |outgoing| {
+                        outgoing.statement = Some(statement.clone());
+                        outgoing.holds_slot
+                    });
+                    self.state.totals.expired_htlc_count += u64::from(holds_slot == Some(true));
+                    self.fail_outgoing(key, FailureCause::Expired);
+                }
+                (None, _, Some(_)) => self.expire_incoming(key),
+                (None, _, None) => {
+                    self.timers.by_tick.insert((lock.expiry, deadline));
+                    if let Deadline::QueryIncoming(_) = deadline {
+                        self.fail_unmatched(key, answer.tick);
+                    }
+                }
+            }
+        }
+    }
+
+    fn expire_incoming(&mut self, key: HtlcKey) {
+        self.state.update_incoming(key, |incoming| {
+            if let IncomingState::Fulfilled(preimage) = incoming.state {
+                incoming.state = IncomingState::Lapsed(preimage);
+            }
+        });
+        self.fail_incoming_with_code(key, sablewire_proto::onion::FailureCode::Expired);
+        self.resume_incoming(key);
+    }
+
+    fn apply_timely_registration(&mut self, deadline: Deadline, preimage: Preimage) {
+        let Some((key, _)) = self.find_undecided_lock(deadline) else { return };
+        if let Deadline::QueryIncoming(_) = deadline {
+            self.credit_incoming(key, preimage);
+            return self.resume_incoming(key);
+        }
+        self.free_slot(key, true);
+        match self.state.get_outgoing(key).map(|outgoing| outgoing.source) {
+            // The incoming expiry is later, so the registration is timely for it too.
+            Some(Source::Forward(incoming_key)) => {
+                self.apply_timely_registration(Deadline::QueryIncoming(incoming_key), preimage)
+            }
+            Some(Source::Payment { payment_index }) => self.settle_payment(payment_index, preimage),
+            _ => {}
+        }
+        self.settle_outgoing(key, preimage);
+    }
+}
