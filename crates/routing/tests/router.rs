@@ -1,0 +1,143 @@
+//! Pathfinding against a brute-force reference, and the graph's file and overlay.
+
+use std::{collections::HashMap, sync::Arc};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use sablewire_proto::{
+    Msat, NodeId, OnionKey, Scid, Timestamp,
+    graph::{ChannelPolicy, GraphChannel, GraphNode, GraphSnapshot, GraphUpdate},
+};
+use sablewire_routing::{Graph, RouteQuery, Router};
+
+/// The search's cost of one hop for an amount of 1 msat.
+const HOP_COST_MSAT: u64 = 10_000;
+
+fn build_node(number: u8) -> GraphNode {
+    let (alias, address) = (format!("n{number}"), format!("host:{number}"));
+    GraphNode { node_id: NodeId([number; 32]), onion_key: OnionKey([number; 32]), alias, address }
+}
+
+fn build_channel(scid: u64, nodes: [u8; 2], base_fees: [u64; 2]) -> GraphChannel {
+    let policies = base_fees
+        .map(|fee| Some(ChannelPolicy { base_fee_msat: Msat(fee), cltv_expiry_delta: 0, ..Default::default() }));
+    GraphChannel {
+        scid: Scid(scid),
+        nodes: nodes.map(|number| NodeId([number; 32])),
+        capacity: Msat(1 << 30),
+        policies,
+    }
+}
+
+fn build_query(source: u8, target: u8) -> RouteQuery<'static> {
+    RouteQuery {
+        source: NodeId([source; 32]),
+        target: NodeId([target; 32]),
+        amount: Msat(1),
+        now: Timestamp(0),
+        hop_weight: 1.0,
+        excluded_channels: &[],
+        is_first_hop_usable: &|_| true,
+    }
+}
+
+/// Two routes from node 0 to node 3: channels 1 and 2, or the dearer channels 3 and 4.
+fn build_diamond() -> Graph {
+    let channels = [(1, [0, 1], 10), (2, [1, 3], 10), (3, [0, 2], 500), (4, [2, 3], 500)];
+    let channels = channels.map(|(scid, nodes, fee)| build_channel(scid, nodes, [fee; 2])).to_vec();
+    Graph::from_snapshot(&GraphSnapshot { version: 7, nodes: (0..4).map(build_node).collect(), channels })
+}
+
+fn find_scids(router: &mut Router, query: &RouteQuery) -> Option<Vec<u64>> {
+    Some(router.find_route(query)?.iter().map(|hop| hop.scid.0).collect())
+}
+
+/// Bellman-Ford.
+fn compute_least_costs(channels: &[GraphChannel], source: NodeId, node_count: u8) -> HashMap<NodeId, u64> {
+    let mut costs = HashMap::from([(source, 0)]);
+    for _ in 0..node_count {
+        for (channel, side) in channels.iter().flat_map(|channel| [(channel, 0), (channel, 1)]) {
+            let Some(&cost) = costs.get(&channel.nodes[side]) else { continue };
+            let fee = if channel.nodes[side] == source { 0 } else { channel.policies[side].unwrap().base_fee_msat.0 };
+            let best_cost = costs.entry(channel.nodes[1 - side]).or_insert(u64::MAX);
+            *best_cost = (cost + fee + HOP_COST_MSAT).min(*best_cost);
+        }
+    }
+    costs
+}
+
+#[test]
+fn find_route_matches_the_least_cost_on_random_graphs() {
+    for seed in 0..40 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let channels: Vec<_> = (0..rng.random_range(25..90))
+            .map(|scid| {
+                let first = rng.random_range(0..30);
+                let nodes = [first, (first + rng.random_range(1..30)) % 30];
+                build_channel(scid, nodes, [rng.random_range(0..30_000), rng.random_range(0..30_000)])
+            })
+            .collect();
+        let expected_costs = compute_least_costs(&channels, NodeId([0; 32]), 30);
+        let snapshot = GraphSnapshot { version: 1, nodes: (0..30).map(build_node).collect(), channels };
+        let mut router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
+        for target in 1..30 {
+            let cost = router.find_route(&build_query(0, target)).map(|hops| {
+                assert_eq!(hops.last().unwrap().payee, NodeId([target; 32]));
+                hops.len() as u64 * HOP_COST_MSAT + hops[1..].iter().map(|hop| hop.policy.base_fee_msat.0).sum::<u64>()
+            });
+            assert_eq!(cost, expected_costs.get(&NodeId([target; 32])).copied(), "seed {seed}, target {target}");
+        }
+    }
+}
+
+#[test]
+fn find_route_respects_the_query() {
+    let mut router = Router::new(Arc::new(build_diamond()));
+    for (case_name, query, expected) in [
+        ("cheapest", build_query(0, 3), Some(vec![1, 2])),
+        ("excluded", RouteQuery { excluded_channels: &[Scid(2)], ..build_query(0, 3) }, Some(vec![3, 4])),
+        ("first hop", RouteQuery { is_first_hop_usable: &|scid| scid.0 == 3, ..build_query(0, 3) }, Some(vec![3, 4])),
+        ("above capacity", RouteQuery { amount: Msat(1 << 31), ..build_query(0, 3) }, None),
+        ("unknown target", build_query(0, 9), None),
+    ] {
+        assert_eq!(find_scids(&mut router, &query), expected, "{case_name}");
+    }
+}
+
+#[test]
+fn channel_penalty_applies_from_its_amount_and_decays() {
+    let mut router = Router::new(Arc::new(build_diamond()));
+    router.penalize_channel(Timestamp(0), &NodeId([1; 32]), &NodeId([3; 32]), Msat(100));
+    for (amount, now, expected) in [(99, 0, [1, 2]), (100, 0, [3, 4]), (100, 60_000, [1, 2])] {
+        let query = RouteQuery { amount: Msat(amount), now: Timestamp(now), ..build_query(0, 3) };
+        assert_eq!(find_scids(&mut router, &query).unwrap(), expected, "amount {amount} at {now} ms");
+    }
+}
+
+#[test]
+fn overlay_changes_a_mapped_graph_for_one_router_only() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("graph.bin");
+    build_diamond().write_file(&path).unwrap();
+    let graph = Arc::new(Graph::open_file(&path).unwrap());
+    assert_eq!(graph.version(), 7);
+    let (mut router, mut other_router) = (Router::new(graph.clone()), Router::new(graph));
+    router.graph.apply_update(GraphUpdate::RemoveChannel(Scid(2)));
+    router.graph.apply_update(GraphUpdate::UpsertChannel(build_channel(5, [3, 9], [1; 2])));
+    router.graph.apply_update(GraphUpdate::UpsertNode(build_node(9)));
+
+    assert_eq!(find_scids(&mut router, &build_query(0, 9)), Some(vec![3, 4, 5]));
+    assert_eq!(find_scids(&mut other_router, &build_query(0, 3)), Some(vec![1, 2]));
+    for number in [2, 9] {
+        assert_eq!(router.graph.find_node(&NodeId([number; 32])), Some(build_node(number)));
+    }
+}
+
+#[test]
+fn open_file_rejects_a_truncated_graph() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("graph.bin");
+    build_diamond().write_file(&path).unwrap();
+    std::fs::OpenOptions::new().write(true).open(&path).unwrap().set_len(200).unwrap();
+    assert!(Graph::open_file(&path).err().unwrap().to_string().contains("graph.bin is not a graph file"));
+}
