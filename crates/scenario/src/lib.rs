@@ -1,1 +1,14 @@
+//! Scenarios: their files, their generators, and what `run` and `simulate` both derive from them.
 
+pub mod files;
+mod model;
+mod plan;
+mod topology;
+mod victims;
+mod wallet;
+
+pub use files::FileError;
+pub use model::*;
+pub use plan::{INITIAL_ACCOUNT_BALANCE, NetworkPlan};
+pub use topology::{AliasIndex, Channel, NodeIndex, Topology};
+pub use wallet::{format_idempotency_key, parse_idempotency_key};

@@ -1,0 +1,170 @@
+//! `scenario.toml`, which names the other files.
+
+use std::{fmt::Display, path::Path};
+
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use super::{
+    FileError, compute_line, create_directory,
+    faults::{read_faults, write_faults},
+    payments::{read_payments, write_payments},
+    read_text,
+    values::{MAX_TIME_MS, check_range, format_variant, parse_variant},
+    write_text,
+};
+use crate::{AliasIndex, MAX_TICK_MS, Phase, Scenario, Topology};
+
+const MANIFEST_FILE_NAME: &str = "scenario.toml";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    name: String,
+    seed: u64,
+    tick_ms: Spanned<u64>,
+    topology: Spanned<String>,
+    payments: Spanned<String>,
+    faults: Option<Spanned<String>>,
+    #[serde(default)]
+    attackers: Vec<Spanned<String>>,
+    #[serde(default)]
+    target_channels: Vec<Spanned<u64>>,
+    #[serde(default)]
+    phase: Vec<PhaseEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PhaseEntry {
+    name: Spanned<String>,
+    duration_ms: Spanned<u64>,
+}
+
+struct ManifestFile<'a> {
+    path: &'a Path,
+    text: &'a str,
+}
+
+impl ManifestFile<'_> {
+    fn parse(&self) -> Result<Manifest, FileError> {
+        let convert_error = |error: &toml::de::Error| {
+            let span = error.span().unwrap_or(0..0);
+            let located = FileError::new(self.path, error.message()).with_line(compute_line(self.text, span.start));
+            match self.text.get(span) {
+                Some(value) if !value.is_empty() && !value.contains('\n') => located.with_value(value),
+                _ => located,
+            }
+        };
+        let deserializer = toml::Deserializer::parse(self.text).map_err(|error| {
+            // A syntax error has no field path, so the whole line shows the key.
+            let located = convert_error(&error);
+            let line_text = located.line.and_then(|line| self.text.lines().nth(line as usize - 1));
+            located.with_value(line_text.unwrap_or(""))
+        })?;
+        serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let mut located = convert_error(error.inner()).with_field_path(error.path());
+            // `Spanned` appends a private key that starts with a dollar sign.
+            located.field = located.field.and_then(|field| field.split(".$").next().map(str::to_owned));
+            located
+        })
+    }
+
+    fn convert<V: Display, T>(
+        &self,
+        field: &str,
+        value: &Spanned<V>,
+        convert: impl FnOnce(&V) -> Result<T, String>,
+    ) -> Result<T, FileError> {
+        convert(value.get_ref()).map_err(|message| {
+            let line = compute_line(self.text, value.span().start);
+            FileError::new(self.path, message).with_line(line).with_field(field).with_value(value.get_ref())
+        })
+    }
+
+    fn convert_phases(&self, entries: &[PhaseEntry]) -> Result<Vec<Phase>, FileError> {
+        let mut phases: Vec<Phase> = Vec::new();
+        for entry in entries {
+            let name = self.convert("phase.name", &entry.name, |text| match parse_variant(text)? {
+                name if phases.last().is_none_or(|previous| previous.name < name) => Ok(name),
+                _ => Err("expected each phase at most once, in the order warmup, baseline, attack, recovery".into()),
+            })?;
+            let duration_ms =
+                self.convert("phase.duration_ms", &entry.duration_ms, |&value| check_range(value, 0, MAX_TIME_MS))?;
+            phases.push(Phase { name, duration_ms });
+        }
+        Ok(phases)
+    }
+}
+
+impl Scenario {
+    /// Reads and validates a scenario directory.
+    pub fn read(directory: &Path) -> Result<Self, FileError> {
+        let path = directory.join(MANIFEST_FILE_NAME);
+        let file = ManifestFile { path: &path, text: &read_text(&path)? };
+        let manifest = file.parse()?;
+        let resolve_path = |field: &str, name: &Spanned<String>| {
+            file.convert(field, name, |name| match directory.join(name) {
+                path if path.is_file() => Ok(path),
+                path => Err(format!("{} is not a file", path.display())),
+            })
+        };
+        let tick_ms = file.convert("tick_ms", &manifest.tick_ms, |&value| check_range(value, 1, MAX_TICK_MS))?;
+        let phases = file.convert_phases(&manifest.phase)?;
+        let topology = Topology::read(&resolve_path("topology", &manifest.topology)?)?;
+        let aliases = AliasIndex::new(&topology);
+        let (mut attackers, mut target_channels) = (Vec::new(), Vec::new());
+        for alias in &manifest.attackers {
+            push_unique(&mut attackers, file.convert("attackers", alias, |alias| aliases.find_node(alias.trim()))?);
+        }
+        for scid in &manifest.target_channels {
+            let channel = file.convert("target_channels", scid, |&scid| {
+                let channel = topology.channels.iter().find(|channel| channel.scid.0 == scid);
+                channel.ok_or_else(|| "the topology has no channel with this scid".into())
+            })?;
+            push_unique(&mut target_channels, channel.scid);
+        }
+        let faults = match &manifest.faults {
+            Some(name) => read_faults(&resolve_path("faults", name)?, &aliases)?,
+            None => Vec::new(),
+        };
+        let payments = read_payments(&resolve_path("payments", &manifest.payments)?, &topology, &aliases, tick_ms)?;
+        let Manifest { name, seed, .. } = manifest;
+        Ok(Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases })
+    }
+
+    /// Creates `directory` if necessary and writes the scenario's files into it.
+    pub fn write(&self, directory: &Path) -> Result<(), FileError> {
+        fn wrap<T>(value: T) -> Spanned<T> {
+            Spanned::new(0..0, value)
+        }
+        let format_alias = |&node| wrap(super::table::escape_formula(self.topology.get_alias(node)).into_owned());
+        let build_entry =
+            |phase: &Phase| PhaseEntry { name: wrap(format_variant(phase.name)), duration_ms: wrap(phase.duration_ms) };
+        let manifest = Manifest {
+            name: self.name.clone(),
+            seed: self.seed,
+            tick_ms: wrap(self.tick_ms),
+            topology: wrap("topology.json".into()),
+            payments: wrap("payments.csv".into()),
+            faults: (!self.faults.is_empty()).then(|| wrap("faults.csv".into())),
+            attackers: self.attackers.iter().map(format_alias).collect(),
+            target_channels: self.target_channels.iter().map(|scid| wrap(scid.0)).collect(),
+            phase: self.phases.iter().map(build_entry).collect(),
+        };
+        create_directory(directory)?;
+        self.topology.write(&directory.join(manifest.topology.get_ref()))?;
+        write_payments(&directory.join(manifest.payments.get_ref()), &self.topology, &self.payments)?;
+        if let Some(name) = &manifest.faults {
+            write_faults(&directory.join(name.get_ref()), &self.topology, &self.faults)?;
+        }
+        let path = directory.join(MANIFEST_FILE_NAME);
+        write_text(&path, &toml::to_string(&manifest).map_err(|error| FileError::from_write_error(&path, error))?)
+    }
+}
+
+fn push_unique<T: PartialEq>(values: &mut Vec<T>, value: T) {
+    if !values.contains(&value) {
+        values.push(value);
+    }
+}

@@ -1,0 +1,119 @@
+//! `payments.csv`.
+
+use std::path::Path;
+
+use foldhash::{HashMap, HashSet};
+use sablewire_proto::{MAX_AMOUNT, Msat, Tick};
+
+use super::{
+    FileError,
+    table::{Row, escape_formula, read_table, write_table},
+    values::{check_range, parse_boolean, parse_integer, parse_time_ms, parse_variant},
+};
+use crate::{AliasIndex, MAX_ROUTE_EXPIRY_TICKS, MAX_ROUTE_HOP_COUNT, NodeIndex, Payment, Route, Topology};
+
+const COLUMNS: [&str; 10] =
+    ["time_ms", "sender", "receiver", "amount_msat", "class", "outcome", "hold_ms", "endorsed", "expiry_tick", "route"];
+
+struct PaymentParser<'a> {
+    topology: &'a Topology,
+    aliases: &'a AliasIndex,
+    tick_ms: u64,
+    /// The two ends of each channel.
+    adjacent_nodes: HashSet<[NodeIndex; 2]>,
+    routes_by_text: HashMap<String, Route>,
+}
+
+pub(super) fn read_payments(
+    path: &Path,
+    topology: &Topology,
+    aliases: &AliasIndex,
+    tick_ms: u64,
+) -> Result<Vec<Payment>, FileError> {
+    let adjacent_nodes = topology.channels.iter().map(|channel| channel.nodes).collect();
+    let mut parser = PaymentParser { topology, aliases, tick_ms, adjacent_nodes, routes_by_text: HashMap::default() };
+    read_table(path, &COLUMNS, |row| parser.parse_row(row))
+}
+
+impl PaymentParser<'_> {
+    fn parse_row(&mut self, row: &Row) -> Result<Payment, FileError> {
+        let time_ms = row.parse("time_ms", parse_time_ms)?;
+        let payment = Payment {
+            time_ms,
+            sender: row.parse("sender", |alias| self.aliases.find_node(alias))?,
+            receiver: row.parse("receiver", |alias| self.aliases.find_node(alias))?,
+            amount_msat: Msat(row.parse("amount_msat", |text| check_range(parse_integer(text)?, 1, MAX_AMOUNT.0))?),
+            class: row.parse("class", parse_variant)?,
+            outcome: row.parse("outcome", parse_variant)?,
+            hold_ms: row.parse_optional("hold_ms", parse_time_ms)?.unwrap_or(0),
+            endorsed: row.parse_optional("endorsed", parse_boolean)?,
+            expiry_tick: row.parse_optional("expiry_tick", |text| self.parse_expiry(text, time_ms))?,
+            route: row.parse_optional("route", |text| self.parse_route(text))?,
+        };
+        match &payment.route {
+            Some(route) => self.check_route(&payment, route).map_err(|message| row.build_error("route", message))?,
+            None if payment.sender == payment.receiver => {
+                return Err(row.build_error("receiver", "a payment to its own sender needs a route"));
+            }
+            None => {}
+        }
+        Ok(payment)
+    }
+
+    fn parse_expiry(&self, text: &str, time_ms: u64) -> Result<Tick, String> {
+        let send_tick = time_ms / self.tick_ms;
+        check_range(parse_integer(text)?, 0, send_tick + MAX_ROUTE_EXPIRY_TICKS).map(Tick).map_err(|message| {
+            format!("{message}, at most {MAX_ROUTE_EXPIRY_TICKS} ticks after the row is sent at tick {send_tick}")
+        })
+    }
+
+    fn parse_route(&mut self, text: &str) -> Result<Route, String> {
+        if let Some(route) = self.routes_by_text.get(text) {
+            return Ok(route.clone());
+        }
+        let mut nodes = Vec::new();
+        let mut remainder = Some(text);
+        while let Some(hops) = remainder {
+            if nodes.len() == MAX_ROUTE_HOP_COUNT {
+                return Err(format!("expected at most {MAX_ROUTE_HOP_COUNT} hops"));
+            }
+            // An alias can contain the separator, so a hop ends at the first separator that completes an alias.
+            let mut end_offsets = hops.match_indices('>').map(|(offset, _)| offset).chain([hops.len()]);
+            let (node, end_offset) = end_offsets
+                .find_map(|offset| Some((self.aliases.find_node(hops[..offset].trim()).ok()?, offset)))
+                .ok_or_else(|| {
+                    format!("the topology has no node with alias {:?}", hops.split('>').next().unwrap_or(hops).trim())
+                })?;
+            nodes.push(node);
+            remainder = hops.get(end_offset + 1..);
+        }
+        Ok(self.routes_by_text.entry(text.to_owned()).or_insert(nodes.into()).clone())
+    }
+
+    fn check_route(&self, payment: &Payment, route: &[NodeIndex]) -> Result<(), String> {
+        let get_alias = |node| self.topology.get_alias(node);
+        let mut payer = payment.sender;
+        for &payee in route {
+            if !self.adjacent_nodes.contains(&[payer, payee]) && !self.adjacent_nodes.contains(&[payee, payer]) {
+                return Err(format!("no channel connects {:?} and {:?}", get_alias(payer), get_alias(payee)));
+            }
+            payer = payee;
+        }
+        if payer != payment.receiver {
+            return Err(format!("expected the route to end at the receiver {:?}", get_alias(payment.receiver)));
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn write_payments(path: &Path, topology: &Topology, payments: &[Payment]) -> Result<(), FileError> {
+    let aliases: Vec<_> = topology.aliases.iter().map(|alias| escape_formula(alias)).collect();
+    let get_alias = |node: &NodeIndex| &*aliases[*node as usize];
+    let rows = payments.iter().map(|row| {
+        let route = row.route.as_ref().map(|route| route.iter().map(get_alias).collect::<Vec<_>>().join(">"));
+        let (sender, receiver) = (get_alias(&row.sender), get_alias(&row.receiver));
+        let Payment { time_ms, amount_msat, class, outcome, hold_ms, endorsed, expiry_tick, .. } = *row;
+        (time_ms, sender, receiver, amount_msat, class, outcome, hold_ms, endorsed, expiry_tick, route)
+    });
+    write_table(path, &COLUMNS, rows)
+}

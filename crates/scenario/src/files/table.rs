@@ -1,0 +1,141 @@
+//! CSV files as programs, editors and spreadsheets save them.
+
+use std::{borrow::Cow, path::Path};
+
+use csv::StringRecord;
+use serde::Serialize;
+
+use super::{FileError, compute_line, read_text, values::normalize_name};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The most non-empty lines that can precede the header.
+const MAX_TITLE_LINE_COUNT: usize = 20;
+const WRITE_BUFFER_BYTES: usize = 1 << 18;
+
+/// One data row.
+pub struct Row<'a> {
+    table: &'a Table<'a>,
+    record: &'a StringRecord,
+}
+
+struct Table<'a> {
+    path: &'a Path,
+    text: &'a str,
+    header_offset: usize,
+    /// Each requested column with its index in the file.
+    columns: Vec<(&'a str, usize)>,
+}
+
+impl Row<'_> {
+    /// Returns the trimmed field. Panics unless `column` was passed to [`read_table`].
+    pub fn get_text(&self, column: &str) -> &str {
+        let (_, index) = self.table.columns.iter().find(|(name, _)| *name == column).expect("the column is declared");
+        self.record.get(*index).unwrap_or("").trim()
+    }
+
+    pub fn parse<T>(&self, column: &str, parse: impl FnOnce(&str) -> Result<T, String>) -> Result<T, FileError> {
+        parse(self.get_text(column)).map_err(|message| self.build_error(column, message))
+    }
+
+    /// Returns `None` for an empty field.
+    pub fn parse_optional<T>(
+        &self,
+        column: &str,
+        parse: impl FnOnce(&str) -> Result<T, String>,
+    ) -> Result<Option<T>, FileError> {
+        self.parse(column, |text| if text.is_empty() { Ok(None) } else { parse(text).map(Some) })
+    }
+
+    pub fn build_error(&self, column: &str, message: impl Into<String>) -> FileError {
+        self.table.build_error(self.record, message).with_field(column).with_value(self.get_text(column))
+    }
+}
+
+impl Table<'_> {
+    fn build_error(&self, record: &StringRecord, message: impl Into<String>) -> FileError {
+        // A record's position precedes the line terminators that the reader skipped.
+        let offset = self.header_offset + record.position().map_or(0, |position| position.byte() as usize);
+        let offset = self.text.len() - self.text[offset..].trim_start_matches(['\r', '\n']).len();
+        FileError::new(self.path, message).with_line(compute_line(self.text, offset))
+    }
+}
+
+/// Parses each non-empty row. The header must name all `columns`, in any order; other columns are ignored.
+pub fn read_table<T>(
+    path: &Path,
+    columns: &[&str],
+    mut parse_row: impl FnMut(&Row) -> Result<T, FileError>,
+) -> Result<Vec<T>, FileError> {
+    let text = read_text(path)?;
+    let (header_offset, delimiter) = find_header(&text, columns)
+        .ok_or_else(|| FileError::new(path, format!("expected the header {}", columns.join(","))).with_line(1))?;
+    let mut reader = create_reader(&text[header_offset..], delimiter);
+    let mut read_record =
+        |record: &mut StringRecord| reader.read_record(record).map_err(|error| FileError::new(path, error.to_string()));
+    let mut table = Table { path, text: &text, header_offset, columns: Vec::new() };
+    let mut record = StringRecord::new();
+    read_record(&mut record)?;
+    let header: Vec<String> = record.iter().map(normalize_name).collect();
+    for &column in columns {
+        let indices: Vec<usize> = (0..header.len()).filter(|&index| header[index] == column).collect();
+        let [index] = indices[..] else {
+            let problem = if indices.is_empty() { "lacks" } else { "repeats" };
+            return Err(table.build_error(&record, format!("the header {problem} this column")).with_field(column));
+        };
+        table.columns.push((column, index));
+    }
+    let mut rows = Vec::new();
+    while read_record(&mut record)? {
+        if record.iter().all(|field| field.trim().is_empty()) {
+            continue;
+        }
+        if let Some(field) =
+            (header.len()..record.len()).map(|index| &record[index]).find(|field| !field.trim().is_empty())
+        {
+            let message = format!("the row has {} fields, and the header has {}", record.len(), header.len());
+            return Err(table.build_error(&record, message).with_value(field));
+        }
+        rows.push(parse_row(&Row { table: &table, record: &record })?);
+    }
+    Ok(rows)
+}
+
+fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+    csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes())
+}
+
+/// Returns the byte offset and the delimiter of the first line that names two of `columns`.
+fn find_header(text: &str, columns: &[&str]) -> Option<(usize, u8)> {
+    let lines = text.split_inclusive(['\n', '\r']).scan(0, |end_offset, line| {
+        *end_offset += line.len();
+        Some((*end_offset - line.len(), line))
+    });
+    lines.filter(|(_, line)| !line.trim().is_empty()).take(MAX_TITLE_LINE_COUNT + 1).find_map(|(offset, line)| {
+        let is_header = |delimiter: &u8| {
+            let fields = create_reader(line, *delimiter).into_records().flatten().next().unwrap_or_default();
+            fields.iter().filter(|field| columns.contains(&normalize_name(field).as_str())).count() >= 2
+        };
+        DELIMITERS.into_iter().find(is_header).map(|delimiter| (offset, delimiter))
+    })
+}
+
+/// Writes the header and `rows`, which are tuples or structs with one value per column.
+pub fn write_table(
+    path: &Path,
+    columns: &[&str],
+    rows: impl IntoIterator<Item = impl Serialize>,
+) -> Result<(), FileError> {
+    let write_rows = || -> csv::Result<()> {
+        let mut writer =
+            csv::WriterBuilder::new().has_headers(false).buffer_capacity(WRITE_BUFFER_BYTES).from_path(path)?;
+        writer.write_record(columns)?;
+        rows.into_iter().try_for_each(|row| writer.serialize(row))?;
+        Ok(writer.flush()?)
+    };
+    write_rows().map_err(|error| FileError::from_write_error(path, error))
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate. Distinct inputs stay distinct.
+pub fn escape_formula(text: &str) -> Cow<'_, str> {
+    if text.starts_with(['=', '+', '-', '@', '\t', '\r', '\'']) { format!("'{text}").into() } else { text.into() }
+}

@@ -1,0 +1,132 @@
+//! `topology.json`, in SimLN's format.
+
+use std::path::Path;
+
+use foldhash::{HashMap, HashSet};
+use sablewire_proto::{MAX_AMOUNT, MAX_SLOT_COUNT, Msat, Scid, graph::ChannelPolicy};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    FileError,
+    json::{JsonFile, write_json},
+    values::check_range,
+};
+use crate::{Channel, NodeIndex, Topology};
+
+pub(crate) const MAX_ALIAS_BYTES: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct TopologyFile {
+    sim_network: Vec<ChannelEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ChannelEntry {
+    scid: Scid,
+    capacity_msat: Msat,
+    node_1: NodeEntry,
+    node_2: NodeEntry,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NodeEntry {
+    pubkey: String,
+    alias: String,
+    max_htlc_count: u16,
+    max_in_flight_msat: Msat,
+    min_htlc_size_msat: Msat,
+    max_htlc_size_msat: Msat,
+    cltv_expiry_delta: u16,
+    base_fee: Msat,
+    fee_rate_prop: u32,
+}
+
+impl NodeEntry {
+    fn new(alias: &str, policy: &ChannelPolicy) -> Self {
+        Self {
+            pubkey: format!("02{}", blake3::hash(alias.as_bytes())),
+            alias: alias.to_owned(),
+            max_htlc_count: policy.max_htlc_count,
+            max_in_flight_msat: policy.max_in_flight_msat,
+            min_htlc_size_msat: policy.min_htlc_msat,
+            max_htlc_size_msat: policy.max_htlc_msat,
+            cltv_expiry_delta: policy.cltv_expiry_delta,
+            base_fee: policy.base_fee_msat,
+            fee_rate_prop: policy.fee_rate_ppm,
+        }
+    }
+
+    /// No capacity exceeds `MAX_AMOUNT`, so clamping the amounts to it changes no decision.
+    fn to_policy(&self) -> ChannelPolicy {
+        ChannelPolicy {
+            base_fee_msat: self.base_fee.min(MAX_AMOUNT),
+            fee_rate_ppm: self.fee_rate_prop,
+            cltv_expiry_delta: self.cltv_expiry_delta,
+            max_htlc_count: self.max_htlc_count,
+            min_htlc_msat: self.min_htlc_size_msat.min(MAX_AMOUNT),
+            max_htlc_msat: self.max_htlc_size_msat.min(MAX_AMOUNT),
+            max_in_flight_msat: self.max_in_flight_msat.min(MAX_AMOUNT),
+            ..ChannelPolicy::default()
+        }
+    }
+}
+
+impl Topology {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let file = JsonFile::read(path)?;
+        let entries = file.parse::<TopologyFile>()?.sim_network;
+        if entries.is_empty() {
+            return Err(file.build_error("sim_network", "[]", "expected at least one channel"));
+        }
+        let mut topology = Self::default();
+        let mut nodes_by_pubkey: HashMap<String, NodeIndex> = HashMap::default();
+        let (mut aliases, mut scids) = (HashSet::default(), HashSet::default());
+        for (index, entry) in entries.iter().enumerate() {
+            let build_error = |field: &str, value: &dyn std::fmt::Display, message: &str| {
+                file.build_error(&format!("sim_network[{index}].{field}"), value, message)
+            };
+            // TOML integers are signed, and `target_channels` must be able to name every channel.
+            check_range(entry.scid.0, 0, i64::MAX as u64)
+                .map_err(|message| build_error("scid", &entry.scid, &message))?;
+            if !scids.insert(entry.scid) {
+                return Err(build_error("scid", &entry.scid, "an earlier channel has the same scid"));
+            }
+            check_range(entry.capacity_msat.0, 1, MAX_AMOUNT.0)
+                .map_err(|message| build_error("capacity_msat", &entry.capacity_msat, &message))?;
+            let mut nodes = [0; 2];
+            for (node, (key, end)) in nodes.iter_mut().zip([("node_1", &entry.node_1), ("node_2", &entry.node_2)]) {
+                check_range(end.max_htlc_count.into(), 0, MAX_SLOT_COUNT.into())
+                    .map_err(|message| build_error(&format!("{key}.max_htlc_count"), &end.max_htlc_count, &message))?;
+                let alias = end.alias.trim();
+                let build_alias_error = |message: &str| build_error(&format!("{key}.alias"), &alias, message);
+                if !(1..=MAX_ALIAS_BYTES).contains(&alias.len()) {
+                    return Err(build_alias_error(&format!("expected 1 to {MAX_ALIAS_BYTES} bytes")));
+                }
+                let pubkey = end.pubkey.trim().to_lowercase();
+                if !nodes_by_pubkey.contains_key(&pubkey) && !aliases.insert(alias) {
+                    return Err(build_alias_error("a node with another pubkey has the same alias"));
+                }
+                *node = *nodes_by_pubkey.entry(pubkey).or_insert_with(|| topology.add_node(alias));
+                let earlier_alias = topology.get_alias(*node);
+                if earlier_alias != alias {
+                    return Err(build_alias_error(&format!("this pubkey already has the alias {earlier_alias:?}")));
+                }
+            }
+            if nodes[0] == nodes[1] {
+                return Err(build_error("node_2.alias", &entry.node_2.alias, "node_1 and node_2 are the same node"));
+            }
+            let policies = [entry.node_1.to_policy(), entry.node_2.to_policy()];
+            topology.channels.push(Channel { scid: entry.scid, capacity_msat: entry.capacity_msat, nodes, policies });
+        }
+        Ok(topology)
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        let build_entry = |channel: &Channel| {
+            let [node_1, node_2] =
+                [0, 1].map(|side| NodeEntry::new(self.get_alias(channel.nodes[side]), &channel.policies[side]));
+            ChannelEntry { scid: channel.scid, capacity_msat: channel.capacity_msat, node_1, node_2 }
+        };
+        write_json(path, &TopologyFile { sim_network: self.channels.iter().map(build_entry).collect() })
+    }
+}

@@ -1,0 +1,79 @@
+//! The nodes and channels of a scenario.
+
+use foldhash::HashMap;
+use sablewire_proto::{Msat, Scid, graph::ChannelPolicy};
+
+use crate::files::table::escape_formula;
+
+/// An index into [`Topology::aliases`].
+pub type NodeIndex = u32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Topology {
+    /// A topology file numbers its nodes in the order of their first channel.
+    pub aliases: Vec<String>,
+    pub channels: Vec<Channel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Channel {
+    pub scid: Scid,
+    pub capacity_msat: Msat,
+    pub nodes: [NodeIndex; 2],
+    /// Each node's terms for what it sends. `upfront_fee_ppm` is not part of a topology file and has its default.
+    pub policies: [ChannelPolicy; 2],
+}
+
+impl Channel {
+    /// Returns half of the capacity for each node. The first node gets the remainder of an odd capacity.
+    pub fn compute_deposits(&self) -> [Msat; 2] {
+        let half = Msat(self.capacity_msat.0 / 2);
+        [self.capacity_msat - half, half]
+    }
+}
+
+impl Topology {
+    pub fn node_count(&self) -> usize {
+        self.aliases.len()
+    }
+
+    pub fn get_alias(&self, node: NodeIndex) -> &str {
+        &self.aliases[node as usize]
+    }
+
+    pub fn add_node(&mut self, alias: impl Into<String>) -> NodeIndex {
+        self.aliases.push(alias.into());
+        self.aliases.len() as NodeIndex - 1
+    }
+}
+
+/// Resolves the aliases in CSV and TOML files.
+pub struct AliasIndex {
+    exact: HashMap<String, NodeIndex>,
+    /// `None` if several aliases differ only in letter case.
+    lowercase: HashMap<String, Option<NodeIndex>>,
+}
+
+impl AliasIndex {
+    pub fn new(topology: &Topology) -> Self {
+        let mut exact: HashMap<_, _> = topology.aliases.iter().cloned().zip(0..).collect();
+        let mut lowercase = HashMap::default();
+        for (alias, node) in topology.aliases.iter().zip(0..) {
+            exact.insert(escape_formula(alias).into_owned(), node);
+            lowercase.entry(alias.to_lowercase()).and_modify(|entry| *entry = None).or_insert(Some(node));
+        }
+        Self { exact, lowercase }
+    }
+
+    /// Letter case matters only between aliases that are otherwise equal.
+    pub fn find_node(&self, alias: &str) -> Result<NodeIndex, String> {
+        if let Some(node) = self.exact.get(alias) {
+            return Ok(*node);
+        }
+        match self.lowercase.get(&alias.to_lowercase()) {
+            Some(Some(node)) => Ok(*node),
+            Some(None) => Err("several aliases in the topology differ from it only in letter case".into()),
+            None => Err("the topology has no node with this alias".into()),
+        }
+    }
+}
