@@ -46,10 +46,9 @@ pub(super) fn validate_channel(nodes: &[NodeId; 2], capacity: Msat) -> Result<()
 
 impl LedgerState {
     pub(super) fn apply_block(&mut self, block: &Block) -> BlockOutcome {
-        if block.clock == ClockAction::Advance {
+        // Statements about a past tick may already be signed, so no transaction applies at one.
+        if block.clock == ClockAction::Advance || (self.is_ticking && !block.transactions.is_empty()) {
             self.tick = self.tick.saturating_add(1);
-        } else {
-            assert!(self.tick == Tick(0) || block.transactions.is_empty(), "tick {} is final", self.tick);
         }
         self.is_ticking |= block.clock != ClockAction::Hold;
         let mut changed_scids = BTreeSet::new();

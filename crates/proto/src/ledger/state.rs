@@ -19,8 +19,7 @@ pub(super) const MAX_GRAPH_UPDATE_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClockAction {
-    /// Applies the transactions at the current tick. Once the clock runs, such a block must be empty, because
-    /// statements about that tick may already be signed.
+    /// Leaves the tick unchanged: for transactions before the start, and for empty blocks.
     #[default]
     Hold,
     /// Ends `wait_for_start`, still at tick 0.

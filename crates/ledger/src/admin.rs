@@ -1,0 +1,98 @@
+//! One-shot queries for launchers, audits and the command line.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::BorshDeserialize;
+use sablewire_proto::{
+    NodeId,
+    crypto::Keyring,
+    ledger::{AccountRecord, ChannelRecord, Registration},
+};
+use sablewire_transport::{Transport, TransportError};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    client::{create_transport, open_session},
+    protocol::{AdminRequest, LedgerStatus, SessionRequest},
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("no ledger replica answered within {timeout:?} ({})", .errors.join("; "))]
+    Unavailable { timeout: Duration, errors: Vec<String> },
+    #[error("the ledger refused the request: {0}")]
+    Refused(String),
+}
+
+/// Each call tries the replicas in turn until the leader answers or `timeout` elapses. Answers are linearizable.
+#[derive(Clone)]
+pub struct AdminClient {
+    transport: Transport,
+    addresses: Vec<String>,
+    pub timeout: Duration,
+}
+
+impl AdminClient {
+    /// [`Self::get_status`] and [`Self::get_account`] accept any `keyring`. The other calls require the ledger's own.
+    pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
+        Self {
+            transport: create_transport(keyring, network_id, &addresses),
+            addresses,
+            timeout: Duration::from_secs(30),
+        }
+    }
+
+    pub async fn get_status(&self) -> Result<LedgerStatus, AdminError> {
+        self.send_request(AdminRequest::GetStatus).await
+    }
+
+    pub async fn get_account(&self, node_id: NodeId) -> Result<AccountRecord, AdminError> {
+        self.send_request(AdminRequest::GetAccount(node_id)).await
+    }
+
+    /// Ends `wait_for_start`. Returns once that is durable, which is the start of tick 0. Idempotent.
+    pub async fn start_clock(&self) -> Result<(), AdminError> {
+        self.send_request(AdminRequest::StartClock).await
+    }
+
+    pub async fn list_accounts(&self) -> Result<Vec<AccountRecord>, AdminError> {
+        self.send_request(AdminRequest::ListAccounts).await
+    }
+
+    /// Returns every channel, closed ones too.
+    pub async fn list_channels(&self) -> Result<Vec<ChannelRecord>, AdminError> {
+        self.send_request(AdminRequest::ListChannels).await
+    }
+
+    pub async fn list_registrations(&self) -> Result<Vec<Registration>, AdminError> {
+        self.send_request(AdminRequest::ListRegistrations).await
+    }
+
+    async fn send_request<T: BorshDeserialize>(&self, request: AdminRequest) -> Result<T, AdminError> {
+        let mut errors: Vec<_> = self.addresses.iter().map(|address| format!("{address}: no response")).collect();
+        let retry_loop = async {
+            loop {
+                for (address, last_error) in self.addresses.iter().zip(&mut errors) {
+                    match self.query_replica(address, request).await {
+                        Ok(response) => return response.map_err(AdminError::Refused),
+                        Err(error) => *last_error = format!("{address}: {error}"),
+                    }
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        timeout(self.timeout, retry_loop)
+            .await
+            .map_err(|_| AdminError::Unavailable { timeout: self.timeout, errors })?
+    }
+
+    async fn query_replica<T: BorshDeserialize>(
+        &self,
+        address: &str,
+        request: AdminRequest,
+    ) -> Result<Result<T, String>, TransportError> {
+        open_session(&self.transport, address, SessionRequest::Admin(request)).await?.reader.receive_value().await
+    }
+}

@@ -1,0 +1,80 @@
+//! Ordering and durability of blocks through Raft. An unreplicated ledger is a cluster of one.
+
+mod log_store;
+mod network;
+mod recovery;
+mod state_machine;
+
+use std::{
+    collections::BTreeSet,
+    io::Cursor,
+    sync::{Arc, OnceLock},
+};
+
+pub(crate) use log_store::LogStore;
+pub(crate) use network::{ReplicaNetwork, ReplicaServer};
+use openraft::{EmptyNode, SnapshotPolicy};
+use serde::Serialize;
+use serde_bytes::ByteBuf;
+pub(crate) use state_machine::SharedService;
+use state_machine::StateMachine;
+
+use crate::{LedgerConfig, LedgerError};
+
+openraft::declare_raft_types!(
+    /// A log entry holds one encoded block. A replica's id is its index.
+    pub(crate) TypeConfig: D = ByteBuf, R = (), Node = EmptyNode,
+);
+
+pub(crate) type Raft = openraft::Raft<TypeConfig>;
+/// Empty until the replica has caught up, so that it cannot vote or acknowledge entries before.
+pub(crate) type RaftCell = Arc<OnceLock<Raft>>;
+type Entry = openraft::Entry<TypeConfig>;
+type LogId = openraft::LogId<u64>;
+type Vote = openraft::Vote<u64>;
+type SnapshotMeta = openraft::SnapshotMeta<u64, EmptyNode>;
+type StorageResult<T> = Result<T, openraft::StorageError<u64>>;
+
+/// Catches up with the other replicas and then joins the cluster.
+pub(crate) async fn start_raft(
+    config: &LedgerConfig,
+    store: LogStore,
+    service: SharedService,
+    network: ReplicaNetwork,
+) -> Result<Raft, LedgerError> {
+    let mut raft_config = openraft::Config {
+        // The sequencer triggers a snapshot when the WAL asks for one.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 128,
+        max_payload_entries: 16,
+        snapshot_max_chunk_size: 1 << 20,
+        install_snapshot_timeout: network::RPC_TIMEOUT.as_millis() as u64,
+        heartbeat_interval: 100,
+        enable_heartbeat: config.replication.is_some(),
+        ..openraft::Config::default()
+    };
+    if let Some(replication) = &config.replication {
+        let timeout_ms = u64::from(replication.election_timeout_ms);
+        raft_config.heartbeat_interval = timeout_ms / 4;
+        raft_config.election_timeout_min = timeout_ms / 2;
+        raft_config.election_timeout_max = timeout_ms;
+        if !replication.trust_local_disk || store.get_status().last_log_id.is_none() {
+            recovery::catch_up(&store, &network).await?;
+        }
+    }
+    let start = async {
+        let state_machine = StateMachine::restore(store.clone(), service)?;
+        let raft =
+            Raft::new(config.replica_index(), Arc::new(raft_config.validate()?), network, store, state_machine).await?;
+        if !raft.is_initialized().await? {
+            raft.initialize((0..config.replica_count()).collect::<BTreeSet<_>>()).await?;
+        }
+        anyhow::Ok(raft)
+    };
+    Ok(start.await?)
+}
+
+/// Encodes a value that contains `openraft` types, which implement `serde` only.
+fn encode_postcard(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::new()).expect("serialization into a Vec cannot fail")
+}

@@ -1,0 +1,186 @@
+//! Remote procedure calls between replicas, which authenticate each other with the ledger's key.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, ensure};
+use openraft::{
+    AnyError, EmptyNode, RaftNetwork, RaftNetworkFactory,
+    error::{Infallible, InstallSnapshotError, RPCError, RaftError, RemoteError, Unreachable},
+    network::{Backoff, RPCOption},
+    raft::{
+        AppendEntriesRequest, AppendEntriesResponse, InstallSnapshotRequest, InstallSnapshotResponse, VoteRequest,
+        VoteResponse,
+    },
+};
+use sablewire_transport::{Connection, Transport};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+
+use super::{LogStore, RaftCell, TypeConfig, encode_postcard};
+use crate::LedgerConfig;
+
+pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(5);
+const IMAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Frees the connections of replicas that disappeared without closing them.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_QUEUED_CALL_COUNT: usize = 64;
+
+type RpcResult<T, E = Infallible> = Result<T, RPCError<u64, EmptyNode, RaftError<u64, E>>>;
+
+/// Sent with the index of its target: replicas share one key, so the handshake cannot tell them apart.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ReplicaRequest {
+    GetStatus,
+    GetImage,
+    Vote(VoteRequest<u64>),
+    AppendEntries(AppendEntriesRequest<TypeConfig>),
+    InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
+}
+
+struct Call {
+    request: Vec<u8>,
+    timeout: Duration,
+    response_sender: oneshot::Sender<anyhow::Result<Vec<u8>>>,
+}
+
+/// A task owns the connection, so that it survives the calls that `openraft` cancels once a quorum has answered.
+#[derive(Clone)]
+pub(crate) struct ReplicaClient {
+    pub(super) replica_index: u64,
+    call_sender: mpsc::Sender<Call>,
+}
+
+/// The clients for all other replicas.
+pub(crate) struct ReplicaNetwork(BTreeMap<u64, ReplicaClient>);
+
+impl ReplicaNetwork {
+    pub fn spawn(config: &LedgerConfig, transport: &Transport) -> Self {
+        let addresses = config.replication.iter().flat_map(|replication| &replication.replica_addresses);
+        let mut clients = BTreeMap::new();
+        for (replica_index, address) in (0..).zip(addresses).filter(|(index, _)| *index != config.replica_index()) {
+            let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
+            tokio::spawn(execute_calls(transport.clone(), address.clone(), call_receiver));
+            clients.insert(replica_index, ReplicaClient { replica_index, call_sender });
+        }
+        Self(clients)
+    }
+
+    pub(super) fn clients(&self) -> impl Iterator<Item = &ReplicaClient> {
+        self.0.values()
+    }
+}
+
+async fn execute_calls(transport: Transport, address: String, mut call_receiver: mpsc::Receiver<Call>) {
+    let mut idle_connection = None;
+    loop {
+        let call = match timeout(IDLE_TIMEOUT / 2, call_receiver.recv()).await {
+            Ok(Some(call)) if call.response_sender.is_closed() => continue,
+            Ok(Some(call)) => call,
+            Ok(None) => return,
+            Err(_) => {
+                idle_connection = None;
+                continue;
+            }
+        };
+        let exchange = async {
+            let mut connection = match idle_connection.take() {
+                Some(connection) => connection,
+                None => transport.connect(&address, transport.network_id).await?,
+            };
+            connection.writer.send(&call.request).await?;
+            let response = connection.reader.receive().await?.to_vec();
+            idle_connection = Some(connection);
+            anyhow::Ok(response)
+        };
+        let result = timeout(call.timeout, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let _ = call.response_sender.send(result.with_context(|| format!("replica at {address}")));
+    }
+}
+
+impl ReplicaClient {
+    pub(super) async fn call<T: DeserializeOwned>(&self, request: ReplicaRequest) -> anyhow::Result<T> {
+        let timeout = if matches!(request, ReplicaRequest::GetImage) { IMAGE_TIMEOUT } else { RPC_TIMEOUT };
+        let (response_sender, response_receiver) = oneshot::channel();
+        let request = encode_postcard(&(self.replica_index, request));
+        self.call_sender.send(Call { request, timeout, response_sender }).await?;
+        Ok(postcard::from_bytes(&response_receiver.await??)?)
+    }
+
+    async fn call_raft<T: DeserializeOwned, E: std::error::Error + Serialize + DeserializeOwned>(
+        &self,
+        request: ReplicaRequest,
+    ) -> RpcResult<T, E> {
+        let response: Result<T, RaftError<u64, E>> =
+            self.call(request).await.map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))?;
+        Ok(response.map_err(|error| RemoteError::new(self.replica_index, error))?)
+    }
+}
+
+impl RaftNetworkFactory<TypeConfig> for ReplicaNetwork {
+    type Network = ReplicaClient;
+
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> ReplicaClient {
+        self.0[&target].clone()
+    }
+}
+
+impl RaftNetwork<TypeConfig> for ReplicaClient {
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<AppendEntriesResponse<u64>> {
+        self.call_raft(ReplicaRequest::AppendEntries(request)).await
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        request: InstallSnapshotRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<InstallSnapshotResponse<u64>, InstallSnapshotError> {
+        self.call_raft(ReplicaRequest::InstallSnapshot(request)).await
+    }
+
+    async fn vote(&mut self, request: VoteRequest<u64>, _: RPCOption) -> RpcResult<VoteResponse<u64>> {
+        self.call_raft(ReplicaRequest::Vote(request)).await
+    }
+
+    fn backoff(&self) -> Backoff {
+        Backoff::new(std::iter::repeat(RETRY_INTERVAL))
+    }
+}
+
+/// Answers the calls of the other replicas.
+#[derive(Clone)]
+pub(crate) struct ReplicaServer {
+    pub network_id: sablewire_proto::NodeId,
+    pub replica_index: u64,
+    pub store: LogStore,
+    pub raft: RaftCell,
+}
+
+impl ReplicaServer {
+    pub async fn serve_connection(self, mut connection: Connection) -> anyhow::Result<()> {
+        ensure!(connection.remote_id == self.network_id, "node {} is not a replica", connection.remote_id);
+        let get_raft = || self.raft.get().context("this replica has not caught up yet");
+        loop {
+            let message = timeout(IDLE_TIMEOUT, connection.reader.receive()).await??;
+            let (target, request): (u64, ReplicaRequest) = postcard::from_bytes(message)?;
+            ensure!(target == self.replica_index, "a call for replica {target} reached replica {}", self.replica_index);
+            let response = match request {
+                ReplicaRequest::GetStatus => encode_postcard(&self.store.get_status()),
+                ReplicaRequest::GetImage => encode_postcard(&self.store.get_image()),
+                ReplicaRequest::Vote(request) => encode_postcard(&get_raft()?.vote(request).await),
+                ReplicaRequest::AppendEntries(request) => encode_postcard(&get_raft()?.append_entries(request).await),
+                ReplicaRequest::InstallSnapshot(request) => {
+                    encode_postcard(&get_raft()?.install_snapshot(request).await)
+                }
+            };
+            timeout(IMAGE_TIMEOUT, connection.writer.send(&response)).await??;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The messages around [`sablewire_proto::ledger::LedgerRequest`]: session set-up and queries.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    NodeId, Tick,
+    ledger::{LedgerParameters, TransactionCounts},
+};
+use serde::{Deserialize, Serialize};
+
+/// The longest message from the ledger, which is a graph snapshot or a query result.
+pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
+
+/// A client's first message.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum SessionRequest {
+    /// Answered by an empty message, after which requests and events follow.
+    Node,
+    /// Answered by one `Result<T, String>`, after which the connection closes.
+    Admin(AdminRequest),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum AdminRequest {
+    GetStatus,
+    GetAccount(NodeId),
+    StartClock,
+    ListAccounts,
+    ListChannels,
+    ListRegistrations,
+}
+
+impl AdminRequest {
+    pub fn requires_ledger_key(self) -> bool {
+        !matches!(self, Self::GetStatus | Self::GetAccount(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct LedgerStatus {
+    pub tick: Tick,
+    pub is_ticking: bool,
+    pub parameters: LedgerParameters,
+    /// The replica that answered.
+    pub leader_index: u64,
+    /// Connected nodes.
+    pub connection_count: u64,
+    /// Includes closed channels.
+    pub channel_count: u64,
+    pub registration_count: u64,
+    pub graph_version: u64,
+    pub pending_transaction_count: u64,
+    pub transaction_counts: TransactionCounts,
+}

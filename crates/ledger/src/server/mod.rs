@@ -1,0 +1,169 @@
+//! One replica's threads.
+//!
+//! The *consensus* thread runs Raft, the WAL and the [`Sequencer`]. The *frontend* thread runs the handshakes and
+//! sockets of clients, so that thousands of simultaneous reconnections delay neither a tick nor an election.
+
+mod listener;
+mod schedule;
+mod sequencer;
+mod session;
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    thread::{self, JoinHandle},
+};
+
+use anyhow::{Context, anyhow};
+use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
+use sablewire_transport::{Transport, bind_listener};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+};
+
+use self::{listener::accept_connections, sequencer::Sequencer, session::Frontend};
+use crate::{
+    LedgerConfig, LedgerError,
+    consensus::{LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
+    load_or_create_keys,
+    protocol::MAX_RESPONSE_BYTES,
+};
+
+const MAX_QUEUED_INPUT_COUNT: usize = 1024;
+const MAX_REPLICA_CONNECTION_COUNT: usize = 256;
+
+/// What the sequencer publishes to the frontend. Both values are hints on which no answer depends.
+#[derive(Default)]
+struct SequencerHints {
+    is_leader: AtomicBool,
+    graph_version: AtomicU64,
+}
+
+/// A running replica. Dropping it stops its threads without any final write, as a crash would.
+pub struct LedgerServer {
+    network_id: NodeId,
+    local_address: SocketAddr,
+    raft: RaftCell,
+    stop_sender: watch::Sender<()>,
+    failure_receiver: mpsc::Receiver<LedgerError>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl LedgerServer {
+    /// Opens the data directory, binds the listeners and starts the threads. Must be called inside a tokio runtime.
+    pub fn start(config: LedgerConfig) -> Result<Self, LedgerError> {
+        config.validate().map_err(LedgerError::InvalidInput)?;
+        let keyring: Arc<dyn Keyring> = Arc::new(load_or_create_keys(&config.key_file)?);
+        let network_id = keyring.node_id();
+        let store = LogStore::open(&config, network_id)?;
+        let client_listener = bind_address(config.listen_address)?;
+        let replica_listener =
+            config.replication.as_ref().map(|replication| bind_address(replication.listen_address)).transpose()?;
+
+        let (failure_sender, failure_receiver) = mpsc::channel(1);
+        let mut server = Self {
+            network_id,
+            local_address: client_listener.local_addr().context("cannot read the listener's address")?,
+            raft: RaftCell::default(),
+            stop_sender: watch::Sender::new(()),
+            failure_receiver,
+            threads: Vec::new(),
+        };
+        let (input_sender, input_receiver) = mpsc::channel(MAX_QUEUED_INPUT_COUNT);
+        let hints = Arc::new(SequencerHints::default());
+
+        let frontend = Arc::new(Frontend::new(network_id, input_sender, hints.clone()));
+        let (transport, max_connections) =
+            (Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES), config.max_connections);
+        server.spawn_thread("frontend", failure_sender.clone(), async move {
+            let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
+            let is_leader = || frontend.hints.is_leader.load(Ordering::Relaxed);
+            let handler = frontend.clone();
+            let serve = move |connection| handler.serve_connection(connection);
+            accept_connections(listener, transport, max_connections, is_leader, serve).await;
+            Ok(())
+        })?;
+
+        let raft_cell = server.raft.clone();
+        server.spawn_thread("consensus", failure_sender, async move {
+            let transport = Transport::new(keyring.clone(), network_id, MAX_RESPONSE_BYTES);
+            let network = ReplicaNetwork::spawn(&config, &transport);
+            if let Some(listener) = replica_listener {
+                let listener = TcpListener::from_std(listener).context("cannot register the listener")?;
+                let handler = ReplicaServer {
+                    network_id,
+                    replica_index: config.replica_index(),
+                    store: store.clone(),
+                    raft: raft_cell.clone(),
+                };
+                let serve = move |connection| handler.serve_connection(connection);
+                tokio::spawn(accept_connections(listener, transport, MAX_REPLICA_CONNECTION_COUNT, || true, serve));
+            }
+            let service = SharedService::new(keyring);
+            let raft = start_raft(&config, store.clone(), service.clone(), network).await?;
+            raft_cell.get_or_init(|| raft.clone());
+            Ok(Sequencer::new(&config, raft, store, service, hints).run(input_receiver).await?)
+        })?;
+        Ok(server)
+    }
+
+    pub fn network_id(&self) -> NodeId {
+        self.network_id
+    }
+
+    /// The bound `listen_address`.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Whether the replica has caught up and takes part in Raft.
+    pub fn has_joined_cluster(&self) -> bool {
+        self.raft.get().is_some()
+    }
+
+    /// Returns the error that stopped the replica, such as a failed write. Cancel-safe.
+    pub async fn wait_for_failure(&mut self) -> LedgerError {
+        self.failure_receiver.recv().await.unwrap_or_else(|| anyhow!("the ledger has stopped").into())
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &'static str,
+        failure_sender: mpsc::Sender<LedgerError>,
+        task: impl Future<Output = Result<(), LedgerError>> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let mut stop_receiver = self.stop_sender.subscribe();
+        let run = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.context("cannot create a runtime")?.block_on(async {
+                tokio::select! {
+                    result = tokio::spawn(task) => result.with_context(|| format!("the {name} thread failed"))?,
+                    _ = stop_receiver.changed() => Ok(()),
+                }
+            })
+        };
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(error) = run() {
+                let _ = failure_sender.try_send(error);
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for LedgerServer {
+    fn drop(&mut self) {
+        self.stop_sender.send_replace(());
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+fn bind_address(address: SocketAddr) -> anyhow::Result<std::net::TcpListener> {
+    bind_listener(address).and_then(TcpListener::into_std).with_context(|| format!("cannot listen on {address}"))
+}

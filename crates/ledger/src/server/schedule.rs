@@ -1,0 +1,61 @@
+//! When the next block is due.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::client::MAX_RETRY_INTERVAL;
+
+/// A block that is later than this marks a stall, whose ticks are skipped. A smaller delay is made up.
+const STALL_THRESHOLD: Duration = Duration::from_millis(400);
+
+pub(super) struct TickSchedule {
+    interval: Duration,
+    /// When the next block is due on the drift-free schedule, or `None` if no block has been produced on it yet.
+    scheduled_time: Option<Instant>,
+    pub next_block_time: Instant,
+}
+
+impl TickSchedule {
+    /// Starts tick 0 at `now`.
+    pub fn start(interval: Duration, now: Instant) -> Self {
+        Self { interval, scheduled_time: Some(now + interval), next_block_time: now + interval }
+    }
+
+    /// Resumes after an outage. The first block waits until nodes have had the time to reconnect and resubmit.
+    pub fn resume(interval: Duration, now: Instant) -> Self {
+        Self { interval, scheduled_time: None, next_block_time: now + MAX_RETRY_INTERVAL + interval }
+    }
+
+    /// Schedules the block after the one that was committed at `now`. Returns whether the ticks had stalled.
+    pub fn advance(&mut self, now: Instant) -> bool {
+        let timely_schedule = self.scheduled_time.filter(|scheduled_time| now <= *scheduled_time + STALL_THRESHOLD);
+        let scheduled_time = timely_schedule.unwrap_or(now) + self.interval;
+        self.scheduled_time = Some(scheduled_time);
+        // A delay is made up at no more than twice the tick rate.
+        self.next_block_time = scheduled_time.max(now + self.interval / 2);
+        timely_schedule.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delays_are_made_up_gradually_and_stalls_are_skipped() {
+        let start = Instant::now();
+        let mut schedule = TickSchedule::start(Duration::from_millis(50), start);
+        for (commit_ms, expected_stall, expected_next_ms) in [
+            (60, false, 100),
+            (170, false, 195),
+            (195, false, 220),
+            (220, false, 250),
+            (5000, true, 5050),
+            (5051, false, 5100),
+        ] {
+            assert_eq!(schedule.advance(start + Duration::from_millis(commit_ms)), expected_stall, "{commit_ms} ms");
+            assert_eq!(schedule.next_block_time - start, Duration::from_millis(expected_next_ms), "{commit_ms} ms");
+        }
+    }
+}

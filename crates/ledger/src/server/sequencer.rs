@@ -1,0 +1,244 @@
+//! The leader's loop: answers requests and commits one block per tick.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use anyhow::ensure;
+use borsh::BorshSerialize;
+use openraft::error::{CheckIsLeaderError, RaftError};
+use sablewire_proto::{
+    NodeId, encode,
+    ledger::{Block, ConnectionId, LedgerRequest},
+};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::{SequencerHints, schedule::TickSchedule};
+use crate::{
+    LedgerConfig,
+    consensus::{LogStore, Raft, SharedService},
+    protocol::{AdminRequest, LedgerStatus},
+};
+
+/// The inputs that share one confirmation of leadership.
+const MAX_BATCH_INPUT_COUNT: usize = 256;
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) enum Input {
+    Open {
+        connection_id: ConnectionId,
+        node_id: NodeId,
+        event_sender: mpsc::Sender<Vec<u8>>,
+    },
+    /// `done_sender` fires once the immediate answers are in the connection's event queue.
+    Requests {
+        connection_id: ConnectionId,
+        requests: Vec<LedgerRequest>,
+        done_sender: oneshot::Sender<()>,
+    },
+    Close(ConnectionId),
+    Admin {
+        request: AdminRequest,
+        response_sender: oneshot::Sender<Vec<u8>>,
+    },
+}
+
+pub(super) struct Sequencer {
+    raft: Raft,
+    store: LogStore,
+    service: SharedService,
+    hints: Arc<SequencerHints>,
+    replica_index: u64,
+    tick_interval: Duration,
+    /// How long the leader waits for a quorum before it disconnects its clients, so that they find its successor.
+    quorum_timeout: Duration,
+    event_senders: HashMap<ConnectionId, mpsc::Sender<Vec<u8>>>,
+}
+
+impl Sequencer {
+    pub fn new(
+        config: &LedgerConfig,
+        raft: Raft,
+        store: LogStore,
+        service: SharedService,
+        hints: Arc<SequencerHints>,
+    ) -> Self {
+        let election_timeout_ms = config.replication.as_ref().map(|replication| replication.election_timeout_ms);
+        Self {
+            raft,
+            store,
+            service,
+            hints,
+            replica_index: config.replica_index(),
+            tick_interval: Duration::from_millis(config.parameters.tick_ms),
+            quorum_timeout: election_timeout_ms
+                .map_or(Duration::MAX, |timeout_ms| Duration::from_millis(timeout_ms.into()) * 3 / 2),
+            event_senders: HashMap::new(),
+        }
+    }
+
+    /// Serves clients whenever this replica is the leader. Returns only on a fatal error.
+    pub async fn run(mut self, mut input_receiver: mpsc::Receiver<Input>) -> anyhow::Result<()> {
+        loop {
+            if self.raft.with_raft_state(|state| state.server_state.is_leader()).await? {
+                let Err(error) = self.serve_as_leader(&mut input_receiver).await;
+                if self.hints.is_leader.swap(false, Ordering::Relaxed) {
+                    tracing::warn!(%error, "lost the quorum or the leadership; disconnecting all clients");
+                }
+                self.event_senders.clear();
+                self.service.lock().clear_volatile_state();
+            }
+            // Dropping an input closes its connection.
+            while input_receiver.try_recv().is_ok() {}
+            self.compact_log().await?;
+            sleep(LEADERSHIP_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn serve_as_leader(&mut self, input_receiver: &mut mpsc::Receiver<Input>) -> anyhow::Result<Infallible> {
+        self.confirm_leadership().await?;
+        // A restarted leader keeps its term but not its commit index, which this empty block establishes again.
+        self.commit_block(&Block::default()).await?;
+        self.hints.is_leader.store(true, Ordering::Relaxed);
+        tracing::info!(tick = self.service.lock().state().tick().0, "serving as the leader");
+
+        let mut schedule = TickSchedule::resume(self.tick_interval, Instant::now());
+        let mut inputs = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(schedule.next_block_time) => {
+                    self.produce_block().await?;
+                    if schedule.advance(Instant::now()) {
+                        self.service.lock().push_heartbeats();
+                        self.dispatch_events();
+                    }
+                    self.compact_log().await?;
+                }
+                input_count = input_receiver.recv_many(&mut inputs, MAX_BATCH_INPUT_COUNT) => {
+                    ensure!(input_count > 0, "the frontend has stopped");
+                    self.confirm_leadership().await?;
+                    for input in inputs.drain(..) {
+                        self.handle_input(input, &mut schedule).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Proves with a quorum, and without trusting a clock, that the state includes every block committed before this
+    /// call. A deposed leader therefore answers no request that was sent after its successor's first block.
+    async fn confirm_leadership(&self) -> anyhow::Result<()> {
+        let confirm = async {
+            loop {
+                match self.raft.ensure_linearizable().await {
+                    Err(RaftError::APIError(CheckIsLeaderError::QuorumNotEnough(_))) => {
+                        sleep(LEADERSHIP_POLL_INTERVAL).await
+                    }
+                    result => return result,
+                }
+            }
+        };
+        timeout(self.quorum_timeout, confirm).await??;
+        Ok(())
+    }
+
+    async fn produce_block(&mut self) -> anyhow::Result<()> {
+        let block = self.service.lock().propose_block();
+        if let Some(block) = block {
+            self.commit_block(&block).await?;
+        }
+        self.dispatch_events();
+        Ok(())
+    }
+
+    /// Returns once `block` is durable on a quorum and applied.
+    async fn commit_block(&self, block: &Block) -> anyhow::Result<()> {
+        timeout(self.quorum_timeout, self.raft.client_write(encode(block).into())).await??;
+        self.hints.graph_version.store(self.service.lock().state().graph_version(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn compact_log(&self) -> anyhow::Result<()> {
+        if self.store.should_snapshot() {
+            self.raft.trigger().snapshot().await?;
+        }
+        Ok(())
+    }
+
+    async fn handle_input(&mut self, input: Input, schedule: &mut TickSchedule) -> anyhow::Result<()> {
+        match input {
+            Input::Open { connection_id, node_id, event_sender } => {
+                // The empty message accepts the session.
+                if event_sender.try_send(Vec::new()).is_ok() {
+                    self.event_senders.insert(connection_id, event_sender);
+                    self.service.lock().open_connection(connection_id, node_id);
+                }
+            }
+            Input::Requests { connection_id, requests, done_sender } => {
+                for request in requests {
+                    self.service.lock().handle_request(connection_id, request);
+                }
+                self.dispatch_events();
+                let _ = done_sender.send(());
+            }
+            Input::Close(connection_id) => {
+                self.event_senders.remove(&connection_id);
+                self.service.lock().close_connection(connection_id);
+            }
+            Input::Admin { request, response_sender } => {
+                if matches!(request, AdminRequest::StartClock) && !self.service.lock().state().is_ticking() {
+                    self.service.lock().request_start();
+                    self.produce_block().await?;
+                    *schedule = TickSchedule::start(self.tick_interval, Instant::now());
+                }
+                let _ = response_sender.send(self.build_admin_response(request));
+            }
+        }
+        Ok(())
+    }
+
+    fn build_admin_response(&self, request: AdminRequest) -> Vec<u8> {
+        fn encode_success(value: impl BorshSerialize) -> Vec<u8> {
+            encode(&Ok::<_, String>(value))
+        }
+        let service = self.service.lock();
+        let state = service.state();
+        match request {
+            AdminRequest::GetStatus => encode_success(LedgerStatus {
+                tick: state.tick(),
+                is_ticking: state.is_ticking(),
+                parameters: *state.parameters(),
+                leader_index: self.replica_index,
+                connection_count: service.connection_count() as u64,
+                channel_count: state.channels().len() as u64,
+                registration_count: state.registrations().len() as u64,
+                graph_version: state.graph_version(),
+                pending_transaction_count: service.pending_transaction_count() as u64,
+                transaction_counts: state.transaction_counts(),
+            }),
+            AdminRequest::GetAccount(node_id) => encode_success(state.get_account(node_id)),
+            AdminRequest::StartClock => encode_success(()),
+            AdminRequest::ListAccounts => encode_success(Vec::from_iter(state.accounts())),
+            AdminRequest::ListChannels => encode_success(Vec::from_iter(state.channels())),
+            AdminRequest::ListRegistrations => encode_success(Vec::from_iter(state.registrations())),
+        }
+    }
+
+    /// A connection whose queue is full is closed, because it must not continue after a missed event.
+    fn dispatch_events(&mut self) {
+        let mut service = self.service.lock();
+        while let Some((connection_id, event)) = service.poll_event() {
+            if self.event_senders.get(&connection_id).is_some_and(|sender| sender.try_send(encode(&event)).is_err()) {
+                self.event_senders.remove(&connection_id);
+                service.close_connection(connection_id);
+            }
+        }
+    }
+}

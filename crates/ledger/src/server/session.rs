@@ -1,0 +1,114 @@
+//! One client's connection.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::Context;
+use sablewire_proto::{
+    NodeId, encode,
+    ledger::{ConnectionId, LedgerRequest},
+};
+use sablewire_transport::{Connection, MessageReader};
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    time::timeout,
+};
+
+use super::{SequencerHints, sequencer::Input};
+use crate::protocol::{AdminRequest, SessionRequest};
+
+const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
+/// A connection has one batch of requests at the sequencer at a time, which gives each an equal turn.
+const MAX_BATCH_REQUEST_COUNT: usize = 32;
+/// The connections that may have a graph snapshot, or more than `MAX_SMALL_UPDATE_COUNT` updates, in memory at once.
+const MAX_GRAPH_DOWNLOAD_COUNT: usize = 32;
+const MAX_SMALL_UPDATE_COUNT: u64 = 256;
+const SESSION_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(super) struct Frontend {
+    pub hints: Arc<SequencerHints>,
+    network_id: NodeId,
+    input_sender: mpsc::Sender<Input>,
+    graph_download_permits: Semaphore,
+    next_connection_id: AtomicU64,
+}
+
+impl Frontend {
+    pub fn new(network_id: NodeId, input_sender: mpsc::Sender<Input>, hints: Arc<SequencerHints>) -> Self {
+        let graph_download_permits = Semaphore::new(MAX_GRAPH_DOWNLOAD_COUNT);
+        Self { hints, network_id, input_sender, graph_download_permits, next_connection_id: AtomicU64::new(0) }
+    }
+
+    pub async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> anyhow::Result<()> {
+        if let SessionRequest::Admin(request) =
+            timeout(SESSION_REQUEST_TIMEOUT, connection.reader.receive_value()).await??
+        {
+            let response = self.execute_admin_request(connection.remote_id, request).await?;
+            return Ok(timeout(WRITE_TIMEOUT, connection.writer.send(&response)).await??);
+        }
+        let connection_id = ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed));
+        let result = self.serve_node(connection_id, connection).await;
+        self.input_sender.send(Input::Close(connection_id)).await?;
+        result
+    }
+
+    async fn execute_admin_request(&self, remote_id: NodeId, request: AdminRequest) -> anyhow::Result<Vec<u8>> {
+        if request.requires_ledger_key() && remote_id != self.network_id {
+            return Ok(encode(&Err::<(), _>(format!("{request:?} requires the ledger's key"))));
+        }
+        let (response_sender, response_receiver) = oneshot::channel();
+        self.input_sender.send(Input::Admin { request, response_sender }).await?;
+        Ok(response_receiver.await?)
+    }
+
+    async fn serve_node(&self, connection_id: ConnectionId, connection: Connection) -> anyhow::Result<()> {
+        let Connection { remote_id: node_id, mut reader, mut writer } = connection;
+        let (event_sender, mut event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
+        self.input_sender.send(Input::Open { connection_id, node_id, event_sender }).await?;
+        loop {
+            let mut download_permit = None;
+            tokio::select! {
+                event = event_receiver.recv() => writer.enqueue(&event.context("the sequencer closed the session")?),
+                requests = timeout(IDLE_TIMEOUT, receive_batch(&mut reader)) => {
+                    let requests = requests??;
+                    if requests.last().is_some_and(|request| self.is_graph_download(request)) {
+                        download_permit = Some(self.graph_download_permits.acquire().await?);
+                    }
+                    let (done_sender, done_receiver) = oneshot::channel();
+                    self.input_sender.send(Input::Requests { connection_id, requests, done_sender }).await?;
+                    done_receiver.await?;
+                }
+            }
+            while let Ok(event) = event_receiver.try_recv() {
+                writer.enqueue(&event);
+            }
+            timeout(WRITE_TIMEOUT, writer.flush()).await??;
+            drop(download_permit);
+        }
+    }
+
+    fn is_graph_download(&self, request: &LedgerRequest) -> bool {
+        let version = self.hints.graph_version.load(Ordering::Relaxed);
+        let recent_versions = version.saturating_sub(MAX_SMALL_UPDATE_COUNT).max(1)..=version;
+        matches!(request, LedgerRequest::Heartbeat { graph_version, .. } if !recent_versions.contains(graph_version))
+    }
+}
+
+/// Receives one request and those already buffered, up to the first whose answer can be large. Cancel-safe.
+async fn receive_batch(reader: &mut MessageReader) -> anyhow::Result<Vec<LedgerRequest>> {
+    let mut requests = vec![reader.receive_value().await?];
+    while requests.len() < MAX_BATCH_REQUEST_COUNT
+        && matches!(requests.last(), Some(LedgerRequest::Submit(_) | LedgerRequest::QueryRegistry { .. }))
+        && let Some(message) = reader.try_receive()?
+    {
+        requests.push(borsh::from_slice(message)?);
+    }
+    Ok(requests)
+}
