@@ -1,0 +1,72 @@
+//! Promise 2: an acknowledged HTLC survives crashes and is settled or failed upstream before its timeout.
+
+use sablewire_proto::Msat;
+use sablewire_scenario::{FaultTarget, NodeIndex};
+use sablewire_switch::api::{InvoiceStatus, PaymentStatus};
+
+use super::{Context, Violations};
+
+pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
+    check_rows(context, violations);
+    for end in &context.records.channels {
+        violations.require(end.in_flight_msat == Msat::ZERO, || {
+            format!("{}: {} msat is in flight after the drain", context.describe_end(end), end.in_flight_msat)
+        });
+    }
+    let (mut add_count, mut late_count) = (0, 0);
+    for record in &context.records.nodes {
+        let describe = |problem: String| format!("{}: {problem}", context.describe_node(record.node));
+        let totals = &record.totals;
+        add_count += u128::from(totals.incoming_add_count);
+        late_count += u128::from(totals.late_failure_count);
+        violations.require(record.pending_htlc_count == 0, || {
+            describe(format!("{} HTLCs are pending after the drain", record.pending_htlc_count))
+        });
+        violations.require(totals.late_failure_count == 0 || is_near_outage(context, record.node), || {
+            describe(format!("{} HTLCs were failed upstream after their expiry", totals.late_failure_count))
+        });
+        if !context.has_lost_history[record.node as usize] {
+            violations.require(!record.has_lost_data, || describe("lost durable data without a disk fault".into()));
+            let (added_count, removed_count) = (totals.incoming_add_count, totals.incoming_removed_count);
+            violations.require(added_count == removed_count, || {
+                describe(format!("acknowledged {added_count} incoming HTLCs and resolved {removed_count}"))
+            });
+        }
+    }
+    // An add is lost in transit only if its channel closes first.
+    if !context.has_lost_history.contains(&true) && context.records.ledger.closes.is_empty() {
+        let nodes = context.records.nodes.iter();
+        let sent_count: u128 = nodes.map(|record| u128::from(record.totals.outgoing_add_count)).sum();
+        violations
+            .require(sent_count == add_count, || format!("nodes sent {sent_count} HTLCs and acknowledged {add_count}"));
+    }
+    format!(
+        "{} payments and {add_count} acknowledged HTLCs through {} faults; {late_count} failures after their expiry; \
+         {} results unknown after a lost disk",
+        context.records.results.len(),
+        context.scenario.faults.len(),
+        context.count_unknown_rows(),
+    )
+}
+
+fn check_rows(context: &Context, violations: &mut Violations) {
+    let row_count = context.scenario.payments.len();
+    for (kind, count) in [("results", context.records.results.len()), ("invoices", context.records.invoices.len())] {
+        violations.require(count == row_count, || format!("{count} {kind} are recorded for {row_count} rows"));
+    }
+    for row in context.list_rows() {
+        violations.require(row.result.status != PaymentStatus::Pending || context.is_result_lost(&row), || {
+            format!("row {}: the sender reports no final status", row.index)
+        });
+        violations.require(row.invoice != Some(InvoiceStatus::Accepted), || {
+            format!("row {}: the receiver still holds the payment", row.index)
+        });
+    }
+}
+
+/// An outage of the node, of a peer or of the ledger can delay a failure past its deadline.
+fn is_near_outage(context: &Context, node: NodeIndex) -> bool {
+    let channels = context.scenario.topology.channels.iter().filter(|channel| channel.nodes.contains(&node));
+    let mut targets = channels.flat_map(|channel| channel.nodes).map(FaultTarget::Node).chain([FaultTarget::Ledger]);
+    targets.any(|target| context.had_fault(target))
+}

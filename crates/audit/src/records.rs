@@ -1,0 +1,249 @@
+//! What a run reads from the nodes and the ledger.
+
+use std::borrow::Borrow;
+
+use sablewire_admission::PolicyKind;
+use sablewire_proto::{
+    Msat, NodeId, Scid, Tick,
+    ledger::{AccountRecord, ChannelRecord, ChannelStatus, TransactionCounts},
+};
+use sablewire_scenario::NodeIndex;
+use sablewire_switch::api::{ChannelState, ChannelView, InvoiceStatus, NodeInfo, PaymentStatus, PaymentView, Totals};
+use serde::{Deserialize, Serialize};
+
+/// The `failure_reason` of a `pending` row whose sender lost its record of the payment.
+const UNKNOWN_REASON: &str = "unknown";
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunRecords {
+    pub run: RunInfo,
+    /// Indexed by `row_index`.
+    pub results: Vec<PaymentResult>,
+    /// Indexed by `row_index`: the receiver's invoice after the drain, or `None` if the receiver has none.
+    pub invoices: Vec<Option<InvoiceStatus>>,
+    pub channels: Vec<ChannelEnd>,
+    pub nodes: Vec<NodeRecord>,
+    pub ledger: LedgerRecord,
+    pub samples: Samples,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunMode {
+    Processes,
+    Simulation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunInfo {
+    pub mode: RunMode,
+    pub policy: PolicyKind,
+    /// The nodes' setting.
+    pub max_stall_ticks: u64,
+    /// From the launch to time 0.
+    pub startup_ms: u64,
+    /// From the end of the last phase to the resolution of the last HTLC.
+    pub drain_ms: u64,
+    /// The cores that the run could use.
+    pub core_count: usize,
+    /// The size of all data directories after the drain.
+    pub disk_bytes: Option<u64>,
+}
+
+/// What a row's sender reported.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentResult {
+    pub status: PaymentStatus,
+    pub attempt_count: u32,
+    /// From the row's `time_ms` to the final status.
+    pub latency_ms: u64,
+    pub success_fee_msat: Msat,
+    pub upfront_fee_msat: Msat,
+    pub failure_reason: Option<String>,
+    /// Of the last attempt.
+    pub hop_count: u32,
+}
+
+impl PaymentResult {
+    pub fn from_view(view: &PaymentView, latency_ms: u64) -> Self {
+        let PaymentView { status, attempt_count, success_fee_msat, upfront_fee_msat, hop_count, .. } = *view;
+        let failure_reason = view.failure_reason.clone();
+        Self { status, attempt_count, latency_ms, success_fee_msat, upfront_fee_msat, failure_reason, hop_count }
+    }
+
+    /// A row that never started, for example because an endpoint was down.
+    pub fn not_started(failure_reason: &str, latency_ms: u64) -> Self {
+        Self {
+            status: PaymentStatus::Failed,
+            attempt_count: 0,
+            latency_ms,
+            success_fee_msat: Msat::ZERO,
+            upfront_fee_msat: Msat::ZERO,
+            failure_reason: Some(failure_reason.to_owned()),
+            hop_count: 0,
+        }
+    }
+
+    /// A row that may have started before its sender lost its disk.
+    pub fn unknown() -> Self {
+        Self { status: PaymentStatus::Pending, ..Self::not_started(UNKNOWN_REASON, 0) }
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.status == PaymentStatus::Pending && self.failure_reason.as_deref() == Some(UNKNOWN_REASON)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.status == PaymentStatus::Settled
+    }
+}
+
+/// A channel as one of its nodes reported it after the drain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChannelEnd {
+    pub scid: Scid,
+    pub node: NodeIndex,
+    pub state: ChannelState,
+    pub capacity_msat: Msat,
+    pub local_balance_msat: Msat,
+    pub remote_balance_msat: Msat,
+    pub in_flight_msat: Msat,
+    pub peak_outgoing_htlc_count: u32,
+    pub peak_outgoing_in_flight_msat: Msat,
+}
+
+impl ChannelEnd {
+    pub fn from_view(node: NodeIndex, view: &ChannelView) -> Self {
+        Self {
+            scid: view.scid,
+            node,
+            state: view.state,
+            capacity_msat: view.capacity_msat,
+            local_balance_msat: view.local_balance_msat,
+            remote_balance_msat: view.remote_balance_msat,
+            in_flight_msat: view.in_flight_msat,
+            peak_outgoing_htlc_count: view.peak_outgoing_htlc_count,
+            peak_outgoing_in_flight_msat: view.peak_outgoing_in_flight_msat,
+        }
+    }
+}
+
+/// A node after the drain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeRecord {
+    pub node: NodeIndex,
+    pub node_id: NodeId,
+    pub ledger_fee_paid_msat: Msat,
+    pub has_lost_data: bool,
+    pub pending_htlc_count: u64,
+    pub totals: Totals,
+}
+
+impl NodeRecord {
+    /// The ledger fee is read from `ledger`, because a node knows it only as of its last heartbeat.
+    pub fn from_info(node: NodeIndex, info: &NodeInfo, ledger: &LedgerRecord) -> Self {
+        Self {
+            node,
+            node_id: info.node_id,
+            ledger_fee_paid_msat: ledger.find_account(info.node_id).map_or(Msat::ZERO, |account| account.fee_paid_msat),
+            has_lost_data: info.has_lost_data,
+            pending_htlc_count: info.pending_htlc_count as u64,
+            totals: info.totals,
+        }
+    }
+}
+
+/// The ledger after the drain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerRecord {
+    pub tick: Tick,
+    pub transaction_counts: TransactionCounts,
+    /// The preimages in the registry.
+    pub registration_count: u64,
+    /// In the order of `node_id`.
+    pub accounts: Vec<AccountRecord>,
+    /// The channels that are closing or closed.
+    pub closes: Vec<ChannelRecord>,
+}
+
+impl LedgerRecord {
+    /// `channels` may include the open channels, which are dropped.
+    pub fn new(
+        tick: Tick,
+        transaction_counts: TransactionCounts,
+        registration_count: u64,
+        accounts: impl IntoIterator<Item = AccountRecord>,
+        channels: impl IntoIterator<Item = impl Borrow<ChannelRecord>>,
+    ) -> Self {
+        let mut accounts: Vec<_> = accounts.into_iter().collect();
+        accounts.sort_unstable_by_key(|account| account.node_id);
+        let channels = channels.into_iter().map(|channel| channel.borrow().clone());
+        let closes = channels.filter(|channel| channel.status != ChannelStatus::Open).collect();
+        Self { tick, transaction_counts, registration_count, accounts, closes }
+    }
+
+    pub fn find_account(&self, node_id: NodeId) -> Option<&AccountRecord> {
+        self.accounts.binary_search_by_key(&node_id, |account| account.node_id).ok().map(|index| &self.accounts[index])
+    }
+}
+
+/// Measurements during the run: at time 0, at the end of each phase, after the drain, and about once a second in
+/// between. A node that does not answer is left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Samples {
+    /// Of `Scenario::list_target_nodes`.
+    pub revenue: Vec<RevenueSample>,
+    /// Of the target channels, from their target nodes.
+    pub slots: Vec<SlotSample>,
+    /// Empty for a simulation.
+    pub resources: Vec<ResourceSample>,
+}
+
+impl Samples {
+    /// Records a target node's totals and the occupancy of those `channels` that are among `target_channels`.
+    pub fn record_target_node(
+        &mut self,
+        time_ms: u64,
+        node: NodeIndex,
+        totals: &Totals,
+        channels: &[ChannelView],
+        target_channels: &[Scid],
+    ) {
+        let Totals { success_fee_earned_msat, upfront_fee_earned_msat, .. } = *totals;
+        self.revenue.push(RevenueSample { time_ms, node, success_fee_earned_msat, upfront_fee_earned_msat });
+        for channel in channels.iter().filter(|channel| target_channels.contains(&channel.scid)) {
+            let ChannelView { scid, outgoing_htlc_count, .. } = *channel;
+            self.slots.push(SlotSample { time_ms, scid, node, outgoing_htlc_count });
+        }
+    }
+}
+
+/// A node's lifetime earnings at `time_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RevenueSample {
+    pub time_ms: u64,
+    pub node: NodeIndex,
+    pub success_fee_earned_msat: Msat,
+    pub upfront_fee_earned_msat: Msat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotSample {
+    pub time_ms: u64,
+    pub scid: Scid,
+    pub node: NodeIndex,
+    pub outgoing_htlc_count: u32,
+}
+
+/// CPU times are cumulative from any fixed origin, and include processes that have exited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ResourceSample {
+    pub time_ms: u64,
+    pub node_cpu_ms: u64,
+    pub ledger_cpu_ms: u64,
+    /// The launcher, which is also the load generator.
+    pub launcher_cpu_ms: u64,
+    /// The private memory of all nodes, if it was measured.
+    pub node_memory_bytes: Option<u64>,
+    pub max_node_memory_bytes: Option<u64>,
+}
