@@ -1,1 +1,35 @@
+//! The report of a run: `report.json`, `report.html` and the terminal summary.
 
+mod chart;
+mod format;
+mod html;
+mod report;
+mod series;
+mod statistics;
+mod summary;
+
+use std::path::Path;
+
+pub use format::format_table;
+pub use report::{Condition, MainFigure, PeriodReport, Report, ResourceReport, Revenue};
+use sablewire_audit::{RunRecords, write_run};
+use sablewire_scenario::{
+    FileError, Scenario,
+    files::{json::write_json, write_text},
+};
+pub use statistics::{Group, GroupStatistics, Latency};
+pub use summary::format_comparison;
+
+/// Writes the records into `output_directory`, audits them, and writes `report.json` and `report.html`.
+pub fn write_output_directory(
+    output_directory: &Path,
+    scenario: &Scenario,
+    records: &RunRecords,
+) -> Result<Report, FileError> {
+    write_run(output_directory, scenario, records)?;
+    let report = Report::build(scenario, records);
+    write_json(&output_directory.join("report.json"), &report)?;
+    let page = html::render_page(&report, scenario, &series::build_charts(scenario, records));
+    write_text(&output_directory.join("report.html"), &page)?;
+    Ok(report)
+}

@@ -1,0 +1,264 @@
+//! The contents of `report.json`.
+
+use std::collections::BTreeMap;
+
+use sablewire_audit::{
+    Audit, ResourceSample, RevenueSample, RunInfo, RunRecords, VictimSuccess, audit_records, measure_victim_success,
+};
+use sablewire_scenario::{NodeIndex, PhaseName, Scenario};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    format::{format_optional, format_percentage},
+    statistics::{Group, GroupStatistics, Row, compute_ratio, list_rows, select_rows},
+};
+
+const MIN_HONEST_SUCCESS_RATE: f64 = 0.95;
+const MAX_P99_LATENCY_MS: u64 = 250;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub scenario_name: String,
+    pub seed: u64,
+    pub tick_ms: u64,
+    pub node_count: usize,
+    pub channel_count: usize,
+    pub attacker_count: usize,
+    pub target_channel_count: usize,
+    pub fault_count: usize,
+    #[serde(flatten)]
+    pub run: RunInfo,
+    /// `None` without an attack phase.
+    pub main_figure: Option<MainFigure>,
+    pub victim_success: VictimSuccess,
+    /// The fees that attackers paid, ledger fees included, less the fees that they earned.
+    pub attacker_net_cost_msat: i64,
+    pub force_close_count: u64,
+    /// The HTLCs that all nodes sent, for every class and attempt.
+    pub hop_count: u64,
+    /// `None` for a simulation.
+    pub resources: Option<ResourceReport>,
+    pub phases: BTreeMap<PhaseName, PeriodReport>,
+    /// All rows. Its revenue includes the drain.
+    pub total: PeriodReport,
+    pub audit: Audit,
+}
+
+/// Honest payments settled per second in the attack phase. It counts only if every condition is met.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MainFigure {
+    pub honest_settled_per_second: f64,
+    pub is_valid: bool,
+    pub conditions: Vec<Condition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    pub requirement: String,
+    pub measured: String,
+    pub is_met: bool,
+}
+
+/// A row belongs to the period of its `time_ms`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeriodReport {
+    pub start_ms: u64,
+    pub duration_ms: u64,
+    /// Has every group.
+    pub classes: BTreeMap<Group, GroupStatistics>,
+    pub target_revenue: Revenue,
+    pub attacker_fee_paid_msat: u64,
+    pub mean_cpu_cores: Option<f64>,
+    /// Of all nodes together.
+    pub peak_memory_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revenue {
+    pub success_fee_msat: u64,
+    pub upfront_fee_msat: u64,
+}
+
+/// CPU time from time 0 to the end of the drain.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResourceReport {
+    pub node_cpu_ms: u64,
+    pub ledger_cpu_ms: u64,
+    pub launcher_cpu_ms: u64,
+    /// All three CPU times over `hop_count`.
+    pub cpu_per_hop_us: Option<f64>,
+    /// Private memory at the network's peak.
+    pub mean_node_memory_bytes: Option<u64>,
+    pub max_node_memory_bytes: Option<u64>,
+}
+
+impl Report {
+    /// Audits `records` and computes the report, without any I/O.
+    pub fn build(scenario: &Scenario, records: &RunRecords) -> Self {
+        let rows = list_rows(scenario, &records.results);
+        let node_count = scenario.topology.node_count();
+        let mut is_attacker = vec![false; node_count];
+        scenario.attackers.iter().for_each(|&node| is_attacker[node as usize] = true);
+        let build_period = |start_ms, end_ms| PeriodReport::build(&rows, records, &is_attacker, start_ms, end_ms);
+        let phase_ranges = scenario.list_phase_ranges().into_iter();
+        let phases = phase_ranges.map(|(name, range)| (name, build_period(range.start, range.end))).collect();
+
+        let mut total = build_period(0, scenario.compute_duration_ms());
+        total.target_revenue = Revenue::default();
+        let target_nodes = scenario.list_target_nodes();
+        let mut attacker_net_cost_msat = total.attacker_fee_paid_msat as i64;
+        for record in &records.nodes {
+            let revenue = Revenue {
+                success_fee_msat: record.totals.success_fee_earned_msat.0,
+                upfront_fee_msat: record.totals.upfront_fee_earned_msat.0,
+            };
+            if is_attacker[record.node as usize] {
+                attacker_net_cost_msat += record.ledger_fee_paid_msat.0 as i64 - revenue.total_msat() as i64;
+            } else if target_nodes.contains(&record.node) {
+                total.target_revenue.success_fee_msat += revenue.success_fee_msat;
+                total.target_revenue.upfront_fee_msat += revenue.upfront_fee_msat;
+            }
+        }
+
+        let audit = audit_records(scenario, records);
+        let victim_success = measure_victim_success(scenario, &records.results);
+        let hop_count = records.nodes.iter().map(|record| record.totals.outgoing_add_count).sum();
+        Self {
+            scenario_name: scenario.name.clone(),
+            seed: scenario.seed,
+            tick_ms: scenario.tick_ms,
+            node_count,
+            channel_count: scenario.topology.channels.len(),
+            attacker_count: scenario.attackers.len(),
+            target_channel_count: scenario.target_channels.len(),
+            fault_count: scenario.faults.len(),
+            run: records.run.clone(),
+            main_figure: MainFigure::build(&phases, &victim_success, &audit),
+            victim_success,
+            attacker_net_cost_msat,
+            force_close_count: records.ledger.transaction_counts.force_close,
+            hop_count,
+            resources: ResourceReport::build(&records.samples.resources, hop_count, node_count),
+            phases,
+            total,
+            audit,
+        }
+    }
+
+    pub fn get_statistics(&self, phase: PhaseName, group: Group) -> Option<&GroupStatistics> {
+        self.phases.get(&phase)?.classes.get(&group)
+    }
+}
+
+impl MainFigure {
+    fn build(phases: &BTreeMap<PhaseName, PeriodReport>, victims: &VictimSuccess, audit: &Audit) -> Option<Self> {
+        let honest_settled_per_second = phases.get(&PhaseName::Attack)?.classes[&Group::Honest].settled_per_second;
+        let honest = || phases.values().map(|phase| &phase.classes[&Group::Honest]);
+        let success_rate = honest().filter_map(|statistics| statistics.success_rate).reduce(f64::min);
+        let p99_ms = honest().filter_map(|statistics| Some(statistics.latency?.p99_ms)).max();
+        let violation_count: u64 = audit.promises.iter().map(|promise| promise.violation_count).sum();
+        let conditions = vec![
+            Condition {
+                requirement: format!("honest success at least {:.0}% in each phase", MIN_HONEST_SUCCESS_RATE * 100.0),
+                measured: format_percentage(success_rate),
+                is_met: success_rate.is_some_and(|rate| rate >= MIN_HONEST_SUCCESS_RATE),
+            },
+            Condition {
+                requirement: format!("honest p99 latency at most {MAX_P99_LATENCY_MS} ms in each phase"),
+                measured: format_optional(p99_ms, |p99_ms| format!("{p99_ms} ms")),
+                is_met: p99_ms.is_some_and(|p99_ms| p99_ms <= MAX_P99_LATENCY_MS),
+            },
+            Condition {
+                requirement: "victims keep at least 90% of their success".into(),
+                measured: format_percentage(victims.ratio),
+                is_met: victims.is_promise_kept(),
+            },
+            Condition {
+                requirement: "no audit violation".into(),
+                measured: violation_count.to_string(),
+                is_met: violation_count == 0,
+            },
+        ];
+        Some(Self {
+            honest_settled_per_second,
+            is_valid: conditions.iter().all(|condition| condition.is_met),
+            conditions,
+        })
+    }
+}
+
+impl PeriodReport {
+    fn build(rows: &[Row], records: &RunRecords, is_attacker: &[bool], start_ms: u64, end_ms: u64) -> Self {
+        let (rows, duration_ms) = (select_rows(rows, start_ms, end_ms), end_ms - start_ms);
+        let attacker_results = rows.iter().filter(|row| is_attacker[row.payment.sender as usize]).map(|row| row.result);
+        let samples = &records.samples.resources;
+        let find_nearest = |time_ms: u64| samples.iter().min_by_key(|sample| sample.time_ms.abs_diff(time_ms));
+        let bounds = find_nearest(start_ms).zip(find_nearest(end_ms));
+        Self {
+            start_ms,
+            duration_ms,
+            classes: Group::ALL.map(|group| (group, GroupStatistics::compute(rows, group, duration_ms))).into(),
+            target_revenue: Revenue::measure(&records.samples.revenue, start_ms, end_ms),
+            attacker_fee_paid_msat: attacker_results
+                .map(|result| (result.success_fee_msat + result.upfront_fee_msat).0)
+                .sum(),
+            mean_cpu_cores: bounds.and_then(|(first, last)| {
+                compute_ratio(compute_cpu_ms(first, last).iter().sum(), last.time_ms - first.time_ms)
+            }),
+            peak_memory_bytes: bounds.and_then(|(first, last)| {
+                let period_samples =
+                    samples.iter().filter(|sample| (first.time_ms..=last.time_ms).contains(&sample.time_ms));
+                period_samples.filter_map(|sample| sample.node_memory_bytes).max()
+            }),
+        }
+    }
+}
+
+impl Revenue {
+    pub fn total_msat(&self) -> u64 {
+        self.success_fee_msat + self.upfront_fee_msat
+    }
+
+    /// Sums each node's earnings between its samples nearest to `start_ms` and to `end_ms`.
+    fn measure(samples: &[RevenueSample], start_ms: u64, end_ms: u64) -> Self {
+        let mut bounds_by_node: BTreeMap<NodeIndex, [&RevenueSample; 2]> = BTreeMap::new();
+        for sample in samples {
+            let bounds = bounds_by_node.entry(sample.node).or_insert([sample; 2]);
+            for (nearest, time_ms) in bounds.iter_mut().zip([start_ms, end_ms]) {
+                if sample.time_ms.abs_diff(time_ms) < nearest.time_ms.abs_diff(time_ms) {
+                    *nearest = sample;
+                }
+            }
+        }
+        let mut revenue = Self::default();
+        for [first, last] in bounds_by_node.into_values() {
+            revenue.success_fee_msat += last.success_fee_earned_msat.saturating_sub(first.success_fee_earned_msat).0;
+            revenue.upfront_fee_msat += last.upfront_fee_earned_msat.saturating_sub(first.upfront_fee_earned_msat).0;
+        }
+        revenue
+    }
+}
+
+impl ResourceReport {
+    fn build(samples: &[ResourceSample], hop_count: u64, node_count: usize) -> Option<Self> {
+        let cpu_ms @ [node_cpu_ms, ledger_cpu_ms, launcher_cpu_ms] = compute_cpu_ms(samples.first()?, samples.last()?);
+        let peak_memory_bytes = samples.iter().filter_map(|sample| sample.node_memory_bytes).max();
+        Some(Self {
+            node_cpu_ms,
+            ledger_cpu_ms,
+            launcher_cpu_ms,
+            cpu_per_hop_us: compute_ratio(1000 * cpu_ms.iter().sum::<u64>(), hop_count),
+            mean_node_memory_bytes: peak_memory_bytes.map(|bytes| bytes / node_count as u64),
+            max_node_memory_bytes: samples.iter().filter_map(|sample| sample.max_node_memory_bytes).max(),
+        })
+    }
+}
+
+/// Returns the CPU time of the nodes, the ledger and the launcher between two samples.
+pub(crate) fn compute_cpu_ms(first: &ResourceSample, last: &ResourceSample) -> [u64; 3] {
+    [
+        last.node_cpu_ms.saturating_sub(first.node_cpu_ms),
+        last.ledger_cpu_ms.saturating_sub(first.ledger_cpu_ms),
+        last.launcher_cpu_ms.saturating_sub(first.launcher_cpu_ms),
+    ]
+}

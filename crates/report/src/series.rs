@@ -1,0 +1,131 @@
+//! The time series that `report.html` plots.
+
+use std::collections::BTreeMap;
+
+use sablewire_audit::{RevenueSample, RunRecords, Samples};
+use sablewire_scenario::Scenario;
+
+use crate::{
+    chart::{Chart, Point, Series},
+    report::compute_cpu_ms,
+    statistics::{Group, GroupStatistics, compute_ratio, list_rows, select_rows},
+};
+
+const MAX_INTERVAL_COUNT: u64 = 120;
+const MIN_INTERVAL_MS: u64 = 500;
+
+/// Returns the charts that have data.
+pub(crate) fn build_charts(scenario: &Scenario, records: &RunRecords) -> Vec<Chart> {
+    let duration_ms = scenario.compute_duration_ms();
+    let mut charts = build_payment_charts(scenario, records, duration_ms);
+    charts.extend([build_slot_chart, build_revenue_chart, build_cpu_chart].map(|build| build(&records.samples)));
+    for chart in &mut charts {
+        chart.series.iter_mut().for_each(|series| series.points.retain(|(time_ms, _)| *time_ms <= duration_ms));
+        chart.series.retain(|series| !series.points.is_empty());
+    }
+    charts.retain(|chart| !chart.series.is_empty());
+    charts
+}
+
+fn build_payment_charts(scenario: &Scenario, records: &RunRecords, duration_ms: u64) -> Vec<Chart> {
+    let rows = list_rows(scenario, &records.results);
+    let interval_count = (duration_ms / MIN_INTERVAL_MS).clamp(1, MAX_INTERVAL_COUNT);
+    let interval_ms = duration_ms.div_ceil(interval_count);
+    let compute_intervals = |group| -> Vec<(u64, GroupStatistics)> {
+        let compute_interval = |index| {
+            let interval_rows = select_rows(&rows, index * interval_ms, (index + 1) * interval_ms);
+            (index * interval_ms + interval_ms / 2, GroupStatistics::compute(interval_rows, group, interval_ms))
+        };
+        (0..interval_count).map(compute_interval).collect()
+    };
+    let [honest, victims, attacks] = [Group::Honest, Group::Victim, Group::Attack].map(compute_intervals);
+    let extract = |intervals: &[(u64, GroupStatistics)], get_value: &dyn Fn(&GroupStatistics) -> Option<f64>| {
+        intervals.iter().filter_map(|(time_ms, statistics)| Some((*time_ms, get_value(statistics)?))).collect()
+    };
+    let get_success = |statistics: &GroupStatistics| Some(statistics.success_rate? * 100.0);
+    let get_send_rate = |statistics: &GroupStatistics| compute_ratio(statistics.row_count * 1000, interval_ms);
+    vec![
+        build_chart(
+            "Success rate (%)",
+            [("honest", extract(&honest, &get_success)), ("victims", extract(&victims, &get_success))],
+        ),
+        build_chart(
+            "Payments per second",
+            [
+                ("honest settled", extract(&honest, &|statistics| Some(statistics.settled_per_second))),
+                ("victims settled", extract(&victims, &|statistics| Some(statistics.settled_per_second))),
+                ("attack sent", extract(&attacks, &get_send_rate)),
+            ],
+        ),
+        build_chart(
+            "Honest latency, net of holds (ms)",
+            [
+                ("p50", extract(&honest, &|statistics| Some(statistics.latency?.p50_ms as f64))),
+                ("p99", extract(&honest, &|statistics| Some(statistics.latency?.p99_ms as f64))),
+            ],
+        ),
+    ]
+}
+
+fn build_chart<const N: usize>(title: &'static str, series: [(&'static str, Vec<Point>); N]) -> Chart {
+    let series = series.into_iter().enumerate();
+    Chart {
+        title,
+        series: series.map(|(color_index, (label, points))| Series { label, color_index, points }).collect(),
+    }
+}
+
+/// Combines the newest value of each key, at most once per `MIN_INTERVAL_MS`. Nodes are not sampled simultaneously.
+fn combine_samples<K: Ord>(
+    samples: impl Iterator<Item = (u64, K, u64)>,
+    combine: fn(&BTreeMap<K, u64>) -> u64,
+) -> Vec<Point> {
+    let mut samples: Vec<_> = samples.collect();
+    samples.sort_by_key(|(time_ms, _, _)| *time_ms);
+    let (mut values, mut points) = (BTreeMap::new(), BTreeMap::new());
+    for (time_ms, key, value) in samples {
+        values.insert(key, value);
+        points.insert(time_ms / MIN_INTERVAL_MS, (time_ms, combine(&values) as f64));
+    }
+    points.into_values().collect()
+}
+
+fn build_slot_chart(samples: &Samples) -> Chart {
+    let slots = samples.slots.iter();
+    let counts =
+        slots.map(|sample| (sample.time_ms, (sample.scid, sample.node), u64::from(sample.outgoing_htlc_count)));
+    let mean = combine_samples(counts.clone(), |counts| counts.values().sum::<u64>() / counts.len() as u64);
+    let maximum = combine_samples(counts, |counts| counts.values().copied().fold(0, u64::max));
+    build_chart("Slots in use per target channel direction", [("mean", mean), ("maximum", maximum)])
+}
+
+fn build_revenue_chart(samples: &Samples) -> Chart {
+    let accumulate = |get_msat: fn(&RevenueSample) -> u64| {
+        let totals = samples.revenue.iter().map(|sample| (sample.time_ms, sample.node, get_msat(sample)));
+        combine_samples(totals, |totals| totals.values().sum())
+    };
+    build_chart(
+        "Target nodes' cumulative revenue (msat)",
+        [
+            ("success fees", accumulate(|sample| sample.success_fee_earned_msat.0)),
+            ("upfront fees", accumulate(|sample| sample.upfront_fee_earned_msat.0)),
+        ],
+    )
+}
+
+fn build_cpu_chart(samples: &Samples) -> Chart {
+    // CPU time has a coarse resolution, so samples in quick succession give no usable rate.
+    let mut resources = samples.resources.clone();
+    resources.dedup_by(|later, earlier| later.time_ms < earlier.time_ms + MIN_INTERVAL_MS);
+    let compute_cores = |index: usize| {
+        let compute_point = |pair: &[sablewire_audit::ResourceSample]| {
+            let cpu_ms = compute_cpu_ms(&pair[0], &pair[1])[index];
+            (pair[0].time_ms.midpoint(pair[1].time_ms), cpu_ms as f64 / (pair[1].time_ms - pair[0].time_ms) as f64)
+        };
+        resources.windows(2).map(compute_point).collect()
+    };
+    build_chart(
+        "CPU (cores)",
+        [("nodes", compute_cores(0)), ("ledger", compute_cores(1)), ("launcher", compute_cores(2))],
+    )
+}
