@@ -1,1 +1,18 @@
+//! A deterministic simulator of the real switch, ledger service and WAL, in one thread and in virtual time.
+//!
+//! [`World`] replaces only the sockets, the clocks, the disks and the public-key operations. [`simulate_scenario`]
+//! plays a scenario on it. [`campaign`] plays seeded fault schedules while a checker verifies the promises.
 
+pub mod campaign;
+mod checker;
+mod disk;
+pub mod fuzz;
+mod keyring;
+mod scenario;
+mod world;
+
+pub use checker::Violation;
+pub use disk::SimulatedDisk;
+pub use keyring::HashKeyring;
+pub use scenario::{simulate_scenario, simulate_with_progress};
+pub use world::{Envelope, LEDGER, Payload, World, WorldConfig};

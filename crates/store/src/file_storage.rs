@@ -14,8 +14,8 @@ pub enum SyncMode {
     /// One `O_DIRECT` write with `RWF_DSYNC`. Behaves as `Buffered` where `statx` reports no direct I/O support.
     #[default]
     Direct,
-    /// A page-aligned buffered write, then `fdatasync`. Works on every file system. Off by default because it costs
-    /// more CPU and a page per record; select it where direct I/O is slow. See `journal/wal.md`.
+    /// A page-aligned buffered write, then `fdatasync`. Works on every file system. Off by default because it takes
+    /// a page per record, nearly tripling a small node's disk usage; select it where direct I/O is slow. See `journal/wal.md`.
     Buffered,
 }
 

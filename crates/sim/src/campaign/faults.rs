@@ -1,0 +1,97 @@
+//! The faults of a schedule.
+
+use rand::{Rng, seq::IndexedRandom};
+use sablewire_scenario::{FaultAction, NodeIndex, Topology};
+
+use super::{
+    FAULT_END_MS, LOAD_DURATION_MS, ScheduleKind, cheater::install_cheater, choose_value, workload::BURST_DURATION_MS,
+};
+use crate::{LEDGER, World};
+
+const MAX_CLOCK_OFFSET_MS: i64 = 600_000;
+const MAX_CLOCK_DRIFT_MS_PER_SECOND: i64 = 20;
+
+pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: ScheduleKind, burst_times_ms: &[u64]) {
+    // Most faults start while a burst of payments is in progress.
+    let sample_time_ms = |world: &mut World| {
+        let round_trip_ms = 8 * (world.config.max_latency_us + world.config.write_latency_us) / 1000;
+        let max_delay_ms = BURST_DURATION_MS + choose_value(&mut world.rng, &[round_trip_ms, round_trip_ms, 600, 5000]);
+        (choose_value(&mut world.rng, burst_times_ms) + world.rng.random_range(0..max_delay_ms)) % LOAD_DURATION_MS
+    };
+    let max_fault_count = choose_value(&mut world.rng, &[3, 10, 25]);
+    for _ in 0..world.rng.random_range(1..=max_fault_count) {
+        let time_ms = sample_time_ms(world);
+        world.schedule_action(time_ms, inject_random_fault);
+    }
+    world.schedule_action(FAULT_END_MS, |world| {
+        world.list_nodes().chain([LEDGER]).for_each(|host| world.get_disk(host).set_crash_point(None));
+    });
+    let node = world.rng.random_range(world.list_nodes());
+    if let ScheduleKind::DataLoss | ScheduleKind::DataLossAndCloses = kind {
+        for _ in 0..world.rng.random_range(1..=3) {
+            let times_ms = [sample_time_ms(world), sample_time_ms(world)];
+            let action =
+                choose_value(&mut world.rng, &[FaultAction::StaleDisk, FaultAction::StaleDisk, FaultAction::EmptyDisk]);
+            world.schedule_action(times_ms[0].min(times_ms[1]), move |world| world.back_up_disk(node));
+            world.schedule_action(times_ms[0].max(times_ms[1]), move |world| {
+                let duration_ms = sample_duration_ms(world);
+                world.inject_fault(node, action, duration_ms);
+            });
+        }
+    }
+    if let ScheduleKind::Closes | ScheduleKind::DataLossAndCloses = kind {
+        for _ in 0..world.rng.random_range(1..=3) {
+            let channel = topology.channels.choose(&mut world.rng).expect("the topology has channels");
+            let (scid, node, is_forced) =
+                (channel.scid, choose_value(&mut world.rng, &channel.nodes), world.rng.random_bool(0.6));
+            let time_ms = sample_time_ms(world);
+            world.schedule_action(time_ms, move |world| world.close_channel(node, scid, is_forced));
+        }
+    }
+    if let ScheduleKind::Cheater(cheat) = kind {
+        let start_ms = sample_time_ms(world);
+        install_cheater(world, node, cheat, start_ms..FAULT_END_MS);
+    }
+}
+
+fn sample_duration_ms(world: &mut World) -> u64 {
+    let max_duration_ms = choose_value(&mut world.rng, &[1, 100, 100, 100, 1000, 1000, 5000, 20_000]);
+    world.rng.random_range(0..max_duration_ms).min(FAULT_END_MS - world.now_ms())
+}
+
+fn inject_random_fault(world: &mut World) {
+    let hosts: Vec<NodeIndex> = world.list_nodes().chain([LEDGER]).collect();
+    let (host, duration_ms) = (choose_value(&mut world.rng, &hosts), sample_duration_ms(world));
+    if host != LEDGER && world.rng.random_bool(0.4) {
+        let offset_ms = world.rng.random_range(-MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS);
+        let drift = world.rng.random_range(-MAX_CLOCK_DRIFT_MS_PER_SECOND..=MAX_CLOCK_DRIFT_MS_PER_SECOND);
+        world.set_clock_skew(host, offset_ms, drift);
+    }
+    match world.rng.random_range(0..12) {
+        0 => world.inject_fault(host, FaultAction::Kill, duration_ms),
+        1 => world.inject_fault(host, FaultAction::PowerLoss, duration_ms),
+        2 => world.inject_fault(host, FaultAction::Pause, duration_ms),
+        3 => world.inject_fault(host, FaultAction::Isolate, duration_ms),
+        4 => {
+            world.get_disk(host).set_full(true);
+            world.schedule_action(duration_ms.min(3000), move |world| world.get_disk(host).set_full(false));
+        }
+        5 => {
+            let group: Vec<_> = hosts.into_iter().filter(|_| world.rng.random()).collect();
+            for &member in &group {
+                let mut outsiders = world.list_neighbors(member).to_vec();
+                outsiders.retain(|neighbor| !group.contains(neighbor));
+                outsiders.into_iter().for_each(|outsider| world.partition_hosts(member, outsider, duration_ms));
+            }
+        }
+        6..8 => {
+            let neighbors = world.list_neighbors(host).to_vec();
+            let neighbor = choose_value(&mut world.rng, &neighbors);
+            world.partition_hosts(host, neighbor, duration_ms);
+        }
+        _ => {
+            let boundary_count = world.rng.random_range(0..24);
+            world.get_disk(host).set_crash_point(Some(boundary_count));
+        }
+    }
+}

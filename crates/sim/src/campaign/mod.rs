@@ -1,0 +1,208 @@
+//! Seeded fault schedules. A seed determines the network, the settings, the payments, the faults and the cheater.
+
+pub mod cheater;
+mod faults;
+mod workload;
+
+use std::{
+    ops::Range,
+    sync::{Mutex, mpsc},
+};
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use sablewire_admission::{AdmissionConfig, PolicyKind};
+use sablewire_proto::{Msat, Scid, graph::ChannelPolicy};
+use sablewire_scenario::{Channel, Scenario, Topology};
+use sablewire_store::WalOptions;
+use sablewire_switch::api::PaymentStatus;
+
+use self::cheater::Cheat;
+use crate::{Violation, World, WorldConfig};
+
+const TICK_MS: u64 = 50;
+/// Payments and faults start before this time.
+const LOAD_DURATION_MS: u64 = 12_000;
+/// Every fault has ended by this time, which is less than one dispute window.
+const FAULT_END_MS: u64 = 24_000;
+const DISPUTE_WINDOW_TICKS: u64 = 600;
+const DRAIN_TIMEOUT_MS: u64 = 150_000;
+
+thread_local! {
+    static CURRENT_SEED: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
+}
+
+/// What a schedule adds to the crashes, outages and disk errors that all of them have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScheduleKind {
+    /// Nothing, so every promise applies.
+    Outages,
+    /// `max_stall_ticks` is shorter than the outages.
+    LongOutages,
+    Closes,
+    /// One node returns with a stale or empty disk, up to three times.
+    DataLoss,
+    DataLossAndCloses,
+    Cheater(Cheat),
+}
+
+/// What one or more schedules exercised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    pub message_count: u64,
+    pub fault_count: u64,
+    pub settled_payment_count: u64,
+    pub failed_payment_count: u64,
+    pub expired_htlc_count: u64,
+    pub registration_count: u64,
+    pub close_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScheduleReport {
+    pub seed: u64,
+    pub kind: ScheduleKind,
+    pub violation: Option<Violation>,
+    /// A hash of the time and content of every node's WAL records, which a replay reproduces.
+    pub digest: u64,
+    pub coverage: Coverage,
+}
+
+impl Coverage {
+    fn from_world(world: &World) -> Self {
+        let count_payments =
+            |status| world.resolved_payments.iter().filter(|(_, _, view)| view.status == status).count();
+        let switches = world.list_nodes().filter_map(|node| world.find_switch(node));
+        let ledger = world.get_ledger_state();
+        Self {
+            message_count: world.message_count,
+            fault_count: world.fault_count,
+            settled_payment_count: count_payments(PaymentStatus::Settled) as u64,
+            failed_payment_count: count_payments(PaymentStatus::Failed) as u64,
+            expired_htlc_count: switches.map(|switch| switch.totals().expired_htlc_count).sum(),
+            registration_count: ledger.registrations().len() as u64,
+            close_count: ledger.transaction_counts().force_close + ledger.transaction_counts().cooperative_close,
+        }
+    }
+}
+
+impl std::ops::AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.message_count += other.message_count;
+        self.fault_count += other.fault_count;
+        self.settled_payment_count += other.settled_payment_count;
+        self.failed_payment_count += other.failed_payment_count;
+        self.expired_htlc_count += other.expired_htlc_count;
+        self.registration_count += other.registration_count;
+        self.close_count += other.close_count;
+    }
+}
+
+/// Returns the seed that this thread last started, so that a panic hook can name it.
+pub fn get_current_seed() -> Option<u64> {
+    CURRENT_SEED.get()
+}
+
+/// Runs `seeds` on all cores and passes each report to `handle_report`, in order of completion.
+pub fn run_schedules(seeds: Range<u64>, is_traced: bool, handle_report: impl FnMut(ScheduleReport)) {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let seeds = Mutex::new(seeds);
+    let take_seed = || seeds.lock().expect("taking a seed does not panic").next();
+    std::thread::scope(|scope| {
+        let (sender, receiver) = mpsc::sync_channel(thread_count);
+        for sender in vec![sender; thread_count] {
+            scope.spawn(move || {
+                std::iter::from_fn(take_seed).all(|seed| sender.send(run_schedule(seed, is_traced)).is_ok())
+            });
+        }
+        receiver.into_iter().for_each(handle_report);
+    });
+}
+
+pub fn run_schedule(seed: u64, is_traced: bool) -> ScheduleReport {
+    CURRENT_SEED.set(Some(seed));
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let kind = match rng.random_range(0..12) {
+        0..3 => ScheduleKind::Outages,
+        3 => ScheduleKind::LongOutages,
+        4..6 => ScheduleKind::Closes,
+        6..8 => ScheduleKind::DataLoss,
+        8 => ScheduleKind::DataLossAndCloses,
+        _ => ScheduleKind::Cheater(choose_value(rng, &Cheat::ALL)),
+    };
+    let scenario =
+        Scenario { seed: rng.random(), tick_ms: TICK_MS, topology: generate_topology(rng), ..Scenario::default() };
+    let mut config = WorldConfig { is_traced, ..generate_config(rng) };
+    if kind == ScheduleKind::LongOutages {
+        config.switch.max_stall_ticks = rng.random_range(10..100);
+    }
+    let mut world = World::new(&scenario, config).expect("the generated genesis is valid");
+    world.trace_event(format_args!("{kind:?}, {:?}, {:?}", world.config, scenario.topology));
+    let burst_times_ms = workload::schedule_payments(&mut world);
+    faults::schedule_faults(&mut world, &scenario.topology, kind, &burst_times_ms);
+    world.run_for(FAULT_END_MS + 1);
+    let violation = world.drain_and_verify(DRAIN_TIMEOUT_MS).err();
+    ScheduleReport {
+        seed,
+        kind,
+        violation,
+        digest: world.get_checker_mut().digest,
+        coverage: Coverage::from_world(&world),
+    }
+}
+
+fn choose_value<T: Copy>(rng: &mut impl Rng, values: &[T]) -> T {
+    *values.choose(rng).expect("values is not empty")
+}
+
+/// Returns a line of 3 to 6 nodes with up to 3 further channels, which may be parallel.
+fn generate_topology(rng: &mut ChaCha8Rng) -> Topology {
+    let node_count = rng.random_range(3..=6);
+    let mut ends: Vec<_> = (1..node_count).map(|node| [node - 1, node]).collect();
+    for _ in 0..rng.random_range(0..=3) {
+        let first = rng.random_range(0..node_count);
+        ends.push([first, (first + rng.random_range(1..node_count)) % node_count]);
+    }
+    let generate_channel = |(nodes, scid)| Channel {
+        scid: Scid(scid),
+        capacity_msat: Msat(choose_value(rng, &[6_000_001, 100_000_000, 1_000_000_000])),
+        nodes,
+        policies: [(); 2].map(|()| ChannelPolicy {
+            base_fee_msat: Msat(choose_value(rng, &[0, 1000, 1000])),
+            cltv_expiry_delta: choose_value(rng, &[15, 20, 40]),
+            max_htlc_count: choose_value(rng, &[2, 8, 483, 483]),
+            max_in_flight_msat: Msat(choose_value(rng, &[2_000_000, 500_000_000, 500_000_000])),
+            ..ChannelPolicy::default()
+        }),
+    };
+    Topology {
+        aliases: (0..node_count).map(|node| node.to_string()).collect(),
+        channels: ends.into_iter().zip(1..).map(generate_channel).collect(),
+    }
+}
+
+fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
+    use PolicyKind::{Bolt1071, Bolt1280, Headroom, UpfrontOnly};
+    let mut config = WorldConfig {
+        wal: WalOptions {
+            min_log_bytes: choose_value(rng, &[4 << 10, 64 << 10]),
+            min_record_count: 1,
+            min_growth_bytes: 2048,
+            ..WalOptions::default()
+        },
+        max_latency_us: choose_value(rng, &[400, 10_000, 80_000]),
+        write_latency_us: choose_value(rng, &[300, 20_000]),
+        is_checked: true,
+        ..WorldConfig::new(TICK_MS, AdmissionConfig::default())
+    };
+    config.ledger.dispute_window_ticks = DISPUTE_WINDOW_TICKS;
+    config.ledger.block_capacity = choose_value(rng, &[8, 2048]);
+    config.switch.admission.policy = choose_value(
+        rng,
+        &[Headroom, Headroom, UpfrontOnly, UpfrontOnly, UpfrontOnly, PolicyKind::None, Bolt1071, Bolt1280],
+    );
+    config.switch.max_stall_ticks = DISPUTE_WINDOW_TICKS;
+    config.switch.final_expiry_ticks = choose_value(rng, &[15, 40, 120]);
+    config.switch.settle_delay_ms = choose_value(rng, &[0, 100, 400]);
+    config
+}

@@ -1,0 +1,86 @@
+//! The payments of a schedule. They come in bursts, so that they share batches and faults find them in progress.
+
+use rand::Rng;
+use sablewire_proto::{MAX_AMOUNT, Msat, Preimage};
+use sablewire_scenario::NodeIndex;
+use sablewire_switch::api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
+
+use super::{LOAD_DURATION_MS, choose_value};
+use crate::{LEDGER, World};
+
+const BURST_COUNT: u8 = 8;
+const PAYMENTS_PER_BURST: u8 = 5;
+pub(super) const BURST_DURATION_MS: u64 = 100;
+
+/// Returns the preimage that each payment uses if it is a swap. A cheater knows them, as if receivers colluded with it.
+pub(super) fn list_swap_preimages() -> impl Iterator<Item = Preimage> {
+    (0..BURST_COUNT * PAYMENTS_PER_BURST).map(|payment_index| Preimage([payment_index; 32]))
+}
+
+/// Returns the start time of each burst.
+pub(super) fn schedule_payments(world: &mut World) -> Vec<u64> {
+    let burst_times_ms: Vec<_> = (0..BURST_COUNT).map(|_| world.rng.random_range(0..LOAD_DURATION_MS)).collect();
+    for (preimage, burst_time_ms) in list_swap_preimages().zip(burst_times_ms.iter().cycle()) {
+        let delay_ms = burst_time_ms + world.rng.random_range(0..BURST_DURATION_MS);
+        world.schedule_action(delay_ms, move |world| start_payment(world, preimage));
+    }
+    burst_times_ms
+}
+
+/// Returns a random walk of 1 to 5 hops that rarely turns back.
+fn generate_path(world: &mut World) -> Vec<NodeIndex> {
+    let mut path = vec![world.rng.random_range(world.list_nodes())];
+    for hop_index in 0..world.rng.random_range(1..=5_usize) {
+        let previous = hop_index.checked_sub(1).map(|index| path[index]).filter(|_| world.rng.random_bool(0.85));
+        let mut candidates = world.list_neighbors(path[hop_index]).to_vec();
+        candidates.retain(|host| *host != LEDGER && Some(*host) != previous);
+        if candidates.is_empty() {
+            break;
+        }
+        path.push(choose_value(&mut world.rng, &candidates));
+    }
+    path
+}
+
+fn start_payment(world: &mut World, swap_preimage: Preimage) {
+    let path = generate_path(world);
+    let (sender, receiver, rng) = (path[0], path[path.len() - 1], &mut world.rng);
+    let max_hold_ms = choose_value(rng, &[0, 0, 300, 5000]);
+    let duration_ms = rng.random_range(0..=max_hold_ms);
+    let action = choose_value(
+        rng,
+        &[HoldAction::Settle, HoldAction::Settle, HoldAction::Settle, HoldAction::Fail, HoldAction::Wait],
+    );
+    let request = InvoiceRequest {
+        amount_msat: Msat(rng.random_range(100_000..1_000_000)),
+        hold: Some(Hold { duration_ms, action }),
+        payment_hash: (action != HoldAction::Settle).then(|| swap_preimage.compute_hash()),
+        ..InvoiceRequest::default()
+    };
+    let route = path[1..].iter().map(|node| world.plan.node_ids[*node as usize]).collect();
+    let options = PaymentOptions {
+        idempotency_key: Some(swap_preimage.0[0].to_string()),
+        fee_limit_msat: Some(MAX_AMOUNT),
+        route: (sender == receiver || rng.random_bool(0.6)).then_some(route),
+        ..PaymentOptions::default()
+    };
+    let Some(Ok(view)) = world.execute_command(receiver, |switch| switch.create_invoice(request)) else { return };
+    let payment_hash = view.invoice.payment_hash;
+    let send_payment = move |world: &mut World| {
+        world.execute_command(sender, |switch| switch.send_payment(view.invoice.clone(), options.clone()));
+    };
+    send_payment(world);
+    // A client that is unsure whether its request arrived repeats it.
+    if world.rng.random_bool(0.2) {
+        let delay_ms = world.rng.random_range(0..4000);
+        world.schedule_action(delay_ms, send_payment);
+    }
+    if action == HoldAction::Wait && world.rng.random_bool(0.6) {
+        // The swap settles in the last ticks before its expiry.
+        let expiry_ms = duration_ms + world.config.switch.final_expiry_ticks * super::TICK_MS;
+        let delay_ms = expiry_ms - world.rng.random_range(0..500);
+        world.schedule_action(delay_ms, move |world| {
+            world.execute_command(receiver, |switch| switch.settle_invoice(&payment_hash, Some(swap_preimage)));
+        });
+    }
+}

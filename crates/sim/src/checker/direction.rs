@@ -1,0 +1,166 @@
+//! The history of one direction of a channel.
+
+use std::collections::BTreeSet;
+
+use sablewire_proto::{
+    HtlcId, MAX_SLOT_COUNT, Msat, Scid, Side,
+    graph::ChannelPolicy,
+    onion::{HopPayload, OnionPacket},
+    proof::{Htlc, Proof, ProofHeader},
+    wire::{RemovalKind, Update},
+};
+use sablewire_scenario::{Channel, NodeIndex};
+
+use super::CheckResult;
+use crate::World;
+
+/// The start of an onion's ephemeral key, which is unique to one hop of one attempt.
+pub type OnionId = [u8; 16];
+
+fn get_onion_id(packet: &OnionPacket) -> OnionId {
+    std::array::from_fn(|index| packet.0[index])
+}
+
+#[derive(Debug)]
+pub struct HtlcRecord {
+    pub htlc: Htlc,
+    pub upfront_fee: Msat,
+    pub onion_id: OnionId,
+    /// `None` at the last hop.
+    pub next_onion_id: Option<OnionId>,
+    pub added_at_ms: u64,
+    pub add_sequence: u64,
+    pub removal_sequence: Option<u64>,
+    pub is_paid: bool,
+    /// The payee has sent a fulfill.
+    pub is_fulfilled: bool,
+    /// The payee has stored a release.
+    pub is_released: bool,
+}
+
+pub struct Direction {
+    pub scid: Scid,
+    pub payer: NodeIndex,
+    pub payee: NodeIndex,
+    pub deposit: Msat,
+    policy: ChannelPolicy,
+    /// Each proof that the payer has stored, with the sum of its HTLCs, indexed by sequence.
+    pub proofs: Vec<(ProofHeader, Msat)>,
+    /// Indexed by id.
+    pub htlcs: Vec<HtlcRecord>,
+    pending_indices: BTreeSet<usize>,
+    /// The newest sequence that the payee has stored.
+    pub received_sequence: u64,
+}
+
+impl Direction {
+    pub fn new(channel: &Channel, side: Side) -> Self {
+        Self {
+            scid: channel.scid,
+            payer: channel.nodes[side.index()],
+            payee: channel.nodes[side.opposite().index()],
+            deposit: channel.compute_deposits()[side.index()],
+            policy: channel.policies[side.index()],
+            proofs: vec![(Proof::initial(channel.scid, side).header.body, Msat::ZERO)],
+            htlcs: Vec::new(),
+            pending_indices: BTreeSet::new(),
+            received_sequence: 0,
+        }
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        self.proofs.len() as u64 - 1
+    }
+
+    pub fn contains_header(&self, header: &ProofHeader) -> bool {
+        self.proofs.get(header.sequence as usize).is_some_and(|(stored, _)| stored == header)
+    }
+
+    pub fn find_htlc_mut(&mut self, id: HtlcId) -> Option<&mut HtlcRecord> {
+        self.htlcs.get_mut(id.0 as usize)
+    }
+
+    /// Forgets the proofs after `sequence`, which were lost with the payer's disk before they reached the payee.
+    pub fn truncate_history(&mut self, sequence: u64) {
+        self.proofs.truncate(sequence as usize + 1);
+        self.htlcs.retain(|record| record.add_sequence <= sequence);
+        for record in self.htlcs.iter_mut().filter(|record| record.removal_sequence > Some(sequence)) {
+            (record.removal_sequence, record.is_paid) = (None, false);
+        }
+        self.pending_indices =
+            (0..self.htlcs.len()).filter(|index| self.htlcs[*index].removal_sequence.is_none()).collect();
+    }
+
+    /// Appends the payer's next update, and checks that its header adds up.
+    pub fn append_update(&mut self, world: &World, update: &Update) -> CheckResult {
+        let (scid, header) = (self.scid, update.delta.header.body);
+        let (previous, mut in_flight) = self.proofs[self.proofs.len() - 1];
+        ensure!(header.sequence == previous.sequence + 1, "proof order", "{header:?} follows {previous:?}");
+        let mut transferred = previous.transferred;
+        for removal in &update.delta.removals {
+            let index = removal.id.0 as usize;
+            ensure!(self.pending_indices.remove(&index), "conservation", "channel {scid} removes HTLC {index} twice");
+            let record = &mut self.htlcs[index];
+            record.removal_sequence = Some(header.sequence);
+            record.is_paid = matches!(removal.kind, RemovalKind::Settled(_));
+            in_flight -= record.htlc.amount;
+            if record.is_paid {
+                transferred += record.htlc.amount;
+            }
+        }
+        for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
+            let peeled = routing.onion.peel(&world.get_keyring(self.payee), &add.htlc.lock.payment_hash);
+            let forwarded = peeled.filter(|peeled| matches!(peeled.payload, HopPayload::Forward { .. }));
+            self.pending_indices.insert(self.htlcs.len());
+            self.htlcs.push(HtlcRecord {
+                htlc: add.htlc,
+                upfront_fee: add.upfront_fee,
+                onion_id: get_onion_id(&routing.onion),
+                next_onion_id: forwarded.map(|peeled| get_onion_id(&peeled.next_packet)),
+                added_at_ms: world.now_ms(),
+                add_sequence: header.sequence,
+                removal_sequence: None,
+                is_paid: false,
+                is_fulfilled: false,
+                is_released: false,
+            });
+            in_flight += add.htlc.amount;
+            transferred += add.upfront_fee;
+        }
+        self.proofs.push((header, in_flight));
+        ensure!(header.transferred == transferred, "conservation", "{header:?} should transfer {transferred} msat");
+        if update.delta.adds.is_empty() { Ok(()) } else { self.check_limits(world) }
+    }
+
+    /// Counts only the HTLCs whose result the payer cannot know yet.
+    fn check_limits(&self, world: &World) -> CheckResult {
+        let ledger = world.get_ledger_state();
+        let unresolved = self.pending_indices.iter().map(|index| &self.htlcs[*index]).filter(|record| {
+            let is_answered = record.is_fulfilled || record.is_released;
+            !is_answered && ledger.tick() < record.htlc.lock.expiry && !record.is_registered_in_time(world)
+        });
+        let (count, amount) =
+            unresolved.fold((0, Msat::ZERO), |(count, sum), record| (count + 1, sum + record.htlc.amount));
+        ensure!(
+            count <= self.policy.max_htlc_count.min(MAX_SLOT_COUNT) && amount <= self.policy.max_in_flight_msat,
+            "channel limits",
+            "node {} has {count} HTLCs of {amount} msat on channel {}",
+            self.payer,
+            self.scid
+        );
+        Ok(())
+    }
+}
+
+impl HtlcRecord {
+    pub fn is_registered_in_time(&self, world: &World) -> bool {
+        let registration = world.get_ledger_state().get_registration(&self.htlc.lock.payment_hash);
+        registration.is_some_and(|registration| registration.tick < self.htlc.lock.expiry)
+    }
+
+    /// Returns whether the payer has paid this HTLC or can still be made to.
+    pub fn is_payable(&self, world: &World) -> bool {
+        let can_be_owed = world.get_ledger_state().tick() < self.htlc.lock.expiry || self.is_registered_in_time(world);
+        self.is_paid || (self.removal_sequence.is_none() && !self.is_released && can_be_owed)
+    }
+}

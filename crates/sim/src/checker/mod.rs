@@ -1,0 +1,153 @@
+//! Independent bookkeeping of every proof, release and HTLC, and the promises that must hold for them.
+//!
+//! The checker reads what nodes store, send and report, and recomputes every sum itself. It pairs an incoming HTLC with
+//! its outgoing one by peeling the onion, never by asking the forwarder.
+
+/// Returns a [`Violation`] of `property` unless `condition` holds.
+macro_rules! ensure {
+    ($condition:expr, $property:literal, $($detail:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(crate::Violation { property: $property, detail: format!($($detail)+) });
+        }
+    };
+}
+
+mod direction;
+mod outcome;
+mod step;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+};
+
+use sablewire_proto::{HtlcId, Scid, Side, Tick};
+use sablewire_scenario::{NodeIndex, Topology};
+
+use self::direction::{Direction, HtlcRecord, OnionId};
+use crate::World;
+
+const DRAIN_POLL_INTERVAL_MS: u64 = 500;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{property}: {detail}")]
+pub struct Violation {
+    pub property: &'static str,
+    pub detail: String,
+}
+
+type CheckResult = Result<(), Violation>;
+/// A channel and its payer.
+type DirectionId = (Scid, Side);
+
+#[derive(Clone, Default)]
+struct NodeRecord {
+    outgoing_directions: Vec<DirectionId>,
+    is_cheater: bool,
+    has_lost_data: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Checker {
+    pub digest: u64,
+    violation: Option<Violation>,
+    nodes: Vec<NodeRecord>,
+    directions: BTreeMap<DirectionId, Direction>,
+    htlcs_by_onion: foldhash::HashMap<OnionId, Vec<(DirectionId, HtlcId)>>,
+    /// The HTLCs that ask their payee to forward, by expiry.
+    deadlines: BTreeSet<(Tick, DirectionId, HtlcId)>,
+    requested_closes: BTreeSet<Scid>,
+    has_long_outage: bool,
+}
+
+impl Checker {
+    pub fn new(topology: &Topology) -> Self {
+        let mut checker = Self { nodes: vec![NodeRecord::default(); topology.node_count()], ..Self::default() };
+        for channel in &topology.channels {
+            for side in Side::BOTH {
+                checker.nodes[channel.nodes[side.index()] as usize].outgoing_directions.push((channel.scid, side));
+                checker.directions.insert((channel.scid, side), Direction::new(channel, side));
+            }
+        }
+        checker
+    }
+
+    pub fn update_digest(&mut self, time_us: u64, record: &[u8]) {
+        self.digest = foldhash::quality::FixedState::default().hash_one((self.digest, time_us, record));
+    }
+
+    pub fn record_data_loss(&mut self, node: NodeIndex) {
+        self.nodes[node as usize].has_lost_data = true;
+    }
+
+    fn is_honest(&self, node: NodeIndex) -> bool {
+        !self.nodes[node as usize].is_cheater
+    }
+
+    fn has_lost_data(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_lost_data
+    }
+
+    fn are_ends_honest(&self, scid: Scid) -> bool {
+        let direction = &self.directions[&(scid, Side::First)];
+        self.is_honest(direction.payer) && self.is_honest(direction.payee)
+    }
+
+    fn get_direction_mut(&mut self, id: DirectionId) -> &mut Direction {
+        self.directions.get_mut(&id).expect("every channel is in the topology")
+    }
+
+    /// Returns the HTLCs whose add carried the onion `onion_id`.
+    fn find_htlcs(&self, onion_id: Option<OnionId>) -> impl Iterator<Item = (&Direction, &HtlcRecord)> {
+        let keys = onion_id.and_then(|onion_id| self.htlcs_by_onion.get(&onion_id)).into_iter().flatten();
+        keys.filter_map(move |(direction_id, id)| {
+            let direction = &self.directions[direction_id];
+            Some((direction, direction.htlcs.get(id.0 as usize).filter(|record| Some(record.onion_id) == onion_id)?))
+        })
+    }
+}
+
+impl World {
+    /// Exempts `node` from the promises. They still hold for its peers.
+    pub fn mark_cheater(&mut self, node: NodeIndex) {
+        self.get_checker_mut().nodes[node as usize].is_cheater = true;
+    }
+
+    /// Declares that an outage may exceed `max_stall_ticks`, which waives atomicity and permits a close for a late settle.
+    pub fn allow_long_outages(&mut self) {
+        self.get_checker_mut().has_long_outage = true;
+    }
+
+    /// Closes a channel as its operator. The checker treats any other close between honest nodes as a violation.
+    pub fn close_channel(&mut self, node: NodeIndex, scid: Scid, is_forced: bool) {
+        self.trace_event(format_args!("{node} closes channel {scid}, is_forced {is_forced}"));
+        self.get_checker_mut().requested_closes.insert(scid);
+        self.execute_command(node, |switch| switch.close_channel(scid, is_forced));
+    }
+
+    /// Runs until the network is drained and verifies the final accounting. Returns the run's first violation.
+    pub fn drain_and_verify(&mut self, timeout_ms: u64) -> CheckResult {
+        let deadline_ms = self.now_ms() + timeout_ms;
+        while self.get_checker_mut().violation.is_none() && !self.is_drained() && self.now_ms() < deadline_ms {
+            self.run_for(DRAIN_POLL_INTERVAL_MS);
+        }
+        self.run_check(Checker::check_outcome);
+        self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
+    }
+
+    /// Runs `check` unless checking is off or has already failed.
+    pub(crate) fn run_check(&mut self, check: impl FnOnce(&mut Checker, &World) -> CheckResult) {
+        let Some(mut checker) = self.checker.take_if(|checker| checker.violation.is_none()) else { return };
+        if let Err(mut violation) = check(&mut checker, self) {
+            self.trace_event(format_args!("VIOLATION of {violation}"));
+            violation.detail += &format!(" (at {} ms)", self.now_ms());
+            checker.violation = Some(violation);
+        }
+        self.checker = Some(checker);
+    }
+
+    pub(crate) fn get_checker_mut(&mut self) -> &mut Checker {
+        self.checker.as_mut().expect("WorldConfig::is_checked is set")
+    }
+}

@@ -1,0 +1,191 @@
+//! The checks after the drain: payouts, the result of each circuit, and each node's accounting.
+
+use std::collections::BTreeSet;
+
+use sablewire_proto::{Msat, PaymentHash, Side, ledger::ChannelRecord};
+use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
+use sablewire_switch::{
+    Switch,
+    api::{ChannelState, InvoiceStatus, PaymentStatus},
+};
+
+use super::{CheckResult, Checker, Direction, HtlcRecord};
+use crate::World;
+
+fn get_switch(world: &World, node: NodeIndex) -> &Switch {
+    world.find_switch(node).expect("every node runs after the drain")
+}
+
+fn describe_pending_work(world: &World) -> Vec<String> {
+    let describe_node = |node| {
+        let Some(switch) = world.find_switch(node) else { return format!("node {node} is down") };
+        let inactive_channels =
+            switch.list_channels().filter(|view| view.state != ChannelState::Closed && !view.is_active);
+        let inactive_channels: Vec<_> = inactive_channels.map(|view| (view.scid.0, view.state)).collect();
+        let (payment_count, htlc) = (switch.get_info().pending_payment_count, switch.list_htlcs().next());
+        format!(
+            "node {node} has {payment_count} payments, inactive channels {inactive_channels:?}, first HTLC {htlc:?}"
+        )
+    };
+    world.list_nodes().map(describe_node).collect()
+}
+
+impl Checker {
+    pub fn check_outcome(&mut self, world: &World) -> CheckResult {
+        ensure!(world.is_drained(), "drain", "{}", describe_pending_work(world).join("; "));
+        for record in world.get_ledger_state().channels() {
+            if self.are_ends_honest(record.scid) {
+                self.check_final_balances(world, record)?;
+            }
+        }
+        self.check_circuits(world)?;
+        self.check_reported_results(world)?;
+        let intact_nodes = world.list_nodes().filter(|node| self.is_honest(*node) && !self.has_lost_data(*node));
+        intact_nodes.into_iter().try_for_each(|node| self.check_funds(world, node))
+    }
+
+    fn list_htlcs(&self) -> impl Iterator<Item = (&Direction, &HtlcRecord)> {
+        self.directions.values().flat_map(|direction| direction.htlcs.iter().map(move |record| (direction, record)))
+    }
+
+    /// Returns whether `node` and all its peers are honest, and it has kept its disk.
+    fn has_exact_records(&self, node: NodeIndex) -> bool {
+        let mut directions = self.nodes[node as usize].outgoing_directions.iter();
+        !self.has_lost_data(node) && directions.all(|(scid, _)| self.are_ends_honest(*scid))
+    }
+
+    /// Decides the HTLCs that a close left in the proofs, and compares the resulting balances with both ends' views.
+    fn check_final_balances(&mut self, world: &World, record: &ChannelRecord) -> CheckResult {
+        let scid = record.scid;
+        let paid_amounts = Side::BOTH.map(|side| {
+            let direction = self.get_direction_mut((scid, side));
+            let get_channel =
+                |node| get_switch(world, node).find_channel_state(scid).expect("a drained node is synced");
+            let copies = [&get_channel(direction.payer).outgoing, &get_channel(direction.payee).incoming];
+            direction.truncate_history(copies.iter().map(|copy| copy.proof.header.body.sequence).fold(0, u64::max));
+            for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
+                let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));
+                record.is_paid = !is_released && record.is_registered_in_time(world);
+            }
+            let paid_htlcs = direction.htlcs.iter().filter(|record| record.is_paid).map(|record| record.htlc.amount);
+            paid_htlcs.chain(direction.htlcs.iter().map(|record| record.upfront_fee)).sum::<Msat>()
+        });
+        for side in Side::BOTH {
+            let (index, node) = (side.index(), self.directions[&(scid, side)].payer);
+            let expected = (record.deposits[index] + paid_amounts[1 - index]).checked_sub(paid_amounts[index]);
+            let actual = get_switch(world, node).find_channel(scid).map(|view| view.local_balance_msat);
+            ensure!(
+                actual == expected,
+                "final balance",
+                "node {node} has {actual:?} of channel {scid}, expected {expected:?}, status {:?}",
+                record.status
+            );
+        }
+        Ok(())
+    }
+
+    fn check_circuits(&self, world: &World) -> CheckResult {
+        let is_atomic = !self.has_long_outage
+            && self.requested_closes.is_empty()
+            && world.list_nodes().all(|node| self.has_exact_records(node));
+        for (direction, record) in self.list_htlcs() {
+            let (node, scid, htlc) = (direction.payee, direction.scid, record.htlc);
+            if record.next_onion_id.is_none() || !self.are_ends_honest(scid) {
+                continue;
+            }
+            let paid_count = self.find_htlcs(record.next_onion_id).filter(|(_, successor)| successor.is_paid).count();
+            ensure!(
+                paid_count <= usize::from(record.is_paid),
+                "no loss",
+                "node {node} paid {paid_count} successors of {htlc:?} on channel {scid}, whose is_paid is {}",
+                record.is_paid
+            );
+            ensure!(
+                !is_atomic || paid_count == usize::from(record.is_paid),
+                "atomicity",
+                "node {node} was paid {htlc:?} on channel {scid} and did not pay the next hop"
+            );
+        }
+        Ok(())
+    }
+
+    /// Compares what senders and receivers report with the HTLCs of their first and last hops.
+    fn check_reported_results(&self, world: &World) -> CheckResult {
+        let forwarded_onions: BTreeSet<_> = self.list_htlcs().filter_map(|(_, record)| record.next_onion_id).collect();
+        // The attempt count, the upfront fees and the paid amount.
+        let mut sent = foldhash::HashMap::<(NodeIndex, PaymentHash), [u64; 3]>::default();
+        let mut received = BTreeSet::new();
+        for (direction, record) in self.list_htlcs() {
+            let payment_hash = record.htlc.lock.payment_hash;
+            if !forwarded_onions.contains(&record.onion_id) {
+                let sums = sent.entry((direction.payer, payment_hash)).or_default();
+                let paid_amount = if record.is_paid { record.htlc.amount.0 } else { 0 };
+                *sums = [sums[0] + 1, sums[1] + record.upfront_fee.0, sums[2] + paid_amount];
+            }
+            if record.next_onion_id.is_none() && record.is_paid {
+                received.insert((direction.payee, payment_hash));
+            }
+        }
+        for node in world.list_nodes().filter(|node| self.has_exact_records(*node)) {
+            let switch = get_switch(world, node);
+            for view in switch.list_payments(0) {
+                let paid_amount = if view.status == PaymentStatus::Settled { view.amount_msat } else { Msat::ZERO };
+                let actual =
+                    [view.attempt_count.into(), view.upfront_fee_msat.0, (paid_amount + view.success_fee_msat).0];
+                let expected = sent.get(&(node, view.payment_hash)).copied().unwrap_or_default();
+                ensure!(
+                    actual == expected && view.status != PaymentStatus::Pending,
+                    "sender's report",
+                    "node {node} reports {view:?}, but its attempt count, upfront fees and paid amount are {expected:?}"
+                );
+            }
+            for view in switch.list_invoices(0) {
+                let is_paid = received.contains(&(node, view.invoice.payment_hash));
+                ensure!(
+                    is_paid == (view.status == InvoiceStatus::Settled) && view.status != InvoiceStatus::Accepted,
+                    "receiver's report",
+                    "node {node} reports {view:?}, but is_paid is {is_paid}"
+                );
+            }
+        }
+        for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| !self.has_lost_data(*node)) {
+            let current = get_switch(world, *node).find_payment(&view.idempotency_key);
+            ensure!(
+                current.is_none_or(|current| current == view),
+                "sender's report",
+                "node {node} changed {view:?} to {current:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that the change in a node's funds, ledger fees aside, equals what it reports. A cheater may give it more.
+    fn check_funds(&self, world: &World, node: NodeIndex) -> CheckResult {
+        let (switch, directions) = (get_switch(world, node), &self.nodes[node as usize].outgoing_directions);
+        let (totals, account) =
+            (switch.totals(), world.get_ledger_state().get_account(world.plan.node_ids[node as usize]));
+        let open_channels = switch.list_channels().filter(|view| view.state != ChannelState::Closed);
+        let funds = account.balance_msat + open_channels.map(|view| view.local_balance_msat).sum();
+        let spent =
+            totals.sent_msat + totals.success_fee_paid_msat + totals.upfront_fee_paid_msat + account.fee_paid_msat;
+        let initial_funds = INITIAL_ACCOUNT_BALANCE + directions.iter().map(|id| self.directions[id].deposit).sum();
+        let earned = totals.received_msat + totals.success_fee_earned_msat + totals.upfront_fee_earned_msat;
+        let (actual, expected) = (funds + spent, initial_funds + earned);
+        ensure!(actual >= expected, "no loss", "node {node} has {} msat less than it reports", expected - actual);
+        if !self.has_exact_records(node) {
+            return Ok(());
+        }
+        ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);
+        let sum_upfront_fees = |get_side: fn(Side) -> Side| -> Msat {
+            let records = directions.iter().flat_map(|(scid, side)| &self.directions[&(*scid, get_side(*side))].htlcs);
+            records.map(|record| record.upfront_fee).sum()
+        };
+        let (received_fees, sent_fees) = (sum_upfront_fees(Side::opposite), sum_upfront_fees(|side| side));
+        ensure!(
+            totals.upfront_fee_earned_msat + sent_fees == totals.upfront_fee_paid_msat + received_fees,
+            "upfront fees",
+            "node {node} received {received_fees} msat and sent {sent_fees} msat, but reports {totals:?}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! The checks after each durable write, message, alert and block.
+
+use sablewire_proto::{
+    Side,
+    channel::Channel,
+    ledger::{CloseReason, LedgerRequest, Operation},
+    proof::{ChannelEvidence, ProofHeader, Release},
+    wire::PeerMessage,
+};
+use sablewire_scenario::NodeIndex;
+use sablewire_switch::Alert;
+
+use super::{CheckResult, Checker};
+use crate::{Envelope, LEDGER, Payload, World};
+
+/// A node is held to a deadline only if its connections were stable this long before the add, so that its sessions had
+/// been reestablished, and the add preceded the deadline by as much.
+const DEADLINE_MARGIN_MS: u64 = 500;
+
+impl Checker {
+    /// Called when the state of `node` equals its disk: after a write and after recovery.
+    pub fn check_durable_state(&mut self, world: &World, node: NodeIndex) -> CheckResult {
+        let switch = world.find_switch(node).expect("the node is running");
+        let directions = self.nodes[node as usize].outgoing_directions.iter();
+        let channels: Vec<_> = directions.filter_map(|(scid, _)| switch.find_channel_state(*scid)).collect();
+        for channel in &channels {
+            self.record_outgoing_updates(world, node, channel)?;
+        }
+        for channel in channels {
+            self.record_incoming_state(world, node, channel)?;
+            if self.are_ends_honest(channel.scid) {
+                self.check_balances(node, channel)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_outgoing_updates(&mut self, world: &World, node: NodeIndex, channel: &Channel) -> CheckResult {
+        let (direction_id, header) = ((channel.scid, channel.side), &channel.outgoing.proof.header.body);
+        let (has_lost_data, is_honest) = (self.has_lost_data(node), self.is_honest(node));
+        let direction = &self.directions[&direction_id];
+        let sequence = direction.get_sequence();
+        ensure!(
+            has_lost_data || header.sequence >= sequence,
+            "durability",
+            "node {node} went from proof {sequence} to {header:?}"
+        );
+        let updates = channel.unacknowledged_updates();
+        let known_count = updates.partition_point(|update| direction.contains_header(&update.delta.header.body));
+        for update in updates.range(known_count..) {
+            let (direction, header) = (self.get_direction_mut(direction_id), update.delta.header.body);
+            // A cheater's switch skips a sequence when it adopts a forged proof.
+            if !is_honest && header.sequence != direction.get_sequence() + 1 {
+                break;
+            }
+            if header.sequence <= direction.get_sequence() {
+                ensure!(
+                    has_lost_data && header.sequence > direction.received_sequence,
+                    "one proof per sequence",
+                    "node {node} signed a second {header:?}"
+                );
+                direction.truncate_history(header.sequence - 1);
+            }
+            direction.append_update(world, update)?;
+            for id in update.delta.adds.iter().map(|add| add.htlc.id) {
+                let record = &self.directions[&direction_id].htlcs[id.0 as usize];
+                let carriers = self.htlcs_by_onion.entry(record.onion_id).or_default();
+                ensure!(
+                    carriers.is_empty() || has_lost_data || !is_honest,
+                    "one forward per onion",
+                    "node {node} sent the onion of {carriers:?} again as HTLC {id}"
+                );
+                carriers.retain(|carrier| *carrier != (direction_id, id));
+                carriers.push((direction_id, id));
+                if record.next_onion_id.is_some() {
+                    self.deadlines.insert((record.htlc.lock.expiry, direction_id, id));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_incoming_state(&mut self, world: &World, node: NodeIndex, channel: &Channel) -> CheckResult {
+        let (scid, sequence) = (channel.scid, channel.incoming.proof.header.body.sequence);
+        let (direction_id, has_lost_data) = ((scid, channel.side.opposite()), self.has_lost_data(node));
+        let direction = self.get_direction_mut(direction_id);
+        let previous_sequence = direction.received_sequence;
+        ensure!(
+            has_lost_data || sequence >= previous_sequence,
+            "durability",
+            "node {node} went from incoming proof {previous_sequence} to {sequence} on channel {scid}"
+        );
+        direction.received_sequence = sequence.max(previous_sequence);
+        for &id in &channel.incoming.release.body.htlc_ids {
+            let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
+            let Some(record) = record.filter(|record| !record.is_released) else { continue };
+            record.is_released = true;
+            let next_onion_id = record.next_onion_id.filter(|_| !record.is_paid);
+            for (outgoing, successor) in self.find_htlcs(next_onion_id) {
+                let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
+                ensure!(
+                    may_be_lost || !successor.is_payable(world),
+                    "no early upstream failure",
+                    "node {node} released HTLC {id} of channel {scid}, but must pay {:?} on channel {}",
+                    successor.htlc,
+                    outgoing.scid
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_balances(&self, node: NodeIndex, channel: &Channel) -> CheckResult {
+        let mut expected = [0; 3];
+        for (index, proof) in [&channel.outgoing.proof, &channel.incoming.proof].into_iter().enumerate() {
+            let header = &proof.header.body;
+            self.check_header_is_stored(header)?;
+            let direction = &self.directions[&(header.scid, header.payer)];
+            let in_flight = direction.proofs[header.sequence as usize].1;
+            expected[index] += i128::from(direction.deposit.0) - i128::from((header.transferred + in_flight).0);
+            expected[1 - index] += i128::from(header.transferred.0);
+            expected[2] += i128::from(in_flight.0);
+        }
+        let actual =
+            [channel.local_balance(), channel.remote_balance(), channel.in_flight()].map(|sum| i128::from(sum.0));
+        ensure!(
+            actual == expected,
+            "conservation",
+            "node {node} splits channel {} into {actual:?}, expected {expected:?}",
+            channel.scid
+        );
+        Ok(())
+    }
+
+    /// Checks that whatever a message shows or acknowledges is durable.
+    pub fn check_sent_message(&mut self, envelope: &Envelope) -> CheckResult {
+        let source = envelope.source;
+        match &envelope.payload {
+            Payload::Peer(PeerMessage::Update(_) | PeerMessage::Reestablish(_)) | Payload::Request(_)
+                if !self.is_honest(source) =>
+            {
+                Ok(())
+            }
+            Payload::Peer(PeerMessage::Update(update)) => self.check_header_is_stored(&update.delta.header.body),
+            Payload::Peer(PeerMessage::Release { release, .. }) => self.check_release_is_stored(&release.body),
+            Payload::Peer(PeerMessage::Reestablish(message)) => {
+                self.check_evidence_is_stored(source, &message.evidence)
+            }
+            &Payload::Peer(PeerMessage::Fulfill { scid, id, .. }) => {
+                let side = Side::BOTH[usize::from(self.directions[&(scid, Side::First)].payer == source)];
+                let direction = self.get_direction_mut((scid, side));
+                let received_sequence = direction.received_sequence;
+                let record = direction.find_htlc_mut(id).filter(|record| record.add_sequence <= received_sequence);
+                let is_stored = record.map(|record| record.is_fulfilled = true).is_some();
+                ensure!(
+                    is_stored,
+                    "durable before sent",
+                    "node {source} fulfilled unsaved HTLC {id} of channel {scid}"
+                );
+                Ok(())
+            }
+            Payload::Request(LedgerRequest::Submit(transaction)) => match &transaction.body.operation {
+                Operation::ForceClose { evidence, .. } => self.check_evidence_is_stored(source, evidence),
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    fn check_evidence_is_stored(&self, node: NodeIndex, evidence: &ChannelEvidence) -> CheckResult {
+        evidence.iter().try_for_each(|direction| {
+            let header = &direction.proof.header.body;
+            if self.directions[&(header.scid, header.payer)].payer == node {
+                self.check_header_is_stored(header)
+            } else {
+                self.check_release_is_stored(&direction.release.body)
+            }
+        })
+    }
+
+    fn check_header_is_stored(&self, header: &ProofHeader) -> CheckResult {
+        let direction = &self.directions[&(header.scid, header.payer)];
+        ensure!(
+            direction.contains_header(header),
+            "durable before sent",
+            "node {} has not stored {header:?}",
+            direction.payer
+        );
+        Ok(())
+    }
+
+    fn check_release_is_stored(&self, release: &Release) -> CheckResult {
+        let direction = &self.directions[&(release.scid, release.payer)];
+        let mut records = release.htlc_ids.iter().filter_map(|id| direction.htlcs.get(id.0 as usize));
+        ensure!(
+            release.sequence <= direction.received_sequence && records.all(|record| record.is_released),
+            "durable before sent",
+            "node {} has not stored {release:?}",
+            direction.payee
+        );
+        Ok(())
+    }
+
+    /// Checks that a forwarder that suffered no fault has answered each HTLC that expires now.
+    pub fn check_deadlines(&mut self, world: &World) -> CheckResult {
+        while let Some(&(expiry, direction_id, id)) = self.deadlines.first()
+            && expiry <= world.get_ledger_state().tick()
+        {
+            self.deadlines.pop_first();
+            let direction = &self.directions[&direction_id];
+            let (scid, payee) = (direction.scid, direction.payee);
+            let record = direction.htlcs.get(id.0 as usize).filter(|record| record.htlc.lock.expiry == expiry);
+            let Some(record) = record else { continue };
+            let start_ms = record.added_at_ms.saturating_sub(DEADLINE_MARGIN_MS);
+            let is_exempt = !self.are_ends_honest(scid)
+                || self.has_lost_data(payee)
+                || self.has_long_outage
+                || self.requested_closes.contains(&scid)
+                || world.now_ms() < record.added_at_ms + DEADLINE_MARGIN_MS
+                || [direction.payer, LEDGER].iter().any(|host| !world.is_stable_since(payee, *host, start_ms));
+            ensure!(
+                is_exempt || record.is_fulfilled || record.is_released || record.is_paid,
+                "timely resolution",
+                "node {payee} has not answered {:?} on channel {scid}",
+                record.htlc
+            );
+        }
+        Ok(())
+    }
+
+    pub fn check_alert(&self, node: NodeIndex, alert: &Alert) -> CheckResult {
+        let is_justified = match alert {
+            Alert::DataLoss { scid } => self.has_lost_data(node) || !self.are_ends_honest(*scid),
+            Alert::ProtocolViolation { scid, .. } => !self.are_ends_honest(*scid),
+            Alert::ForceClose { scid, reason } => {
+                !self.are_ends_honest(*scid)
+                    || (*reason == CloseReason::OperatorRequest && self.requested_closes.contains(scid))
+                    || (*reason == CloseReason::SettleOverdue && self.has_long_outage)
+            }
+            _ => true,
+        };
+        ensure!(is_justified, "no unjustified close or alert", "node {node} reports that {alert}");
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! Plays a scenario and reads the run's records from the simulated nodes and ledger.
+
+use sablewire_admission::AdmissionConfig;
+use sablewire_audit::{ChannelEnd, LedgerRecord, NodeRecord, PaymentResult, RunInfo, RunMode, RunRecords, Samples};
+use sablewire_proto::{MAX_EXPIRY_TICKS, PaymentHash, ledger::GenesisError};
+use sablewire_scenario::{
+    FaultAction, FaultTarget, NodeIndex, Scenario, format_idempotency_key, parse_idempotency_key,
+};
+use sablewire_switch::api::PaymentStatus;
+
+use crate::{LEDGER, World, WorldConfig};
+
+/// Also the resolution of the drain time. A longer tick replaces it.
+const SAMPLE_INTERVAL_MS: u64 = 1000;
+
+/// Simultaneous steps run in the order of the variants.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Sample,
+    Fault(usize),
+    Payment(usize),
+}
+
+struct Player<'a> {
+    scenario: &'a Scenario,
+    world: World,
+    target_nodes: Vec<NodeIndex>,
+    /// Both are indexed by `row_index`.
+    results: Vec<Option<PaymentResult>>,
+    payment_hashes: Vec<Option<PaymentHash>>,
+    samples: Samples,
+}
+
+/// Plays `scenario` with `admission` on every honest node, and drains the network. Equal inputs give equal records.
+pub fn simulate_scenario(scenario: &Scenario, admission: &AdmissionConfig) -> Result<RunRecords, GenesisError> {
+    simulate_with_progress(scenario, admission, |_| {})
+}
+
+/// Like [`simulate_scenario`], and calls `report_progress` with the virtual time in ms about once per virtual second.
+pub fn simulate_with_progress(
+    scenario: &Scenario,
+    admission: &AdmissionConfig,
+    mut report_progress: impl FnMut(u64),
+) -> Result<RunRecords, GenesisError> {
+    let mut player = Player {
+        scenario,
+        world: World::new(scenario, WorldConfig::new(scenario.tick_ms, admission.clone()))?,
+        target_nodes: scenario.list_target_nodes(),
+        results: vec![None; scenario.payments.len()],
+        payment_hashes: vec![None; scenario.payments.len()],
+        samples: Samples::default(),
+    };
+    for fault in &scenario.faults {
+        if let (FaultAction::StaleDisk, FaultTarget::Node(node)) = (fault.action, fault.target) {
+            player.world.back_up_disk(node);
+        }
+    }
+    let interval_ms = SAMPLE_INTERVAL_MS.max(scenario.tick_ms);
+    for (time_ms, step) in list_steps(scenario, interval_ms) {
+        player.run_step(time_ms, step);
+        if step == Step::Sample {
+            report_progress(time_ms);
+        }
+    }
+    let config = &player.world.config;
+    let drain_ticks = 2 * MAX_EXPIRY_TICKS + config.switch.max_stall_ticks + config.ledger.dispute_window_ticks;
+    let fault_ends = scenario.faults.iter().map(|fault| fault.time_ms + fault.duration_ms);
+    let deadline_ms = fault_ends.fold(player.world.now_ms(), u64::max) + drain_ticks * scenario.tick_ms;
+    while !player.world.is_drained() && player.world.now_ms() < deadline_ms {
+        player.run_step(player.world.now_ms() + interval_ms, Step::Sample);
+        report_progress(player.world.now_ms());
+    }
+    Ok(player.collect_records())
+}
+
+fn list_steps(scenario: &Scenario, sample_interval_ms: u64) -> Vec<(u64, Step)> {
+    let duration_ms = scenario.compute_duration_ms();
+    let phase_ends = scenario.list_phase_ranges().into_iter().map(|(_, range)| range.end);
+    let sample_times = (0..duration_ms).step_by(sample_interval_ms as usize).chain(phase_ends).chain([duration_ms]);
+    let mut steps: Vec<_> = sample_times.map(|time_ms| (time_ms, Step::Sample)).collect();
+    steps.extend(scenario.faults.iter().enumerate().map(|(index, fault)| (fault.time_ms, Step::Fault(index))));
+    steps.extend(scenario.payments.iter().enumerate().map(|(index, row)| (row.time_ms, Step::Payment(index))));
+    steps.sort_unstable();
+    steps.dedup();
+    steps
+}
+
+impl Player<'_> {
+    fn run_step(&mut self, time_ms: u64, step: Step) {
+        self.world.run_for(time_ms - self.world.now_ms());
+        for (resolved_ms, _, view) in self.world.resolved_payments.drain(..) {
+            if let Some(row_index) = parse_idempotency_key(&view.idempotency_key)
+                && view.status != PaymentStatus::Pending
+            {
+                let latency_ms = resolved_ms - self.scenario.payments[row_index].time_ms;
+                self.results[row_index] = Some(PaymentResult::from_view(&view, latency_ms));
+            }
+        }
+        match step {
+            Step::Sample => self.record_sample(time_ms),
+            Step::Fault(index) => {
+                let fault = self.scenario.faults[index];
+                let host = if let FaultTarget::Node(node) = fault.target { node } else { LEDGER };
+                self.world.inject_fault(host, fault.action, fault.duration_ms);
+            }
+            Step::Payment(row_index) => {
+                if let Err(reason) = self.start_payment(row_index) {
+                    self.results[row_index] = Some(PaymentResult::not_started(reason, 0));
+                }
+            }
+        }
+    }
+
+    fn start_payment(&mut self, row_index: usize) -> Result<(), &'static str> {
+        let row = &self.scenario.payments[row_index];
+        let answer =
+            self.world.execute_command(row.receiver, |switch| switch.create_invoice(row.build_invoice_request()));
+        let invoice = answer.ok_or("receiver_unavailable")?.map_err(|_| "invoice_refused")?.invoice;
+        self.payment_hashes[row_index] = Some(invoice.payment_hash);
+        let options = row.build_payment_options(row_index, &self.world.plan.node_ids);
+        let answer = self.world.execute_command(row.sender, |switch| switch.send_payment(invoice, options));
+        answer.ok_or("sender_unavailable")?.map(drop).map_err(|_| "payment_refused")
+    }
+
+    fn record_sample(&mut self, time_ms: u64) {
+        let target_channels = &self.scenario.target_channels;
+        for &node in &self.target_nodes {
+            if let Some(switch) = self.world.find_switch(node) {
+                let channels: Vec<_> = target_channels.iter().filter_map(|scid| switch.find_channel(*scid)).collect();
+                self.samples.record_target_node(time_ms, node, switch.totals(), &channels, target_channels);
+            }
+        }
+    }
+
+    fn collect_records(self) -> RunRecords {
+        let Self { scenario, world, results, payment_hashes, samples, .. } = self;
+        let read_unresolved_row = |row_index: usize| {
+            let row = &scenario.payments[row_index];
+            let view = world.find_switch(row.sender)?.find_payment(&format_idempotency_key(row_index))?;
+            view.resolved_at_ms.is_none().then(|| PaymentResult::from_view(view, world.now_ms() - row.time_ms))
+        };
+        let results = results.into_iter().enumerate().map(|(row_index, result)| {
+            result.or_else(|| read_unresolved_row(row_index)).unwrap_or_else(PaymentResult::unknown)
+        });
+        let invoices = std::iter::zip(&scenario.payments, payment_hashes)
+            .map(|(row, payment_hash)| Some(world.find_switch(row.receiver)?.find_invoice(&payment_hash?)?.status));
+        let state = world.get_ledger_state();
+        let registration_count = state.registrations().len() as u64;
+        let ledger = LedgerRecord::new(
+            state.tick(),
+            state.transaction_counts(),
+            registration_count,
+            state.accounts(),
+            state.channels(),
+        );
+        let (mut channels, mut nodes) = (Vec::new(), Vec::new());
+        for (node, switch) in world.list_nodes().filter_map(|node| Some((node, world.find_switch(node)?))) {
+            channels.extend(switch.list_channels().map(|view| ChannelEnd::from_view(node, &view)));
+            nodes.push(NodeRecord::from_info(node, &switch.get_info(), &ledger));
+        }
+        let run = RunInfo {
+            mode: RunMode::Simulation,
+            policy: world.config.switch.admission.policy,
+            max_stall_ticks: world.config.switch.max_stall_ticks,
+            startup_ms: 0,
+            drain_ms: world.now_ms() - scenario.compute_duration_ms(),
+            core_count: 1,
+            disk_bytes: None,
+        };
+        RunRecords { run, results: results.collect(), invoices: invoices.collect(), channels, nodes, ledger, samples }
+    }
+}

@@ -1,0 +1,126 @@
+//! The life cycle of a host, which is a node or the ledger. Faults may overlap.
+
+use rand::Rng;
+use sablewire_scenario::{FaultAction, NodeIndex};
+use sablewire_store::StoreError;
+
+use super::{Envelope, LEDGER, World};
+use crate::SimulatedDisk;
+
+/// The longest that a supervisor takes to restart a process after a failed write.
+const MAX_RESTART_DELAY_MS: u64 = 600;
+
+#[derive(Default)]
+pub(super) struct Host {
+    pub disk: SimulatedDisk,
+    pub neighbors: Vec<NodeIndex>,
+    pub inbox: Vec<Envelope>,
+    backup: [Vec<u8>; 2],
+    /// The active faults of each kind.
+    kill_count: u32,
+    pause_count: u32,
+    isolation_count: u32,
+}
+
+impl Host {
+    pub fn is_alive(&self) -> bool {
+        self.kill_count == 0
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.is_alive() && self.pause_count == 0
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.is_running() && self.isolation_count == 0
+    }
+
+    fn get_fault_count_mut(&mut self, action: FaultAction) -> &mut u32 {
+        match action {
+            FaultAction::Pause => &mut self.pause_count,
+            FaultAction::Isolate => &mut self.isolation_count,
+            _ => &mut self.kill_count,
+        }
+    }
+}
+
+impl World {
+    pub fn get_disk(&self, host: NodeIndex) -> &SimulatedDisk {
+        &self.get_host(host).disk
+    }
+
+    pub fn list_neighbors(&self, host: NodeIndex) -> &[NodeIndex] {
+        &self.get_host(host).neighbors
+    }
+
+    /// Saves the contents that [`FaultAction::StaleDisk`] restores.
+    pub fn back_up_disk(&mut self, node: NodeIndex) {
+        let host = self.get_host_mut(node);
+        host.backup = host.disk.get_contents();
+    }
+
+    /// Starts a fault that ends after `duration_ms`. The ledger models a replicated service, so it keeps its disk.
+    pub fn inject_fault(&mut self, host: NodeIndex, action: FaultAction, duration_ms: u64) {
+        self.trace_event(format_args!("{action:?} of {} for {duration_ms} ms", host.cast_signed()));
+        self.fault_count += 1;
+        *self.get_host_mut(host).get_fault_count_mut(action) += 1;
+        match action {
+            FaultAction::Pause => {}
+            FaultAction::Isolate => {
+                for neighbor in self.get_host(host).neighbors.clone() {
+                    self.break_connection(host, neighbor);
+                }
+            }
+            _ => self.kill_host(host, action),
+        }
+        self.schedule_action(duration_ms, move |world| {
+            *world.get_host_mut(host).get_fault_count_mut(action) -= 1;
+            world.start_host(host);
+        });
+    }
+
+    fn kill_host(&mut self, host: NodeIndex, action: FaultAction) {
+        for neighbor in self.get_host(host).neighbors.clone() {
+            self.close_connection(host, neighbor);
+        }
+        self.get_host_mut(host).inbox.clear();
+        if action == FaultAction::PowerLoss {
+            self.get_disk(host).clone().lose_power(&mut self.rng);
+        }
+        if host == LEDGER {
+            self.ledger.wal = None;
+            return;
+        }
+        let node = &mut self.nodes[host as usize];
+        node.process = None;
+        if action.loses_history() {
+            let contents = if action == FaultAction::StaleDisk { node.host.backup.clone() } else { Default::default() };
+            node.host.disk = SimulatedDisk::from_contents(contents);
+            if let Some(checker) = &mut self.checker {
+                checker.record_data_loss(host);
+            }
+        }
+    }
+
+    /// Starts or resumes the process, unless another fault prevents it.
+    pub(super) fn start_host(&mut self, host: NodeIndex) {
+        if !self.get_host(host).is_alive() {
+            return;
+        }
+        match if host == LEDGER { self.recover_ledger() } else { self.recover_node(host) } {
+            Ok(()) => {
+                self.restore_connections(host);
+                self.process_inbox(host);
+            }
+            Err(error) => self.handle_store_error(host, &error),
+        }
+    }
+
+    /// Stops the process after an injected I/O error. Any other error is a bug in the WAL.
+    pub(super) fn handle_store_error(&mut self, host: NodeIndex, error: &StoreError) {
+        assert!(matches!(error, StoreError::Io { .. }), "the WAL of host {host} is unusable: {error}");
+        let action = if self.rng.random_bool(0.7) { FaultAction::PowerLoss } else { FaultAction::Kill };
+        let duration_ms = self.rng.random_range(MAX_RESTART_DELAY_MS / 10..=MAX_RESTART_DELAY_MS);
+        self.inject_fault(host, action, duration_ms);
+    }
+}

@@ -1,0 +1,108 @@
+//! Drives the ledger service as a single durable process.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use sablewire_proto::{
+    encode,
+    ledger::{ConnectionId, LedgerService, LedgerState},
+};
+use sablewire_scenario::NodeIndex;
+use sablewire_store::{StoreError, Wal};
+
+use super::{Event, Host, LEDGER, Payload, US_PER_MS, World};
+use crate::{HashKeyring, SimulatedDisk};
+
+pub(super) struct LedgerProcess {
+    pub host: Host,
+    /// Keeps the last state while the process is down, for the checker.
+    pub service: LedgerService,
+    /// `None` while the process is down.
+    pub wal: Option<Wal<SimulatedDisk>>,
+    genesis_state: LedgerState,
+    keyring: Arc<HashKeyring>,
+    has_missed_tick: bool,
+}
+
+impl LedgerProcess {
+    pub fn new(genesis_state: LedgerState, keyring: HashKeyring) -> Self {
+        let keyring = Arc::new(keyring);
+        let service = LedgerService::new(genesis_state.clone(), keyring.clone());
+        Self { host: Host::default(), service, wal: None, genesis_state, keyring, has_missed_tick: false }
+    }
+}
+
+fn to_connection_id(node: NodeIndex, epoch: u32) -> ConnectionId {
+    ConnectionId((u64::from(epoch) << NodeIndex::BITS) | u64::from(node))
+}
+
+impl World {
+    pub(super) fn recover_ledger(&mut self) -> Result<(), StoreError> {
+        let ledger = &mut self.ledger;
+        if ledger.wal.is_some() {
+            return Ok(());
+        }
+        let (wal, recovered) = Wal::open_storage(ledger.host.disk.clone(), self.config.wal, self.rng.random())?;
+        let state = match recovered.snapshot {
+            Some(snapshot) => borsh::from_slice(&snapshot).expect("a stored ledger state decodes"),
+            None => ledger.genesis_state.clone(),
+        };
+        ledger.service = LedgerService::new(state, ledger.keyring.clone());
+        for record in recovered.records {
+            ledger.service.apply_block(&borsh::from_slice(&record).expect("a stored block decodes"));
+        }
+        ledger.wal = Some(wal);
+        Ok(())
+    }
+
+    pub(super) fn process_ledger_inbox(&mut self) {
+        if !self.ledger.host.is_running() {
+            return;
+        }
+        for envelope in std::mem::take(&mut self.ledger.host.inbox) {
+            let (is_current, service) = (self.accept_envelope(&envelope), &mut self.ledger.service);
+            let connection_id = to_connection_id(envelope.source, envelope.epoch);
+            match envelope.payload {
+                Payload::Disconnected => service.close_connection(connection_id),
+                Payload::Connected if is_current => {
+                    service.open_connection(connection_id, self.plan.node_ids[envelope.source as usize]);
+                }
+                Payload::Request(request) if is_current => service.handle_request(connection_id, request),
+                _ => {}
+            }
+        }
+        self.dispatch_ledger_events();
+    }
+
+    pub(super) fn produce_block(&mut self) {
+        self.queue.push(self.now_us + self.config.ledger.tick_ms * US_PER_MS, Event::Tick);
+        let LedgerProcess { host, service, wal, has_missed_tick, .. } = &mut self.ledger;
+        let Some(wal) = wal.as_mut().filter(|_| host.is_running()) else {
+            *has_missed_tick = true;
+            return;
+        };
+        let Some(block) = service.propose_block() else { return };
+        let result = wal.append(&encode(&block)).and_then(|()| {
+            service.apply_block(&block);
+            if wal.should_snapshot() { wal.write_snapshot(&encode(service.state())) } else { Ok(()) }
+        });
+        if let Err(error) = result {
+            return self.handle_store_error(LEDGER, &error);
+        }
+        if std::mem::take(has_missed_tick) {
+            service.push_heartbeats();
+        }
+        self.run_check(|checker, world| checker.check_deadlines(world));
+        self.dispatch_ledger_events();
+    }
+
+    fn dispatch_ledger_events(&mut self) {
+        while let Some((connection_id, event)) = self.ledger.service.poll_event() {
+            let node = connection_id.0 as NodeIndex;
+            if self.get_attached_epoch(LEDGER, node).is_some_and(|epoch| to_connection_id(node, epoch) == connection_id)
+            {
+                self.send_payload(LEDGER, node, Payload::Event(event), 0);
+            }
+        }
+    }
+}
