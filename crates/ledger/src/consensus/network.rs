@@ -75,7 +75,7 @@ impl ReplicaNetwork {
 }
 
 async fn execute_calls(transport: Transport, address: String, mut call_receiver: mpsc::Receiver<Call>) {
-    let mut idle_connection = None;
+    let (mut idle_connection, mut is_reachable) = (None, true);
     loop {
         let call = match timeout(IDLE_TIMEOUT / 2, call_receiver.recv()).await {
             Ok(Some(call)) if call.response_sender.is_closed() => continue,
@@ -97,6 +97,12 @@ async fn execute_calls(transport: Transport, address: String, mut call_receiver:
             anyhow::Ok(response)
         };
         let result = timeout(call.timeout, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        match (&result, is_reachable) {
+            (Err(error), true) => tracing::warn!(address, %error, "a replica is unreachable"),
+            (Ok(_), false) => tracing::info!(address, "a replica is reachable"),
+            _ => {}
+        }
+        is_reachable = result.is_ok();
         let _ = call.response_sender.send(result.with_context(|| format!("replica at {address}")));
     }
 }

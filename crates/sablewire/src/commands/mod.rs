@@ -1,6 +1,8 @@
 //! One module per subcommand. Each has a clap `Arguments` struct, whose doc comment is the help text, and
 //! `pub fn run(arguments: Arguments) -> CommandResult`.
 
+mod ledger;
+
 use crate::failure::CommandResult;
 
 macro_rules! define_commands {
@@ -28,6 +30,7 @@ define_commands! {
     // Simulation.
 
     // Daemons.
+    Ledger => ledger,
 
     // Operator commands.
 }

@@ -1,0 +1,178 @@
+use std::{fs, slice};
+
+use sablewire_ledger::ReplicationConfig;
+use sablewire_transport::bind_listener;
+use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch};
+
+use super::*;
+
+/// Longer than an election, for checking that none succeeds.
+const OBSERVATION_TIME: Duration = Duration::from_secs(4);
+
+/// Replicas whose links to each other pass through proxies.
+struct Cluster {
+    configs: Vec<LedgerConfig>,
+    servers: Vec<Option<LedgerServer>>,
+    isolated_index: watch::Sender<Option<usize>>,
+    _ports: Vec<TcpSocket>,
+    directory: TempDir,
+}
+
+fn spawn_proxy(ends: [usize; 2], target: SocketAddr, isolated_index: watch::Receiver<Option<usize>>) -> String {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let (mut incoming, mut isolated_index) = (listener.accept().await.unwrap().0, isolated_index.clone());
+            let forward = async move {
+                let mut outgoing = TcpStream::connect(target).await?;
+                incoming.set_nodelay(true).and(outgoing.set_nodelay(true))?;
+                copy_bidirectional(&mut incoming, &mut outgoing).await
+            };
+            tokio::spawn(async move {
+                let isolation = isolated_index.wait_for(|index| index.is_some_and(|index| ends.contains(&index)));
+                tokio::select! { biased; _ = isolation => {}, _ = forward => {} }
+            });
+        }
+    });
+    address
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+impl Cluster {
+    fn start(replica_count: usize) -> Self {
+        let (directory, isolated_index) = (TempDir::new().unwrap(), watch::Sender::new(None));
+        let (ports, addresses): (Vec<_>, Vec<_>) = (0..2 * replica_count).map(|_| reserve_port()).unzip();
+        let create_replica_config = |index| {
+            let proxies = (0..replica_count)
+                .map(|target| spawn_proxy([index, target], addresses[target], isolated_index.subscribe()));
+            let replication = Some(ReplicationConfig::new(addresses[index], proxies.collect(), index));
+            LedgerConfig { replication, ..create_config(directory.path(), addresses[replica_count + index]) }
+        };
+        let configs: Vec<_> = (0..replica_count).map(create_replica_config).collect();
+        let servers = configs.iter().map(|config| Some(LedgerServer::start(config.clone()).unwrap())).collect();
+        Self { configs, servers, isolated_index, _ports: ports, directory }
+    }
+
+    fn start_replica(&mut self, index: usize) {
+        self.servers[index] = Some(LedgerServer::start(self.configs[index].clone()).unwrap());
+    }
+
+    /// Waits until every running replica has joined, and returns the leader's index.
+    async fn wait_for_leader(&self) -> usize {
+        wait_until(async || self.servers.iter().flatten().all(LedgerServer::has_joined_cluster)).await;
+        create_admin(&self.configs).get_status().await.unwrap().leader_index as usize
+    }
+}
+
+#[tokio::test]
+async fn losing_a_minority_and_its_disks_loses_no_confirmed_transaction() {
+    for replica_count in [3, 5] {
+        let mut cluster = Cluster::start(replica_count);
+        let mut client = create_client(&cluster.configs);
+        for nonce in [1, 3] {
+            assert_eq!(open_channel(&mut client, nonce).await, Scid(nonce));
+            let leader = cluster.wait_for_leader().await;
+            let minority = (leader..leader + replica_count / 2).map(|index| index % replica_count);
+            client.send_request(&create_open_request(nonce + 1));
+            for index in minority.clone() {
+                cluster.servers[index] = None;
+                fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+            }
+            assert_eq!(open_channel(&mut client, nonce + 1).await, Scid(nonce + 1));
+            minority.for_each(|index| cluster.start_replica(index));
+        }
+        cluster.servers.fill_with(|| None);
+        (0..replica_count).for_each(|index| cluster.start_replica(index));
+        assert_channels(&create_admin(&cluster.configs), 4).await;
+    }
+}
+
+/// A transaction is on two of three replicas. One of them forgets it and can then reach only the replica that never
+/// had it. Plain Raft would let those two elect a leader and lose the transaction.
+#[tokio::test]
+async fn replica_with_a_stale_or_empty_disk_neither_votes_nor_answers_before_catching_up() {
+    for is_leader_with_stale_disk in [true, false] {
+        let mut cluster = Cluster::start(3);
+        let mut client = create_client(&cluster.configs);
+        open_channel(&mut client, 1).await;
+        let reverted = (cluster.wait_for_leader().await + usize::from(!is_leader_with_stale_disk)) % 3;
+        let [lagging, intact] = [1, 2].map(|offset| (reverted + offset) % 3);
+        let (data_directory, backup) =
+            (cluster.configs[reverted].data_directory.clone(), cluster.directory.path().join("backup"));
+        cluster.servers[reverted] = None;
+        copy_directory(&data_directory, &backup);
+        cluster.start_replica(reverted);
+        cluster.wait_for_leader().await;
+
+        cluster.isolated_index.send_replace(Some(lagging));
+        open_channel(&mut client, 2).await;
+        cluster.servers[reverted] = None;
+        fs::remove_dir_all(&data_directory).unwrap();
+        if is_leader_with_stale_disk {
+            copy_directory(&backup, &data_directory);
+        }
+        cluster.isolated_index.send_replace(Some(intact));
+        cluster.start_replica(reverted);
+        let admin = create_admin(&[reverted, lagging].map(|index| cluster.configs[index].clone()));
+        assert!(timeout(OBSERVATION_TIME, admin.get_status()).await.is_err());
+        assert!(!cluster.servers[reverted].as_ref().unwrap().has_joined_cluster());
+
+        cluster.isolated_index.send_replace(None);
+        cluster.wait_for_leader().await;
+        cluster.servers[intact] = None;
+        assert_channels(&admin, 2).await;
+    }
+}
+
+#[tokio::test]
+async fn isolated_leader_answers_no_heartbeat_and_later_catches_up_from_a_snapshot() {
+    let mut cluster = Cluster::start(3);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    let leader = cluster.wait_for_leader().await;
+    let mut client = create_client(slice::from_ref(&cluster.configs[leader]));
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
+
+    cluster.isolated_index.send_replace(Some(leader));
+    client.send_request(&LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 2 });
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
+
+    let admin = create_admin(&cluster.configs);
+    open_channel(&mut create_client(&cluster.configs), 2).await;
+    let tick = wait_for_compaction(&admin).await;
+    let successor = cluster.wait_for_leader().await;
+    cluster.servers[successor] = None;
+    cluster.isolated_index.send_replace(None);
+    open_channel(&mut create_client(&cluster.configs), 3).await;
+    assert!(admin.get_status().await.unwrap().tick > tick);
+
+    // Only the disk of the replica that installed the snapshot remains.
+    cluster.servers.fill_with(|| None);
+    for index in (0..3).filter(|index| *index != leader) {
+        fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+    }
+    (0..3).for_each(|index| cluster.start_replica(index));
+    assert_channels(&admin, 3).await;
+}
+
+#[tokio::test]
+async fn trust_local_disk_restores_a_quorum_and_a_different_genesis_is_refused() {
+    let mut cluster = Cluster::start(3);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    cluster.wait_for_leader().await;
+    cluster.servers[..2].fill_with(|| None);
+    cluster.configs[0].replication.as_mut().unwrap().trust_local_disk = true;
+    cluster.start_replica(0);
+    assert_channels(&create_admin(&cluster.configs), 1).await;
+
+    fs::remove_dir_all(&cluster.configs[1].data_directory).unwrap();
+    cluster.configs[1].accounts.clear();
+    let mut server = LedgerServer::start(cluster.configs[1].clone()).unwrap();
+    assert!(matches!(timeout(TIMEOUT, server.wait_for_failure()).await, Ok(LedgerError::InvalidInput(_))));
+}
