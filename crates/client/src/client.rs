@@ -1,15 +1,15 @@
 //! One method per API endpoint.
 
-use std::sync::Arc;
+use std::{io, path::Path, sync::Arc};
 
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use sablewire_proto::{PaymentHash, Preimage, Scid};
+use sablewire_proto::{NodeId, PaymentHash, Preimage, Scid, invoice::Invoice};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    ClientError, Pipeline,
-    connection::ConnectionPool,
+    ClientError, Download, EventStream, Pipeline,
+    connection::{ConnectionPool, load_tls_connector},
     ndjson::{OutgoingBody, encode_line},
     types::*,
 };
@@ -27,7 +27,13 @@ pub struct Client {
 impl Client {
     /// `address` is `host:port`. The first call connects.
     pub fn new(address: impl ToString, token: &str) -> Self {
-        Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token)) }
+        Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, None)) }
+    }
+
+    /// Uses TLS, and trusts only the PEM certificates in `certificate_file`.
+    pub fn with_tls(address: impl ToString, token: &str, certificate_file: &Path) -> io::Result<Self> {
+        let tls = load_tls_connector(certificate_file)?;
+        Ok(Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, Some(tls))) })
     }
 
     /// Frees the file descriptors that keep-alive holds.
@@ -111,9 +117,71 @@ impl Client {
         Pipeline::open(Arc::clone(&self.pool)).await
     }
 
+    pub async fn decode_invoice(&self, text: &str) -> Result<Invoice> {
+        self.get(&format!("/v1/decode/{}", utf8_percent_encode(text.trim(), NON_ALPHANUMERIC))).await
+    }
+
+    pub async fn list_peers(&self) -> Result<Vec<PeerView>> {
+        self.get("/v1/peers").await
+    }
+
+    /// Replaces all limits of the peer.
+    pub async fn set_peer_limits(&self, node_id: &NodeId, limits: &PeerLimits) -> Result<PeerLimits> {
+        self.post(&format!("/v1/peers/{node_id}/limits"), limits).await
+    }
+
+    /// Returns the channels that the update selects.
+    pub async fn update_policy(&self, update: &PolicyUpdate) -> Result<Vec<ChannelView>> {
+        self.post("/v1/chanpolicy", update).await
+    }
+
+    pub async fn list_alerts(&self) -> Result<Vec<AttackAlert>> {
+        self.get("/v1/alerts").await
+    }
+
+    /// A page can be short, even empty, and still have a `next_index`.
+    pub async fn list_forwards(&self, query: &ForwardQuery) -> Result<Page<ForwardView>> {
+        self.get(&append_query("/v1/forwards", query)).await
+    }
+
+    pub async fn get_forward(&self, index: u64) -> Result<ForwardView> {
+        self.get(&format!("/v1/forwards/{index}")).await
+    }
+
+    pub async fn get_fee_report(&self, range: &TimeRange) -> Result<FeeReport> {
+        self.get(&append_query("/v1/fees", range)).await
+    }
+
+    /// Returns all matching forwards as CSV, whatever the query's `limit`.
+    pub async fn export_forwards(&self, query: &ForwardQuery) -> Result<Download> {
+        self.download(&append_query("/v1/forwards.csv", query)).await
+    }
+
+    pub async fn download_backup(&self) -> Result<Download> {
+        self.download("/v1/backup").await
+    }
+
+    /// Starts after `cursor`, or at the present.
+    pub async fn stream_events(&self, cursor: Option<u64>) -> Result<EventStream> {
+        Ok(self.download(&append_query("/v1/events", &[("cursor", cursor)])).await?.into())
+    }
+
+    pub async fn set_draining(&self, is_draining: bool) -> Result<NodeInfo> {
+        self.post("/v1/drain", &DrainRequest { is_draining }).await
+    }
+
+    /// The node exits shortly after the response, without waiting for pending HTLCs.
+    pub async fn stop_node(&self) -> Result<NodeInfo> {
+        self.post("/v1/stop", &serde_json::Map::new()).await
+    }
+
     /// Stops or resumes all peer and ledger traffic. Requires `testing.enable_fault_injection`.
     pub async fn set_isolated(&self, is_isolated: bool) -> Result<()> {
         self.post::<Isolation>("/v1/faults/isolation", &Isolation { is_isolated }).await.map(drop)
+    }
+
+    async fn download(&self, path: &str) -> Result<Download> {
+        Ok(Download { body: self.pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await? })
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -123,6 +191,10 @@ impl Client {
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.pool.request_json(Method::POST, path, OutgoingBody::Complete(Some(encode_line(body)))).await
     }
+}
+
+fn append_query(path: &str, query: &impl Serialize) -> String {
+    format!("{path}?{}", serde_urlencoded::to_string(query).expect("a query has only scalar fields"))
 }
 
 fn format_payment_path(idempotency_key: &str, wait: bool) -> String {

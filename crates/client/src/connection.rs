@@ -1,6 +1,11 @@
 //! HTTP/1.1 connections to one node, reused between requests.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use http_body_util::BodyExt;
 use hyper::{
@@ -11,22 +16,36 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{
+        ClientConfig, RootCertStore,
+        crypto::{CryptoProvider, ring},
+        pki_types::{CertificateDer, ServerName, pem::PemObject},
+    },
+};
 
 use crate::{ClientError, ndjson::OutgoingBody};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Below the server's idle timeout, so that no request races with the server's close.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_IDLE_CONNECTION_COUNT: usize = 2;
 
 pub(crate) struct ConnectionPool {
     address: String,
     authorization: String,
-    idle_connections: Mutex<Vec<SendRequest<OutgoingBody>>>,
+    tls: Option<TlsConnector>,
+    idle_connections: Mutex<Vec<(Instant, SendRequest<OutgoingBody>)>>,
 }
 
 impl ConnectionPool {
-    pub fn new(address: String, token: &str) -> Self {
-        Self { address, authorization: format!("Bearer {}", token.trim()), idle_connections: Mutex::default() }
+    pub fn new(address: String, token: &str, tls: Option<TlsConnector>) -> Self {
+        Self { address, tls, authorization: format!("Bearer {}", token.trim()), idle_connections: Mutex::default() }
     }
 
     pub fn close_idle_connections(&self) {
@@ -80,28 +99,57 @@ impl ConnectionPool {
         Err(ClientError::Api(serde_json::from_slice(&bytes)?))
     }
 
-    async fn acquire_connection(&self) -> std::io::Result<SendRequest<OutgoingBody>> {
+    async fn acquire_connection(&self) -> io::Result<SendRequest<OutgoingBody>> {
         loop {
-            let Some(mut connection) = self.idle_connections.lock().unwrap().pop() else { break };
-            if connection.ready().await.is_ok() {
+            let Some((idle_since, mut connection)) = self.idle_connections.lock().unwrap().pop() else { break };
+            if idle_since.elapsed() < MAX_IDLE_TIME && connection.ready().await.is_ok() {
                 return Ok(connection);
             }
         }
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
-        let (connection, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(std::io::Error::other)?;
-        tokio::spawn(driver);
-        Ok(connection)
+        let Some(tls) = &self.tls else { return start_http(stream).await };
+        let host = self.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+        let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        Box::pin(async { start_http(tls.connect(server_name, stream).await?).await }).await
     }
 
     fn release_connection(&self, connection: SendRequest<OutgoingBody>) {
         let mut idle_connections = self.idle_connections.lock().unwrap();
         if idle_connections.len() < MAX_IDLE_CONNECTION_COUNT {
-            idle_connections.push(connection);
+            idle_connections.push((Instant::now(), connection));
         }
     }
 
     pub fn describe_connect_error(&self, reason: impl ToString) -> ClientError {
         ClientError::NotConnected { address: self.address.clone(), reason: reason.to_string() }
     }
+}
+
+async fn start_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> io::Result<SendRequest<OutgoingBody>> {
+    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    tokio::spawn(driver);
+    Ok(connection)
+}
+
+pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConnector> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(certificate_file).map_err(io::Error::other)? {
+        roots.add(certificate.map_err(io::Error::other)?).map_err(io::Error::other)?;
+    }
+    if roots.is_empty() {
+        return Err(io::Error::other("the file holds no PEM certificate"));
+    }
+    let builder = ClientConfig::builder_with_provider(create_tls_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(io::Error::other)?;
+    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
+}
+
+/// The TLS algorithms of both the client and the server.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, and neither has the peer protocol")]
+pub fn create_tls_provider() -> Arc<CryptoProvider> {
+    ring::default_provider().into()
 }

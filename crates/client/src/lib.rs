@@ -5,8 +5,11 @@ mod connection;
 mod error;
 pub mod ndjson;
 mod pipeline;
+mod streams;
 pub mod types;
 
 pub use client::Client;
+pub use connection::create_tls_provider;
 pub use error::ClientError;
 pub use pipeline::Pipeline;
+pub use streams::{Download, EventStream};

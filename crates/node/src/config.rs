@@ -1,13 +1,19 @@
 //! The node's TOML configuration. docs/operating.md lists every key.
 
 use std::{
+    fs,
     net::{Ipv4Addr, SocketAddr},
-    path::PathBuf,
+    num::NonZeroU16,
+    path::{Path, PathBuf},
 };
 
+use anyhow::{Context, ensure};
 use sablewire_proto::NodeId;
 pub use sablewire_switch::config::SwitchConfig;
 use serde::{Deserialize, Serialize};
+
+const MAX_ALIAS_BYTES: usize = 64;
+const MAX_ADDRESS_BYTES: usize = 255;
 
 /// Relative paths start at the directory of the configuration file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,6 +137,51 @@ impl NodeConfig {
         }
     }
 
+    /// Reads and validates a configuration file, and resolves its relative paths.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read_config = || Self::parse(&fs::read_to_string(path)?);
+        let mut config = read_config().with_context(|| path.display().to_string())?;
+        let directory = crate::files::get_parent_directory(path)?;
+        let tls_paths = config.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        for path in tls_paths.chain([&mut config.seed_file, &mut config.data_directory]).chain(&mut config.graph_file) {
+            *path = directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
+        let config: Self = serde_path_to_error::deserialize(deserializer)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn get_announced_address(&self) -> String {
+        self.announced_address.clone().unwrap_or_else(|| self.listen_address.to_string())
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        let Self { alias, listen_address, api, .. } = self;
+        ensure!(alias.len() <= MAX_ALIAS_BYTES, "alias {alias:?} exceeds {MAX_ALIAS_BYTES} bytes");
+        ensure!(
+            self.announced_address.is_some() || !listen_address.ip().is_unspecified(),
+            "announced_address is required, because peers cannot dial listen_address {listen_address}"
+        );
+        validate_address("announced_address", &self.get_announced_address())?;
+        ensure!(!self.ledger.addresses.is_empty(), "ledger.addresses is empty");
+        self.ledger.addresses.iter().try_for_each(|address| validate_address("ledger.addresses", address))?;
+        ensure!(
+            api.tls.is_some() || api.listen_address.ip().is_loopback(),
+            "api.tls is required, because api.listen_address {} is not a loopback address",
+            api.listen_address
+        );
+        if let Some(thread_count) = self.worker_threads {
+            ensure!(thread_count <= 256, "worker_threads {thread_count} exceeds 256");
+        }
+        ensure!(self.switch.heartbeat_interval_ms > 0, "switch.heartbeat_interval_ms 0 is below the minimum of 1");
+        sablewire_switch::validate_policy(&self.switch.default_policy).context("switch.default_policy")
+    }
+
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
     }
@@ -146,6 +197,15 @@ impl Default for HistoryConfig {
     fn default() -> Self {
         Self { max_size_mib: 2048, max_age_days: 400 }
     }
+}
+
+fn validate_address(key: &str, address: &str) -> anyhow::Result<()> {
+    let is_valid = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok();
+    ensure!(
+        address.len() <= MAX_ADDRESS_BYTES && address.rsplit_once(':').is_some_and(is_valid),
+        "{key} {address:?} is not a host:port of at most {MAX_ADDRESS_BYTES} bytes"
+    );
+    Ok(())
 }
 
 fn default_seed_file() -> PathBuf {

@@ -1,7 +1,29 @@
 //! The node daemon: it drives the switch with a WAL, peer connections, a ledger connection and an HTTP API.
+//!
+//! One task, the `driver`, owns the switch and the disk. Connection tasks decrypt, verify and sign, and API tasks parse
+//! and serialize; both reach the driver through bounded queues. A small node runs all of them on one thread, and a hub
+//! moves all but the driver to worker threads. An HTLC passes `Network::receive_messages`, `Driver::handle_batch`,
+//! `Driver::commit_batch` and `Network::send_messages`.
 
+mod alerts;
+mod api;
+pub mod backup;
+mod clock;
 pub mod config;
+mod connection;
+mod daemon;
+mod driver;
+mod events;
+mod explain;
+pub mod files;
+mod frame;
+pub mod history;
+pub mod limits;
+mod listener;
+mod outbox;
+pub mod seed;
 pub mod token;
 
 pub use config::NodeConfig;
+pub use daemon::{Daemon, get_history_directory};
 pub use token::{Scope, derive_token};

@@ -1,5 +1,12 @@
 //! API bearer tokens. They are derived from the seed, so they stay valid after the loss of the data directory.
 
+use std::{
+    fs::OpenOptions,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
 use sablewire_proto::crypto::Seed;
 
 /// Each scope includes the ones before it.
@@ -29,4 +36,34 @@ pub fn derive_token(seed: &Seed, scope: Scope, token_generation: u32) -> String 
     let mut hasher = blake3::Hasher::new_derive_key("sablewire 1 API token");
     hasher.update(seed).update(&token_generation.to_le_bytes()).update(scope.name().as_bytes());
     hex::encode(hasher.finalize().as_bytes())
+}
+
+pub fn get_token_path(data_directory: &Path, scope: Scope) -> PathBuf {
+    data_directory.join(format!("{}.token", scope.name()))
+}
+
+pub(crate) struct TokenVerifier {
+    /// `blake3::Hash` compares in constant time.
+    hashes: Vec<(Scope, blake3::Hash)>,
+}
+
+impl TokenVerifier {
+    /// Also writes each token to its file in `data_directory`.
+    pub fn issue_tokens(seed: &Seed, token_generation: u32, data_directory: &Path) -> io::Result<Self> {
+        let mut hashes = Vec::new();
+        for scope in Scope::ALL {
+            let token = derive_token(seed, scope, token_generation);
+            let path = get_token_path(data_directory, scope);
+            // All tokens have one length, so a reader never sees an empty file during a restart.
+            let mut file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+            file.write_all(token.as_bytes())?;
+            hashes.push((scope, blake3::hash(token.as_bytes())));
+        }
+        Ok(Self { hashes })
+    }
+
+    pub fn find_scope(&self, token: &str) -> Option<Scope> {
+        let actual = blake3::hash(token.as_bytes());
+        self.hashes.iter().find(|(_, expected)| *expected == actual).map(|(scope, _)| *scope)
+    }
 }

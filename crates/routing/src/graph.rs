@@ -261,6 +261,10 @@ impl Graph {
         self.version
     }
 
+    pub fn count_channels(&self, node_id: &NodeId) -> usize {
+        self.find_node_index(node_id).map_or(0, |node_index| self.get_adjacency(node_index).edges.len())
+    }
+
     fn get_section<T: Pod>(&self, section: Section) -> &[T] {
         let index = section as usize;
         cast_slice(&self.storage.as_bytes()[self.section_offsets[index]..self.section_offsets[index + 1]])

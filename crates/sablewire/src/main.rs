@@ -2,6 +2,8 @@
 
 mod commands;
 mod failure;
+mod operator;
+mod output;
 
 use std::process::ExitCode;
 

@@ -48,7 +48,7 @@ use sablewire_proto::{
     wire::PeerMessage,
 };
 use sablewire_routing::{Graph, Router};
-pub use settings::Load;
+pub use settings::{Load, validate_policy};
 pub use wal::{RecoveryError, STORAGE_VERSION};
 
 use crate::{

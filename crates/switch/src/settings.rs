@@ -35,20 +35,7 @@ impl Switch {
 
     /// Applies and publishes `policy`. Limits apply at once; the previous fees are still accepted for ten minutes.
     pub fn set_channel_policy(&mut self, scid: Scid, policy: ChannelPolicy) -> Result<(), CommandError> {
-        let ChannelPolicy { max_htlc_count, cltv_expiry_delta, min_htlc_msat, max_htlc_msat, .. } = policy;
-        if max_htlc_count > MAX_SLOT_COUNT {
-            return Err(CommandError::InvalidArgument(format!(
-                "max_htlc_count {max_htlc_count} exceeds {MAX_SLOT_COUNT}"
-            )));
-        }
-        if cltv_expiry_delta == 0 {
-            return Err(CommandError::InvalidArgument("cltv_expiry_delta 0 is below the minimum of 1".into()));
-        }
-        if min_htlc_msat > max_htlc_msat {
-            return Err(CommandError::InvalidArgument(format!(
-                "min_htlc_msat {min_htlc_msat} exceeds max_htlc_msat {max_htlc_msat}"
-            )));
-        }
+        validate_policy(&policy)?;
         if !self.find_link(scid)?.is_open() {
             return Err(CommandError::Conflict(format!("channel {scid} is closing or closed")));
         }
@@ -69,4 +56,20 @@ impl Switch {
     pub fn peer_limits(&self) -> &BTreeMap<NodeId, PeerLimits> {
         &self.state.peer_limits
     }
+}
+
+pub fn validate_policy(policy: &ChannelPolicy) -> Result<(), CommandError> {
+    let ChannelPolicy { max_htlc_count, cltv_expiry_delta, min_htlc_msat, max_htlc_msat, .. } = *policy;
+    if max_htlc_count > MAX_SLOT_COUNT {
+        return Err(CommandError::InvalidArgument(format!("max_htlc_count {max_htlc_count} exceeds {MAX_SLOT_COUNT}")));
+    }
+    if cltv_expiry_delta == 0 {
+        return Err(CommandError::InvalidArgument("cltv_expiry_delta 0 is below the minimum of 1".into()));
+    }
+    if min_htlc_msat > max_htlc_msat {
+        return Err(CommandError::InvalidArgument(format!(
+            "min_htlc_msat {min_htlc_msat} exceeds max_htlc_msat {max_htlc_msat}"
+        )));
+    }
+    Ok(())
 }

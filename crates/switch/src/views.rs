@@ -35,6 +35,11 @@ impl Switch {
         &self.state.totals
     }
 
+    /// The index of the next [`crate::api::ForwardEvent`].
+    pub fn next_forward_index(&self) -> u64 {
+        self.state.next_forward_index
+    }
+
     pub fn admission(&self) -> &Admission {
         &self.admission
     }
@@ -65,7 +70,11 @@ impl Switch {
     }
 
     pub fn list_htlcs(&self) -> impl Iterator<Item = HtlcView> {
-        self.state.links.values().flat_map(|link| {
+        self.state.links.keys().flat_map(|scid| self.list_channel_htlcs(*scid))
+    }
+
+    pub fn list_channel_htlcs(&self, scid: Scid) -> impl Iterator<Item = HtlcView> {
+        self.state.links.get(&scid).into_iter().flat_map(|link| {
             let incoming = link.incoming.values().map(|incoming| {
                 let state = match incoming.state {
                     IncomingState::Pending => HtlcState::Pending,

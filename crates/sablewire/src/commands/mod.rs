@@ -2,6 +2,38 @@
 //! `pub fn run(arguments: Arguments) -> CommandResult`.
 
 mod ledger;
+// A node and its operator.
+mod alerts;
+mod backup;
+mod cancelinvoice;
+mod closechannel;
+mod closedchannels;
+mod completions;
+mod decodeinvoice;
+mod drain;
+mod events;
+mod explain;
+mod export;
+mod feereport;
+mod getinfo;
+mod init;
+mod invoice;
+mod limitpeer;
+mod listchannels;
+mod listforwards;
+mod listhtlcs;
+mod listinvoices;
+mod listpayments;
+mod listpeers;
+mod node;
+mod openchannel;
+mod pay;
+mod paymentstatus;
+mod restore;
+mod settleinvoice;
+mod stop;
+mod updatechanpolicy;
+mod verifybackup;
 
 use crate::failure::CommandResult;
 
@@ -31,6 +63,37 @@ define_commands! {
 
     // Daemons.
     Ledger => ledger,
+    Node => node,
 
     // Operator commands.
+    Init => init,
+    Getinfo => getinfo,
+    Listpeers => listpeers,
+    Listchannels => listchannels,
+    Closedchannels => closedchannels,
+    Openchannel => openchannel,
+    Closechannel => closechannel,
+    Updatechanpolicy => updatechanpolicy,
+    Listhtlcs => listhtlcs,
+    Invoice => invoice,
+    Decodeinvoice => decodeinvoice,
+    Listinvoices => listinvoices,
+    Settleinvoice => settleinvoice,
+    Cancelinvoice => cancelinvoice,
+    Pay => pay,
+    Paymentstatus => paymentstatus,
+    Listpayments => listpayments,
+    Listforwards => listforwards,
+    Feereport => feereport,
+    Export => export,
+    Alerts => alerts,
+    Explain => explain,
+    Limitpeer => limitpeer,
+    Events => events,
+    Drain => drain,
+    Stop => stop,
+    Backup => backup,
+    Verifybackup => verifybackup,
+    Restore => restore,
+    Completions => completions,
 }

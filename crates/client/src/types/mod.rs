@@ -1,5 +1,10 @@
 //! Request and response bodies. Those that the switch defines are re-exported.
 
+mod history;
+mod operations;
+
+pub use history::*;
+pub use operations::*;
 use sablewire_proto::{Msat, NodeId, Preimage, invoice::Invoice};
 pub use sablewire_switch::api::*;
 use serde::{Deserialize, Serialize};

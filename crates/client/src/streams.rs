@@ -1,0 +1,42 @@
+//! Responses that arrive in parts.
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+
+use crate::{
+    ClientError,
+    ndjson::{LineReader, MAX_BODY_BYTES},
+    types::Event,
+};
+
+pub struct Download {
+    pub(crate) body: Incoming,
+}
+
+impl Download {
+    /// Returns `None` at the end of a complete download, and an error for a truncated one.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
+        Ok(self.body.frame().await.transpose()?.map(|frame| frame.into_data().unwrap_or_default()))
+    }
+}
+
+pub struct EventStream {
+    reader: LineReader,
+}
+
+impl From<Download> for EventStream {
+    fn from(download: Download) -> Self {
+        Self { reader: LineReader::new(download.body, MAX_BODY_BYTES) }
+    }
+}
+
+impl EventStream {
+    pub async fn read_event(&mut self) -> Result<Event, ClientError> {
+        match self.reader.read_line().await {
+            Ok(Some(line)) => Ok(serde_json::from_slice(&line)?),
+            Ok(None) => Err(ClientError::Interrupted("the event stream ended".to_owned())),
+            Err(error) => Err(ClientError::Interrupted(error.to_string())),
+        }
+    }
+}

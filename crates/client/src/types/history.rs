@@ -1,0 +1,121 @@
+//! Queries over the forward history, and their results.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{Msat, Scid, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{ForwardEvent, ForwardStatus, PageQuery};
+
+/// Selects forwards by `resolved_at_ms`, from `start_ms` inclusive to `end_ms` exclusive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TimeRange {
+    pub start_ms: Option<Timestamp>,
+    pub end_ms: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ForwardQuery {
+    /// The first index to consider in the query's order.
+    pub start_index: Option<u64>,
+    pub limit: usize,
+    /// Newest first.
+    pub reverse: bool,
+    pub status: Option<ForwardStatus>,
+    pub incoming_scid: Option<Scid>,
+    pub outgoing_scid: Option<Scid>,
+    /// As in [`TimeRange`].
+    pub start_ms: Option<Timestamp>,
+    pub end_ms: Option<Timestamp>,
+}
+
+impl Default for ForwardQuery {
+    fn default() -> Self {
+        Self {
+            start_index: None,
+            limit: PageQuery::default().limit,
+            reverse: false,
+            status: None,
+            incoming_scid: None,
+            outgoing_scid: None,
+            start_ms: None,
+            end_ms: None,
+        }
+    }
+}
+
+impl ForwardQuery {
+    pub fn matches(&self, event: &ForwardEvent) -> bool {
+        self.start_index.is_none_or(|index| if self.reverse { event.index <= index } else { event.index >= index })
+            && self.status.is_none_or(|status| event.status == status)
+            && self.incoming_scid.is_none_or(|scid| event.incoming_scid == scid)
+            && self.outgoing_scid.is_none_or(|scid| event.outgoing_scid == Some(scid))
+            && self.start_ms.is_none_or(|start_ms| event.resolved_at_ms >= start_ms)
+            && self.end_ms.is_none_or(|end_ms| event.resolved_at_ms < end_ms)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ForwardTotals {
+    pub settled_count: u64,
+    pub failed_count: u64,
+    pub local_failed_count: u64,
+    /// The incoming amounts of the settled forwards.
+    pub settled_msat: Msat,
+    pub success_fee_msat: Msat,
+    pub upfront_fee_msat: Msat,
+}
+
+impl ForwardTotals {
+    pub fn add_event(&mut self, event: &ForwardEvent) {
+        match event.status {
+            ForwardStatus::Settled => {
+                self.settled_count += 1;
+                self.settled_msat = self.settled_msat.saturating_add(event.amount_msat);
+            }
+            ForwardStatus::Failed => self.failed_count += 1,
+            ForwardStatus::LocalFailed => self.local_failed_count += 1,
+        }
+        self.success_fee_msat = self.success_fee_msat.saturating_add(event.success_fee_msat);
+        self.upfront_fee_msat = self.upfront_fee_msat.saturating_add(event.upfront_fee_msat);
+    }
+
+    /// `None` counts every status.
+    pub fn get_count(&self, status: Option<ForwardStatus>) -> u64 {
+        match status {
+            Some(ForwardStatus::Settled) => self.settled_count,
+            Some(ForwardStatus::Failed) => self.failed_count,
+            Some(ForwardStatus::LocalFailed) => self.local_failed_count,
+            None => self.settled_count + self.failed_count + self.local_failed_count,
+        }
+    }
+
+    pub fn saturating_sub(self, earlier: Self) -> Self {
+        Self {
+            settled_count: self.settled_count.saturating_sub(earlier.settled_count),
+            failed_count: self.failed_count.saturating_sub(earlier.failed_count),
+            local_failed_count: self.local_failed_count.saturating_sub(earlier.local_failed_count),
+            settled_msat: self.settled_msat.saturating_sub(earlier.settled_msat),
+            success_fee_msat: self.success_fee_msat.saturating_sub(earlier.success_fee_msat),
+            upfront_fee_msat: self.upfront_fee_msat.saturating_sub(earlier.upfront_fee_msat),
+        }
+    }
+}
+
+/// Each forward counts in its incoming channel's `incoming` and in its outgoing channel's `outgoing`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ChannelForwardTotals {
+    pub scid: Scid,
+    pub incoming: ForwardTotals,
+    pub outgoing: ForwardTotals,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeeReport {
+    /// False if a bound of the range lies in deleted history. The oldest retained forward then replaces that bound.
+    pub is_complete: bool,
+    pub total: ForwardTotals,
+    /// The channels with forwards in the range.
+    pub channels: Vec<ChannelForwardTotals>,
+}

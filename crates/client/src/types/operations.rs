@@ -1,0 +1,136 @@
+//! What an operator monitors and controls.
+
+use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::ChannelPolicy};
+use serde::{Deserialize, Serialize};
+
+use super::{ChannelView, ForwardEvent, InvoiceView, PaymentView, PeerLimits};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerView {
+    pub node_id: NodeId,
+    pub alias: String,
+    pub address: String,
+    pub is_connected: bool,
+    /// The channels that are not closed.
+    pub scids: Vec<Scid>,
+    /// HTLCs that hold a slot.
+    pub incoming_htlc_count: u32,
+    pub outgoing_htlc_count: u32,
+    pub limits: PeerLimits,
+}
+
+/// Changes the given fields of one channel's policy, or of every open channel's if `scid` is absent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyUpdate {
+    pub scid: Option<Scid>,
+    pub base_fee_msat: Option<Msat>,
+    pub fee_rate_ppm: Option<u32>,
+    pub upfront_fee_ppm: Option<u32>,
+    pub cltv_expiry_delta: Option<u16>,
+    pub max_htlc_count: Option<u16>,
+    pub min_htlc_msat: Option<Msat>,
+    pub max_htlc_msat: Option<Msat>,
+    pub max_in_flight_msat: Option<Msat>,
+}
+
+impl PolicyUpdate {
+    pub fn apply_to(&self, policy: ChannelPolicy) -> ChannelPolicy {
+        ChannelPolicy {
+            base_fee_msat: self.base_fee_msat.unwrap_or(policy.base_fee_msat),
+            fee_rate_ppm: self.fee_rate_ppm.unwrap_or(policy.fee_rate_ppm),
+            upfront_fee_ppm: self.upfront_fee_ppm.unwrap_or(policy.upfront_fee_ppm),
+            cltv_expiry_delta: self.cltv_expiry_delta.unwrap_or(policy.cltv_expiry_delta),
+            max_htlc_count: self.max_htlc_count.unwrap_or(policy.max_htlc_count),
+            min_htlc_msat: self.min_htlc_msat.unwrap_or(policy.min_htlc_msat),
+            max_htlc_msat: self.max_htlc_msat.unwrap_or(policy.max_htlc_msat),
+            max_in_flight_msat: self.max_in_flight_msat.unwrap_or(policy.max_in_flight_msat),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DrainRequest {
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    /// The identifier of the rule.
+    pub rule: String,
+    /// The rule with its numbers.
+    pub reason: String,
+    /// What would have admitted the HTLC.
+    pub remedy: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForwardView {
+    #[serde(flatten)]
+    pub event: ForwardEvent,
+    /// Present if `refusal` is.
+    pub explanation: Option<Explanation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlertKind {
+    /// Many HTLCs were refused for lack of slots, liquidity or reputation.
+    Congestion,
+    /// Many HTLCs, and at least half of those forwarded, failed downstream.
+    FailureFlood,
+}
+
+/// A possible jam of the outgoing channel `scid`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttackAlert {
+    pub scid: Scid,
+    pub peer: NodeId,
+    pub peer_alias: String,
+    pub kind: AlertKind,
+    pub is_active: bool,
+    pub started_at_ms: Timestamp,
+    pub updated_at_ms: Timestamp,
+    pub refused_count: u64,
+    pub failed_count: u64,
+    /// The incoming channels with the most refused, failed and pending HTLCs, in descending order.
+    pub sources: Vec<AlertSource>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlertSource {
+    pub scid: Scid,
+    pub peer: NodeId,
+    pub peer_alias: String,
+    pub refused_count: u64,
+    pub failed_count: u64,
+    /// The slots of the alert's channel that this source holds now. 0 once the alert has ended.
+    pub pending_htlc_count: u64,
+    pub pending_msat: Msat,
+}
+
+/// One line of `GET /v1/events`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Resumes the stream after this event.
+    pub cursor: u64,
+    #[serde(flatten)]
+    pub kind: EventKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", content = "data", rename_all = "snake_case")]
+pub enum EventKind {
+    /// The first line of every stream.
+    Subscribed {},
+    /// Events were lost, to a restart or to a slow reader. Read the lists again.
+    Gap {},
+    Payment(Box<PaymentView>),
+    Invoice(Box<InvoiceView>),
+    Channel(Box<ChannelView>),
+    Attack(Box<AttackAlert>),
+    Warning {
+        message: String,
+    },
+}

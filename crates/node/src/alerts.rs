@@ -1,0 +1,163 @@
+//! Detects jamming from the outcomes of forwards. It needs no timer, and no memory while nothing fails.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use sablewire_client::types::{AlertKind, ForwardEvent, ForwardStatus};
+use sablewire_proto::{Scid, Timestamp, onion::FailureCode};
+
+use crate::history::get_known_outgoing_scid;
+
+const WINDOW_MS: u64 = 10_000;
+const MIN_REFUSED_COUNT: u64 = 20;
+const MIN_FAILED_COUNT: u64 = 100;
+const MAX_INCIDENT_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FailureCounts {
+    /// Refusals for congestion, including those that observe-only mode did not enforce.
+    pub refused_count: u64,
+    pub failed_count: u64,
+}
+
+/// Consecutive windows in which one outgoing channel exceeded a threshold.
+#[derive(Clone, Debug)]
+pub struct Incident {
+    pub scid: Scid,
+    pub kind: AlertKind,
+    pub started_at: Timestamp,
+    pub updated_at: Timestamp,
+    pub counts_by_incoming_scid: HashMap<Scid, FailureCounts>,
+}
+
+impl Incident {
+    pub fn is_active(&self, now: Timestamp) -> bool {
+        now.ms_since(self.updated_at) < 2 * WINDOW_MS
+    }
+}
+
+#[derive(Default)]
+struct Window {
+    started_at: Timestamp,
+    settled_count: u64,
+    counts: FailureCounts,
+    /// The failures that no incident includes yet.
+    unreported_counts: HashMap<Scid, FailureCounts>,
+}
+
+#[derive(Default)]
+pub struct AttackDetector {
+    windows: HashMap<Scid, Window>,
+    incidents: VecDeque<Incident>,
+}
+
+impl FailureCounts {
+    pub fn add_counts(&mut self, other: Self) {
+        self.refused_count += other.refused_count;
+        self.failed_count += other.failed_count;
+    }
+}
+
+impl AttackDetector {
+    /// Newest first.
+    pub fn incidents(&self) -> impl Iterator<Item = &Incident> {
+        self.incidents.iter()
+    }
+
+    /// Returns the incident that `event` starts, if any.
+    pub fn record_event(&mut self, event: &ForwardEvent) -> Option<Incident> {
+        let (scid, now) = (get_known_outgoing_scid(event)?, event.resolved_at_ms);
+        let is_refused =
+            event.refusal.as_ref().is_some_and(|error| error.failure_code() == FailureCode::ChannelCongested);
+        let is_failed = event.status == ForwardStatus::Failed;
+        if event.status == ForwardStatus::Settled
+            && let Some(window) = self.windows.get_mut(&scid)
+        {
+            window.settled_count += 1;
+        }
+        if !is_refused && !is_failed {
+            return None;
+        }
+
+        let window = self.windows.entry(scid).or_default();
+        if now.ms_since(window.started_at) >= WINDOW_MS {
+            *window = Window { started_at: now, ..Window::default() };
+        }
+        let counts = FailureCounts { refused_count: is_refused.into(), failed_count: is_failed.into() };
+        window.counts.add_counts(counts);
+        window.unreported_counts.entry(event.incoming_scid).or_default().add_counts(counts);
+        let kind = if window.counts.refused_count >= MIN_REFUSED_COUNT {
+            AlertKind::Congestion
+        } else if window.counts.failed_count >= MIN_FAILED_COUNT.max(window.settled_count) {
+            AlertKind::FailureFlood
+        } else {
+            return None;
+        };
+
+        let index = self.incidents.iter().position(|incident| incident.scid == scid && incident.is_active(now));
+        if index.is_none() {
+            if self.incidents.len() == MAX_INCIDENT_COUNT {
+                let ended_index = self.incidents.iter().rposition(|incident| !incident.is_active(now))?;
+                self.incidents.remove(ended_index);
+            }
+            let (started_at, counts_by_incoming_scid) = (window.started_at, HashMap::default());
+            self.incidents.push_front(Incident { scid, kind, started_at, updated_at: now, counts_by_incoming_scid });
+        }
+        let incident = &mut self.incidents[index.unwrap_or(0)];
+        incident.updated_at = now;
+        for (incoming_scid, counts) in window.unreported_counts.drain() {
+            incident.counts_by_incoming_scid.entry(incoming_scid).or_default().add_counts(counts);
+        }
+        index.is_none().then(|| incident.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_client::types::ForwardError;
+    use sablewire_proto::Msat;
+
+    use super::*;
+
+    fn record_events(detector: &mut AttackDetector, status: ForwardStatus, count: u64, gap_ms: u64) -> Vec<AlertKind> {
+        let refusal = ForwardError::SlotsFull { scid: Scid(2), slot_limit: 483 };
+        let events = (0..count).map(|index| ForwardEvent {
+            index,
+            status,
+            received_at_ms: Timestamp(0),
+            resolved_at_ms: Timestamp(1_000_000 + index * gap_ms),
+            incoming_scid: Scid(1),
+            outgoing_scid: Some(Scid(2)),
+            amount_msat: Msat(1),
+            success_fee_msat: Msat(0),
+            upfront_fee_msat: Msat(0),
+            is_endorsed: false,
+            bucket: None,
+            refusal: (status == ForwardStatus::LocalFailed).then(|| refusal.clone()),
+        });
+        events.filter_map(|event| detector.record_event(&event)).map(|incident| incident.kind).collect()
+    }
+
+    #[test]
+    fn detector_alerts_once_on_bursts_only() {
+        for (status, count, gap_ms, expected) in [
+            (ForwardStatus::LocalFailed, 19, 1, vec![]),
+            (ForwardStatus::LocalFailed, 500, 1000, vec![]),
+            (ForwardStatus::LocalFailed, 5000, 10, vec![AlertKind::Congestion]),
+            (ForwardStatus::Failed, 99, 1, vec![]),
+            (ForwardStatus::Failed, 500, 1, vec![AlertKind::FailureFlood]),
+        ] {
+            let kinds = record_events(&mut AttackDetector::default(), status, count, gap_ms);
+            assert_eq!(kinds, expected, "{count} {status:?} events, {gap_ms} ms apart");
+        }
+    }
+
+    #[test]
+    fn detector_ignores_the_ordinary_failures_of_a_busy_channel() {
+        let mut detector = AttackDetector::default();
+        for _ in 0..20 {
+            assert_eq!(record_events(&mut detector, ForwardStatus::Failed, 10, 0), []);
+            assert_eq!(record_events(&mut detector, ForwardStatus::Settled, 90, 0), []);
+        }
+    }
+}

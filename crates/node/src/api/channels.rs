@@ -1,0 +1,85 @@
+//! Handlers for peers, channels and their policies.
+
+use sablewire_client::types::*;
+use sablewire_proto::{NodeId, Scid, ledger::Receipt};
+use sablewire_switch::{Switch, validate_policy};
+
+use super::{Api, ApiResult, request::reject_argument};
+use crate::driver::DriverHandle;
+
+fn get_channel(switch: &Switch, scid: Scid) -> ApiResult<ChannelView> {
+    let create_error = || ApiError::new(ErrorCode::NotFound, format!("this node has no channel with scid {scid}"));
+    switch.find_channel(scid).ok_or_else(create_error)
+}
+
+impl Api {
+    pub(super) async fn list_peers(&self) -> ApiResult<Vec<PeerView>> {
+        self.driver.call(|driver| Ok(driver.list_peers())).await
+    }
+
+    pub(super) async fn set_peer_limits(&self, node_id: NodeId, limits: PeerLimits) -> ApiResult<PeerLimits> {
+        let call = self.driver.call(move |driver| {
+            if driver.switch.find_node(&node_id).is_none()
+                && !driver.list_peers().iter().any(|peer| peer.node_id == node_id)
+            {
+                return Err(ApiError::new(ErrorCode::NotFound, format!("node_id {node_id} is not in the graph")));
+            }
+            driver.switch.set_peer_limits(node_id, limits);
+            Ok(limits)
+        });
+        call.await
+    }
+
+    pub(super) async fn list_channels(&self) -> ApiResult<Vec<ChannelView>> {
+        self.driver.call(|driver| Ok(driver.switch.list_channels().collect())).await
+    }
+
+    pub(super) async fn list_htlcs(&self) -> ApiResult<Vec<HtlcView>> {
+        self.driver.call(|driver| Ok(driver.switch.list_htlcs().collect())).await
+    }
+
+    pub(super) async fn list_alerts(&self) -> ApiResult<Vec<AttackAlert>> {
+        self.driver.call(|driver| Ok(driver.list_alerts())).await
+    }
+
+    pub(super) async fn open_channel(&self, request: OpenChannelRequest) -> ApiResult<ChannelView> {
+        let call = self.driver.call(move |driver| {
+            let nonce = driver.switch.open_channel(request.peer, request.capacity_msat, request.push_msat)?;
+            Ok(driver.watch_receipt(nonce))
+        });
+        match DriverHandle::receive_reply(call.await?).await? {
+            Receipt::ChannelOpened(scid) => self.driver.call(move |driver| get_channel(&driver.switch, scid)).await,
+            Receipt::Rejected(reason) => {
+                Err(ApiError::new(ErrorCode::Conflict, format!("the ledger rejected the channel: {reason}")))
+            }
+            receipt => Err(ApiError::new(ErrorCode::Internal, format!("unexpected ledger receipt {receipt:?}"))),
+        }
+    }
+
+    pub(super) async fn close_channel(&self, scid: Scid, request: CloseChannelRequest) -> ApiResult<ChannelView> {
+        let call = self.driver.call(move |driver| {
+            driver.switch.close_channel(scid, request.force)?;
+            get_channel(&driver.switch, scid)
+        });
+        call.await
+    }
+
+    /// Changes all selected channels or none.
+    pub(super) async fn update_policy(&self, update: PolicyUpdate) -> ApiResult<Vec<ChannelView>> {
+        let call = self.driver.call(move |driver| {
+            let mut channels = match update.scid {
+                Some(scid) => vec![get_channel(&driver.switch, scid)?],
+                None => driver.switch.list_channels().filter(|channel| channel.state == ChannelState::Open).collect(),
+            };
+            for ChannelView { scid, policy, .. } in &mut channels {
+                *policy = update.apply_to(*policy);
+                validate_policy(policy).map_err(|error| reject_argument(format!("channel {scid}: {error}")))?;
+            }
+            for channel in &channels {
+                driver.switch.set_channel_policy(channel.scid, channel.policy)?;
+            }
+            Ok(channels)
+        });
+        call.await
+    }
+}

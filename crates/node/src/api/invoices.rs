@@ -1,0 +1,80 @@
+//! Handlers for invoices.
+
+use std::sync::Arc;
+
+use sablewire_client::types::*;
+use sablewire_proto::{PaymentHash, invoice::Invoice};
+
+use super::{
+    Api, ApiResult,
+    request::{reject_argument, validate_page_limit},
+    response::collect_page,
+};
+use crate::driver::DriverHandle;
+
+impl Api {
+    pub(super) async fn create_invoice(&self, request: InvoiceRequest) -> ApiResult<CreatedInvoice> {
+        let batch = InvoiceBatchRequest { requests: vec![request], omit_text: false };
+        Ok(self.enqueue_invoices(batch).await?.await?.remove(0))
+    }
+
+    /// Queues the batch for the driver, and returns the future of its result. The first invalid request ends it.
+    pub(super) async fn enqueue_invoices(
+        &self,
+        batch: InvoiceBatchRequest,
+    ) -> ApiResult<impl Future<Output = ApiResult<Vec<CreatedInvoice>>> + use<>> {
+        let InvoiceBatchRequest { requests, omit_text } = batch;
+        let request_count = requests.len();
+        if request_count > MAX_INVOICE_BATCH_COUNT {
+            return Err(reject_argument(format!(
+                "{request_count} requests exceed the limit of {MAX_INVOICE_BATCH_COUNT}"
+            )));
+        }
+        let call = self.driver.enqueue_call(move |driver| {
+            let mut invoices = Vec::with_capacity(request_count);
+            for (index, request) in requests.into_iter().enumerate() {
+                match driver.switch.create_invoice(request).map_err(ApiError::from) {
+                    Ok(view) => invoices.push(view.invoice),
+                    Err(error) if request_count == 1 => return Err(error),
+                    Err(error) => return Err(ApiError::new(error.code, format!("requests[{index}]: {error}"))),
+                }
+            }
+            Ok(invoices)
+        });
+        let (reply, keyring, network_id) = (call.await, Arc::clone(&self.keyring), self.network_id);
+        let encode_invoice = move |fields: Invoice| {
+            let text = if omit_text { Ok(String::new()) } else { fields.encode(&*keyring, &network_id) };
+            Ok(CreatedInvoice { text: text.map_err(reject_argument)?, fields })
+        };
+        Ok(async move { DriverHandle::receive_reply(reply).await??.into_iter().map(encode_invoice).collect() })
+    }
+
+    pub(super) fn decode_invoice(&self, text: &str) -> ApiResult<Invoice> {
+        Invoice::decode(text, &*self.keyring, &self.network_id).map_err(reject_argument)
+    }
+
+    pub(super) async fn get_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
+        let invoice = self.driver.call(move |driver| Ok(driver.switch.find_invoice(&payment_hash).cloned())).await?;
+        invoice.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("no invoice has payment_hash {payment_hash}")))
+    }
+
+    pub(super) async fn list_invoices(&self, query: PageQuery) -> ApiResult<Page<InvoiceView>> {
+        validate_page_limit(query.limit)?;
+        let call = self.driver.call(move |driver| {
+            Ok(collect_page(driver.switch.list_invoices(query.start_index).cloned(), query.limit, |view| view.index))
+        });
+        call.await
+    }
+
+    pub(super) async fn settle_invoice(
+        &self,
+        payment_hash: PaymentHash,
+        request: SettleInvoiceRequest,
+    ) -> ApiResult<InvoiceView> {
+        self.driver.call(move |driver| Ok(driver.switch.settle_invoice(&payment_hash, request.preimage)?)).await
+    }
+
+    pub(super) async fn cancel_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
+        self.driver.call(move |driver| Ok(driver.switch.cancel_invoice(&payment_hash)?)).await
+    }
+}

@@ -1,0 +1,95 @@
+//! `POST /v1/pipeline`: starts each request line in order, and writes each result when it is ready.
+
+use std::{io, pin::Pin, sync::Arc};
+
+use bytes::Bytes;
+use sablewire_client::{
+    ndjson::{LineReader, OutgoingBody, encode_line},
+    types::*,
+};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::{
+    Api, ApiResult,
+    request::{Request, parse_json, reject_argument},
+    response::{NDJSON_CONTENT_TYPE, Response, build_response},
+    router::require_scope,
+};
+use crate::{
+    Scope,
+    limits::{MAX_BODY_BYTES, MAX_PIPELINED_ITEM_COUNT},
+};
+
+const RESPONSE_QUEUE_CAPACITY: usize = 128;
+
+type ResultFuture = Pin<Box<dyn Future<Output = ApiResult<PipelineResult>> + Send>>;
+
+fn encode_response(id: Option<u64>, result: ApiResult<PipelineResult>) -> Bytes {
+    encode_line(&PipelineResponse { id, result: result.unwrap_or_else(PipelineResult::Error) })
+}
+
+impl Api {
+    pub(super) fn open_pipeline(self: Arc<Self>, request: Request, scope: Scope) -> Response {
+        let (responses, response_body) = mpsc::channel(RESPONSE_QUEUE_CAPACITY);
+        tokio::spawn(self.serve_pipeline(LineReader::new(request.into_body(), MAX_BODY_BYTES), responses, scope));
+        build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Streamed(response_body))
+    }
+
+    async fn serve_pipeline(
+        self: Arc<Self>,
+        mut reader: LineReader,
+        responses: mpsc::Sender<io::Result<Bytes>>,
+        scope: Scope,
+    ) {
+        loop {
+            let line = match reader.read_line().await {
+                Ok(Some(line)) => line,
+                Ok(None) => return,
+                Err(error) => {
+                    return drop(responses.send(Ok(encode_response(None, Err(reject_argument(error))))).await);
+                }
+            };
+            match self.enqueue_command(&line, scope).await {
+                Ok((id, result, permit)) => {
+                    let responses = responses.clone();
+                    tokio::spawn(async move {
+                        tokio::select! {
+                            result = result => drop(responses.send(Ok(encode_response(Some(id), result))).await),
+                            () = responses.closed() => {}
+                        }
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    let id =
+                        serde_json::from_slice::<serde_json::Value>(&line).ok().and_then(|value| value["id"].as_u64());
+                    let _ = responses.send(Ok(encode_response(id, Err(error)))).await;
+                }
+            }
+        }
+    }
+
+    async fn enqueue_command(&self, line: &[u8], scope: Scope) -> ApiResult<(u64, ResultFuture, OwnedSemaphorePermit)> {
+        let PipelineRequest { id, command } = parse_json(line)?;
+        match command {
+            PipelineCommand::Pay(request) => {
+                require_scope(scope, Scope::Admin)?;
+                let permit = self.reserve_items(1)?;
+                let payment = self.enqueue_payment(*request, true).await?;
+                Ok((id, Box::pin(async { payment.await.map(PipelineResult::Payment) }), permit))
+            }
+            PipelineCommand::CreateInvoices(batch) => {
+                let permit = self.reserve_items(batch.requests.len().clamp(1, MAX_INVOICE_BATCH_COUNT) as u32)?;
+                let invoices = self.enqueue_invoices(batch).await?;
+                Ok((id, Box::pin(async { invoices.await.map(PipelineResult::Invoices) }), permit))
+            }
+        }
+    }
+
+    fn reserve_items(&self, item_count: u32) -> ApiResult<OwnedSemaphorePermit> {
+        Arc::clone(&self.pipeline_permits).try_acquire_many_owned(item_count).map_err(|_| {
+            let message = format!("{MAX_PIPELINED_ITEM_COUNT} pipelined payments and invoices are already outstanding");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! Authenticates a request and selects its handler.
+
+use std::sync::Arc;
+
+use hyper::header::{self, HeaderValue};
+use sablewire_client::types::{ApiError, ErrorCode};
+
+use super::{
+    Api, ApiResult,
+    request::{Request, parse_path_segment, parse_query, read_body, read_json},
+    response::{Response, build_error_response, build_json_response, build_text_response},
+};
+use crate::Scope;
+
+/// The path, content type and content of the files that need no token. They hold nothing about the node.
+const ASSETS: [(&str, &str, &str); 4] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../assets/dashboard.html")),
+    ("/dashboard.css", "text/css; charset=utf-8", include_str!("../../assets/dashboard.css")),
+    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("../../assets/dashboard.js")),
+    ("/openapi.json", "application/json", include_str!("../../assets/openapi.json")),
+];
+
+pub fn require_scope(actual: Scope, required: Scope) -> ApiResult<()> {
+    if actual >= required {
+        return Ok(());
+    }
+    let message = format!("the request needs the {} token, not the {} token", required.name(), actual.name());
+    Err(ApiError::new(ErrorCode::PermissionDenied, message))
+}
+
+impl Api {
+    pub(super) async fn handle_request(self: Arc<Self>, request: Request) -> Response {
+        let scope = self.authenticate(&request);
+        let mut response = match (ASSETS.iter().find(|(path, ..)| *path == request.uri().path()), scope) {
+            (Some((_, content_type, content)), _) => build_text_response(content_type, *content),
+            (None, Some(scope)) => self.route_request(request, scope).await.unwrap_or_else(build_error_response),
+            (None, None) => build_error_response(ApiError::new(
+                ErrorCode::Unauthenticated,
+                "the header `Authorization: Bearer <token>` is missing, or the token is invalid",
+            )),
+        };
+        if scope.is_none() {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    fn authenticate(&self, request: &Request) -> Option<Scope> {
+        let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        self.tokens.find_scope(token.trim()).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+    }
+
+    async fn route_request(self: Arc<Self>, request: Request, scope: Scope) -> ApiResult<Response> {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let segments: Vec<&str> = uri.path().split('/').skip(1).collect();
+        let route = (method.as_str(), &segments[..]);
+        let required_scope = match route {
+            (_, ["v1", "backup"]) => Scope::Admin,
+            ("GET", _) => Scope::ReadOnly,
+            (_, ["v1", "invoices" | "pipeline", ..]) => Scope::Invoice,
+            _ => Scope::Admin,
+        };
+        require_scope(scope, required_scope)?;
+
+        let parse_hash = |segment| parse_path_segment("payment_hash", segment);
+        Ok(match route {
+            ("GET", ["v1", "getinfo"]) => build_json_response(self.get_info().await?),
+            ("GET", ["v1", "events"]) => self.stream_events(parse_query(&request)?).await?,
+            ("GET", ["v1", "backup"]) => self.download_backup().await?,
+            ("POST", ["v1", "drain"]) => build_json_response(self.set_draining(read_json(request).await?).await?),
+            ("POST", ["v1", "stop"]) => build_json_response(self.stop_node().await?),
+            ("POST", ["v1", "faults", "isolation"]) => {
+                build_json_response(self.set_isolated(read_json(request).await?).await?)
+            }
+            ("GET", ["metrics"]) => self.render_metrics().await?,
+
+            ("GET", ["v1", "peers"]) => build_json_response(self.list_peers().await?),
+            ("POST", ["v1", "peers", node_id, "limits"]) => {
+                let node_id = parse_path_segment("node_id", node_id)?;
+                build_json_response(self.set_peer_limits(node_id, read_json(request).await?).await?)
+            }
+            ("GET", ["v1", "channels"]) => build_json_response(self.list_channels().await?),
+            ("POST", ["v1", "channels"]) => build_json_response(self.open_channel(read_json(request).await?).await?),
+            ("POST", ["v1", "channels", scid, "close"]) => {
+                let scid = parse_path_segment("scid", scid)?;
+                build_json_response(self.close_channel(scid, read_json(request).await?).await?)
+            }
+            ("POST", ["v1", "chanpolicy"]) => build_json_response(self.update_policy(read_json(request).await?).await?),
+            ("GET", ["v1", "htlcs"]) => build_json_response(self.list_htlcs().await?),
+            ("GET", ["v1", "alerts"]) => build_json_response(self.list_alerts().await?),
+
+            ("GET", ["v1", "invoices"]) => build_json_response(self.list_invoices(parse_query(&request)?).await?),
+            ("POST", ["v1", "invoices"]) => build_json_response(self.create_invoice(read_json(request).await?).await?),
+            ("POST", ["v1", "invoices", "batch"]) => {
+                build_json_response(self.enqueue_invoices(read_json(request).await?).await?.await?)
+            }
+            ("GET", ["v1", "invoices", hash]) => build_json_response(self.get_invoice(parse_hash(hash)?).await?),
+            ("POST", ["v1", "invoices", hash, "settle"]) => {
+                build_json_response(self.settle_invoice(parse_hash(hash)?, read_json(request).await?).await?)
+            }
+            ("POST", ["v1", "invoices", hash, "cancel"]) => {
+                build_json_response(self.cancel_invoice(parse_hash(hash)?).await?)
+            }
+            ("GET", ["v1", "decode", invoice]) => build_json_response(self.decode_invoice(invoice)?),
+
+            ("GET", ["v1", "payments"]) => build_json_response(self.list_payments(parse_query(&request)?).await?),
+            ("POST", ["v1", "payments"]) => {
+                let query = parse_query(&request)?;
+                build_json_response(self.send_payment(&read_body(request).await?, query).await?)
+            }
+            ("GET", ["v1", "payments", key]) => {
+                let key = parse_path_segment("idempotency_key", key)?;
+                build_json_response(self.get_payment(key, parse_query(&request)?).await?)
+            }
+            ("POST", ["v1", "pipeline"]) => self.open_pipeline(request, scope),
+
+            ("GET", ["v1", "forwards"]) => build_json_response(self.list_forwards(parse_query(&request)?).await?),
+            ("GET", ["v1", "forwards.csv"]) => self.export_forwards(parse_query(&request)?).await?,
+            ("GET", ["v1", "forwards", index]) => {
+                build_json_response(self.get_forward(parse_path_segment("index", index)?).await?)
+            }
+            ("GET", ["v1", "fees"]) => build_json_response(self.get_fee_report(parse_query(&request)?).await?),
+            _ => return Err(ApiError::new(ErrorCode::NotFound, format!("no endpoint {method} {}", uri.path()))),
+        })
+    }
+}

@@ -1,0 +1,142 @@
+//! Backup files: a snapshot of the switch and the forward history up to the same moment. They do not contain the seed.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufReader},
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    Msat, NodeId, Timestamp,
+    crypto::{Keyring, Keys, Seed},
+};
+use sablewire_store::{Wal, WalOptions};
+use sablewire_switch::{Switch, api::ChannelState};
+use serde::Serialize;
+
+use crate::{
+    NodeConfig,
+    daemon::{create_environment, get_history_directory},
+    files,
+    frame::{encode_frame, read_frame},
+    history::{self, HistoryPosition},
+};
+
+/// Ends with the format version.
+const MAGIC: [u8; 19] = *b"sablewire backup 1\n";
+
+/// The first frame.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeState {
+    pub node_id: NodeId,
+    pub network_id: NodeId,
+    pub created_at: Timestamp,
+    pub snapshot: Vec<u8>,
+}
+
+/// The later frames.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Entry {
+    HistorySegment { first_index: u64, content: Vec<u8> },
+    End,
+}
+
+#[derive(Serialize)]
+pub struct BackupSummary {
+    pub node_id: NodeId,
+    pub created_at_ms: Timestamp,
+    pub channel_count: usize,
+    pub local_balance_msat: Msat,
+    pub pending_htlc_count: usize,
+    pub history_segment_count: usize,
+}
+
+/// Passes the file to `write_chunk`, one history segment at a time.
+pub(crate) fn write_backup(
+    state: NodeState,
+    history_directory: &Path,
+    history_end: Option<HistoryPosition>,
+    write_chunk: &dyn Fn(Vec<u8>) -> io::Result<()>,
+) -> io::Result<()> {
+    write_chunk(MAGIC.into())?;
+    write_chunk(encode_frame(&state))?;
+    for first_index in history::list_segments(history_directory)? {
+        let Some(end) = history_end.filter(|end| first_index <= end.segment_first_index) else { break };
+        let mut content = match fs::read(history::get_segment_path(history_directory, first_index)) {
+            // Retention has deleted the segment since it was listed.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        if first_index == end.segment_first_index {
+            content.truncate(end.segment_length as usize);
+        }
+        write_chunk(encode_frame(&Entry::HistorySegment { first_index, content }))?;
+    }
+    write_chunk(encode_frame(&Entry::End))
+}
+
+/// Checks that the file is complete and undamaged, that it is this node's, and that its state loads.
+pub fn verify_backup(path: &Path, config: &NodeConfig, seed: &Seed) -> anyhow::Result<BackupSummary> {
+    read_backup(path, config, seed, None).with_context(|| format!("backup {} is not usable", path.display()))
+}
+
+/// Creates the data directory from a backup, atomically. The directory must be missing or empty.
+pub fn restore_backup(path: &Path, config: &NodeConfig, seed: &Seed) -> anyhow::Result<BackupSummary> {
+    let data_directory = &config.data_directory;
+    let staging_root = tempfile::tempdir_in(files::get_parent_directory(data_directory)?)?;
+    let staging_directory = staging_root.path().join("data");
+    let summary = read_backup(path, config, seed, Some(&staging_directory))?;
+    // A rename never replaces a directory that has entries.
+    fs::rename(&staging_directory, data_directory)
+        .with_context(|| format!("cannot create data_directory {}", data_directory.display()))?;
+    files::sync_parent_directory(data_directory)?;
+    Ok(summary)
+}
+
+fn read_backup(
+    path: &Path,
+    config: &NodeConfig,
+    seed: &Seed,
+    output_directory: Option<&Path>,
+) -> anyhow::Result<BackupSummary> {
+    let mut reader = BufReader::new(File::open(path)?);
+    if BorshDeserialize::deserialize_reader(&mut reader).ok() != Some(MAGIC) {
+        bail!("the file is not a Sablewire backup of format version 1");
+    }
+    let NodeState { node_id, network_id, created_at, snapshot } = read_frame(&mut reader)?;
+    let keyring = Arc::new(Keys::from_seed(seed));
+    ensure!(
+        node_id == keyring.node_id(),
+        "it belongs to node {node_id}, but the seed is that of {}",
+        keyring.node_id()
+    );
+    ensure!(network_id == config.ledger.network_id, "it belongs to network {network_id}, not to ledger.network_id");
+    let switch = Switch::recover(create_environment(config, keyring, None), created_at, Some(&snapshot), [[]; 0])?;
+    if let Some(directory) = output_directory {
+        Wal::open(directory, WalOptions::default())?.0.write_snapshot(&snapshot)?;
+        files::create_private_directory(&get_history_directory(directory))?;
+    }
+
+    let mut history_segment_count = 0;
+    while let Entry::HistorySegment { first_index, content } = read_frame(&mut reader)? {
+        history_segment_count += 1;
+        if let Some(directory) = output_directory.map(get_history_directory) {
+            files::create_private_file(&history::get_segment_path(&directory, first_index), &content)?;
+        }
+    }
+    ensure!(reader.fill_buf()?.is_empty(), "data follows the last frame");
+
+    let info = switch.get_info();
+    let channels = switch.list_channels().filter(|channel| channel.state != ChannelState::Closed);
+    Ok(BackupSummary {
+        node_id,
+        created_at_ms: created_at,
+        channel_count: info.channel_count,
+        local_balance_msat: channels.map(|channel| channel.local_balance_msat).sum(),
+        pending_htlc_count: info.pending_htlc_count,
+        history_segment_count,
+    })
+}

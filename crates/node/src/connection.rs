@@ -1,0 +1,153 @@
+//! Peer connections: the handshake, and the task that verifies incoming messages and signs outgoing ones.
+//!
+//! Either end may dial. The end with the lower node id adopts every new connection in place of the previous one, and
+//! sends its [`Generation`] as the first message. The other end adopts the connection with the newest generation, so
+//! both converge on one connection in whatever order simultaneous dials complete.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    NodeId,
+    wire::{MAX_MESSAGE_BYTES, PeerMessage},
+};
+use sablewire_switch::MessageCodec;
+use sablewire_transport::{Connection, MessageReader, MessageWriter, Transport};
+use tokio::{
+    net::TcpStream,
+    runtime,
+    sync::{Semaphore, mpsc},
+    time::{self, Instant},
+};
+
+use crate::{driver::Input, limits::MAX_QUEUED_READ_COUNT, outbox::Outbox};
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    /// Random for each run of the process.
+    pub process_nonce: u64,
+    pub connection_id: u64,
+}
+
+impl Generation {
+    pub fn is_older_than(self, other: Self) -> bool {
+        self.process_nonce == other.process_nonce && self.connection_id < other.connection_id
+    }
+}
+
+/// An authenticated connection that the driver may adopt.
+pub struct Candidate {
+    pub connection: Connection,
+    /// `None` if this node assigns the generation.
+    pub generation: Option<Generation>,
+}
+
+/// A message with the time at which the driver queued it.
+pub type QueuedMessage = (Instant, PeerMessage);
+
+/// What the driver shares with the connection tasks.
+pub struct Network {
+    pub transport: Transport,
+    pub codec: MessageCodec,
+    pub inputs: mpsc::Sender<Input>,
+    pub workers: runtime::Handle,
+    pub link_delay: Duration,
+    pub is_isolated: AtomicBool,
+}
+
+impl Network {
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Ordering::Relaxed)
+    }
+
+    pub async fn send_input(&self, input: Input) {
+        // The queue closes only when the process is exiting.
+        let _ = self.inputs.send(input).await;
+    }
+
+    pub async fn accept_peer(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.is_isolated(), "the node is isolated");
+        self.offer_connection(self.transport.accept(stream).await?).await
+    }
+
+    pub async fn dial_peer(self: Arc<Self>, peer: NodeId, address: String) {
+        let dial = async { self.offer_connection(self.transport.connect(&*address, peer).await?).await };
+        if let Err(error) = dial.await {
+            tracing::debug!(%peer, ?address, %error, "cannot connect to peer");
+        }
+        self.send_input(Input::DialEnded { peer }).await;
+    }
+
+    async fn offer_connection(&self, mut connection: Connection) -> anyhow::Result<()> {
+        let mut generation = None;
+        if connection.remote_id < self.transport.keyring.node_id() {
+            let reader = &mut connection.reader;
+            reader.set_max_message_bytes(size_of::<Generation>());
+            generation = Some(time::timeout(self.transport.handshake_timeout, reader.receive_value()).await??);
+            reader.set_max_message_bytes(MAX_MESSAGE_BYTES);
+        }
+        self.send_input(Input::PeerConnected(Box::new(Candidate { connection, generation }))).await;
+        Ok(())
+    }
+
+    /// Runs until the socket fails or the peer sends a malformed message.
+    pub async fn serve_peer(
+        self: Arc<Self>,
+        mut candidate: Box<Candidate>,
+        connection_id: u64,
+        outbox: Arc<Outbox<QueuedMessage>>,
+    ) {
+        let Connection { remote_id: peer, ref mut reader, ref mut writer } = candidate.connection;
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.send_messages(writer, &outbox) => result,
+            result = self.receive_messages(reader, peer, connection_id) => result,
+        };
+        drop(candidate);
+        self.send_input(Input::PeerDisconnected { peer, connection_id, error }).await;
+    }
+
+    async fn receive_messages(
+        &self,
+        reader: &mut MessageReader,
+        peer: NodeId,
+        connection_id: u64,
+    ) -> anyhow::Result<Infallible> {
+        let permits = Arc::new(Semaphore::new(MAX_QUEUED_READ_COUNT));
+        let verify_message = |bytes: &[u8]| anyhow::Ok(self.codec.verify(peer, PeerMessage::decode(bytes)?)?);
+        loop {
+            let permit = Arc::clone(&permits).acquire_owned().await?;
+            let mut messages = vec![verify_message(reader.receive().await?)?];
+            while let Some(bytes) = reader.try_receive()? {
+                messages.push(verify_message(bytes)?);
+            }
+            let queued_at = Instant::now();
+            self.send_input(Input::PeerMessages { peer, connection_id, messages, queued_at, _permit: permit }).await;
+        }
+    }
+
+    async fn send_messages(
+        &self,
+        writer: &mut MessageWriter,
+        outbox: &Outbox<QueuedMessage>,
+    ) -> anyhow::Result<Infallible> {
+        loop {
+            writer.flush().await?;
+            for (queued_at, mut message) in outbox.take_messages().await {
+                if !self.link_delay.is_zero() && queued_at.elapsed() < self.link_delay {
+                    writer.flush().await?;
+                    time::sleep_until(queued_at + self.link_delay).await;
+                }
+                self.codec.sign(&mut message);
+                writer.enqueue_value(&message);
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Startup: recovers the node from its disk, binds its sockets and starts its tasks.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sablewire_ledger::LedgerClient;
+use sablewire_proto::{
+    Timestamp,
+    crypto::{Keyring, Keys, Seed},
+    wire::MAX_MESSAGE_BYTES,
+};
+use sablewire_routing::Graph;
+use sablewire_store::{Wal, WalOptions};
+use sablewire_switch::{Environment, Switch, config::Identity};
+use sablewire_transport::{Transport, bind_listener};
+use tokio::{runtime, sync::mpsc};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    api::{self, Api},
+    clock::Clock,
+    config::{LogConfig, LogFormat, LogLevel, NodeConfig},
+    connection::Network,
+    driver::{Driver, DriverHandle},
+    history::HistoryWriter,
+    limits::*,
+    listener::accept_connections,
+    seed::read_seed_file,
+};
+
+/// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
+const CHANNELS_PER_WORKER: usize = 100;
+const MAX_DEFAULT_WORKER_COUNT: usize = 8;
+/// The threads for name resolution and history queries. They start on demand and exit when idle.
+const MAX_BLOCKING_THREAD_COUNT: usize = MAX_DOWNLOAD_COUNT + 8;
+
+/// A node whose input files have been read and validated.
+pub struct Daemon {
+    config: NodeConfig,
+    seed: Seed,
+    graph: Option<Graph>,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Daemon {
+    pub fn load(config_path: &Path) -> anyhow::Result<Self> {
+        let config = NodeConfig::load(config_path)?;
+        let open_graph = |path: &Path| Graph::open_file(path).with_context(|| format!("graph_file {}", path.display()));
+        Ok(Self {
+            seed: read_seed_file(&config.seed_file)?,
+            graph: config.graph_file.as_deref().map(open_graph).transpose()?,
+            tls: config.api.tls.as_ref().map(api::load_tls_acceptor).transpose()?,
+            config,
+        })
+    }
+
+    /// Runs the node on the calling thread until it is stopped through the API or a write fails.
+    ///
+    /// There is no signal handler: all that the node has acknowledged is durable, so any signal may end it.
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { config, seed, graph, tls } = self;
+        install_logger(config.log);
+        let descriptor_limit = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit })?;
+
+        let driver_runtime = build_runtime(&mut runtime::Builder::new_current_thread())?;
+        let mut clock = driver_runtime.block_on(async { Clock::new() })?;
+        let keyring = Arc::new(Keys::from_seed(&seed));
+        let environment = create_environment(&config, keyring.clone(), graph);
+        // At the first start only the graph file knows the node's channels.
+        let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
+        let (switch, wal, history) = recover_state(&config, environment, clock.read_time())
+            .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
+
+        let info = switch.get_info();
+        let worker_count =
+            config.worker_threads.unwrap_or_else(|| choose_worker_count(info.channel_count.max(graph_channel_count)));
+        let worker_runtime = (worker_count > 0)
+            .then(|| build_runtime(runtime::Builder::new_multi_thread().worker_threads(worker_count)))
+            .transpose()?;
+        let workers = worker_runtime.as_ref().unwrap_or(&driver_runtime).handle().clone();
+        let bind = |key: &str, address| {
+            let _guard = workers.enter();
+            bind_listener(address).with_context(|| format!("cannot listen on {key} {address}"))
+        };
+        let peer_listener = bind("listen_address", config.listen_address)?;
+        let api_listener = bind("api.listen_address", config.api.listen_address)?;
+
+        let (input_sender, inputs) = mpsc::channel(MAX_INPUT_COUNT);
+        let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
+        let api = Arc::new(Api::new(&config, &seed, keyring.clone(), tls, DriverHandle { calls: call_sender })?);
+        let network = Arc::new(Network {
+            transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
+            codec: switch.codec(),
+            inputs: input_sender,
+            workers: workers.clone(),
+            link_delay: Duration::from_millis(config.testing.link_delay_ms.into()),
+            is_isolated: false.into(),
+        });
+        let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
+        let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger));
+        let accept_peer = move |stream| Arc::clone(&network).accept_peer(stream);
+        workers.spawn(accept_connections(peer_listener, MAX_INBOUND_HANDSHAKE_COUNT, accept_peer));
+        let serve_client = move |stream| Arc::clone(&api).serve_connection(stream);
+        workers.spawn(accept_connections(api_listener, MAX_API_CONNECTION_COUNT, serve_client));
+        tracing::info!(
+            node_id = %info.node_id,
+            listen_address = %config.listen_address,
+            api_address = %config.api.listen_address,
+            channel_count = info.channel_count,
+            worker_count,
+            "node started"
+        );
+
+        // As a spawned task, the driver is queued behind all connections that became readable together.
+        let result = driver_runtime.block_on(driver_runtime.spawn(driver.run(inputs, calls)));
+        worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
+        result?
+    }
+}
+
+pub fn get_history_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join("history")
+}
+
+pub(crate) fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Option<Graph>) -> Environment {
+    Environment {
+        identity: Identity {
+            network_id: config.ledger.network_id,
+            alias: config.alias.clone(),
+            address: config.get_announced_address(),
+        },
+        config: config.switch.clone(),
+        keyring,
+        graph: Arc::new(graph.unwrap_or_default()),
+        entropy: rand::random(),
+    }
+}
+
+fn recover_state(
+    config: &NodeConfig,
+    environment: Environment,
+    now: Timestamp,
+) -> anyhow::Result<(Switch, Wal, HistoryWriter)> {
+    let (wal, recovered) = Wal::open(&config.data_directory, WalOptions::default())?;
+    let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), recovered.records)?;
+
+    let directory = get_history_directory(&config.data_directory);
+    let mut history = HistoryWriter::open(&directory, config.history)?;
+    if history.next_index() > switch.next_forward_index() {
+        let new_path = directory.with_extension(now.to_string());
+        tracing::warn!(?new_path, "the forward history is newer than the WAL; moving it aside");
+        fs::rename(&directory, new_path)?;
+        history = HistoryWriter::open(&directory, config.history)?;
+    }
+    history.apply_retention(now)?;
+    Ok((switch, wal, history))
+}
+
+fn choose_worker_count(channel_count: usize) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (channel_count / CHANNELS_PER_WORKER).min(MAX_DEFAULT_WORKER_COUNT).min(core_count - 1)
+}
+
+fn build_runtime(builder: &mut runtime::Builder) -> std::io::Result<runtime::Runtime> {
+    builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build()
+}
+
+fn install_logger(config: LogConfig) {
+    let logger =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_max_level(match config.level {
+            LogLevel::Error => tracing::Level::ERROR,
+            LogLevel::Warn => tracing::Level::WARN,
+            LogLevel::Info => tracing::Level::INFO,
+            LogLevel::Debug => tracing::Level::DEBUG,
+        });
+    match config.format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+}

@@ -1,0 +1,63 @@
+//! How API tasks run code on the driver.
+
+use anyhow::Context;
+use sablewire_client::types::{ApiError, ErrorCode};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Driver;
+use crate::api::ApiResult;
+
+pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
+/// Runs after a forced commit. An error stops the node.
+pub type Reply = Box<dyn FnOnce(&mut Driver) -> anyhow::Result<()> + Send>;
+
+#[derive(Clone)]
+pub struct DriverHandle {
+    pub calls: mpsc::Sender<Call>,
+}
+
+impl DriverHandle {
+    /// Returns the result of `function` once all that it changed or saw is durable.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Driver) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        Self::receive_reply(self.enqueue_call(function).await).await?
+    }
+
+    /// The first half of `call`. Calls run in the order in which they were enqueued.
+    pub async fn enqueue_call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (sender, receiver) = oneshot::channel();
+        let call: Call = Box::new(move |driver| {
+            let result = function(driver);
+            driver.replies.push(Box::new(move |_| {
+                let _ = sender.send(result);
+                Ok(())
+            }));
+        });
+        let _ = self.calls.send(call).await;
+        receiver
+    }
+
+    /// Runs `function` when the switch has no unsaved change and the history files hold every forward.
+    pub async fn read_committed_state<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Driver) -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let (sender, receiver) = oneshot::channel();
+        let reply: Reply = Box::new(move |driver| {
+            driver.history.flush().context("cannot write the forward history")?;
+            let _ = sender.send(function(driver));
+            Ok(())
+        });
+        let _ = self.calls.send(Box::new(move |driver| driver.replies.push(reply))).await;
+        Self::receive_reply(receiver).await
+    }
+
+    pub async fn receive_reply<T>(receiver: oneshot::Receiver<T>) -> ApiResult<T> {
+        receiver.await.map_err(|_| ApiError::new(ErrorCode::Internal, "the node is stopping"))
+    }
+}

@@ -1,0 +1,230 @@
+//! The task that owns the switch and the disk. Each cycle handles all queued input and makes one durable write.
+
+mod handle;
+mod load;
+mod outputs;
+mod peers;
+mod views;
+
+use std::{mem, sync::Arc};
+
+use anyhow::Context;
+use foldhash::HashMap;
+pub use handle::{Call, DriverHandle};
+use sablewire_client::types::{ChannelState, PaymentView};
+use sablewire_ledger::{ClientEvent, LedgerClient};
+use sablewire_proto::{
+    NodeId, Scid, Timestamp,
+    ledger::{LedgerEvent, Receipt},
+};
+use sablewire_store::Wal;
+use sablewire_switch::{Switch, VerifiedMessage};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    task,
+    time::Instant,
+};
+
+use self::{handle::Reply, load::LoadEstimator, peers::PeerTable};
+use crate::{
+    alerts::AttackDetector,
+    clock::Clock,
+    connection::{Candidate, Network},
+    events::EventPublisher,
+    history::HistoryWriter,
+    limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
+};
+
+pub enum Input {
+    PeerConnected(Box<Candidate>),
+    PeerMessages {
+        peer: NodeId,
+        connection_id: u64,
+        messages: Vec<VerifiedMessage>,
+        queued_at: Instant,
+        /// Counts against the peer's `MAX_QUEUED_READ_COUNT`.
+        _permit: OwnedSemaphorePermit,
+    },
+    PeerDisconnected {
+        peer: NodeId,
+        connection_id: u64,
+        error: anyhow::Error,
+    },
+    /// Follows the dial's `PeerConnected`, if it succeeded.
+    DialEnded {
+        peer: NodeId,
+    },
+    Ledger(Box<ClientEvent>),
+}
+
+pub struct Driver {
+    pub switch: Switch,
+    pub history: HistoryWriter,
+    pub now: Timestamp,
+    pub is_stopping: bool,
+    wal: Wal,
+    clock: Clock,
+    network: Arc<Network>,
+    peers: PeerTable,
+    ledger: LedgerClient,
+    load: LoadEstimator,
+    detector: AttackDetector,
+    events: EventPublisher,
+    /// The last state that the event stream has reported for each channel.
+    published_states: HashMap<Scid, ChannelState>,
+    /// The ledger has sent channel or graph changes in this cycle.
+    has_topology_changed: bool,
+    /// API responses that await this cycle's commit.
+    replies: Vec<Reply>,
+    /// By payment index.
+    payment_waiters: HashMap<u64, Vec<oneshot::Sender<PaymentView>>>,
+    /// By transaction nonce.
+    receipt_waiters: HashMap<u64, oneshot::Sender<Receipt>>,
+}
+
+impl Driver {
+    pub fn new(
+        switch: Switch,
+        wal: Wal,
+        history: HistoryWriter,
+        mut clock: Clock,
+        network: Arc<Network>,
+        ledger: LedgerClient,
+    ) -> Self {
+        Self {
+            switch,
+            history,
+            now: clock.read_time(),
+            is_stopping: false,
+            wal,
+            clock,
+            network,
+            peers: PeerTable::new(),
+            ledger,
+            load: LoadEstimator::default(),
+            detector: AttackDetector::default(),
+            events: EventPublisher::default(),
+            published_states: HashMap::default(),
+            has_topology_changed: true,
+            replies: Vec::new(),
+            payment_waiters: HashMap::default(),
+            receipt_waiters: HashMap::default(),
+        }
+    }
+
+    /// Returns after a stop request, or with the error of a failed write. The process must then exit.
+    pub async fn run(
+        mut self: Box<Self>,
+        mut inputs: mpsc::Receiver<Input>,
+        mut calls: mpsc::Receiver<Call>,
+    ) -> anyhow::Result<()> {
+        let (mut first_input, mut first_call) = (None, None);
+        loop {
+            let ready_inputs = first_input.take().into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()));
+            let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
+            self.handle_batch(ready_inputs.take(MAX_INPUT_COUNT).collect(), ready_calls.take(MAX_CALL_COUNT));
+            self.commit_batch().await?;
+            if self.is_stopping {
+                return self.history.sync().context("cannot sync the forward history");
+            }
+
+            if let Some(deadline) = self.switch.poll_timeout().into_iter().chain(self.peers.get_next_dial_time()).min()
+            {
+                self.clock.set_deadline(deadline)?;
+            }
+            if !inputs.is_empty() || !calls.is_empty() {
+                // A runtime that never idles would not notice that the ledger's socket is readable.
+                task::yield_now().await;
+            }
+            // On one thread, the connection tasks now send, and read all that is ready, before the next cycle.
+            tokio::select! {
+                biased;
+                event = self.ledger.receive_event(), if !self.network.is_isolated() => {
+                    first_input = Some(Input::Ledger(Box::new(event)));
+                }
+                Some(input) = inputs.recv() => first_input = Some(input),
+                Some(call) = calls.recv() => first_call = Some(call),
+                result = self.clock.wait_for_deadline() => result?,
+            }
+        }
+    }
+
+    fn handle_batch(&mut self, inputs: Vec<Input>, calls: impl Iterator<Item = Call>) {
+        self.now = self.clock.read_time();
+        self.switch.set_time(self.now);
+        let queue_delay = inputs.iter().find_map(|input| match input {
+            Input::PeerMessages { queued_at, .. } => Some(queued_at.elapsed()),
+            _ => None,
+        });
+        self.switch.set_load(self.load.estimate_load(self.now, queue_delay.unwrap_or_default(), inputs.len()));
+        inputs.into_iter().for_each(|input| self.handle_input(input));
+        calls.for_each(|call| call(self));
+        if mem::take(&mut self.has_topology_changed) {
+            self.update_peer_table();
+            self.publish_channel_changes();
+        }
+        self.start_due_dials();
+    }
+
+    async fn commit_batch(&mut self) -> anyhow::Result<()> {
+        let has_immediate_outputs = self.dispatch_immediate_outputs();
+        let commit = self.switch.commit(!self.replies.is_empty());
+        let mut snapshot = None;
+        if let Some(record) = commit.record {
+            if has_immediate_outputs {
+                // Connection tasks on this thread relay the fulfills before the write blocks it.
+                task::yield_now().await;
+            }
+            self.wal.append(&record).context("cannot append to the WAL")?;
+            // Encoded before the dispatch, which can change the switch by dropping a connection.
+            snapshot = self.wal.should_snapshot().then(|| self.switch.encode_snapshot());
+        }
+        self.dispatch_outputs(commit.outputs);
+        self.history.flush_if_full().context("cannot write the forward history")?;
+        for reply in mem::take(&mut self.replies) {
+            reply(self)?;
+        }
+        if let Some(snapshot) = snapshot {
+            task::yield_now().await;
+            // The snapshot replaces the records from which a restart would restore these events.
+            self.history.sync().context("cannot sync the forward history")?;
+            self.wal.write_snapshot(&snapshot).context("cannot write a snapshot")?;
+        }
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::DialEnded { peer } => self.end_dial(peer),
+            _ if self.network.is_isolated() => {}
+            Input::PeerConnected(candidate) => self.adopt_connection(candidate),
+            Input::PeerMessages { peer, connection_id, .. } | Input::PeerDisconnected { peer, connection_id, .. }
+                if !self.peers.is_current_connection(&peer, connection_id) => {}
+            Input::PeerMessages { messages, .. } => {
+                messages.into_iter().for_each(|message| self.switch.handle_peer_message(message));
+            }
+            Input::PeerDisconnected { peer, error, .. } => self.disconnect_peer(peer, &error),
+            Input::Ledger(event) => match *event {
+                ClientEvent::Connected => self.switch.handle_ledger_connected(),
+                ClientEvent::Disconnected => self.switch.handle_ledger_disconnected(),
+                ClientEvent::Event(event) => {
+                    self.has_topology_changed |= matches!(
+                        event,
+                        LedgerEvent::Channels(_) | LedgerEvent::GraphSnapshot(_) | LedgerEvent::GraphUpdates { .. }
+                    );
+                    self.switch.handle_ledger_event(event);
+                }
+            },
+        }
+    }
+
+    /// An isolated node silently loses all its traffic. At the end it replaces every connection.
+    pub fn set_isolated(&mut self, is_isolated: bool) {
+        if !is_isolated && self.network.is_isolated() {
+            self.disconnect_all_peers(&"the isolation ended");
+            self.ledger.disconnect();
+            self.switch.handle_ledger_disconnected();
+        }
+        self.network.is_isolated.store(is_isolated, std::sync::atomic::Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,98 @@
+//! Routes the switch's outputs to connections, waiting API calls, the history and the event stream.
+
+use sablewire_client::types::{EventKind, PaymentView};
+use sablewire_proto::ledger::Receipt;
+use sablewire_switch::Output;
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
+
+use super::Driver;
+use crate::events::EventBuffer;
+
+impl Driver {
+    /// Returns whether there were any.
+    pub(super) fn dispatch_immediate_outputs(&mut self) -> bool {
+        let outputs = self.switch.take_immediate_outputs();
+        let has_outputs = !outputs.is_empty();
+        self.dispatch_outputs(outputs);
+        has_outputs
+    }
+
+    pub(super) fn dispatch_outputs(&mut self, outputs: Vec<Output>) {
+        let queued_at = Instant::now();
+
+        for output in outputs {
+            match output {
+                Output::Message { .. } | Output::Disconnect { .. } | Output::Ledger(_)
+                    if self.network.is_isolated() => {}
+                Output::Message { peer, message } => self.send_to_peer(peer, (queued_at, message)),
+                Output::Disconnect { peer, reason } => self.disconnect_peer(peer, &reason),
+                Output::Ledger(request) => self.ledger.send_request(&request),
+                Output::Receipt { nonce, receipt } => {
+                    if let Some(waiter) = self.receipt_waiters.remove(&nonce) {
+                        let _ = waiter.send(receipt);
+                    }
+                }
+                Output::PaymentResolved(payment) => {
+                    for waiter in self.payment_waiters.remove(&payment.index).unwrap_or_default() {
+                        let _ = waiter.send(PaymentView::clone(&payment));
+                    }
+                    self.events.publish(|| EventKind::Payment(payment));
+                }
+                Output::InvoiceUpdated(invoice) => self.events.publish(|| EventKind::Invoice(invoice)),
+                Output::Forward(event) => {
+                    if let Some(incident) = self.detector.record_event(&event)
+                        && let Some(alert) = self.describe_incident(&incident)
+                    {
+                        let sources: Vec<_> = alert.sources.iter().map(|source| source.peer.to_string()).collect();
+                        let (scid, peer, kind) = (alert.scid.0, alert.peer, alert.kind);
+                        tracing::warn!(scid, %peer, ?kind, ?sources, "possible attack");
+                        self.events.publish(|| EventKind::Attack(Box::new(alert)));
+                    }
+                    self.history.append(*event);
+                }
+                Output::Alert(alert) => {
+                    tracing::warn!("{alert}");
+                    self.events.publish(|| EventKind::Warning { message: alert.to_string() });
+                }
+            }
+        }
+    }
+
+    /// Returns a receiver of the final state of `payment`, unless it is already resolved.
+    pub fn watch_payment(&mut self, payment: &PaymentView) -> Option<oneshot::Receiver<PaymentView>> {
+        payment.resolved_at_ms.is_none().then(|| {
+            let (sender, receiver) = oneshot::channel();
+            let waiters = self.payment_waiters.entry(payment.index).or_default();
+            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.push(sender);
+            receiver
+        })
+    }
+
+    pub fn watch_receipt(&mut self, nonce: u64) -> oneshot::Receiver<Receipt> {
+        let (sender, receiver) = oneshot::channel();
+        self.receipt_waiters.insert(nonce, sender);
+        receiver
+    }
+
+    pub fn subscribe_to_events(&mut self) -> watch::Receiver<EventBuffer> {
+        if !self.events.is_enabled() {
+            self.published_states = self.switch.list_channels().map(|channel| (channel.scid, channel.state)).collect();
+        }
+        self.events.subscribe(self.now)
+    }
+
+    pub(super) fn publish_channel_changes(&mut self) {
+        if !self.events.is_enabled() {
+            return;
+        }
+        for channel in self.switch.list_channels() {
+            if self.published_states.insert(channel.scid, channel.state) != Some(channel.state) {
+                self.events.publish(|| EventKind::Channel(Box::new(channel)));
+            }
+        }
+    }
+}

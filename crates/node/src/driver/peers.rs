@@ -1,0 +1,177 @@
+//! Keeps one connection to each channel peer, and none to anyone else.
+//!
+//! A node that starts or returns from an outage dials all its peers at once. Redials therefore matter only after a
+//! network failure, and can back off without delaying a recovery.
+
+use std::{collections::BTreeSet, fmt::Display, sync::Arc};
+
+use foldhash::HashMap;
+use sablewire_proto::{NodeId, Timestamp};
+
+use super::Driver;
+use crate::{
+    connection::{Candidate, Generation, QueuedMessage},
+    outbox::ConnectionHandle,
+};
+
+/// The delay before each consecutive dial. The last one repeats.
+const REDIAL_DELAYS_MS: [u64; 6] = [20, 200, 500, 1000, 2000, 5000];
+/// A connection that ends sooner does not reset the backoff.
+const STABLE_CONNECTION_MS: u64 = 1000;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum DialState {
+    /// The peer is connected, or the graph does not have its address yet.
+    #[default]
+    Idle,
+    Scheduled(Timestamp),
+    Running,
+}
+
+#[derive(Default)]
+struct Peer {
+    connection: Option<ConnectionHandle<QueuedMessage>>,
+    connected_at: Timestamp,
+    /// Of the last adopted connection, if the peer assigns it.
+    generation: Option<Generation>,
+    dial_state: DialState,
+    redial_count: usize,
+}
+
+pub struct PeerTable {
+    peers: HashMap<NodeId, Peer>,
+    dial_queue: BTreeSet<(Timestamp, NodeId)>,
+    last_generation: Generation,
+}
+
+impl PeerTable {
+    pub fn new() -> Self {
+        let last_generation = Generation { process_nonce: rand::random(), connection_id: 0 };
+        Self { peers: HashMap::default(), dial_queue: BTreeSet::new(), last_generation }
+    }
+
+    pub fn get_next_dial_time(&self) -> Option<Timestamp> {
+        self.dial_queue.first().map(|(time, _)| *time)
+    }
+
+    pub fn get_connection(&self, node_id: &NodeId) -> Option<&ConnectionHandle<QueuedMessage>> {
+        self.peers.get(node_id)?.connection.as_ref()
+    }
+
+    pub fn is_current_connection(&self, node_id: &NodeId, connection_id: u64) -> bool {
+        self.get_connection(node_id).is_some_and(|connection| connection.id == connection_id)
+    }
+
+    fn schedule_dial(&mut self, node_id: NodeId, now: Timestamp, is_redial: bool) {
+        let Some(peer @ Peer { connection: None, dial_state: DialState::Idle, .. }) = self.peers.get_mut(&node_id)
+        else {
+            return;
+        };
+        let mut time = now;
+        if is_redial {
+            let delay_ms = REDIAL_DELAYS_MS[peer.redial_count];
+            time = now.add_ms(rand::random_range(delay_ms / 2..=delay_ms));
+            peer.redial_count = (peer.redial_count + 1).min(REDIAL_DELAYS_MS.len() - 1);
+        }
+        peer.dial_state = DialState::Scheduled(time);
+        self.dial_queue.insert((time, node_id));
+    }
+
+    fn cancel_scheduled_dial(&mut self, node_id: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node_id)
+            && let DialState::Scheduled(time) = peer.dial_state
+        {
+            peer.dial_state = DialState::Idle;
+            self.dial_queue.remove(&(time, node_id));
+        }
+    }
+}
+
+impl Driver {
+    pub(super) fn update_peer_table(&mut self) {
+        let channel_peers = self.switch.list_channel_peers();
+        let former_peers = self.peers.peers.keys().filter(|node_id| channel_peers.binary_search(node_id).is_err());
+        for node_id in former_peers.copied().collect::<Vec<_>>() {
+            self.remove_peer(node_id, &"no channel is open");
+        }
+        for node_id in channel_peers {
+            self.peers.peers.entry(node_id).or_default();
+            self.peers.schedule_dial(node_id, self.now, false);
+        }
+    }
+
+    /// The end of the cycle dials them again, without backoff.
+    pub(super) fn disconnect_all_peers(&mut self, reason: &dyn Display) {
+        for node_id in self.peers.peers.keys().copied().collect::<Vec<_>>() {
+            self.remove_peer(node_id, reason);
+        }
+        self.has_topology_changed = true;
+    }
+
+    fn remove_peer(&mut self, node_id: NodeId, reason: &dyn Display) {
+        self.disconnect_peer(node_id, reason);
+        self.peers.cancel_scheduled_dial(node_id);
+        self.peers.peers.remove(&node_id);
+    }
+
+    pub(super) fn start_due_dials(&mut self) {
+        while let Some(&(time, node_id)) = self.peers.dial_queue.first()
+            && time <= self.now
+        {
+            self.peers.dial_queue.pop_first();
+            let peer = self.peers.peers.get_mut(&node_id).expect("remove_peer cancels the peer's dial");
+            peer.dial_state = DialState::Idle;
+            if let Some(node) = self.switch.find_node(&node_id).filter(|_| !self.network.is_isolated()) {
+                peer.dial_state = DialState::Running;
+                self.network.workers.spawn(Arc::clone(&self.network).dial_peer(node_id, node.address));
+            }
+        }
+    }
+
+    pub(super) fn end_dial(&mut self, node_id: NodeId) {
+        if let Some(peer) = self.peers.peers.get_mut(&node_id).filter(|peer| peer.dial_state == DialState::Running) {
+            peer.dial_state = DialState::Idle;
+            self.peers.schedule_dial(node_id, self.now, true);
+        }
+    }
+
+    pub(super) fn adopt_connection(&mut self, mut candidate: Box<Candidate>) {
+        let node_id = candidate.connection.remote_id;
+        let Some(peer) = self.peers.peers.get_mut(&node_id) else {
+            return tracing::debug!(peer = %node_id, "refused a connection from a node without an open channel");
+        };
+        if candidate.generation.zip(peer.generation).is_some_and(|(offered, current)| offered.is_older_than(current)) {
+            return;
+        }
+        self.peers.last_generation.connection_id += 1;
+        let connection_id = self.peers.last_generation.connection_id;
+        if candidate.generation.is_none() {
+            candidate.connection.writer.enqueue_value(&self.peers.last_generation);
+        }
+        (peer.generation, peer.connected_at) = (candidate.generation, self.now);
+        let serve = |outbox| Arc::clone(&self.network).serve_peer(candidate, connection_id, outbox);
+        peer.connection = Some(ConnectionHandle::spawn(connection_id, &self.network.workers, serve));
+        self.peers.cancel_scheduled_dial(node_id);
+        self.switch.handle_peer_connected(node_id);
+        tracing::info!(peer = %node_id, "peer connected");
+    }
+
+    pub(super) fn disconnect_peer(&mut self, node_id: NodeId, reason: &dyn Display) {
+        let Some(peer) = self.peers.peers.get_mut(&node_id) else { return };
+        if peer.connection.take().is_none() {
+            return;
+        }
+        if self.now.ms_since(peer.connected_at) >= STABLE_CONNECTION_MS {
+            peer.redial_count = 0;
+        }
+        self.peers.schedule_dial(node_id, self.now, true);
+        self.switch.handle_peer_disconnected(node_id);
+        tracing::info!(peer = %node_id, %reason, "peer disconnected");
+    }
+
+    pub(super) fn send_to_peer(&mut self, node_id: NodeId, message: QueuedMessage) {
+        if let Some(Err(error)) = self.peers.get_connection(&node_id).map(|connection| connection.send(message)) {
+            self.disconnect_peer(node_id, &error);
+        }
+    }
+}

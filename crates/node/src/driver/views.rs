@@ -1,0 +1,89 @@
+//! Views that combine the switch's state with the driver's.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use foldhash::HashMap;
+use sablewire_client::types::{AlertSource, AttackAlert, ChannelState, HtlcState, PeerView};
+use sablewire_proto::{Msat, Scid};
+
+use super::Driver;
+use crate::alerts::{FailureCounts, Incident};
+
+const MAX_ALERT_SOURCE_COUNT: usize = 10;
+
+impl Driver {
+    /// Returns the peers of the channels that are not closed, in order of node id.
+    pub fn list_peers(&self) -> Vec<PeerView> {
+        let mut peers = BTreeMap::new();
+        for channel in self.switch.list_channels().filter(|channel| channel.state != ChannelState::Closed) {
+            let node_id = channel.peer;
+            let peer = peers.entry(node_id).or_insert_with(|| PeerView {
+                node_id,
+                alias: channel.peer_alias,
+                address: self.switch.find_node(&node_id).map(|node| node.address).unwrap_or_default(),
+                is_connected: self.peers.get_connection(&node_id).is_some(),
+                scids: Vec::new(),
+                incoming_htlc_count: 0,
+                outgoing_htlc_count: 0,
+                limits: self.switch.peer_limits().get(&node_id).copied().unwrap_or_default(),
+            });
+            peer.scids.push(channel.scid);
+            peer.incoming_htlc_count += channel.incoming_htlc_count;
+            peer.outgoing_htlc_count += channel.outgoing_htlc_count;
+        }
+        peers.into_values().collect()
+    }
+
+    /// Newest first.
+    pub fn list_alerts(&self) -> Vec<AttackAlert> {
+        self.detector.incidents().filter_map(|incident| self.describe_incident(incident)).collect()
+    }
+
+    pub(super) fn describe_incident(&self, incident: &Incident) -> Option<AttackAlert> {
+        let channel = self.switch.find_channel(incident.scid)?;
+        let is_active = incident.is_active(self.now);
+        let mut counts_by_scid = incident.counts_by_incoming_scid.clone();
+        let mut pending_by_scid = HashMap::<Scid, (u64, Msat)>::default();
+        for htlc in self.switch.list_channel_htlcs(incident.scid).take_while(|_| is_active) {
+            if let (false, HtlcState::Pending, Some(scid)) = (htlc.is_incoming, htlc.state, htlc.linked_scid) {
+                counts_by_scid.entry(scid).or_default();
+                let (htlc_count, amount) = pending_by_scid.entry(scid).or_default();
+                *htlc_count += 1;
+                *amount += htlc.amount_msat;
+            }
+        }
+
+        let mut total = FailureCounts::default();
+        let mut sources = Vec::new();
+        for (scid, counts) in counts_by_scid {
+            total.add_counts(counts);
+            let incoming_channel = self.switch.find_channel(scid)?;
+            let (pending_htlc_count, pending_msat) = pending_by_scid.get(&scid).copied().unwrap_or_default();
+            sources.push(AlertSource {
+                scid,
+                peer: incoming_channel.peer,
+                peer_alias: incoming_channel.peer_alias,
+                refused_count: counts.refused_count,
+                failed_count: counts.failed_count,
+                pending_htlc_count,
+                pending_msat,
+            });
+        }
+        sources.sort_by_key(|source| {
+            (Reverse(source.refused_count + source.failed_count + source.pending_htlc_count), source.scid)
+        });
+        sources.truncate(MAX_ALERT_SOURCE_COUNT);
+        Some(AttackAlert {
+            scid: channel.scid,
+            peer: channel.peer,
+            peer_alias: channel.peer_alias,
+            kind: incident.kind,
+            is_active,
+            started_at_ms: incident.started_at,
+            updated_at_ms: incident.updated_at,
+            refused_count: total.refused_count,
+            failed_count: total.failed_count,
+            sources,
+        })
+    }
+}

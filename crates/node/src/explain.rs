@@ -1,0 +1,77 @@
+//! Explains a refusal: its rule, its numbers, and what would have admitted the HTLC.
+
+use sablewire_client::types::{Explanation, ForwardError, ForwardEvent, ForwardView};
+
+pub fn describe_forward(event: ForwardEvent) -> ForwardView {
+    let explanation = event.refusal.as_ref().map(|error| Explanation {
+        rule: get_rule_name(error).to_owned(),
+        reason: error.to_string(),
+        remedy: describe_remedy(error),
+    });
+    ForwardView { event, explanation }
+}
+
+pub fn get_rule_name(error: &ForwardError) -> &'static str {
+    match error {
+        ForwardError::InvalidOnion => "invalid_onion",
+        ForwardError::OnionReplayed => "onion_replayed",
+        ForwardError::Draining => "draining",
+        ForwardError::Overloaded => "overloaded",
+        ForwardError::LedgerUnreachable => "ledger_unreachable",
+        ForwardError::UnknownChannel => "unknown_channel",
+        ForwardError::PeerUnavailable => "peer_unavailable",
+        ForwardError::AmountOutOfRange { .. } => "amount_out_of_range",
+        ForwardError::FeeInsufficient { .. } => "fee_insufficient",
+        ForwardError::UpfrontFeeInsufficient { .. } => "upfront_fee_insufficient",
+        ForwardError::ExpiryOutOfRange { .. } => "expiry_out_of_range",
+        ForwardError::InsufficientBalance { .. } => "insufficient_balance",
+        ForwardError::SlotsFull { .. } => "slots_full",
+        ForwardError::InFlightCapReached { .. } => "in_flight_cap_reached",
+        ForwardError::SettlesOverdue { .. } => "settles_overdue",
+        ForwardError::PeerLimitReached { .. } => "peer_limit_reached",
+        ForwardError::Admission(_) => "admission",
+    }
+}
+
+fn describe_remedy(error: &ForwardError) -> String {
+    match *error {
+        ForwardError::InvalidOnion => "an onion encrypted to this node's key for this payment hash".into(),
+        ForwardError::OnionReplayed => "a new onion".into(),
+        ForwardError::Draining => "ending the drain with `sablewire drain --resume`".into(),
+        ForwardError::Overloaded => "less load or more worker_threads; endorsed HTLCs are refused last".into(),
+        ForwardError::LedgerUnreachable => "a connection to one of ledger.addresses".into(),
+        ForwardError::UnknownChannel => "a route over open channels of this node".into(),
+        ForwardError::PeerUnavailable => "an outgoing peer that is connected and acknowledges updates".into(),
+        ForwardError::AmountOutOfRange { amount_msat, min_msat, .. } if amount_msat < min_msat => {
+            format!("an amount of at least {min_msat} msat, or a lower min_htlc_msat")
+        }
+        ForwardError::AmountOutOfRange { amount_msat, .. } => format!("a max_htlc_msat of at least {amount_msat}"),
+        ForwardError::FeeInsufficient { offered_msat, required_msat } => {
+            format!("{} msat more success fee", required_msat.saturating_sub(offered_msat))
+        }
+        ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat } => {
+            format!("{} msat more upfront fee", required_msat.saturating_sub(offered_msat))
+        }
+        ForwardError::ExpiryOutOfRange { min_expiry, max_expiry, .. } if min_expiry > max_expiry => {
+            format!("an incoming expiry at least {} ticks later", min_expiry.ticks_since(max_expiry))
+        }
+        ForwardError::ExpiryOutOfRange { min_expiry, max_expiry, .. } => {
+            format!("an outgoing expiry from tick {min_expiry} to {max_expiry}")
+        }
+        ForwardError::InsufficientBalance { balance_msat, required_msat } => {
+            format!("{} msat more local balance on the outgoing channel", required_msat.saturating_sub(balance_msat))
+        }
+        ForwardError::SlotsFull { scid, .. } => format!("one free slot on channel {scid}"),
+        ForwardError::InFlightCapReached { required_msat, limit_msat } => format!(
+            "{} msat less in flight, or a max_in_flight_msat of at least {required_msat}",
+            required_msat.saturating_sub(limit_msat)
+        ),
+        ForwardError::SettlesOverdue { unsettled_count, limit } => {
+            format!("the incoming peer settling {} of its fulfilled HTLCs", unsettled_count.saturating_sub(limit))
+        }
+        ForwardError::PeerLimitReached { htlc_count, amount_msat, .. } => {
+            format!("limits of at least {htlc_count} HTLCs and {amount_msat} msat, set with `sablewire limitpeer`")
+        }
+        ForwardError::Admission(_) => "less congestion on the outgoing channel, or more reputation".into(),
+    }
+}

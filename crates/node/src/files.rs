@@ -1,0 +1,46 @@
+//! Durable creation of files and directories that only their owner can read.
+
+use std::{
+    fs::{DirBuilder, File},
+    io::{self, Write},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+/// Creates `path` atomically, so that no reader sees part of `content`. Fails if it exists.
+pub fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {
+    let mut file = create_temporary_sibling(path)?;
+    file.write_all(content)?;
+    persist_file(file, path)
+}
+
+pub fn create_temporary_sibling(path: &Path) -> io::Result<tempfile::NamedTempFile> {
+    tempfile::NamedTempFile::new_in(get_parent_directory(path)?)
+}
+
+/// Durably renames `file` to `path`. Fails if that exists.
+pub fn persist_file(file: tempfile::NamedTempFile, path: &Path) -> io::Result<File> {
+    file.as_file().sync_all()?;
+    let file = file.persist_noclobber(path)?;
+    sync_parent_directory(path)?;
+    Ok(file)
+}
+
+/// Does nothing if `path` exists.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    sync_parent_directory(path)
+}
+
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(get_parent_directory(path)?)?.sync_all()
+}
+
+pub fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
+    let mut directory = std::path::absolute(path)?;
+    directory.pop();
+    Ok(directory)
+}

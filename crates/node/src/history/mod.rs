@@ -1,0 +1,25 @@
+//! The forward history: an append-only sequence of segment files. See journal/forward-history.md.
+//!
+//! A segment starts with the cumulative per-channel totals of all earlier events. The difference of two such headers
+//! answers a fee report and tells a filter which segments to skip, so there is no index to maintain and nothing in
+//! memory. Appends are not synced: the WAL replays every event since its last snapshot, and the history is synced
+//! before each snapshot.
+
+mod export;
+mod reader;
+mod segment;
+mod writer;
+
+pub use export::export_csv;
+pub use reader::HistoryReader;
+pub use segment::{SEGMENT_EVENT_COUNT, get_segment_path, list_segments};
+pub use writer::{HistoryPosition, HistoryWriter};
+
+use sablewire_client::types::{ForwardError, ForwardEvent};
+use sablewire_proto::Scid;
+
+/// Returns the outgoing channel if the switch found it. Per-channel state is kept for no other, because a sender can
+/// name any number of channels that do not exist.
+pub(crate) fn get_known_outgoing_scid(event: &ForwardEvent) -> Option<Scid> {
+    event.outgoing_scid.filter(|_| !matches!(event.refusal, Some(ForwardError::UnknownChannel)))
+}

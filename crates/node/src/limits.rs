@@ -1,0 +1,24 @@
+//! The bounds on connections and queues. docs/operating.md says what happens at each.
+
+use std::time::Duration;
+
+pub use sablewire_client::ndjson::MAX_BODY_BYTES;
+
+pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 128;
+/// The socket reads of one peer that may await the driver. This makes the input queue a round robin over the peers.
+pub const MAX_QUEUED_READ_COUNT: usize = 4;
+/// The messages that may await one connection's socket.
+pub const MAX_OUTBOX_MESSAGE_COUNT: usize = 32_768;
+/// The capacity of the driver's queue of network inputs, and the most that share one commit.
+pub const MAX_INPUT_COUNT: usize = 1024;
+/// The capacity of the driver's queue of API calls, and the most that share one commit.
+pub const MAX_CALL_COUNT: usize = 128;
+
+pub const MAX_API_CONNECTION_COUNT: usize = 512;
+pub const MAX_HEADER_BYTES: usize = 64 << 10;
+/// Applies separately to the TLS handshake, to idleness plus a request's headers, and to its body.
+pub const API_READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// The payments and invoices, over all pipelines, whose result is not yet sent.
+pub const MAX_PIPELINED_ITEM_COUNT: usize = 65_536;
+/// Concurrent exports and backups.
+pub const MAX_DOWNLOAD_COUNT: usize = 4;

@@ -1,0 +1,24 @@
+use crate::{
+    failure::CommandResult,
+    operator::{ForwardFilter, NodeConnection},
+    output::write_stdout,
+};
+
+/// Writes the forwards and their success and upfront fees to stdout as CSV, oldest first.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    filter: ForwardFilter,
+    #[command(flatten)]
+    node: NodeConnection,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    arguments.node.call_api(async |client| {
+        let mut download = client.export_forwards(&arguments.filter.to_query()).await?;
+        while let Some(chunk) = download.read_chunk().await? {
+            write_stdout(&chunk)?;
+        }
+        anyhow::Ok(())
+    })
+}

@@ -1,0 +1,164 @@
+//! Options and columns that the operator commands share.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::Context;
+use sablewire_client::{
+    Client, ClientError,
+    types::{ErrorCode, ForwardQuery, ForwardStatus, PageQuery, TimeRange},
+};
+use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_path};
+use sablewire_proto::{Scid, Timestamp, crypto::Seed};
+
+use crate::{
+    failure::{CommandResult, Failure},
+    output::Column,
+};
+
+pub const CHANNEL_COLUMNS: &[Column] = &[
+    ("SCID", "/scid"),
+    ("PEER", "/peer_alias"),
+    ("STATE", "/state"),
+    ("ACTIVE", "/is_active"),
+    ("CAPACITY_MSAT", "/capacity_msat"),
+    ("LOCAL_MSAT", "/local_balance_msat"),
+    ("REMOTE_MSAT", "/remote_balance_msat"),
+    ("IN_FLIGHT_MSAT", "/in_flight_msat"),
+    ("HTLCS_IN", "/incoming_htlc_count"),
+    ("HTLCS_OUT", "/outgoing_htlc_count"),
+];
+
+#[derive(clap::Args)]
+pub struct ConfigFile {
+    /// The node's configuration file.
+    #[arg(long = "config", short = 'c', value_name = "FILE", env = "SABLEWIRE_CONFIG", default_value = "node.toml")]
+    pub config_path: PathBuf,
+}
+
+impl ConfigFile {
+    pub fn load_with_seed(&self) -> CommandResult<(NodeConfig, Seed)> {
+        let config = NodeConfig::load(&self.config_path).map_err(Failure::InvalidInput)?;
+        let seed = read_seed_file(&config.seed_file).map_err(Failure::InvalidInput)?;
+        Ok((config, seed))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node connection")]
+pub struct NodeConnection {
+    #[command(flatten)]
+    config_file: ConfigFile,
+    /// The API's address, for use without the configuration file.
+    #[arg(long, value_name = "HOST:PORT", env = "SABLEWIRE_API_ADDRESS", requires = "token_file")]
+    api_address: Option<String>,
+    /// A file with an API token [default: admin.token in the data directory].
+    #[arg(long, value_name = "FILE", env = "SABLEWIRE_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+    /// Use TLS, and trust the PEM certificates in this file.
+    #[arg(long, value_name = "FILE", env = "SABLEWIRE_CERTIFICATE_FILE")]
+    certificate_file: Option<PathBuf>,
+}
+
+impl NodeConnection {
+    /// Runs `requests`. An error for which the node blames the request becomes `Failure::InvalidInput`.
+    pub fn call_api<T, E: Into<anyhow::Error>>(
+        &self,
+        requests: impl AsyncFnOnce(Client) -> Result<T, E>,
+    ) -> CommandResult<T> {
+        let client = self.create_client().map_err(Failure::InvalidInput)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(requests(client)).map_err(|error| classify_error(error.into()))
+    }
+
+    fn create_client(&self) -> anyhow::Result<Client> {
+        if let (Some(address), Some(token_file)) = (&self.api_address, &self.token_file) {
+            return build_client(address, token_file, self.certificate_file.as_deref());
+        }
+        let config = NodeConfig::load(&self.config_file.config_path)?;
+        let mut address = config.api.listen_address;
+        if address.ip().is_unspecified() {
+            address = SocketAddr::from((Ipv4Addr::LOCALHOST, address.port()));
+        }
+        let token_file =
+            self.token_file.clone().unwrap_or_else(|| get_token_path(&config.data_directory, Scope::Admin));
+        let certificate_file = self.certificate_file.clone().or(config.api.tls.map(|tls| tls.certificate_file));
+        build_client(&address.to_string(), &token_file, certificate_file.as_deref())
+    }
+}
+
+fn classify_error(error: anyhow::Error) -> Failure {
+    match error.downcast_ref() {
+        Some(ClientError::Api(cause)) if !matches!(cause.code, ErrorCode::Internal | ErrorCode::Unavailable) => {
+            Failure::InvalidInput(error)
+        }
+        _ => Failure::Incomplete(error),
+    }
+}
+
+fn build_client(address: &str, token_file: &Path, certificate_file: Option<&Path>) -> anyhow::Result<Client> {
+    let token = fs::read_to_string(token_file)
+        .with_context(|| format!("cannot read {}, which the node writes when it starts", token_file.display()))?;
+    match certificate_file {
+        Some(path) => Client::with_tls(address, &token, path).with_context(|| path.display().to_string()),
+        None => Ok(Client::new(address, &token)),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PageOptions {
+    /// The index of the first item.
+    #[arg(long)]
+    pub start_index: Option<u64>,
+    /// The most items to print, up to 1000.
+    #[arg(long, default_value_t = PageQuery::default().limit)]
+    pub limit: usize,
+}
+
+#[derive(clap::Args)]
+pub struct TimeOptions {
+    /// Only forwards resolved at or after this Unix time in milliseconds.
+    #[arg(long)]
+    start_ms: Option<Timestamp>,
+    /// Only forwards resolved before this Unix time in milliseconds.
+    #[arg(long)]
+    end_ms: Option<Timestamp>,
+    /// Only forwards resolved in the last HOURS hours.
+    #[arg(long, value_name = "HOURS", conflicts_with = "start_ms")]
+    last_hours: Option<u32>,
+}
+
+impl TimeOptions {
+    pub fn to_range(&self) -> TimeRange {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let recent_start = self.last_hours.map(|hours| Timestamp(now_ms.saturating_sub(u64::from(hours) * 3_600_000)));
+        TimeRange { start_ms: self.start_ms.or(recent_start), end_ms: self.end_ms }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ForwardFilter {
+    /// settled, failed (downstream) or local_failed (refused by this node).
+    #[arg(long, value_parser = |text: &str| serde_json::from_value::<ForwardStatus>(text.into()))]
+    status: Option<ForwardStatus>,
+    /// Only forwards that arrived on this channel.
+    #[arg(long, value_name = "SCID")]
+    incoming_scid: Option<Scid>,
+    /// Only forwards that left, or were meant to leave, on this channel.
+    #[arg(long, value_name = "SCID")]
+    outgoing_scid: Option<Scid>,
+    #[command(flatten)]
+    time: TimeOptions,
+}
+
+impl ForwardFilter {
+    pub fn to_query(&self) -> ForwardQuery {
+        let (&Self { status, incoming_scid, outgoing_scid, .. }, TimeRange { start_ms, end_ms }) =
+            (self, self.time.to_range());
+        ForwardQuery { status, incoming_scid, outgoing_scid, start_ms, end_ms, ..ForwardQuery::default() }
+    }
+}

@@ -1,0 +1,102 @@
+//! Prints API responses as tables for people, or as JSON for scripts.
+
+use std::io::{self, Write};
+
+use sablewire_client::types::Page;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::failure::CommandResult;
+
+/// A heading, and the JSON pointer of its value within a row.
+pub type Column = (&'static str, &'static str);
+
+#[derive(clap::Args)]
+pub struct OutputFormat {
+    /// Print JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl OutputFormat {
+    /// Prints one line for each field that is not null.
+    pub fn print_fields(&self, value: &impl Serialize) -> CommandResult {
+        if self.json {
+            return print_json(value);
+        }
+        let mut rows = Vec::new();
+        collect_fields("", &serde_json::to_value(value)?, &mut rows);
+        Ok(write_stdout(align_columns(&rows).as_bytes())?)
+    }
+
+    pub fn print_table(&self, items: &[impl Serialize], columns: &[Column]) -> CommandResult {
+        if self.json {
+            return print_json(&items);
+        }
+        let mut rows = vec![columns.iter().map(|(heading, _)| (*heading).to_owned()).collect()];
+        for item in items {
+            let item = serde_json::to_value(item)?;
+            let cells = columns.iter().map(|(_, pointer)| format_cell(item.pointer(pointer).unwrap_or(&Value::Null)));
+            rows.push(cells.collect());
+        }
+        Ok(write_stdout(align_columns(&rows).as_bytes())?)
+    }
+
+    pub fn print_row(&self, item: &impl Serialize, columns: &[Column]) -> CommandResult {
+        if self.json { print_json(item) } else { self.print_table(&[item], columns) }
+    }
+
+    pub fn print_page(&self, page: &Page<impl Serialize>, columns: &[Column]) -> CommandResult {
+        if self.json {
+            return print_json(page);
+        }
+        self.print_table(&page.items, columns)?;
+        if let Some(next_index) = page.next_index {
+            eprintln!("The next page starts at --start-index {next_index}");
+        }
+        Ok(())
+    }
+}
+
+pub fn print_json(value: &impl Serialize) -> CommandResult {
+    Ok(write_stdout((serde_json::to_string_pretty(value)? + "\n").as_bytes())?)
+}
+
+/// Exits with status 0 if the reader has closed the pipe, as `head` does.
+pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
+    match io::stdout().write_all(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        result => result,
+    }
+}
+
+fn collect_fields(path: &str, value: &Value, rows: &mut Vec<Vec<String>>) {
+    match value {
+        Value::Null => {}
+        Value::Object(fields) => {
+            fields.iter().for_each(|(name, value)| collect_fields(&format!("{path}.{name}"), value, rows))
+        }
+        _ => rows.push(vec![path.trim_start_matches('.').to_owned(), format_cell(value)]),
+    }
+}
+
+fn format_cell(value: &Value) -> String {
+    match value {
+        Value::Null => "-".to_owned(),
+        // Escapes control and bidirectional formatting characters, so that an alias cannot drive the terminal.
+        Value::String(text) => text.escape_debug().to_string().replace("\\'", "'").replace("\\\"", "\""),
+        Value::Array(values) => values.iter().map(format_cell).collect::<Vec<_>>().join(","),
+        Value::Number(number) if number.is_f64() => format!("{:.1}", number.as_f64().unwrap_or_default()),
+        _ => value.to_string(),
+    }
+}
+
+fn align_columns(rows: &[Vec<String>]) -> String {
+    let get_width = |index: usize| rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..rows.first().map_or(0, Vec::len)).map(get_width).collect();
+    let format_row = |row: &Vec<String>| {
+        let cells: Vec<String> = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        format!("{}\n", cells.join("  ").trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}
