@@ -32,10 +32,12 @@ impl Switch {
         let Some(outgoing) = link.outgoing.get(&key.id).filter(|outgoing| !link.is_unclaimable(outgoing)) else {
             return;
         };
-        let source = outgoing.source;
+        let (source, is_frozen) = (outgoing.source, link.is_frozen());
         self.free_slot(key, true);
         match source {
             Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, preimage),
+            // On a closing channel the payment is settled only once the registration is known to be timely.
+            Source::Payment { .. } if is_frozen => self.register_outgoing_preimage(key, preimage),
             Source::Payment { payment_index } => {
                 self.settle_outgoing(key, preimage);
                 self.settle_payment(payment_index, preimage);
@@ -159,6 +161,9 @@ impl Switch {
         self.cancel_registration(key);
         let Some(incoming) = self.state.replace_incoming(key, None) else { return };
         self.state.totals.incoming_removed_count += 1;
+        if let IncomingState::Owed(_) = incoming.state {
+            self.update_expected_payout(key.scid, |payout| payout + incoming.htlc.amount);
+        }
         match incoming.role {
             Role::Unmatched { .. } => {
                 self.unmatched_htlcs.remove(&key);
@@ -182,6 +187,7 @@ impl Switch {
 
     /// Stages the removal of an outgoing HTLC if its result is final.
     pub(crate) fn schedule_removal(&mut self, key: HtlcKey) {
+        self.request_reconciliation(key.scid);
         let link = self.state.link(key.scid);
         let Some(outgoing) = link.outgoing.get(&key.id) else { return };
         let expiry = outgoing.htlc.lock.expiry;
@@ -198,8 +204,16 @@ impl Switch {
         };
         if link.is_frozen() {
             // On a closing channel only a registration can pay the peer.
-            if let RemovalKind::Settled(preimage) = kind {
-                self.register_outgoing_preimage(key, preimage);
+            let amount = outgoing.htlc.amount;
+            match kind {
+                RemovalKind::Settled(_) if link.is_unclaimable(outgoing) => {
+                    self.state.totals.success_fee_earned_msat += amount
+                }
+                RemovalKind::Settled(preimage) => {
+                    self.register_outgoing_preimage(key, preimage);
+                    self.update_expected_payout(key.scid, |payout| payout - amount);
+                }
+                RemovalKind::Released | RemovalKind::Expired => {}
             }
             self.remove_outgoing(key);
         } else if link.is_active() {
@@ -238,6 +252,7 @@ impl Switch {
 
     /// Does what the state of an incoming HTLC requires next.
     pub(crate) fn resume_incoming(&mut self, key: HtlcKey) {
+        self.request_reconciliation(key.scid);
         let link = self.state.link_mut(key.scid);
         let Some(incoming) = link.incoming.get(&key.id) else { return };
         let (expiry, preimage) = (incoming.htlc.lock.expiry, incoming.preimage());
@@ -249,6 +264,8 @@ impl Switch {
                 self.timers.by_tick.insert((expiry, Deadline::QueryIncoming(key)));
             }
             IncomingState::Fulfilled(_) => self.schedule_registration(key),
+            // The peer may have submitted a settle that never arrived here. The payout will show it.
+            IncomingState::Lapsed(_) if link.info.expected_payout.is_some() => {}
             _ if link.is_frozen() => self.remove_incoming(key),
             IncomingState::Owed(_) => {
                 self.timers

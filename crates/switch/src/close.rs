@@ -179,6 +179,7 @@ impl Switch {
 
     pub(crate) fn force_close(&mut self, scid: Scid, reason: CloseReason) {
         if !self.state.link(scid).is_frozen() {
+            self.sign_final_proof(scid);
             self.state.link_info_mut(scid).close = CloseProgress::Forced(reason);
             self.outbox.push_durable(Output::Alert(Alert::ForceClose { scid, reason }));
             self.freeze_link(scid);
@@ -191,6 +192,7 @@ impl Switch {
         self.end_session(scid);
         self.send_updates(scid);
         self.resume_htlcs(scid);
+        self.request_reconciliation(scid);
     }
 
     pub(crate) fn is_evidence_due(&self, scid: Scid) -> bool {

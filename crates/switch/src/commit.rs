@@ -89,6 +89,7 @@ impl Switch {
             self.send_updates(scid);
             self.send_release(scid);
             self.advance_cooperative_close(scid);
+            self.reconcile_payout(scid);
         }
         self.submit_claims();
 

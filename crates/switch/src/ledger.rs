@@ -230,6 +230,7 @@ impl Switch {
                     is_policy_published: published_policy.is_some(),
                     previous_policy: None,
                     close: CloseProgress::NotStarted,
+                    expected_payout: None,
                     rebuilt_at: None,
                     may_be_stale: false,
                     peak_usage: Default::default(),

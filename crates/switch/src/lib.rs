@@ -23,6 +23,7 @@ mod invoices;
 mod ledger;
 mod link;
 mod payments;
+mod payout;
 mod peer;
 mod reestablish;
 mod registry;

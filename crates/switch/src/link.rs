@@ -44,6 +44,8 @@ pub(crate) struct LinkInfo {
     /// Senders may use the previous fees and expiry delta until the given time.
     pub previous_policy: Option<(ChannelPolicy, Timestamp)>,
     pub close: CloseProgress,
+    /// From a force-close until its payout is reconciled: the share of the channel that the totals account for.
+    pub expected_payout: Option<Msat>,
     pub rebuilt_at: Option<Tick>,
     /// Another channel proved the disk stale, and this one's peer has not been heard since.
     pub may_be_stale: bool,

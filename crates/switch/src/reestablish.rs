@@ -102,7 +102,14 @@ impl Switch {
         let link = self.state.link(message.scid);
         let (current, side) = (&link.channel, link.channel.side);
         let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
-        let has_newer_proof = get_sequence(outgoing) > get_sequence(&current.outgoing);
+        // A backup can hold updates that were never delivered and were replaced after another loss.
+        let shown_header = &outgoing.proof.header.body;
+        let is_superseded = current
+            .unacknowledged_updates()
+            .iter()
+            .map(|update| &update.delta.header.body)
+            .any(|header| header.sequence == shown_header.sequence && header != shown_header);
+        let has_newer_proof = is_superseded || get_sequence(outgoing) > get_sequence(&current.outgoing);
         let has_newer_release = is_release_newer(&incoming.release.body, &current.incoming.release.body);
         let is_loss_proven = has_newer_proof || has_newer_release;
         if !is_loss_proven && message.acknowledged_sequence <= get_sequence(&current.incoming) {

@@ -96,14 +96,16 @@ impl Switch {
             self.unmatched_htlcs.remove(&key);
             return;
         };
-        // On a route that passes this node twice, the partner is the one with the next lower expiry.
+        // On a route that passes this node twice, the partner is the one with the next lower expiry. Without the onion,
+        // that one is known only once no channel hides its HTLCs.
         let same_hash = candidates.range(..(htlc.lock, key)).rev();
         let partner = same_hash
             .take_while(|((lock, _), _)| lock.payment_hash == htlc.lock.payment_hash)
             .filter(|((lock, _), outgoing)| lock.expiry < htlc.lock.expiry && outgoing.amount <= htlc.amount)
             .map(|(candidate, _)| *candidate)
-            .find(|(lock, outgoing_key)| {
-                offer.is_none_or(|offer| (offer.scid, offer.lock) == (outgoing_key.scid, *lock))
+            .find(|(lock, outgoing_key)| match offer {
+                Some(offer) => (offer.scid, offer.lock) == (outgoing_key.scid, *lock),
+                None => !self.has_unconfirmed_links(),
             });
         if let Some(candidate @ (_, outgoing_key)) = partner {
             candidates.remove(&candidate);

@@ -48,6 +48,9 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
             world.schedule_action(time_ms, move |world| world.close_channel(node, scid, is_forced));
         }
     }
+    if kind == ScheduleKind::LongOutages {
+        world.allow_long_outages();
+    }
     if let ScheduleKind::Cheater(cheat) = kind {
         let start_ms = sample_time_ms(world);
         install_cheater(world, node, cheat, start_ms..FAULT_END_MS);

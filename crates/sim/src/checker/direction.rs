@@ -6,7 +6,7 @@ use sablewire_proto::{
     HtlcId, MAX_SLOT_COUNT, Msat, Scid, Side,
     graph::ChannelPolicy,
     onion::{HopPayload, OnionPacket},
-    proof::{Htlc, Proof, ProofHeader},
+    proof::{DirectionEvidence, Htlc, Proof, ProofHeader},
     wire::{RemovalKind, Update},
 };
 use sablewire_scenario::{Channel, NodeIndex};
@@ -51,6 +51,10 @@ pub struct Direction {
     pending_indices: BTreeSet<usize>,
     /// The newest sequence that the payee has stored.
     pub received_sequence: u64,
+    /// The payer's restored disk holds a proof that is not part of this history.
+    pub is_diverged: bool,
+    /// What the ledger has accepted in a force-close.
+    pub submitted_evidence: Vec<DirectionEvidence>,
 }
 
 impl Direction {
@@ -65,6 +69,8 @@ impl Direction {
             htlcs: Vec::new(),
             pending_indices: BTreeSet::new(),
             received_sequence: 0,
+            is_diverged: false,
+            submitted_evidence: Vec::new(),
         }
     }
 

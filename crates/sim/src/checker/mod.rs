@@ -79,6 +79,7 @@ impl Checker {
 
     pub fn record_data_loss(&mut self, node: NodeIndex) {
         self.nodes[node as usize].has_lost_data = true;
+        self.directions.values_mut().for_each(|direction| direction.is_diverged |= direction.payer == node);
     }
 
     fn is_honest(&self, node: NodeIndex) -> bool {

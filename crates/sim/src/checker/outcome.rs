@@ -61,7 +61,11 @@ impl Checker {
             let direction = self.get_direction_mut((scid, side));
             let get_channel =
                 |node| get_switch(world, node).find_channel_state(scid).expect("a drained node is synced");
-            let copies = [&get_channel(direction.payer).outgoing, &get_channel(direction.payee).incoming];
+            let mut copies = direction.submitted_evidence.clone();
+            if copies.is_empty() {
+                copies =
+                    vec![get_channel(direction.payer).outgoing.clone(), get_channel(direction.payee).incoming.clone()];
+            }
             direction.truncate_history(copies.iter().map(|copy| copy.proof.header.body.sequence).fold(0, u64::max));
             for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
                 let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));

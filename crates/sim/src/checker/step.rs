@@ -3,7 +3,7 @@
 use sablewire_proto::{
     Side,
     channel::Channel,
-    ledger::{CloseReason, LedgerRequest, Operation},
+    ledger::{Block, CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
     wire::PeerMessage,
 };
@@ -28,7 +28,7 @@ impl Checker {
         }
         for channel in channels {
             self.record_incoming_state(world, node, channel)?;
-            if self.are_ends_honest(channel.scid) {
+            if self.are_ends_honest(channel.scid) && !self.directions[&(channel.scid, channel.side)].is_diverged {
                 self.check_balances(node, channel)?;
             }
         }
@@ -47,10 +47,17 @@ impl Checker {
         );
         let updates = channel.unacknowledged_updates();
         let known_count = updates.partition_point(|update| direction.contains_header(&update.delta.header.body));
+        // A stale node that must answer a close cannot know that its final proof reuses a sequence.
+        let was_diverged = std::mem::take(&mut self.get_direction_mut(direction_id).is_diverged);
+        let may_diverge = was_diverged || (has_lost_data && self.requested_closes.contains(&channel.scid));
         for update in updates.range(known_count..) {
             let (direction, header) = (self.get_direction_mut(direction_id), update.delta.header.body);
             // A cheater's switch skips a sequence when it adopts a forged proof.
             if !is_honest && header.sequence != direction.get_sequence() + 1 {
+                break;
+            }
+            if may_diverge && header.sequence <= direction.received_sequence {
+                direction.is_diverged = true;
                 break;
             }
             if header.sequence <= direction.get_sequence() {
@@ -99,7 +106,7 @@ impl Checker {
             for (outgoing, successor) in self.find_htlcs(next_onion_id) {
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
-                    may_be_lost || !successor.is_payable(world),
+                    may_be_lost || !self.is_honest(node) || !successor.is_payable(world),
                     "no early upstream failure",
                     "node {node} released HTLC {id} of channel {scid}, but must pay {:?} on channel {}",
                     successor.htlc,
@@ -181,7 +188,7 @@ impl Checker {
     fn check_header_is_stored(&self, header: &ProofHeader) -> CheckResult {
         let direction = &self.directions[&(header.scid, header.payer)];
         ensure!(
-            direction.contains_header(header),
+            direction.is_diverged || direction.contains_header(header),
             "durable before sent",
             "node {} has not stored {header:?}",
             direction.payer
@@ -199,6 +206,16 @@ impl Checker {
             direction.payee
         );
         Ok(())
+    }
+
+    pub fn record_block(&mut self, block: &Block) {
+        for transaction in &block.transactions {
+            let Operation::ForceClose { scid, evidence, .. } = &transaction.operation else { continue };
+            for (side, evidence) in Side::BOTH.into_iter().zip(evidence.iter()) {
+                let direction = self.get_direction_mut((*scid, side));
+                direction.submitted_evidence.push(evidence.clone());
+            }
+        }
     }
 
     /// Checks that a forwarder that suffered no fault has answered each HTLC that expires now.

@@ -49,7 +49,9 @@ impl World {
         };
         ledger.service = LedgerService::new(state, ledger.keyring.clone());
         for record in recovered.records {
-            ledger.service.apply_block(&borsh::from_slice(&record).expect("a stored block decodes"));
+            let block = borsh::from_slice(&record).expect("a stored block decodes");
+            ledger.service.apply_block(&block);
+            self.checker.iter_mut().for_each(|checker| checker.record_block(&block));
         }
         ledger.wal = Some(wal);
         Ok(())
@@ -84,6 +86,7 @@ impl World {
         let Some(block) = service.propose_block() else { return };
         let result = wal.append(&encode(&block)).and_then(|()| {
             service.apply_block(&block);
+            self.checker.iter_mut().for_each(|checker| checker.record_block(&block));
             if wal.should_snapshot() { wal.write_snapshot(&encode(service.state())) } else { Ok(()) }
         });
         if let Err(error) = result {

@@ -1,0 +1,72 @@
+//! Makes a node's reports agree with the payout of a force-closed channel.
+//!
+//! The ledger values each side's last proof, whether or not the other side received it. So this node's last proof must
+//! contain every settle that it has reported, and the peer's may contain settles and upfront fees that it never saw.
+
+use sablewire_proto::{Msat, Scid, ledger::ChannelStatus, wire::RemovalKind};
+
+use crate::{
+    Switch,
+    htlc::{HtlcKey, IncomingState},
+};
+
+impl Switch {
+    /// Signs the settles that are decided, and starts to track the expected payout.
+    pub(crate) fn sign_final_proof(&mut self, scid: Scid) {
+        self.end_session(scid);
+        let link = self.state.link_mut(scid);
+        if !link.info.may_be_stale {
+            let settles = link.outgoing.iter().filter_map(|(id, outgoing)| Some((*id, outgoing.settle_preimage?)));
+            link.staged.removals.extend(settles.map(|(id, preimage)| (id, RemovalKind::Settled(preimage))));
+        }
+        self.send_updates(scid);
+        let channel = &self.state.link(scid).channel;
+        let payout = channel.local_balance() + channel.outgoing.proof.htlcs.iter().map(|htlc| htlc.amount).sum();
+        self.state.link_info_mut(scid).expected_payout = Some(payout);
+    }
+
+    /// Accounts for an HTLC that the ledger will pay. It has no effect on a channel that is not being force-closed.
+    pub(crate) fn update_expected_payout(&mut self, scid: Scid, update: impl FnOnce(Msat) -> Msat) {
+        if let Some(payout) = self.state.link(scid).info.expected_payout {
+            self.state.link_info_mut(scid).expected_payout = Some(update(payout));
+        }
+    }
+
+    pub(crate) fn request_reconciliation(&mut self, scid: Scid) {
+        if self.state.link(scid).is_closed() {
+            self.outbox.request_flush(scid);
+        }
+    }
+
+    /// Once every HTLC of a closed channel is decided, attributes the part of the payout that exceeds the expected
+    /// one: first to the lapsed HTLCs that it covers, largest first, and the rest to upfront fees.
+    pub(crate) fn reconcile_payout(&mut self, scid: Scid) {
+        let link = self.state.link(scid);
+        let (ChannelStatus::Closed { payouts, .. }, Some(expected_payout)) =
+            (link.info.record.status, link.info.expected_payout)
+        else {
+            return;
+        };
+        let mut lapsed_htlcs = Vec::new();
+        for (id, incoming) in &link.incoming {
+            let IncomingState::Lapsed(preimage) = incoming.state else { return };
+            lapsed_htlcs.push((incoming.htlc.amount, HtlcKey { scid, id: *id }, preimage));
+        }
+        if !link.outgoing.values().all(|outgoing| link.is_unclaimable(outgoing)) {
+            return;
+        }
+        // After a data loss, the surplus belongs to the lost history.
+        let payout = if link.info.may_be_stale { expected_payout } else { payouts[link.info.side.index()] };
+        let mut surplus = payout.saturating_sub(expected_payout);
+        self.state.link_info_mut(scid).expected_payout = None;
+        lapsed_htlcs.sort_by_key(|(amount, ..)| std::cmp::Reverse(*amount));
+        for (amount, key, preimage) in lapsed_htlcs {
+            if let Some(remainder) = surplus.checked_sub(amount) {
+                surplus = remainder;
+                self.credit_incoming(key, preimage);
+            }
+            self.remove_incoming(key);
+        }
+        self.state.totals.upfront_fee_earned_msat += surplus;
+    }
+}
