@@ -35,6 +35,10 @@ mod stop;
 mod updatechanpolicy;
 mod verifybackup;
 
+// Simulation.
+mod campaign;
+mod simulate;
+
 use crate::failure::CommandResult;
 
 macro_rules! define_commands {
@@ -60,6 +64,8 @@ define_commands! {
     // Scenarios and audits.
 
     // Simulation.
+    Simulate => simulate,
+    Campaign => campaign,
 
     // Daemons.
     Ledger => ledger,

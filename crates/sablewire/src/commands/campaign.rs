@@ -1,0 +1,63 @@
+//! `sablewire campaign`.
+
+use std::time::Instant;
+
+use indicatif::ProgressBar;
+use sablewire_sim::campaign::{Coverage, get_current_seed, run_schedules};
+
+use crate::failure::{CommandResult, Failure};
+
+/// Run seeded fault schedules in the simulator, on all cores, and check the promises after every step
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The seed of the first schedule
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
+    count: u64,
+    /// Replay only the first schedule, and print every message and fault to standard error
+    #[arg(long, conflicts_with = "count")]
+    trace: bool,
+}
+
+fn format_replay_hint(seed: u64) -> String {
+    format!("replay with `sablewire campaign --seed {seed} --trace`")
+}
+
+pub fn run(Arguments { seed, count, trace }: Arguments) -> CommandResult {
+    let (count, progress) = if trace { (1, ProgressBar::hidden()) } else { (count, ProgressBar::new(count)) };
+    let Some(end_seed) = seed.checked_add(count) else {
+        return Err(Failure::InvalidInput(anyhow::anyhow!("seed {seed} plus count {count} exceeds {}", u64::MAX)));
+    };
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        default_hook(panic);
+        get_current_seed().into_iter().for_each(|seed| eprintln!("{}", format_replay_hint(seed)));
+    }));
+    let (mut coverage, mut violation_count, start_time) = (Coverage::default(), 0, Instant::now());
+    run_schedules(seed..end_seed, trace, |report| {
+        progress.inc(1);
+        coverage += report.coverage;
+        if let Some(violation) = report.violation {
+            violation_count += 1;
+            progress.suspend(|| println!("{:?}: {violation}; {}", report.kind, format_replay_hint(report.seed)));
+        }
+    });
+    progress.finish_and_clear();
+    for (name, value) in [
+        ("schedules", count),
+        ("faults", coverage.fault_count),
+        ("messages", coverage.message_count),
+        ("settled payments", coverage.settled_payment_count),
+        ("failed payments", coverage.failed_payment_count),
+        ("expired HTLCs", coverage.expired_htlc_count),
+        ("registrations", coverage.registration_count),
+        ("closes", coverage.close_count),
+        ("violations", violation_count),
+    ] {
+        println!("{name:<17}{value:>12}");
+    }
+    println!("Finished in {:.1?}.", start_time.elapsed());
+    if violation_count > 0 { Err(Failure::AuditViolation) } else { Ok(()) }
+}
