@@ -15,10 +15,22 @@ pub use report::{Condition, MainFigure, PeriodReport, Report, ResourceReport, Re
 use sablewire_audit::{RunRecords, write_run};
 use sablewire_scenario::{
     FileError, Scenario,
-    files::{json::write_json, write_text},
+    files::{
+        json::{JsonFile, write_json},
+        write_text,
+    },
 };
 pub use statistics::{Group, GroupStatistics, Latency};
 pub use summary::format_comparison;
+
+const REPORT_FILE_NAME: &str = "report.json";
+
+impl Report {
+    /// Reads the report that [`write_output_directory`] wrote.
+    pub fn read(output_directory: &Path) -> Result<Self, FileError> {
+        JsonFile::read(&output_directory.join(REPORT_FILE_NAME))?.parse()
+    }
+}
 
 /// Writes the records into `output_directory`, audits them, and writes `report.json` and `report.html`.
 pub fn write_output_directory(
@@ -28,7 +40,7 @@ pub fn write_output_directory(
 ) -> Result<Report, FileError> {
     write_run(output_directory, scenario, records)?;
     let report = Report::build(scenario, records);
-    write_json(&output_directory.join("report.json"), &report)?;
+    write_json(&output_directory.join(REPORT_FILE_NAME), &report)?;
     let page = html::render_page(&report, scenario, &series::build_charts(scenario, records));
     write_text(&output_directory.join("report.html"), &page)?;
     Ok(report)

@@ -1,6 +1,8 @@
 //! Scenarios: their files, their generators, and what `run` and `simulate` both derive from them.
 
 pub mod files;
+pub mod generate;
+pub mod import;
 mod model;
 mod plan;
 mod topology;

@@ -38,6 +38,11 @@ mod verifybackup;
 // Simulation.
 mod campaign;
 mod simulate;
+// Scenarios and audits.
+mod audit;
+mod compare;
+mod generate;
+mod import;
 
 use crate::failure::CommandResult;
 
@@ -62,6 +67,10 @@ define_commands! {
     // Test networks.
 
     // Scenarios and audits.
+    Generate => generate,
+    Import => import,
+    Audit => audit,
+    Compare => compare,
 
     // Simulation.
     Simulate => simulate,
