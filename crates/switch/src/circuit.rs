@@ -209,10 +209,7 @@ impl Switch {
                 RemovalKind::Settled(_) if link.is_unclaimable(outgoing) => {
                     self.state.totals.success_fee_earned_msat += amount
                 }
-                RemovalKind::Settled(preimage) => {
-                    self.register_outgoing_preimage(key, preimage);
-                    self.update_expected_payout(key.scid, |payout| payout - amount);
-                }
+                RemovalKind::Settled(preimage) => return self.register_outgoing_preimage(key, preimage),
                 RemovalKind::Released | RemovalKind::Expired => {}
             }
             self.remove_outgoing(key);

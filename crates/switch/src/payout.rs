@@ -32,6 +32,14 @@ impl Switch {
         }
     }
 
+    /// Drops an outgoing HTLC of a closing channel whose preimage was registered in time.
+    pub(crate) fn debit_payout(&mut self, key: HtlcKey) {
+        if let Some(outgoing) = self.remove_outgoing(key) {
+            self.update_expected_payout(key.scid, |payout| payout - outgoing.htlc.amount);
+            self.request_reconciliation(key.scid);
+        }
+    }
+
     pub(crate) fn request_reconciliation(&mut self, scid: Scid) {
         if self.state.link(scid).is_closed() {
             self.outbox.request_flush(scid);

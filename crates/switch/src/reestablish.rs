@@ -171,7 +171,7 @@ impl Switch {
         }
 
         for key in self.state.list_outgoing_keys(scid) {
-            if channel.outgoing.proof.find_htlc(key.id).is_none() {
+            if channel.outgoing.proof.find_htlc(key.id) != self.state.get_outgoing(key).map(|outgoing| &outgoing.htlc) {
                 self.forget_outgoing(key);
             }
         }

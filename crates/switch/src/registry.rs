@@ -153,8 +153,9 @@ impl Switch {
         match deadline {
             Deadline::QueryOutgoing(key) => {
                 let outgoing = self.state.get_outgoing(key)?;
+                let link = self.state.link(key.scid);
                 let is_undecided =
-                    outgoing.settle_preimage.is_none() && !self.state.link(key.scid).is_unclaimable(outgoing);
+                    (outgoing.settle_preimage.is_none() || link.is_frozen()) && !link.is_unclaimable(outgoing);
                 is_undecided.then_some((key, outgoing.htlc.lock))
             }
             Deadline::QueryIncoming(key) => {
@@ -226,6 +227,10 @@ impl Switch {
             Some(Source::Payment { payment_index }) => self.settle_payment(payment_index, preimage),
             _ => {}
         }
-        self.settle_outgoing(key, preimage);
+        if self.state.link(key.scid).is_frozen() {
+            self.debit_payout(key);
+        } else {
+            self.settle_outgoing(key, preimage);
+        }
     }
 }

@@ -14,11 +14,11 @@ use sablewire_scenario::{Channel, NodeIndex};
 use super::CheckResult;
 use crate::World;
 
-/// The start of an onion's ephemeral key, which is unique to one hop of one attempt.
+/// An onion's MAC, which is unique to one hop of one attempt.
 pub type OnionId = [u8; 16];
 
 fn get_onion_id(packet: &OnionPacket) -> OnionId {
-    std::array::from_fn(|index| packet.0[index])
+    std::array::from_fn(|index| packet.0[size_of::<sablewire_proto::OnionKey>() + index])
 }
 
 #[derive(Debug)]

@@ -133,6 +133,8 @@ impl World {
         while self.get_checker_mut().violation.is_none() && !self.is_drained() && self.now_ms() < deadline_ms {
             self.run_for(DRAIN_POLL_INTERVAL_MS);
         }
+        // The checker sees only durable state.
+        self.list_nodes().for_each(|node| _ = self.execute_command(node, |_| ()));
         self.run_check(Checker::check_outcome);
         self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
     }

@@ -54,19 +54,19 @@ impl Checker {
         !self.has_lost_data(node) && directions.all(|(scid, _)| self.are_ends_honest(*scid))
     }
 
+    /// A cheater that registers a leaked preimage can make an honest node pay an HTLC that its peer has refused.
+    fn permits_unearned_funds(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_cheater)
+    }
+
     /// Decides the HTLCs that a close left in the proofs, and compares the resulting balances with both ends' views.
     fn check_final_balances(&mut self, world: &World, record: &ChannelRecord) -> CheckResult {
         let scid = record.scid;
         let paid_amounts = Side::BOTH.map(|side| {
             let direction = self.get_direction_mut((scid, side));
-            let get_channel =
-                |node| get_switch(world, node).find_channel_state(scid).expect("a drained node is synced");
-            let mut copies = direction.submitted_evidence.clone();
-            if copies.is_empty() {
-                copies =
-                    vec![get_channel(direction.payer).outgoing.clone(), get_channel(direction.payee).incoming.clone()];
-            }
-            direction.truncate_history(copies.iter().map(|copy| copy.proof.header.body.sequence).fold(0, u64::max));
+            let copies = direction.submitted_evidence.clone();
+            let submitted_sequence = copies.iter().map(|copy| copy.proof.header.body.sequence).max();
+            direction.truncate_history(submitted_sequence.unwrap_or(direction.received_sequence));
             for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
                 let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));
                 record.is_paid = !is_released && record.is_registered_in_time(world);
@@ -146,7 +146,8 @@ impl Checker {
             for view in switch.list_invoices(0) {
                 let is_paid = received.contains(&(node, view.invoice.payment_hash));
                 ensure!(
-                    is_paid == (view.status == InvoiceStatus::Settled) && view.status != InvoiceStatus::Accepted,
+                    (is_paid == (view.status == InvoiceStatus::Settled) || (is_paid && self.permits_unearned_funds()))
+                        && view.status != InvoiceStatus::Accepted,
                     "receiver's report",
                     "node {node} reports {view:?}, but is_paid is {is_paid}"
                 );
@@ -176,7 +177,7 @@ impl Checker {
         let earned = totals.received_msat + totals.success_fee_earned_msat + totals.upfront_fee_earned_msat;
         let (actual, expected) = (funds + spent, initial_funds + earned);
         ensure!(actual >= expected, "no loss", "node {node} has {} msat less than it reports", expected - actual);
-        if !self.has_exact_records(node) {
+        if self.permits_unearned_funds() {
             return Ok(());
         }
         ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);

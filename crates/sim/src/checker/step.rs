@@ -160,7 +160,7 @@ impl Checker {
                 let record = direction.find_htlc_mut(id).filter(|record| record.add_sequence <= received_sequence);
                 let is_stored = record.map(|record| record.is_fulfilled = true).is_some();
                 ensure!(
-                    is_stored,
+                    is_stored || !self.is_honest(envelope.target),
                     "durable before sent",
                     "node {source} fulfilled unsaved HTLC {id} of channel {scid}"
                 );

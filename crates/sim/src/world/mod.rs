@@ -21,7 +21,11 @@ use sablewire_proto::{
 use sablewire_routing::Graph;
 use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
 use sablewire_store::WalOptions;
-use sablewire_switch::{Alert, Switch, api::PaymentView, config::SwitchConfig};
+use sablewire_switch::{
+    Alert, Switch,
+    api::{ForwardError, PaymentView},
+    config::SwitchConfig,
+};
 
 use self::{faults::Host, ledger::LedgerProcess, network::Connection, node::Node, queue::EventQueue};
 use crate::{HashKeyring, checker::Checker};
@@ -78,6 +82,8 @@ pub struct World {
     /// What senders have reported, with the time in ms.
     pub resolved_payments: Vec<(u64, NodeIndex, PaymentView)>,
     pub alerts: Vec<(NodeIndex, Alert)>,
+    /// Recorded only if [`WorldConfig::is_checked`].
+    pub refusals: Vec<(NodeIndex, ForwardError)>,
     pub message_count: u64,
     pub fault_count: u64,
     pub(crate) checker: Option<Box<Checker>>,
@@ -105,6 +111,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             resolved_payments: Vec::new(),
             alerts: Vec::new(),
+            refusals: Vec::new(),
             message_count: 0,
             fault_count: 0,
             checker: config.is_checked.then(|| Box::new(Checker::new(&scenario.topology))),

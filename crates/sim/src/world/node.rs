@@ -201,6 +201,9 @@ impl World {
                 Output::Disconnect { peer, .. } => self.close_connection(node, self.node_indices[&peer]),
                 Output::Ledger(request) => self.send_payload(node, LEDGER, Payload::Request(request), delay_us),
                 Output::PaymentResolved(view) => self.resolved_payments.push((self.now_ms(), node, *view)),
+                Output::Forward(event) if self.config.is_checked => {
+                    self.refusals.extend(event.refusal.map(|refusal| (node, refusal)));
+                }
                 Output::Alert(alert) => {
                     self.run_check(|checker, _| checker.check_alert(node, &alert));
                     self.alerts.push((node, alert));
