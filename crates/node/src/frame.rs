@@ -18,15 +18,19 @@ pub fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Fails with `UnexpectedEof` on a truncated frame and with `InvalidData` on a damaged one.
 pub fn read_frame<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
-    let mut header = [0; HEADER_BYTES];
-    reader.read_exact(&mut header)?;
-    let (length, checksum): (u32, u32) = borsh::from_slice(&header)?;
-    let mut payload = Vec::with_capacity(length.min(1 << 20) as usize);
-    if reader.take(length.into()).read_to_end(&mut payload)? < length as usize {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
+    let (length, checksum): (u32, u32) = borsh::from_slice(&read_bytes(reader, HEADER_BYTES)?)?;
+    let payload = read_bytes(reader, length as usize)?;
     if crc32fast::hash(&payload) != checksum {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch"));
     }
     borsh::from_slice(&payload)
+}
+
+/// Allocates as the data arrives, because a damaged header can give any `length`.
+fn read_bytes(reader: &mut impl Read, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length.min(1 << 20));
+    if reader.take(length as u64).read_to_end(&mut bytes)? < length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(bytes)
 }

@@ -96,7 +96,8 @@ impl Api {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(API_READ_TIMEOUT)
-            .max_buf_size(MAX_HEADER_BYTES)
+            .max_header_size(MAX_HEADER_BYTES)
+            .max_buf_size(2 * MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
         Ok(connection.await?)
     }

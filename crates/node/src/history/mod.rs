@@ -12,7 +12,7 @@ mod writer;
 
 pub use export::export_csv;
 pub use reader::HistoryReader;
-pub use segment::{SEGMENT_EVENT_COUNT, get_segment_path, list_segments};
+pub use segment::{get_segment_path, list_segments};
 pub use writer::{HistoryPosition, HistoryWriter};
 
 use sablewire_client::types::{ForwardError, ForwardEvent};

@@ -13,7 +13,6 @@ use sablewire_proto::{Scid, Timestamp};
 
 use crate::frame::read_frame;
 
-pub const SEGMENT_EVENT_COUNT: usize = 16_384;
 /// Ends with the format version.
 const FILE_SUFFIX: &str = ".forwards1";
 

@@ -10,7 +10,7 @@ use std::{
 use sablewire_client::types::ForwardEvent;
 use sablewire_proto::Timestamp;
 
-use super::segment::{SEGMENT_EVENT_COUNT, Summary, get_segment_path, list_segments, read_header, read_segment};
+use super::segment::{Summary, get_segment_path, list_segments, read_header, read_segment};
 use crate::{config::HistoryConfig, frame::encode_frame};
 
 /// The events that share one `write` call.
@@ -32,6 +32,8 @@ struct OpenSegment {
 }
 
 pub struct HistoryWriter {
+    /// The events after which a new segment starts. A query decodes whole segments.
+    pub segment_event_count: usize,
     directory: PathBuf,
     config: HistoryConfig,
     segment: Option<OpenSegment>,
@@ -45,6 +47,7 @@ impl HistoryWriter {
     pub fn open(directory: &Path, config: HistoryConfig) -> io::Result<Self> {
         crate::files::create_private_directory(directory)?;
         let mut writer = Self {
+            segment_event_count: 16_384,
             directory: directory.to_owned(),
             config,
             segment: None,
@@ -101,7 +104,7 @@ impl HistoryWriter {
     pub fn flush(&mut self) -> io::Result<()> {
         let events = mem::take(&mut self.unwritten_events);
         let Some(first_event) = events.first() else { return Ok(()) };
-        if self.segment.as_ref().is_none_or(|segment| segment.event_count >= SEGMENT_EVENT_COUNT) {
+        if self.segment.as_ref().is_none_or(|segment| segment.event_count >= self.segment_event_count) {
             self.start_segment(first_event.index)?;
             self.apply_retention(first_event.resolved_at_ms)?;
         }

@@ -1,0 +1,115 @@
+//! Malformed and excessive input from peers and API clients.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
+
+use sablewire_node::{Scope, limits::*, seed::read_seed_file};
+use sablewire_proto::{crypto::Keys, wire::MAX_MESSAGE_BYTES};
+use sablewire_transport::{Connection, Transport, TransportError};
+use tokio::time::timeout;
+
+use crate::network::*;
+
+async fn connect_as_peer(keys: Keys, node: &Node, handshake_timeout: Duration) -> Result<Connection, TransportError> {
+    let mut transport = Transport::new(Arc::new(keys), node.config.ledger.network_id, MAX_MESSAGE_BYTES);
+    transport.handshake_timeout = handshake_timeout;
+    let mut connection = transport.connect(node.config.listen_address, node.node_id).await?;
+    if transport.keyring.node_id() < node.node_id {
+        let generation: [u64; 2] = rand::random();
+        connection.writer.send_value(&generation).await?;
+    }
+    Ok(connection)
+}
+
+/// Returns the number of messages that arrived first.
+async fn wait_for_close(mut connection: Connection) -> usize {
+    let mut message_count = 0;
+    while timeout(TIMEOUT, connection.reader.receive()).await.expect("the node closes the connection").is_ok() {
+        message_count += 1;
+    }
+    message_count
+}
+
+fn open_idle_connections(address: SocketAddr, connection_count: usize) -> Vec<TcpStream> {
+    (0..connection_count).map(|_| TcpStream::connect(address).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn malformed_peer_message_drops_only_its_connection() {
+    let mut network = Network::start();
+    let payment_hash = network.start_held_payment(10_000);
+    network.alice.process = None;
+    let read_log = |network: &Network| network.bob.process.as_ref().unwrap().read_log();
+    let log_length = read_log(&network).len();
+    for message in [vec![0xff; 40], vec![1; 40], vec![0; MAX_MESSAGE_BYTES + 1]] {
+        let keys = Keys::from_seed(&read_seed_file(&network.alice.config.seed_file).unwrap());
+        let mut connection = connect_as_peer(keys, &network.bob, TIMEOUT).await.unwrap();
+        connection.reader.receive().await.expect("bob adopts the connection");
+        let _ = connection.writer.send(&message).await;
+        wait_for_close(connection).await;
+    }
+    let stranger = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob, TIMEOUT).await.unwrap();
+    assert_eq!(wait_for_close(stranger).await, 0, "a node without a channel gets no message");
+
+    network.alice.restart();
+    network.settle_held_payment(&payment_hash);
+    let log = &read_log(&network)[log_length..];
+    assert!(log.contains("malformed peer message") && !log.contains(&network.carol.node_id.to_string()), "{log}");
+}
+
+#[tokio::test]
+async fn connection_limits_delay_only_new_inbound_connections() {
+    let mut network = Network::start();
+    let short_timeout = Duration::from_millis(200);
+    let handshakes = open_idle_connections(network.bob.config.listen_address, MAX_INBOUND_HANDSHAKE_COUNT);
+    let result = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob, short_timeout).await;
+    assert!(matches!(result, Err(TransportError::HandshakeTimeout(_))));
+    // Bob dials carol himself.
+    network.carol.restart();
+    network.wait_for_channels();
+    drop(handshakes);
+
+    let mut connections = open_idle_connections(network.bob.config.api.listen_address, MAX_API_CONNECTION_COUNT + 1);
+    let mut waiting_connection = connections.pop().unwrap();
+    waiting_connection.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+    waiting_connection.set_read_timeout(Some(short_timeout)).unwrap();
+    assert!(waiting_connection.read_exact(&mut [0]).is_err());
+    assert_eq!(network.pay(1000)["status"], "settled");
+    connections.pop();
+    waiting_connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+    waiting_connection.read_exact(&mut [0]).unwrap();
+}
+
+#[test]
+fn invalid_requests_get_errors_that_name_the_field() {
+    let network = Network::start();
+    let token = network.alice.read_token(Scope::Admin);
+    let oversized_body = " ".repeat(MAX_BODY_BYTES + 1);
+    let oversized_batch =
+        serde_json::json!({"requests": vec![serde_json::json!({"amount_msat": 1}); 1001]}).to_string();
+    for (method, path, body, expected_status, expected_text) in [
+        ("POST", "/v1/invoices", r#"{"amount_msat": "ten"}"#, 400, r#"amount_msat: invalid type: string \"ten\""#),
+        ("POST", "/v1/invoices", r#"{"amount_msat": 0}"#, 400, "amount_msat 0 is outside"),
+        ("POST", "/v1/invoices", &oversized_body, 413, "exceeds 1048576 bytes"),
+        ("POST", "/v1/invoices/batch", &oversized_batch, 400, "1001 requests exceed"),
+        ("POST", "/v1/payments", r#"{"invoice": "sw1", "fee_limit": 1}"#, 400, "unknown field `fee_limit`"),
+        ("POST", "/v1/payments", r#"{"invoice": "sw1", "fee_limit_msat": -1}"#, 400, "fee_limit_msat: invalid value"),
+        ("POST", "/v1/payments", r#"{"invoice": "sw1"}"#, 400, "invoice is malformed"),
+        ("POST", "/v1/pipeline", &oversized_body, 200, "line length exceeds"),
+        ("POST", "/v1/pipeline", "{\n{\"id\": 5}", 200, r#"{"id":5,"result":{"error""#),
+        ("POST", "/v1/chanpolicy", r#"{"max_htlc_count": 484}"#, 400, "max_htlc_count 484"),
+        ("POST", "/v1/channels/x/close", "", 400, r#"scid \"x\""#),
+        ("POST", "/v1/channels/999/close", "", 404, "scid 999"),
+        ("POST", "/v1/faults/isolation", r#"{"is_isolated": true}"#, 403, "enable_fault_injection"),
+        ("GET", "/v1/forwards?status=lost", "", 400, "status: unknown variant `lost`"),
+        ("GET", "/v1/payments?limit=1001", "", 400, "limit 1001"),
+    ] {
+        let (status, text) = network.alice.send_request(&token, method, path, body);
+        assert!(status == expected_status && text.contains(expected_text), "{method} {path}: {status} {text}");
+    }
+    assert_eq!(network.alice.send_request(&"x".repeat(MAX_HEADER_BYTES), "GET", "/v1/getinfo", "").0, 431);
+}

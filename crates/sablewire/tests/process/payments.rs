@@ -1,0 +1,122 @@
+//! The life of channels and payments through the command line and the API.
+
+use std::process::Command;
+
+use sablewire_client::types::*;
+use sablewire_proto::Msat;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use crate::network::*;
+
+#[test]
+fn opening_paying_and_closing_gives_exact_ledger_balances() {
+    let network = Network::start();
+    let Network { alice, bob, carol, .. } = &network;
+    let invoice = carol.post("/v1/invoices", json!({"amount_msat": 1_000_000, "description": "coffee"}));
+    let request = json!({"invoice": invoice["invoice"], "idempotency_key": "order 1/2"});
+    let payment = alice.post("/v1/payments", request.clone());
+    // The default policy: 1000 msat plus 100 ppm, and 1% of that upfront.
+    assert_eq!(get_payment_cost(&payment), 1_000_000 + 1100 + 11);
+    assert_eq!(alice.post("/v1/payments", request), payment);
+    assert_eq!(alice.run_json_command(&["pay", invoice["invoice"].as_str().unwrap()]), payment);
+    assert_eq!(alice.run_json_command(&["paymentstatus", "order 1/2"]), payment);
+
+    for scid in &network.scids {
+        assert_eq!(bob.run_json_command(&["closechannel", &scid.to_string(), "--wait"])["state"], "closed");
+    }
+    assert_eq!(bob.run_command(&["closedchannels"]).matches("cooperative").count(), 2);
+    let push_msat = CAPACITY_MSAT / 2;
+    for (node, expected_msat) in [
+        (alice, INITIAL_BALANCE_MSAT - push_msat - 1_001_111),
+        (bob, INITIAL_BALANCE_MSAT + 1111),
+        (carol, INITIAL_BALANCE_MSAT + push_msat + 1_000_000),
+    ] {
+        let output = run_command(network.directory.path(), &["ledger", "account", &node.node_id.to_string(), "--json"]);
+        let account: Value = serde_json::from_str(&output).unwrap();
+        assert_eq!(get_integer(&account, "/balance_msat") + get_integer(&account, "/fee_paid_msat"), expected_msat);
+    }
+}
+
+#[tokio::test]
+async fn pipeline_returns_results_as_they_finish_on_worker_threads() {
+    let network = Network::start_with(|node| node.edit_config(|config| config.worker_threads = Some(2)));
+    let sender = network.alice.create_client().open_pipeline().await.unwrap();
+    let receiver = network.carol.create_client().open_pipeline().await.unwrap();
+    let mut requests = vec![InvoiceRequest { amount_msat: Msat(10_000), ..InvoiceRequest::default() }; 11];
+    requests[0].hold = Some(Hold { duration_ms: 90_000, action: HoldAction::Wait });
+    let invoices = receiver.create_invoices(InvoiceBatchRequest { requests, omit_text: true }).await.unwrap();
+    let held_hash = invoices[0].fields.payment_hash;
+
+    let mut payments = JoinSet::new();
+    for invoice in invoices {
+        let request =
+            PaymentRequest { invoice: InvoiceSource::Fields(invoice.fields), options: PaymentOptions::default() };
+        let sender = sender.clone();
+        payments.spawn(async move { sender.pay(request).await.unwrap() });
+    }
+    for _ in 0..10 {
+        assert_eq!(payments.join_next().await.unwrap().unwrap().status, PaymentStatus::Settled);
+    }
+    let invalid_request =
+        PaymentRequest { invoice: InvoiceSource::Text("sw1".into()), options: PaymentOptions::default() };
+    assert!(!sender.pay(invalid_request).await.unwrap_err().may_have_executed());
+    network.carol.run_command(&["cancelinvoice", &held_hash.to_string()]);
+    let held_payment = payments.join_next().await.unwrap().unwrap();
+    assert_eq!((held_payment.payment_hash, held_payment.status), (held_hash, PaymentStatus::Failed));
+
+    let client = network.alice.create_client();
+    let first_page = client.list_payments(0, 7).await.unwrap();
+    let last_page = client.list_payments(first_page.next_index.unwrap(), 7).await.unwrap();
+    assert_eq!((first_page.items.len(), last_page.items.len(), last_page.next_index), (7, 4, None));
+}
+
+#[tokio::test]
+async fn event_stream_resumes_at_its_cursor_and_reports_a_restart_as_a_gap() {
+    let mut network = Network::start();
+    let client = network.alice.create_client();
+    let cursor = client.stream_events(None).await.unwrap().read_event().await.unwrap().cursor;
+    let payments = [network.pay(1000), network.pay(2000)];
+    network.alice.run_command(&["closechannel", &network.scids[0].to_string(), "--wait"]);
+
+    let mut events = client.stream_events(Some(cursor)).await.unwrap();
+    assert_eq!(events.read_event().await.unwrap(), Event { cursor, kind: EventKind::Subscribed {} });
+    for payment in payments {
+        assert_eq!(
+            events.read_event().await.unwrap().kind,
+            EventKind::Payment(serde_json::from_value(payment).unwrap())
+        );
+    }
+    let Event { cursor, kind } = events.read_event().await.unwrap();
+    assert!(matches!(&kind, EventKind::Channel(channel) if channel.state != ChannelState::Open), "{kind:?}");
+
+    network.alice.restart();
+    let mut events = client.stream_events(Some(cursor)).await.unwrap();
+    events.read_event().await.unwrap();
+    assert_eq!(events.read_event().await.unwrap().kind, EventKind::Gap {});
+}
+
+#[test]
+fn link_delay_applies_to_each_message() {
+    let network = Network::start_with(|node| node.edit_config(|config| config.testing.link_delay_ms = 50));
+    let payment = network.pay(1000);
+    assert_eq!(payment["status"], "settled");
+    assert!(get_integer(&payment, "/resolved_at_ms") - get_integer(&payment, "/created_at_ms") >= 4 * 50);
+}
+
+#[test]
+#[ignore = "needs python3; .ci/run includes it"]
+fn python_example_pays_an_invoice() {
+    let network = Network::start();
+    let mut command = Command::new("python3");
+    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/pay.py"));
+    for node in [&network.alice, &network.carol] {
+        command
+            .arg(format!("http://{}", node.config.api.listen_address))
+            .arg(node.config.data_directory.join("admin.token"));
+    }
+    let output = command.arg("25000").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    network.wait_until_drained();
+    assert_eq!(network.carol.get("/v1/getinfo")["totals"]["received_msat"], 25_000);
+}
