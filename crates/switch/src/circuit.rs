@@ -262,7 +262,7 @@ impl Switch {
             }
             IncomingState::Fulfilled(_) => self.schedule_registration(key),
             // The peer may have submitted a settle that never arrived here. The payout will show it.
-            IncomingState::Lapsed(_) if link.info.expected_payout.is_some() => {}
+            _ if link.info.expected_payout.is_some() && incoming.depends_on_settle() => {}
             _ if link.is_frozen() => self.remove_incoming(key),
             IncomingState::Owed(_) => {
                 self.timers

@@ -116,6 +116,15 @@ impl IncomingHtlc {
         matches!(self.state, IncomingState::Pending)
     }
 
+    /// Returns whether the HTLC cannot be claimed, but its payer may know the preimage and settle it. A failed forward
+    /// counts, because a relayed fulfill can be forgotten in a crash.
+    pub fn depends_on_settle(&self) -> bool {
+        matches!(
+            (&self.state, &self.role),
+            (IncomingState::Lapsed(_), _) | (IncomingState::Failed(_), Role::Forward(_))
+        )
+    }
+
     pub fn preimage(&self) -> Option<Preimage> {
         match self.state {
             IncomingState::Fulfilled(preimage) | IncomingState::Lapsed(preimage) | IncomingState::Owed(preimage) => {

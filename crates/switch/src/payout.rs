@@ -5,10 +5,7 @@
 
 use sablewire_proto::{Msat, Scid, ledger::ChannelStatus, wire::RemovalKind};
 
-use crate::{
-    Switch,
-    htlc::{HtlcKey, IncomingState},
-};
+use crate::{Switch, htlc::HtlcKey};
 
 impl Switch {
     /// Signs the settles that are decided, and starts to track the expected payout.
@@ -47,7 +44,7 @@ impl Switch {
     }
 
     /// Once every HTLC of a closed channel is decided, attributes the part of the payout that exceeds the expected
-    /// one: first to the lapsed HTLCs that it covers, largest first, and the rest to upfront fees.
+    /// one: first to the remaining incoming HTLCs that it covers, largest first, and the rest to upfront fees.
     pub(crate) fn reconcile_payout(&mut self, scid: Scid) {
         let link = self.state.link(scid);
         let (ChannelStatus::Closed { payouts, .. }, Some(expected_payout)) =
@@ -55,10 +52,12 @@ impl Switch {
         else {
             return;
         };
-        let mut lapsed_htlcs = Vec::new();
+        let mut candidates = Vec::new();
         for (id, incoming) in &link.incoming {
-            let IncomingState::Lapsed(preimage) = incoming.state else { return };
-            lapsed_htlcs.push((incoming.htlc.amount, HtlcKey { scid, id: *id }, preimage));
+            if !incoming.depends_on_settle() {
+                return;
+            }
+            candidates.push((incoming.htlc.amount, HtlcKey { scid, id: *id }, incoming.preimage()));
         }
         if !link.outgoing.values().all(|outgoing| link.is_unclaimable(outgoing)) {
             return;
@@ -67,11 +66,14 @@ impl Switch {
         let payout = if link.info.may_be_stale { expected_payout } else { payouts[link.info.side.index()] };
         let mut surplus = payout.saturating_sub(expected_payout);
         self.state.link_info_mut(scid).expected_payout = None;
-        lapsed_htlcs.sort_by_key(|(amount, ..)| std::cmp::Reverse(*amount));
-        for (amount, key, preimage) in lapsed_htlcs {
+        candidates.sort_by_key(|(amount, ..)| std::cmp::Reverse(*amount));
+        for (amount, key, preimage) in candidates {
             if let Some(remainder) = surplus.checked_sub(amount) {
                 surplus = remainder;
-                self.credit_incoming(key, preimage);
+                match preimage {
+                    Some(preimage) => self.credit_incoming(key, preimage),
+                    None => self.state.totals.success_fee_earned_msat += amount,
+                }
             }
             self.remove_incoming(key);
         }

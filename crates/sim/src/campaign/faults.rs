@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{LEDGER, World};
 
+const MAX_CLOCK_STEP_MS: u64 = 4000;
 const MAX_CLOCK_OFFSET_MS: i64 = 600_000;
 const MAX_CLOCK_DRIFT_MS_PER_SECOND: i64 = 20;
 
@@ -29,13 +30,16 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
     let node = world.rng.random_range(world.list_nodes());
     if let ScheduleKind::DataLoss | ScheduleKind::DataLossAndCloses = kind {
         for _ in 0..world.rng.random_range(1..=3) {
+            let node = if world.rng.random() { node } else { world.rng.random_range(world.list_nodes()) };
             let times_ms = [sample_time_ms(world), sample_time_ms(world)];
             let action =
                 choose_value(&mut world.rng, &[FaultAction::StaleDisk, FaultAction::StaleDisk, FaultAction::EmptyDisk]);
             world.schedule_action(times_ms[0].min(times_ms[1]), move |world| world.back_up_disk(node));
             world.schedule_action(times_ms[0].max(times_ms[1]), move |world| {
                 let duration_ms = sample_duration_ms(world);
-                world.inject_fault(node, action, duration_ms);
+                if world.can_rebuild_from_peers(node) {
+                    world.inject_fault(node, action, duration_ms);
+                }
             });
         }
     }
@@ -70,7 +74,7 @@ fn inject_random_fault(world: &mut World) {
         let drift = world.rng.random_range(-MAX_CLOCK_DRIFT_MS_PER_SECOND..=MAX_CLOCK_DRIFT_MS_PER_SECOND);
         world.set_clock_skew(host, offset_ms, drift);
     }
-    match world.rng.random_range(0..12) {
+    match world.rng.random_range(0..13) {
         0 => world.inject_fault(host, FaultAction::Kill, duration_ms),
         1 => world.inject_fault(host, FaultAction::PowerLoss, duration_ms),
         2 => world.inject_fault(host, FaultAction::Pause, duration_ms),
@@ -92,6 +96,7 @@ fn inject_random_fault(world: &mut World) {
             let neighbor = choose_value(&mut world.rng, &neighbors);
             world.partition_hosts(host, neighbor, duration_ms);
         }
+        8 if host != LEDGER => world.advance_clock(host, duration_ms.min(MAX_CLOCK_STEP_MS)),
         _ => {
             let boundary_count = world.rng.random_range(0..24);
             world.get_disk(host).set_crash_point(Some(boundary_count));

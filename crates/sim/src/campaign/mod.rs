@@ -40,7 +40,7 @@ pub enum ScheduleKind {
     /// `max_stall_ticks` is shorter than the outages.
     LongOutages,
     Closes,
-    /// One node returns with a stale or empty disk, up to three times.
+    /// Up to three times, a node whose peers have their data returns with a stale or empty disk.
     DataLoss,
     DataLossAndCloses,
     Cheater(Cheat),

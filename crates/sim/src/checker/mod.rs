@@ -24,6 +24,7 @@ use std::{
 
 use sablewire_proto::{HtlcId, Scid, Side, Tick};
 use sablewire_scenario::{NodeIndex, Topology};
+use sablewire_switch::Switch;
 
 use self::direction::{Direction, HtlcRecord, OnionId};
 use crate::World;
@@ -130,13 +131,34 @@ impl World {
     /// Runs until the network is drained and verifies the final accounting. Returns the run's first violation.
     pub fn drain_and_verify(&mut self, timeout_ms: u64) -> CheckResult {
         let deadline_ms = self.now_ms() + timeout_ms;
-        while self.get_checker_mut().violation.is_none() && !self.is_drained() && self.now_ms() < deadline_ms {
+        while self.get_checker_mut().violation.is_none() && !self.commit_if_drained() && self.now_ms() < deadline_ms {
             self.run_for(DRAIN_POLL_INTERVAL_MS);
         }
-        // The checker sees only durable state.
-        self.list_nodes().for_each(|node| _ = self.execute_command(node, |_| ()));
+
         self.run_check(Checker::check_outcome);
         self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
+    }
+
+    /// Makes a drained network's state durable, since the checker sees nothing else. Returns whether it is drained.
+    fn commit_if_drained(&mut self) -> bool {
+        self.is_drained()
+            && self.list_nodes().all(|node| self.execute_command(node, |_| ()).is_some())
+            && self.is_drained()
+    }
+
+    /// Returns whether the peers of `node` have caught up after their own data loss, so that they can rebuild it.
+    pub(crate) fn can_rebuild_from_peers(&mut self, node: NodeIndex) -> bool {
+        self.get_checker_mut().nodes[node as usize].outgoing_directions.clone().into_iter().all(|id| {
+            let checker = self.get_checker_mut();
+            let Direction { scid, payee, received_sequence, .. } = checker.directions[&id];
+            let has_caught_up = |switch: &mut Switch| {
+                switch.find_channel(scid).is_some_and(|view| view.is_active)
+                    && switch
+                        .find_channel_state(scid)
+                        .is_some_and(|channel| channel.incoming.proof.header.body.sequence >= received_sequence)
+            };
+            !checker.has_lost_data(payee) || self.execute_command(payee, has_caught_up) == Some(true)
+        })
     }
 
     /// Runs `check` unless checking is off or has already failed.

@@ -1,6 +1,6 @@
 //! The checks after the drain: payouts, the result of each circuit, and each node's accounting.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sablewire_proto::{Msat, PaymentHash, Side, ledger::ChannelRecord};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
@@ -11,6 +11,13 @@ use sablewire_switch::{
 
 use super::{CheckResult, Checker, Direction, HtlcRecord};
 use crate::World;
+
+#[derive(Debug, Default, PartialEq)]
+struct PaymentSums {
+    attempt_count: u32,
+    upfront_fee: Msat,
+    paid_amount: Msat,
+}
 
 fn get_switch(world: &World, node: NodeIndex) -> &Switch {
     world.find_switch(node).expect("every node runs after the drain")
@@ -116,15 +123,17 @@ impl Checker {
     /// Compares what senders and receivers report with the HTLCs of their first and last hops.
     fn check_reported_results(&self, world: &World) -> CheckResult {
         let forwarded_onions: BTreeSet<_> = self.list_htlcs().filter_map(|(_, record)| record.next_onion_id).collect();
-        // The attempt count, the upfront fees and the paid amount.
-        let mut sent = foldhash::HashMap::<(NodeIndex, PaymentHash), [u64; 3]>::default();
+        let mut sent = foldhash::HashMap::<(NodeIndex, PaymentHash), PaymentSums>::default();
         let mut received = BTreeSet::new();
         for (direction, record) in self.list_htlcs() {
             let payment_hash = record.htlc.lock.payment_hash;
             if !forwarded_onions.contains(&record.onion_id) {
                 let sums = sent.entry((direction.payer, payment_hash)).or_default();
-                let paid_amount = if record.is_paid { record.htlc.amount.0 } else { 0 };
-                *sums = [sums[0] + 1, sums[1] + record.upfront_fee.0, sums[2] + paid_amount];
+                sums.attempt_count += 1;
+                sums.upfront_fee += record.upfront_fee;
+                if record.is_paid {
+                    sums.paid_amount += record.htlc.amount;
+                }
             }
             if record.next_onion_id.is_none() && record.is_paid {
                 received.insert((direction.payee, payment_hash));
@@ -132,15 +141,23 @@ impl Checker {
         }
         for node in world.list_nodes().filter(|node| self.has_exact_records(*node)) {
             let switch = get_switch(world, node);
+            let mut reported = BTreeMap::<PaymentHash, PaymentSums>::new();
             for view in switch.list_payments(0) {
-                let paid_amount = if view.status == PaymentStatus::Settled { view.amount_msat } else { Msat::ZERO };
-                let actual =
-                    [view.attempt_count.into(), view.upfront_fee_msat.0, (paid_amount + view.success_fee_msat).0];
-                let expected = sent.get(&(node, view.payment_hash)).copied().unwrap_or_default();
+                ensure!(view.status != PaymentStatus::Pending, "sender's report", "node {node} reports {view:?}");
+                let sums = reported.entry(view.payment_hash).or_default();
+                sums.attempt_count += view.attempt_count;
+                sums.upfront_fee += view.upfront_fee_msat;
+                sums.paid_amount += view.success_fee_msat;
+                if view.status == PaymentStatus::Settled {
+                    sums.paid_amount += view.amount_msat;
+                }
+            }
+            for (payment_hash, actual) in reported {
+                let expected = sent.remove(&(node, payment_hash)).unwrap_or_default();
                 ensure!(
-                    actual == expected && view.status != PaymentStatus::Pending,
+                    actual == expected,
                     "sender's report",
-                    "node {node} reports {view:?}, but its attempt count, upfront fees and paid amount are {expected:?}"
+                    "node {node} reports {actual:?} for {payment_hash:?}, expected {expected:?}"
                 );
             }
             for view in switch.list_invoices(0) {

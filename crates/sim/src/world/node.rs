@@ -71,6 +71,15 @@ impl World {
         };
     }
 
+    /// Steps the clock of a running node forward.
+    pub fn advance_clock(&mut self, node: NodeIndex, step_ms: u64) {
+        self.trace_event(format_args!("clock step of {node} by {step_ms} ms"));
+        self.fault_count += 1;
+        if let Some(process) = &mut self.nodes[node as usize].process {
+            process.clock.origin_ms += step_ms;
+        }
+    }
+
     pub(super) fn recover_node(&mut self, index: NodeIndex) -> Result<(), StoreError> {
         let node = &mut self.nodes[index as usize];
         if node.process.is_some() {
