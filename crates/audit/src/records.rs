@@ -51,7 +51,7 @@ pub struct RunInfo {
 }
 
 /// What a row's sender reported.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentResult {
     pub status: PaymentStatus,
     pub attempt_count: u32,
@@ -189,7 +189,7 @@ impl LedgerRecord {
 
 /// Measurements during the run: at time 0, at the end of each phase, after the drain, and about once a second in
 /// between. A node that does not answer is left out.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Samples {
     /// Of `Scenario::list_target_nodes`.
     pub revenue: Vec<RevenueSample>,
@@ -219,7 +219,7 @@ impl Samples {
 }
 
 /// A node's lifetime earnings at `time_ms`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevenueSample {
     pub time_ms: u64,
     pub node: NodeIndex,
@@ -227,7 +227,7 @@ pub struct RevenueSample {
     pub upfront_fee_earned_msat: Msat,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotSample {
     pub time_ms: u64,
     pub scid: Scid,
@@ -236,7 +236,7 @@ pub struct SlotSample {
 }
 
 /// CPU times are cumulative from any fixed origin, and include processes that have exited.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResourceSample {
     pub time_ms: u64,
     pub node_cpu_ms: u64,

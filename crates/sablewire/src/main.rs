@@ -19,7 +19,8 @@ struct CommandLine {
 
 // No async runtime exists here: each command builds the one that it needs, and a small node starts no thread.
 fn main() -> ExitCode {
-    match CommandLine::parse().command.run() {
+    let binding = sablewire_testnet::bind_to_supervisor().map_err(Into::into);
+    match binding.and_then(|()| CommandLine::parse().command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),
     }

@@ -1,1 +1,49 @@
+//! Test networks of real processes: the launcher, the load generator, fault injection, and the experiments on top.
+//!
+//! [`Run`] plays a scenario, and [`cluster`] keeps a network up for a person or a client. Both start daemons by
+//! running the current executable, whose `main` must call [`bind_to_supervisor`]. docs/testnet.md is the manual.
 
+mod clock;
+pub mod cluster;
+mod deployment;
+mod directory;
+mod drain;
+mod faults;
+mod layout;
+mod load;
+mod loopback;
+mod network;
+mod options;
+mod progress;
+mod provision;
+mod proxy;
+mod records;
+mod run;
+mod runtime;
+mod sampling;
+mod sizing;
+mod supervisor;
+mod usage;
+
+pub use deployment::{Deployment, Manifest};
+pub use options::NetworkOptions;
+pub use records::{HostRecords, RunOutput, merge_hosts};
+pub use run::Run;
+pub use runtime::run_until_interrupted;
+pub use supervisor::bind_to_supervisor;
+
+/// The `?` operator converts any error into `Incomplete`.
+#[derive(Debug)]
+pub enum TestnetError {
+    /// No process was started.
+    InvalidInput(anyhow::Error),
+    Incomplete(anyhow::Error),
+    /// The launcher received SIGINT or SIGTERM.
+    Interrupted,
+}
+
+impl<E: Into<anyhow::Error>> From<E> for TestnetError {
+    fn from(error: E) -> Self {
+        Self::Incomplete(error.into())
+    }
+}

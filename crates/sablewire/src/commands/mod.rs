@@ -43,6 +43,10 @@ mod audit;
 mod compare;
 mod generate;
 mod import;
+// Test networks.
+mod cluster;
+mod merge;
+mod run;
 
 use crate::failure::CommandResult;
 
@@ -65,6 +69,9 @@ macro_rules! define_commands {
 
 define_commands! {
     // Test networks.
+    Run => run,
+    Merge => merge,
+    Cluster => cluster,
 
     // Scenarios and audits.
     Generate => generate,

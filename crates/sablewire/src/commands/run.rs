@@ -1,0 +1,57 @@
+//! `sablewire run`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::anyhow;
+use sablewire_scenario::Scenario;
+use sablewire_testnet::{Deployment, Manifest, NetworkOptions, Run, RunOutput, TestnetError, run_until_interrupted};
+
+use crate::failure::{CommandResult, Failure};
+
+/// Plays a scenario on a network of real processes, then audits it.
+#[derive(clap::Args)]
+pub struct Arguments {
+    scenario_directory: PathBuf,
+    /// Receives the records, the reports, and each daemon's files under network/.
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    options: NetworkOptions,
+    /// How long to wait for pending payments after the last phase [default: the protocol's longest resolution time].
+    #[arg(long, value_name = "MS")]
+    drain_timeout_ms: Option<u32>,
+    /// Runs only one host's share of a deployment on several machines.
+    #[arg(long, value_name = "FILE", requires = "host")]
+    manifest: Option<PathBuf>,
+    /// This machine's name in the manifest.
+    #[arg(long, value_name = "NAME", requires = "manifest")]
+    host: Option<String>,
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    let scenario = Scenario::read(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
+    let mut run = Run::new(scenario, arguments.options, arguments.output_directory);
+    run.drain_timeout = arguments.drain_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
+    let Some((manifest_path, host_name)) = arguments.manifest.zip(arguments.host) else {
+        return print_output(&run_launcher(run.execute())?);
+    };
+    let manifest = Manifest::read(&manifest_path).map_err(Failure::InvalidInput)?;
+    let host_index = manifest.find_host(&host_name).map_err(Failure::InvalidInput)?;
+    run_launcher(run.execute_host(Some(&Deployment { manifest, host_index })))?.write(&run.output_directory)?;
+    println!("Wrote {}/host.json. Combine all hosts with `sablewire merge`.", run.output_directory.display());
+    Ok(())
+}
+
+pub(super) fn run_launcher<T>(work: impl Future<Output = Result<T, TestnetError>>) -> CommandResult<T> {
+    run_until_interrupted(work).map_err(|error| match error {
+        TestnetError::InvalidInput(error) => Failure::InvalidInput(error),
+        TestnetError::Incomplete(error) => Failure::Incomplete(error),
+        TestnetError::Interrupted => Failure::Incomplete(anyhow!("interrupted; all processes were stopped")),
+    })
+}
+
+pub(super) fn print_output(output: &RunOutput) -> CommandResult {
+    println!("{}", output.report.format_summary());
+    println!("The audit and the reports took {:.1?}: {}", output.audit_time, output.report_path.display());
+    if output.report.audit.has_violation() { Err(Failure::AuditViolation) } else { Ok(()) }
+}

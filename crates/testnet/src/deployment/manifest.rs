@@ -1,0 +1,196 @@
+//! The file that assigns nodes and ledger replicas to hosts.
+
+use std::{
+    collections::HashSet,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::Path,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sablewire_scenario::{AliasIndex, Topology, files::read_text};
+use serde::Deserialize;
+
+use crate::{
+    layout::{Endpoint, Layout, Location},
+    loopback::LoopbackBlock,
+};
+
+const MAX_HOST_COUNT: usize = 1000;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    #[serde(rename = "host")]
+    pub(crate) hosts: Vec<Host>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Host {
+    pub name: String,
+    /// The IP address or DNS name that other hosts dial. The default is `name`.
+    address: Option<String>,
+    /// The launcher's port. Each replica takes the next two, and each node the next one.
+    #[serde(default = "get_default_first_port")]
+    first_port: u16,
+    #[serde(default)]
+    ledger_replicas: u8,
+    /// The aliases of nodes that must run on this host.
+    #[serde(default)]
+    nodes: Vec<String>,
+    /// This host's relative share of the other nodes, by channel count.
+    #[serde(default = "get_default_weight")]
+    weight: u32,
+}
+
+fn get_default_first_port() -> u16 {
+    10_000
+}
+
+fn get_default_weight() -> u32 {
+    1
+}
+
+impl Host {
+    pub fn get_endpoint(&self, port_offset: usize) -> Result<Endpoint> {
+        let (name, first_port) = (&self.name, self.first_port);
+        let port = u16::try_from(usize::from(first_port) + port_offset)
+            .map_err(|_| anyhow!("host {name:?}: first_port {first_port} leaves too few ports below 65536"))?;
+        let address = self.address.as_ref().unwrap_or(name);
+        Ok(match address.parse::<IpAddr>() {
+            Ok(ip_address) => SocketAddr::new(ip_address, port).into(),
+            Err(_) => {
+                Endpoint { listen_address: (Ipv4Addr::UNSPECIFIED, port).into(), address: format!("{address}:{port}") }
+            }
+        })
+    }
+}
+
+impl Manifest {
+    pub fn read(path: &Path) -> Result<Self> {
+        Self::parse(&read_text(path)?).with_context(|| path.display().to_string())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let mut manifest: Self = toml::from_str(text)?;
+        let host_count = manifest.hosts.len();
+        ensure!((1..=MAX_HOST_COUNT).contains(&host_count), "found {host_count} hosts, expected 1 to {MAX_HOST_COUNT}");
+        let mut names = HashSet::new();
+        for Host { name, first_port, .. } in &manifest.hosts {
+            ensure!(names.insert(name), "host name {name:?} is repeated");
+            ensure!(*first_port != 0, "host {name:?}: first_port is 0");
+        }
+        if manifest.count_replicas() == 0 {
+            manifest.hosts[0].ledger_replicas = 1;
+        }
+        Ok(manifest)
+    }
+
+    pub fn find_host(&self, name: &str) -> Result<usize> {
+        self.hosts
+            .iter()
+            .position(|host| host.name == name)
+            .with_context(|| format!("the manifest has no host {name:?}"))
+    }
+
+    pub(crate) fn count_replicas(&self) -> usize {
+        self.hosts.iter().map(|host| usize::from(host.ledger_replicas)).sum()
+    }
+
+    /// Returns each node's host index. Every host computes the same assignment.
+    fn assign_nodes(&self, topology: &Topology) -> Result<Vec<usize>> {
+        let mut degrees = vec![0_u64; topology.node_count()];
+        for node in topology.channels.iter().flat_map(|channel| channel.nodes) {
+            degrees[node as usize] += 1;
+        }
+        let (mut assignment, mut loads) = (vec![None; degrees.len()], vec![0; self.hosts.len()]);
+        let aliases = AliasIndex::new(topology);
+        for (host_index, Host { name, nodes, .. }) in self.hosts.iter().enumerate() {
+            for alias in nodes {
+                let node =
+                    aliases.find_node(alias).map_err(|reason| anyhow!("host {name:?}: node {alias:?}: {reason}"))?;
+                ensure!(assignment[node as usize].replace(host_index).is_none(), "node {alias:?} is assigned twice");
+                loads[host_index] += degrees[node as usize];
+            }
+        }
+        let mut unassigned_nodes: Vec<_> = (0..degrees.len()).filter(|&node| assignment[node].is_none()).collect();
+        unassigned_nodes.sort_by_key(|&node| std::cmp::Reverse(degrees[node]));
+        for node in unassigned_nodes {
+            let host_index = (0..self.hosts.len())
+                .filter(|&index| self.hosts[index].weight > 0)
+                .min_by_key(|&index| ((loads[index] + degrees[node]) << 32) / u64::from(self.hosts[index].weight))
+                .with_context(|| format!("node {:?} has no host, because every weight is 0", topology.aliases[node]))?;
+            loads[host_index] += degrees[node];
+            assignment[node] = Some(host_index);
+        }
+        Ok(assignment.into_iter().flatten().collect())
+    }
+
+    /// Each node's API stays on loopback, because only the launcher of the same host uses it.
+    pub(crate) fn build_layout(&self, topology: &Topology, local_host_index: usize) -> Result<Layout> {
+        let mut port_offsets = vec![0; self.hosts.len()];
+        let mut allocate_endpoint = |host_index: usize| {
+            port_offsets[host_index] += 1;
+            self.hosts[host_index].get_endpoint(port_offsets[host_index])
+        };
+        let (mut replicas, mut nodes) = (Vec::new(), Vec::new());
+        for (host_index, host) in self.hosts.iter().enumerate() {
+            for _ in 0..host.ledger_replicas {
+                let (public, internal) = (allocate_endpoint(host_index)?, allocate_endpoint(host_index)?);
+                replicas.push(Location { host_index, public, internal });
+            }
+        }
+        let block = LoopbackBlock::reserve(topology.node_count())?;
+        for (node, host_index) in self.assign_nodes(topology)?.into_iter().enumerate() {
+            let internal = block.get_address(node).into();
+            nodes.push(Location { host_index, public: allocate_endpoint(host_index)?, internal });
+        }
+        Ok(Layout { host_index: local_host_index, nodes, replicas, _loopback_block: block })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_proto::{Msat, Scid};
+    use sablewire_scenario::Channel;
+
+    use super::*;
+
+    fn build_ring_layout(manifest_text: &str) -> Result<Layout> {
+        let create_channel = |node: u32| Channel {
+            scid: Scid(node.into()),
+            capacity_msat: Msat(1),
+            nodes: [node, (node + 1) % 9],
+            policies: Default::default(),
+        };
+        let aliases = (0..9).map(|node| format!("n{node}")).collect();
+        Manifest::parse(manifest_text)?
+            .build_layout(&Topology { aliases, channels: (0..9).map(create_channel).collect() }, 0)
+    }
+
+    #[test]
+    fn layout_follows_assignments_and_weights() {
+        let layout =
+            build_ring_layout("host = [{name='a', weight=0, nodes=['n4']}, {name='b'}, {name='c', weight=3}]").unwrap();
+        let count_nodes = |host_index| layout.nodes.iter().filter(|node| node.host_index == host_index).count();
+        assert_eq!([0, 1, 2].map(count_nodes), [1, 2, 6]);
+        assert_eq!(layout.replicas[0].public.address, "a:10001");
+        assert_eq!(layout.nodes[4].public.address, "a:10003");
+    }
+
+    #[test]
+    fn invalid_manifest_names_the_cause() {
+        for (text, expected_message) in [
+            ("host = []", "found 0 hosts"),
+            ("host = [{name='a'}, {name='a'}]", "\"a\" is repeated"),
+            ("host = [{name='a', port=1}]", "unknown field `port`"),
+            ("host = [{name='a', nodes=['x']}]", "node \"x\""),
+            ("host = [{name='a', nodes=['n1', 'n1']}]", "assigned twice"),
+            ("host = [{name='a', weight=0}]", "every weight is 0"),
+            ("host = [{name='a', first_port=65530}]", "first_port 65530"),
+        ] {
+            let message = format!("{:#}", build_ring_layout(text).err().expect(text));
+            assert!(message.contains(expected_message), "{text}: {message}");
+        }
+    }
+}

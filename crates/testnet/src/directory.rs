@@ -1,0 +1,137 @@
+//! The directory that holds the configuration, data and log of every daemon.
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use sablewire_scenario::NodeIndex;
+
+const DIRECTORY_NAME: &str = "network";
+/// Holds the launcher's process id. Its presence shows that a launcher created the directory.
+const LOCK_FILE_NAME: &str = "launcher.lock";
+
+/// `network/` in an output directory, locked for as long as this value exists.
+pub struct NetworkDirectory {
+    pub path: PathBuf,
+    _lock_file: File,
+}
+
+impl NetworkDirectory {
+    /// Creates the directory, or empties the one that an earlier network left.
+    pub fn create(output_directory: &Path) -> Result<Self> {
+        let path = std::path::absolute(output_directory.join(DIRECTORY_NAME))?;
+        Self::lock_and_clear(path.clone()).with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn lock_and_clear(path: PathBuf) -> Result<Self> {
+        let lock_path = path.join(LOCK_FILE_NAME);
+        fs::create_dir_all(&path)?;
+        ensure!(lock_path.exists() || fs::read_dir(&path)?.next().is_none(), "it holds files of another program");
+        let mut lock_file = File::options().create(true).append(true).open(&lock_path)?;
+        if !try_lock(&lock_file)? {
+            bail!("a running network (process {}) uses it", fs::read_to_string(&lock_path)?);
+        }
+        lock_file.set_len(0)?;
+        write!(lock_file, "{}", std::process::id())?;
+        for entry in fs::read_dir(&path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                fs::remove_dir_all(entry.path())?;
+            } else if entry.path() != lock_path {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(Self { path, _lock_file: lock_file })
+    }
+
+    pub fn get_path(output_directory: &Path) -> PathBuf {
+        output_directory.join(DIRECTORY_NAME)
+    }
+
+    /// Returns the id of the process that holds the lock.
+    pub fn find_launcher(output_directory: &Path) -> Result<Option<i32>> {
+        let lock_path = Self::get_path(output_directory).join(LOCK_FILE_NAME);
+        if !lock_path.exists() || try_lock(&File::open(&lock_path)?)? {
+            return Ok(None);
+        }
+        let pid = fs::read_to_string(&lock_path)?.parse();
+        Ok(Some(pid.with_context(|| format!("{} holds no process id", lock_path.display()))?))
+    }
+
+    /// An alias is untrusted text, so only a plain one becomes a file name.
+    pub fn get_node_path(&self, node: NodeIndex, alias: &str) -> PathBuf {
+        let is_plain =
+            !alias.is_empty() && alias.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        self.path.join("nodes").join(if is_plain { alias.to_owned() } else { format!("node.{node}") })
+    }
+
+    pub fn get_replica_path(&self, replica_index: usize) -> PathBuf {
+        self.path.join(format!("ledger-{replica_index}"))
+    }
+}
+
+fn try_lock(file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// Creates `directory` with mode 0700 if it is missing, and a new file in it with mode 0600.
+pub fn write_private_file(directory: &Path, name: &Path, content: &str) -> Result<()> {
+    let path = directory.join(name);
+    (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+        .and_then(|()| File::options().write(true).create_new(true).mode(0o600).open(&path))
+        .and_then(|mut file| file.write_all(content.as_bytes()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    DirBuilder::new().mode(0o700).create(destination)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &destination.join(entry.file_name()))?;
+        } else {
+            fs::copy(entry.path(), destination.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn create_clears_only_a_directory_of_a_stopped_network() {
+        let output_directory = tempfile::tempdir().unwrap();
+        let directory = NetworkDirectory::create(output_directory.path()).unwrap();
+        let file_path = directory.path.join("file");
+        fs::write(&file_path, "").unwrap();
+        assert!(NetworkDirectory::create(output_directory.path()).is_err());
+        assert!(file_path.exists());
+
+        drop(directory);
+        drop(NetworkDirectory::create(output_directory.path()).unwrap());
+        assert!(!file_path.exists());
+
+        fs::rename(file_path.with_file_name(LOCK_FILE_NAME), &file_path).unwrap();
+        assert!(NetworkDirectory::create(output_directory.path()).is_err());
+        assert!(file_path.exists());
+    }
+
+    #[test]
+    fn get_node_path_stays_inside_the_directory() {
+        let output_directory = tempfile::tempdir().unwrap();
+        let directory = NetworkDirectory::create(output_directory.path()).unwrap();
+        for (alias, expected_name) in [("hub-1", "hub-1"), ("../x", "node.3"), ("/x", "node.3"), ("", "node.3")] {
+            assert_eq!(directory.get_node_path(3, alias), directory.path.join("nodes").join(expected_name));
+        }
+    }
+}

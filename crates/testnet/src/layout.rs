@@ -1,0 +1,56 @@
+//! Where each daemon runs and listens.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+
+use crate::loopback::LoopbackBlock;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    pub listen_address: SocketAddr,
+    /// The `host:port` that others dial.
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub host_index: usize,
+    /// A node's endpoint for peers, or a replica's endpoint for nodes.
+    pub public: Endpoint,
+    /// A node's API, or a replica's endpoint for other replicas.
+    pub internal: Endpoint,
+}
+
+pub struct Layout {
+    /// The host on which this launcher runs.
+    pub host_index: usize,
+    pub nodes: Vec<Location>,
+    pub replicas: Vec<Location>,
+    pub _loopback_block: LoopbackBlock,
+}
+
+impl From<SocketAddr> for Endpoint {
+    fn from(listen_address: SocketAddr) -> Self {
+        Self { listen_address, address: listen_address.to_string() }
+    }
+}
+
+impl Layout {
+    /// Puts every daemon on a private loopback address of this machine.
+    pub fn reserve_loopback(node_count: usize, replica_count: usize) -> Result<Self> {
+        let block = LoopbackBlock::reserve(node_count + replica_count)?;
+        let locate_daemon = |daemon_index| {
+            let address = block.get_address(daemon_index);
+            let internal = SocketAddr::new(address.ip(), address.port() + 1).into();
+            Location { host_index: 0, public: address.into(), internal }
+        };
+        let nodes = (0..node_count).map(locate_daemon).collect();
+        let replicas = (node_count..node_count + replica_count).map(locate_daemon).collect();
+        Ok(Self { host_index: 0, nodes, replicas, _loopback_block: block })
+    }
+
+    pub fn is_local(&self, location: &Location) -> bool {
+        location.host_index == self.host_index
+    }
+}

@@ -1,0 +1,142 @@
+//! Invoices, created shortly before their rows and in batches, so that many share one durable write.
+
+use std::sync::Arc;
+
+use sablewire_client::{
+    ClientError,
+    types::{ErrorCode, InvoiceBatchRequest},
+};
+use sablewire_proto::invoice::Invoice;
+use sablewire_scenario::{NodeIndex, Scenario};
+use tokio::sync::OnceCell;
+
+use super::LoadGenerator;
+use crate::network::LocalNode;
+
+/// How long before its first row a batch is requested.
+const LEAD_TIME_MS: u64 = 1000;
+/// The range of `time_ms` in one batch.
+const BATCH_WINDOW_MS: u64 = 4000;
+/// A larger batch would delay the receiver's forwarding noticeably.
+const MAX_BATCH_LENGTH: usize = 128;
+/// Coprime to `BATCH_WINDOW_MS`, so that the receivers' windows start at different times.
+const WINDOW_STAGGER_MS: u64 = 1543;
+pub const RECEIVER_DOWN_REASON: &str = "receiver_down";
+
+/// The invoices in the order of their rows, or the rows' `failure_reason`.
+pub type InvoiceResult = Result<Vec<Invoice>, String>;
+
+pub struct InvoiceBatch {
+    pub receiver: NodeIndex,
+    pub request_time_ms: u64,
+    pub row_indices: Vec<usize>,
+    /// With the receiver's disk generation from before the request.
+    response: OnceCell<(u32, InvoiceResult)>,
+}
+
+/// Groups `row_indices`, which are in the order of time, by receiver. The batches are in the order of request.
+pub fn plan_batches(scenario: &Scenario, row_indices: impl Iterator<Item = usize>) -> Vec<Arc<InvoiceBatch>> {
+    let mut batches: Vec<InvoiceBatch> = Vec::new();
+    let mut open_batches: Vec<Option<(u64, usize)>> = vec![None; scenario.topology.node_count()];
+    for row_index in row_indices {
+        let payment = &scenario.payments[row_index];
+        let window = (payment.time_ms + u64::from(payment.receiver) * WINDOW_STAGGER_MS) / BATCH_WINDOW_MS;
+        let open_batch = &mut open_batches[payment.receiver as usize];
+        match *open_batch {
+            Some((open_window, batch_index))
+                if open_window == window && batches[batch_index].row_indices.len() < MAX_BATCH_LENGTH =>
+            {
+                batches[batch_index].row_indices.push(row_index);
+            }
+            _ => {
+                *open_batch = Some((window, batches.len()));
+                batches.push(InvoiceBatch {
+                    receiver: payment.receiver,
+                    request_time_ms: payment.time_ms.saturating_sub(LEAD_TIME_MS),
+                    row_indices: vec![row_index],
+                    response: OnceCell::new(),
+                });
+            }
+        }
+    }
+    batches.into_iter().map(Arc::new).collect()
+}
+
+pub async fn create_local_invoices(scenario: &Scenario, receiver: &LocalNode, row_indices: &[usize]) -> InvoiceResult {
+    let requests = row_indices.iter().map(|&row_index| scenario.payments[row_index].build_invoice_request()).collect();
+    let batch = InvoiceBatchRequest { requests, omit_text: true };
+    match async { receiver.get_pipeline().await?.create_invoices(batch).await }.await {
+        Ok(invoices) => Ok(invoices.into_iter().map(|invoice| invoice.fields).collect()),
+        Err(ClientError::Api(error)) if error.code != ErrorCode::Internal => Err(format!("invoice_refused: {error}")),
+        Err(_) => Err(RECEIVER_DOWN_REASON.to_owned()),
+    }
+}
+
+impl LoadGenerator {
+    pub(super) async fn prefetch_batch(self: Arc<Self>, batch: Arc<InvoiceBatch>) {
+        self.fetch_batch(&batch).await;
+    }
+
+    /// Returns a row's invoice. Creates it again if the batch failed or the receiver has lost its disk since.
+    pub(super) async fn obtain_invoice(
+        &self,
+        batch: Arc<InvoiceBatch>,
+        invoice_index: usize,
+    ) -> Result<Invoice, String> {
+        if let (disk_generation, Ok(invoices)) = self.fetch_batch(&batch).await
+            && *disk_generation == self.network.get_node(batch.receiver).get_availability().disk_generation
+        {
+            return Ok(invoices[invoice_index].clone());
+        }
+        let (_, invoices) = Box::pin(self.create_invoices(batch.receiver, &[batch.row_indices[invoice_index]])).await;
+        Ok(invoices?.swap_remove(0))
+    }
+
+    async fn fetch_batch<'a>(&self, batch: &'a InvoiceBatch) -> &'a (u32, InvoiceResult) {
+        batch.response.get_or_init(|| Box::pin(self.create_invoices(batch.receiver, &batch.row_indices))).await
+    }
+
+    async fn create_invoices(&self, receiver: NodeIndex, row_indices: &[usize]) -> (u32, InvoiceResult) {
+        let node = self.network.get_node(receiver);
+        let availability = node.get_availability();
+        let invoices = match &node.local {
+            _ if availability.is_down => Err(RECEIVER_DOWN_REASON.to_owned()),
+            Some(local_node) => create_local_invoices(&self.scenario, local_node, row_indices).await,
+            None => (self.hosts.request_invoices(node.host_index, receiver, row_indices).await)
+                .unwrap_or_else(|error| Err(format!("receiver_host_unreachable: {error:#}"))),
+        };
+        (availability.disk_generation, invoices)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_scenario::Payment;
+
+    use super::*;
+
+    #[test]
+    fn plan_batches_covers_each_row_once_and_ahead_of_its_time() {
+        let mut scenario = Scenario::default();
+        let [frequent, rare] = ["frequent", "rare"].map(|alias| scenario.topology.add_node(alias));
+        let create_payment = |time_ms| Payment {
+            time_ms,
+            receiver: if time_ms % 500 == 0 { rare } else { frequent },
+            ..Payment::default()
+        };
+        scenario.payments = (0..20_000).map(create_payment).collect();
+        let batches = plan_batches(&scenario, 0..20_000);
+        assert!(batches.len() < 200);
+        assert!(batches.is_sorted_by_key(|batch| batch.request_time_ms));
+        for batch in &batches {
+            assert!(batch.row_indices.len() <= MAX_BATCH_LENGTH);
+            for payment in batch.row_indices.iter().map(|&row_index| &scenario.payments[row_index]) {
+                assert_eq!(payment.receiver, batch.receiver);
+                assert!(payment.time_ms - batch.request_time_ms < LEAD_TIME_MS + BATCH_WINDOW_MS);
+            }
+        }
+        let mut row_indices: Vec<_> = batches.iter().flat_map(|batch| batch.row_indices.clone()).collect();
+        row_indices.sort_unstable();
+        assert!(row_indices.into_iter().eq(0..20_000));
+    }
+}

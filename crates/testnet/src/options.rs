@@ -1,0 +1,77 @@
+//! The settings of a test network that are not part of its scenario.
+
+use anyhow::{Context, Result, bail, ensure};
+use sablewire_admission::PolicyKind;
+use sablewire_scenario::{FaultTarget, Scenario, files::values::parse_variant};
+use serde::{Serialize, de::DeserializeOwned};
+use toml::{Table, Value};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct NetworkOptions {
+    /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280.
+    #[arg(long, value_name = "NAME", default_value = "headroom", value_parser = parse_variant::<PolicyKind>)]
+    pub policy: PolicyKind,
+    /// 1, 3 or 5. The default is 1, or 3 if a fault replaces the ledger's disk.
+    #[arg(long, value_name = "COUNT")]
+    pub ledger_replicas: Option<usize>,
+    /// Overrides a key of every node's configuration, such as `testing.link_delay_ms=25`. Repeatable.
+    #[arg(long = "node-setting", value_name = "KEY=VALUE")]
+    pub node_settings: Vec<String>,
+    /// Overrides a key of the ledger's configuration, such as `parameters.block_capacity=1024`. Repeatable.
+    #[arg(long = "ledger-setting", value_name = "KEY=VALUE")]
+    pub ledger_settings: Vec<String>,
+}
+
+impl NetworkOptions {
+    pub(crate) fn select_replica_count(&self, scenario: &Scenario) -> Result<usize> {
+        let disk_fault =
+            scenario.faults.iter().find(|fault| fault.target == FaultTarget::Ledger && fault.action.loses_history());
+        let count = self.ledger_replicas.unwrap_or(if disk_fault.is_some() { 3 } else { 1 });
+        ensure!(matches!(count, 1 | 3 | 5), "the ledger replica count is {count}, expected 1, 3 or 5");
+        if let (1, Some(fault)) = (count, disk_fault) {
+            bail!("the fault at time_ms {} replaces the ledger's disk, which needs 3 or 5 replicas", fault.time_ms);
+        }
+        Ok(count)
+    }
+}
+
+/// Applies `settings`, each of which is one line of TOML, in order.
+pub(crate) fn apply_settings<T: Serialize + DeserializeOwned>(config: T, settings: &[String]) -> Result<T> {
+    settings.iter().try_fold(config, |config, setting| {
+        let describe = || format!("invalid setting {setting:?}");
+        let mut table = Table::try_from(config)?;
+        merge_tables(&mut table, setting.parse().with_context(describe)?);
+        table.try_into().with_context(describe)
+    })
+}
+
+fn merge_tables(base: &mut Table, overrides: Table) {
+    for (key, value) in overrides {
+        match (base.get_mut(&key), value) {
+            (Some(Value::Table(base)), Value::Table(overrides)) => merge_tables(base, overrides),
+            (_, value) => drop(base.insert(key, value)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_ledger::LedgerConfig;
+
+    use super::*;
+
+    #[test]
+    fn apply_settings_changes_only_the_named_keys() {
+        let mut expected = LedgerConfig::default();
+        expected.parameters.tick_ms = 7;
+        let config = apply_settings(expected.clone(), &["parameters.block_capacity=999".into()]).unwrap();
+        expected.parameters.block_capacity = 999;
+        assert_eq!(config, expected);
+    }
+
+    #[test]
+    fn apply_settings_names_an_unknown_key() {
+        let error = apply_settings(LedgerConfig::default(), &["parameters.capacity=1".into()]).unwrap_err();
+        assert!(format!("{error:#}").contains("unknown field `capacity`"), "{error:#}");
+    }
+}

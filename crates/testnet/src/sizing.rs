@@ -1,0 +1,93 @@
+//! Divides a machine's cores and disk among its nodes, as an operator would size a node for its traffic.
+
+use sablewire_scenario::Scenario;
+
+use crate::layout::Layout;
+
+/// The forward history of all nodes of one machine.
+const HISTORY_BUDGET_MIB: f64 = 1024.0;
+/// Finding a route and building an onion, relative to one forward.
+const SENDER_COST: f64 = 2.5;
+const FORWARDS_PER_ROUTE: f64 = 3.0;
+/// Shortest paths favour a node more than in proportion to its channel count.
+const DEGREE_EXPONENT: f64 = 1.5;
+/// A node gets worker threads if it would need this many cores on a saturated machine.
+const HUB_CORE_DEMAND: f64 = 0.4;
+/// With fewer cores, handing work to another thread only adds wake-ups.
+const MIN_CORE_COUNT_FOR_WORKERS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeSize {
+    pub worker_threads: usize,
+    pub history_size_mib: u32,
+    /// The rows that the node sends or receives.
+    pub row_count: usize,
+}
+
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usize) -> Vec<NodeSize> {
+    let node_count = scenario.topology.node_count();
+    let (mut loads, mut row_counts) = (vec![0.0; node_count], vec![0; node_count]);
+    // Starting at 1 divides the machine by channel count if the scenario has no rows.
+    let mut unrouted_forward_count = 1.0;
+    for payment in &scenario.payments {
+        row_counts[payment.sender as usize] += 1;
+        row_counts[payment.receiver as usize] += 1;
+        loads[payment.sender as usize] += SENDER_COST;
+        for &node in payment.route.as_deref().unwrap_or(&[payment.receiver]) {
+            loads[node as usize] += 1.0;
+        }
+        if payment.route.is_none() {
+            unrouted_forward_count += FORWARDS_PER_ROUTE;
+        }
+    }
+    let mut degrees = vec![0.0_f64; node_count];
+    for node in scenario.topology.channels.iter().flat_map(|channel| channel.nodes) {
+        degrees[node as usize] += 1.0;
+    }
+    let total_weight: f64 = degrees.iter().map(|degree| degree.powf(DEGREE_EXPONENT)).sum();
+    for ((load, degree), location) in loads.iter_mut().zip(degrees).zip(&layout.nodes) {
+        let forward_count = unrouted_forward_count * degree.powf(DEGREE_EXPONENT) / total_weight;
+        *load = if layout.is_local(location) { *load + forward_count } else { 0.0 };
+    }
+    let total_load: f64 = loads.iter().sum();
+    let compute_size = |(load, row_count): (f64, usize)| {
+        let share = load / total_load;
+        let core_demand = share * core_count as f64;
+        let is_hub = core_count >= MIN_CORE_COUNT_FOR_WORKERS && core_demand >= HUB_CORE_DEMAND;
+        NodeSize {
+            worker_threads: if is_hub { ((2.0 * core_demand).ceil() as usize).clamp(2, core_count / 2) } else { 0 },
+            history_size_mib: ((share * HISTORY_BUDGET_MIB) as u32).max(1),
+            row_count,
+        }
+    };
+    loads.into_iter().zip(row_counts).map(compute_size).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_proto::{Msat, Scid};
+    use sablewire_scenario::Channel;
+
+    use super::*;
+
+    #[test]
+    fn only_a_hub_on_a_large_machine_gets_worker_threads() {
+        let mut scenario = Scenario::default();
+        let hub = scenario.topology.add_node("hub");
+        for index in 0..100 {
+            let nodes = [hub, scenario.topology.add_node(format!("leaf{index}"))];
+            let channel = Channel { scid: Scid(index), capacity_msat: Msat(1), nodes, policies: Default::default() };
+            scenario.topology.channels.push(channel);
+        }
+        let layout = Layout::reserve_loopback(101, 1).unwrap();
+        for (core_count, expected_threads) in [(2, 0), (32, 16)] {
+            let sizes = compute_node_sizes(&scenario, &layout, core_count);
+            assert_eq!(sizes[0].worker_threads, expected_threads);
+            assert!(sizes[1..].iter().all(|size| size.worker_threads == 0));
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Child processes that never outlive the launcher.
+//!
+//! Each child asks the kernel for SIGKILL on its parent's death (see [`bind_to_supervisor`]), which also ends a
+//! stopped process. The child makes that request itself so that the launcher can use `posix_spawn`: `fork` would copy
+//! the page tables of millions of payment rows for each of thousands of children.
+
+use std::{
+    ffi::OsString,
+    fs::File,
+    io,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::usage;
+
+const SUPERVISOR_PID_VARIABLE: &str = "SABLEWIRE_SUPERVISOR_PID";
+const SPAWN_QUEUE_LENGTH: usize = 64;
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const LOG_TAIL_LINE_COUNT: usize = 8;
+
+/// If a [`Supervisor`] started this process, makes the kernel kill it when the supervisor ends. Call it first in `main`.
+pub fn bind_to_supervisor() -> Result<()> {
+    let Ok(supervisor_pid) = std::env::var(SUPERVISOR_PID_VARIABLE) else { return Ok(()) };
+    process::set_parent_process_death_signal(Some(Signal::KILL)).context("cannot set the parent death signal")?;
+    let parent_pid = Pid::as_raw(process::getppid()).to_string();
+    ensure!(parent_pid == supervisor_pid, "supervisor process {supervisor_pid} has exited");
+    Ok(())
+}
+
+/// Raises the soft limit on file descriptors to the hard limit, for this process and its children.
+pub fn raise_descriptor_limit(required_count: u64) -> Result<()> {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise RLIMIT_NOFILE")?;
+    let limit = maximum.unwrap_or(u64::MAX);
+    ensure!(
+        limit >= required_count,
+        "the network needs {required_count} file descriptors, and `ulimit -Hn` is {limit}"
+    );
+    Ok(())
+}
+
+type SpawnRequest = (Command, oneshot::Sender<io::Result<Child>>);
+
+/// Spawns every child from one thread, because the parent death signal fires when the spawning thread ends.
+#[derive(Clone)]
+pub struct Supervisor {
+    executable: Arc<PathBuf>,
+    requests: mpsc::Sender<SpawnRequest>,
+}
+
+impl Supervisor {
+    pub fn new(executable: PathBuf) -> Result<Self> {
+        let (requests, mut receiver) = mpsc::channel::<SpawnRequest>(SPAWN_QUEUE_LENGTH);
+        thread::Builder::new().name("supervisor".into()).spawn(move || {
+            while let Some((mut command, response)) = receiver.blocking_recv() {
+                if let Err(Ok(mut child)) = response.send(command.spawn()) {
+                    let _ = child.kill().and_then(|()| child.wait());
+                }
+            }
+        })?;
+        Ok(Self { executable: Arc::new(executable), requests })
+    }
+
+    /// Defines a process without starting it. Its standard output and error are appended to `log_path`.
+    pub fn define_process(&self, name: String, arguments: Vec<OsString>, log_path: PathBuf) -> Process {
+        Process { supervisor: self.clone(), name, arguments, log_path, state: Mutex::default() }
+    }
+}
+
+#[derive(Default)]
+struct ProcessState {
+    /// Signals go only to a child that is not reaped yet, so they cannot reach a reused process id.
+    child: Option<Child>,
+    /// The CPU time of earlier instances.
+    exited_cpu_time: Duration,
+}
+
+/// A daemon that can be killed and started again. Dropping it kills it.
+pub struct Process {
+    supervisor: Supervisor,
+    name: String,
+    arguments: Vec<OsString>,
+    log_path: PathBuf,
+    state: Mutex<ProcessState>,
+}
+
+impl Process {
+    fn lock_state(&self) -> MutexGuard<'_, ProcessState> {
+        self.state.lock().expect("no thread panics while it holds the process state")
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.lock_state().child.as_ref().map(Child::id)
+    }
+
+    /// Starts the process unless it is running.
+    pub async fn start(&self) -> Result<()> {
+        if self.pid().is_some() {
+            return Ok(());
+        }
+        let permit = self.supervisor.requests.reserve().await.context("the supervisor thread has ended")?;
+        let log_file = (File::options().create(true).append(true).open(&self.log_path))
+            .with_context(|| format!("cannot open {}", self.log_path.display()))?;
+        let mut command = Command::new(&*self.supervisor.executable);
+        command.args(&self.arguments).env(SUPERVISOR_PID_VARIABLE, std::process::id().to_string());
+        // A separate process group keeps a terminal's Ctrl-C from reaching the child before the launcher.
+        command.process_group(0).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
+        let (response, receiver) = oneshot::channel();
+        permit.send((command, response));
+        let child = receiver.await?.with_context(|| format!("cannot start {}", self.name))?;
+        self.lock_state().child = Some(child);
+        Ok(())
+    }
+
+    /// Does nothing if the process is not running.
+    pub fn send_signal(&self, signal: Signal) {
+        if let Some(child) = &self.lock_state().child {
+            process::kill_process(Pid::from_child(child), signal).expect("an unreaped child accepts signals");
+        }
+    }
+
+    /// Sends SIGSTOP and waits until every thread has stopped.
+    pub async fn pause(&self) -> Result<()> {
+        self.send_signal(Signal::STOP);
+        let Some(pid) = self.lock_state().child.as_ref().map(Pid::from_child) else { return Ok(()) };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        while process::waitid(WaitId::Pid(pid), options)?.is_none() {
+            tokio::time::sleep(STATE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL and waits until the process has released its files and sockets.
+    pub async fn kill(&self) -> Result<()> {
+        let mut child = {
+            let mut state = self.lock_state();
+            let Some(mut child) = state.child.take() else { return Ok(()) };
+            state.exited_cpu_time += usage::read_cpu_time(child.id()).unwrap_or_default();
+            if let Some(status) = child.try_wait()? {
+                return Err(self.describe_exit(status));
+            }
+            child.kill()?;
+            child
+        };
+        while child.try_wait()?.is_none() {
+            tokio::time::sleep(STATE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns an error with the end of the log if the process has exited by itself.
+    pub fn check_running(&self) -> Result<()> {
+        let mut state = self.lock_state();
+        let Some(status) = state.child.as_mut().map(Child::try_wait).transpose()?.flatten() else { return Ok(()) };
+        state.child = None;
+        Err(self.describe_exit(status))
+    }
+
+    fn describe_exit(&self, status: ExitStatus) -> anyhow::Error {
+        let log = std::fs::read(&self.log_path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+        anyhow!("{} exited unexpectedly ({status}); {} ends with:\n{tail}", self.name, self.log_path.display())
+    }
+
+    /// Returns the CPU time of all instances so far.
+    pub fn read_cpu_time(&self) -> Duration {
+        let state = self.lock_state();
+        let running_time = state.child.as_ref().and_then(|child| usage::read_cpu_time(child.id()));
+        state.exited_cpu_time + running_time.unwrap_or_default()
+    }
+}
+
+/// Kills `processes` and reaps them. They exit in parallel.
+pub fn stop_processes<'a>(processes: impl IntoIterator<Item = &'a Process>) {
+    let mut children: Vec<_> = processes.into_iter().filter_map(|process| process.lock_state().child.take()).collect();
+    children.retain_mut(|child| child.kill().is_ok());
+    for mut child in children {
+        let _ = child.wait();
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        stop_processes([&*self]);
+    }
+}
