@@ -3,6 +3,7 @@
 //! [`Run`] plays a scenario, and [`cluster`] keeps a network up for a person or a client. Both start daemons by
 //! running the current executable, whose `main` must call [`bind_to_supervisor`]. docs/testnet.md is the manual.
 
+pub mod benchmark;
 mod clock;
 pub mod cluster;
 mod deployment;

@@ -40,6 +40,7 @@ mod campaign;
 mod simulate;
 // Scenarios and audits.
 mod audit;
+mod benchmark;
 mod compare;
 mod generate;
 mod import;
@@ -78,6 +79,7 @@ define_commands! {
     Import => import,
     Audit => audit,
     Compare => compare,
+    Benchmark => benchmark,
 
     // Simulation.
     Simulate => simulate,

@@ -1,0 +1,248 @@
+//! Each case doctors the records of a correct run, and expects one particular check to notice.
+
+mod fixture;
+
+use std::fs;
+
+use fixture::build_run;
+use sablewire_admission::PolicyKind;
+use sablewire_audit::*;
+use sablewire_proto::{
+    Msat, NodeId, Scid, Side, Tick,
+    ledger::{ChannelRecord, ChannelStatus, CloseReason},
+};
+use sablewire_scenario::{Fault, FaultAction, FaultTarget, Outcome, Scenario};
+use sablewire_switch::api::{ChannelState, InvoiceStatus, PaymentStatus};
+
+type Edit = fn(&mut Scenario, &mut RunRecords);
+
+fn audit_edited_run(edit: impl FnOnce(&mut Scenario, &mut RunRecords)) -> Audit {
+    let (mut scenario, mut records) = build_run();
+    edit(&mut scenario, &mut records);
+    audit_records(&scenario, &records)
+}
+
+/// Each case has a part of the expected message.
+fn assert_violations(promise_number: usize, cases: &[(&str, Edit)]) {
+    for (expected, edit) in cases {
+        let audit = audit_edited_run(edit);
+        let is_reported = audit.promises[promise_number - 1].violations.iter().any(|text| text.contains(expected));
+        assert!(is_reported && audit.has_violation(), "expected {expected:?} in:\n{audit}");
+    }
+}
+
+/// Moves 1 msat within a channel, consistently at both ends.
+fn move_balance(records: &mut RunRecords, payer_end: usize, payee_end: usize) {
+    records.channels[payer_end].local_balance_msat.0 -= 1;
+    records.channels[payer_end].remote_balance_msat.0 += 1;
+    records.channels[payee_end].local_balance_msat.0 += 1;
+    records.channels[payee_end].remote_balance_msat.0 -= 1;
+}
+
+fn add_fault(scenario: &mut Scenario, action: FaultAction, node: u32, duration_ms: u64) {
+    scenario.faults.push(Fault { time_ms: 2000, action, target: FaultTarget::Node(node), duration_ms });
+}
+
+fn erase_disk(scenario: &mut Scenario, records: &mut RunRecords, node: usize) {
+    add_fault(scenario, FaultAction::EmptyDisk, node as u32, 100);
+    records.nodes[node].totals = Default::default();
+    records.nodes[node].has_lost_data = true;
+    for (index, payment) in scenario.payments.iter().enumerate() {
+        if payment.sender as usize == node {
+            records.results[index] = PaymentResult::unknown();
+        } else if payment.receiver as usize == node {
+            records.invoices[index] = None;
+        }
+    }
+}
+
+fn force_close_first_channel(records: &mut RunRecords) {
+    let payouts = [0, 1].map(|side| records.channels[side].local_balance_msat);
+    for (side, payout) in payouts.into_iter().enumerate() {
+        records.channels[side].state = ChannelState::Closed;
+        records.ledger.accounts[side].balance_msat += payout;
+    }
+    records.ledger.transaction_counts.force_close = 1;
+    records.ledger.closes.push(ChannelRecord {
+        scid: Scid(1),
+        nodes: [NodeId([0; 32]), NodeId([1; 32])],
+        deposits: [Msat(100_000); 2],
+        policies: [None; 2],
+        status: ChannelStatus::Closed {
+            initiator: Side::Second,
+            reason: CloseReason::SettleOverdue,
+            tick: Tick(9),
+            payouts,
+        },
+    });
+}
+
+#[test]
+fn a_correct_run_keeps_every_promise() {
+    let audit = audit_edited_run(|_, _| {});
+    assert_eq!(audit.promises.iter().map(|promise| promise.verdict).collect::<Vec<_>>(), [Verdict::Held; 7], "{audit}");
+}
+
+#[test]
+fn promise_1_detects_wrong_balances() {
+    assert_violations(
+        1,
+        &[
+            ("is not the capacity", |_, records| records.channels[0].local_balance_msat = Msat(u64::MAX)),
+            ("capacity_msat is 7", |_, records| records.channels[0].capacity_msat = Msat(7)),
+            ("the peer reports", |_, records| move_balance(records, 1, 2)),
+            ("the balance changed by -22021 msat, expected -22020", |_, records| move_balance(records, 0, 1)),
+            ("expected -22021", |_, records| records.results[0].success_fee_msat.0 += 1),
+            ("4 rows cover 3", |_, records| records.channels[3] = records.channels[2].clone()),
+            ("2 rows cover 2", |_, records| records.nodes.truncate(2)),
+            ("the ledger account", |_, records| records.ledger.accounts[1].balance_msat.0 += 1),
+            ("the ledger paid out", |_, records| {
+                force_close_first_channel(records);
+                move_balance(records, 0, 1);
+            }),
+        ],
+    );
+}
+
+#[test]
+fn promise_2_detects_unresolved_and_forgotten_htlcs() {
+    assert_violations(
+        2,
+        &[
+            ("no final status", |_, records| records.results[2].status = PaymentStatus::Pending),
+            ("no final status", |_, records| records.results[2] = PaymentResult::unknown()),
+            ("2 results", |_, records| records.results.truncate(2)),
+            ("still holds", |_, records| records.invoices[2] = Some(InvoiceStatus::Accepted)),
+            ("in flight after", |_, records| records.channels[0].in_flight_msat = Msat(1)),
+            ("pending after", |_, records| records.nodes[1].pending_htlc_count = 1),
+            ("and resolved 2", |_, records| records.nodes[1].totals.incoming_removed_count = 2),
+            ("nodes sent 7", |_, records| records.nodes[1].totals.outgoing_add_count += 1),
+            ("after their expiry", |_, records| records.nodes[1].totals.late_failure_count = 1),
+            ("without a disk fault", |scenario, records| {
+                add_fault(scenario, FaultAction::PowerLoss, 1, 100);
+                records.nodes[1].has_lost_data = true;
+            }),
+        ],
+    );
+}
+
+#[test]
+fn promise_3_detects_repeated_and_refunded_fees() {
+    assert_violations(
+        3,
+        &[
+            ("nodes earned 40", |_, records| records.nodes[1].totals.upfront_fee_earned_msat = Msat(40)),
+            ("nodes earned 20", |_, records| records.nodes[1].totals.upfront_fee_earned_msat = Msat(20)),
+            ("its results sum to 0", |_, records| records.results[2].upfront_fee_msat = Msat::ZERO),
+            ("without an attempt", |_, records| records.results[2].attempt_count = 0),
+            ("under policy none", |_, records| records.run.policy = PolicyKind::None),
+            ("fell from 40 to 30", |_, records| records.samples.revenue[1].upfront_fee_earned_msat = Msat(40)),
+        ],
+    );
+}
+
+#[test]
+fn promise_4_detects_exceeded_limits() {
+    assert_violations(
+        4,
+        &[
+            ("the limit is 15", |_, records| records.channels[2].peak_outgoing_htlc_count = 16),
+            ("the cap is 50000", |_, records| records.channels[2].peak_outgoing_in_flight_msat.0 += 1),
+        ],
+    );
+}
+
+#[test]
+fn promise_5_is_missed_below_90_percent_without_a_safety_violation() {
+    for (attack_row_count, expected) in [(10, Verdict::Held), (11, Verdict::Missed)] {
+        let audit = audit_edited_run(|scenario, records| {
+            // One of 9 baseline rows settles, and one of `attack_row_count` attack rows.
+            for row_index in [vec![0; 8], vec![1; attack_row_count - 1]].concat() {
+                scenario.payments.push(scenario.payments[row_index].clone());
+                records.results.push(PaymentResult::not_started("no_route", 0));
+                records.invoices.push(None);
+            }
+        });
+        assert_eq!((audit.promises[4].verdict, audit.has_violation()), (expected, false), "{audit}");
+    }
+    assert_eq!(
+        audit_edited_run(|scenario, _| scenario.target_channels.clear()).promises[4].verdict,
+        Verdict::NotMeasured
+    );
+}
+
+#[test]
+fn promise_6_detects_closes_and_transactions_without_a_cause() {
+    assert_violations(
+        6,
+        &[
+            ("SettleOverdue", |scenario, records| {
+                add_fault(scenario, FaultAction::Kill, 0, 2016 * 50 - 1);
+                force_close_first_channel(records);
+            }),
+            ("no recorded reason", |_, records| records.channels[0].state = ChannelState::Closing),
+            ("receivers revealed 2", |_, records| records.ledger.registration_count = 3),
+            ("1 register_preimages", |_, records| records.ledger.transaction_counts.register_preimages = 1),
+            ("without a transaction", |_, records| records.nodes[1].ledger_fee_paid_msat = Msat(1)),
+        ],
+    );
+    let audit = audit_edited_run(|scenario, records| {
+        add_fault(scenario, FaultAction::Kill, 0, 2016 * 50);
+        force_close_first_channel(records);
+    });
+    assert!(!audit.has_violation(), "{audit}");
+}
+
+#[test]
+fn promise_7_detects_partial_settlement() {
+    assert_violations(
+        7,
+        &[
+            ("the receiver reports Cancelled", |_, records| records.invoices[0] = Some(InvoiceStatus::Cancelled)),
+            ("the receiver reports no invoice", |_, records| records.invoices[0] = None),
+            ("the sender reports Failed", |_, records| records.invoices[2] = Some(InvoiceStatus::Settled)),
+            ("settled with outcome Fail", |scenario, _| scenario.payments[0].outcome = Outcome::Fail),
+            ("success_fee_msat is 5", |_, records| records.results[2].success_fee_msat = Msat(5)),
+            ("received_msat is 0", |_, records| records.nodes[2].totals.received_msat = Msat::ZERO),
+            ("nodes earned 1000", |_, records| records.nodes[1].totals.success_fee_earned_msat = Msat(1000)),
+        ],
+    );
+}
+
+#[test]
+fn a_lost_disk_is_no_violation_and_hides_no_transfer_at_its_peer() {
+    for (node, ends) in [(0, [0, 1]), (1, [0, 1]), (1, [2, 3]), (2, [2, 3])] {
+        let audit = audit_edited_run(|scenario, records| erase_disk(scenario, records, node));
+        assert!(!audit.has_violation(), "node {node}:\n{audit}");
+        for [payer_end, payee_end] in [ends, [ends[1], ends[0]]] {
+            let audit = audit_edited_run(|scenario, records| {
+                erase_disk(scenario, records, node);
+                move_balance(records, payer_end, payee_end);
+            });
+            assert_eq!(audit.promises[0].verdict, Verdict::Violated, "node {node}:\n{audit}");
+        }
+    }
+}
+
+#[test]
+fn records_survive_their_files_and_aliases_stay_text() {
+    let (directory, (mut scenario, records)) = (tempfile::tempdir().unwrap(), build_run());
+    scenario.topology.aliases[1] = "=1+1".into();
+    write_run(directory.path(), &scenario, &records).unwrap();
+    assert_eq!(read_run(directory.path()).unwrap(), (scenario, records));
+    assert!(fs::read_to_string(directory.path().join("nodes.csv")).unwrap().contains("\n'=1+1,2000,30,0,"));
+}
+
+#[test]
+fn a_missing_or_repeated_result_row_is_a_violation() {
+    let (directory, (scenario, records)) = (tempfile::tempdir().unwrap(), build_run());
+    write_run(directory.path(), &scenario, &records).unwrap();
+    let path = directory.path().join("results.csv");
+    let text = fs::read_to_string(&path).unwrap();
+    let lines: Vec<_> = text.lines().collect();
+    for (line_indices, expected) in [(&[0, 3, 2, 1][..], false), (&[0, 1, 3], true), (&[0, 1, 2, 3, 3], true)] {
+        fs::write(&path, line_indices.iter().map(|&index| lines[index]).collect::<Vec<_>>().join("\n")).unwrap();
+        let (scenario, records) = read_run(directory.path()).unwrap();
+        assert_eq!(audit_records(&scenario, &records).has_violation(), expected, "{line_indices:?}");
+    }
+}

@@ -1,0 +1,69 @@
+#[path = "../../../audit/tests/audit/fixture.rs"]
+mod fixture;
+
+use fixture::build_run;
+use sablewire_audit::PaymentResult;
+use sablewire_report::{Group, Latency, Report, Revenue, format_comparison, write_output_directory};
+use sablewire_scenario::PhaseName;
+
+#[test]
+fn figures_follow_from_the_records() {
+    let (scenario, records) = build_run();
+    let report = Report::build(&scenario, &records);
+    let victims = report.get_statistics(PhaseName::Attack, Group::Victim).unwrap();
+    assert_eq!((victims.success_rate, victims.mean_hop_count), (Some(1.0), Some(2.0)));
+    assert_eq!(report.total.classes[&Group::Honest].latency, Some(Latency { p50_ms: 20, p99_ms: 30, max_ms: 30 }));
+    assert_eq!(
+        report.phases[&PhaseName::Attack].target_revenue,
+        Revenue { success_fee_msat: 1000, upfront_fee_msat: 20 }
+    );
+    assert_eq!((report.total.target_revenue.total_msat(), report.attacker_net_cost_msat), (2030, 10));
+    assert_eq!((report.hop_count, report.resources.unwrap().cpu_per_hop_us), (6, Some(1000.0)));
+    let figure = report.main_figure.unwrap();
+    assert_eq!((figure.honest_settled_per_second, figure.is_valid), (0.5, true));
+}
+
+#[test]
+fn each_unmet_condition_voids_the_main_figure() {
+    for (failed_row, latency_ms, pending_htlc_count, expected) in [
+        (None, 250, 0, [true, true, true, true]),
+        (None, 251, 0, [true, false, true, true]),
+        (Some(0), 20, 0, [false, true, true, true]),
+        (Some(1), 20, 0, [false, true, false, true]),
+        (None, 20, 1, [true, true, true, false]),
+    ] {
+        let (mut scenario, mut records) = build_run();
+        if let Some(row_index) = failed_row {
+            scenario.payments.extend_from_within(row_index..=row_index);
+            records.results.push(PaymentResult::not_started("no_route", 1));
+            records.invoices.push(None);
+        }
+        records.results[0].latency_ms = latency_ms;
+        records.nodes[0].pending_htlc_count = pending_htlc_count;
+        let figure = Report::build(&scenario, &records).main_figure.unwrap();
+        assert_eq!(figure.conditions.iter().map(|condition| condition.is_met).collect::<Vec<_>>(), expected);
+        assert_eq!(figure.is_valid, expected == [true; 4]);
+    }
+}
+
+#[test]
+fn names_stay_text_in_html_and_in_terminals() {
+    let (directory, (mut scenario, mut records)) = (tempfile::tempdir().unwrap(), build_run());
+    scenario.name = "<script>\u{1b}[2J".into();
+    scenario.topology.aliases[1] = scenario.name.clone();
+    records.nodes[1].pending_htlc_count = 1;
+    let report = write_output_directory(directory.path(), &scenario, &records).unwrap();
+    let page = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+    assert!(!page.contains("<script") && page.contains("node &quot;&lt;script&gt;") && !page.contains("NaN"));
+    assert_eq!(page.matches("<svg").count(), 6);
+    assert!(!(report.format_summary() + &format_comparison(&[&report])).contains('\u{1b}'));
+    assert_eq!(Report::read(directory.path()).unwrap().format_summary(), report.format_summary());
+}
+
+#[test]
+fn a_run_without_rows_or_phases_has_a_report() {
+    let (directory, (mut scenario, mut records)) = (tempfile::tempdir().unwrap(), build_run());
+    (scenario.payments, scenario.phases, records.results, records.samples) = Default::default();
+    let report = write_output_directory(directory.path(), &scenario, &records).unwrap();
+    assert_eq!((report.main_figure, report.total.classes[&Group::Honest].success_rate), (None, None));
+}

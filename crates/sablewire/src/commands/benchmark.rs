@@ -1,0 +1,56 @@
+//! `sablewire benchmark`.
+
+use std::path::PathBuf;
+
+use sablewire_report::format_table;
+use sablewire_testnet::benchmark::{HubOptions, UnitCost, measure_hub, measure_unit_costs};
+
+use super::run::run_launcher;
+use crate::failure::CommandResult;
+
+/// Measure the unit costs of forwarding, or the throughput of one hub
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+}
+
+#[derive(clap::Subcommand)]
+enum Benchmark {
+    /// Print the CPU time of each operation of a hop, and their unbatched sum
+    Roofline {
+        /// The durable writes go to a temporary directory inside this one
+        #[arg(long, value_name = "DIR", default_value = ".")]
+        directory: PathBuf,
+        /// Print the costs as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Saturate one durable node process, and print its forwards per second and its CPU time per forward
+    Hub(Box<HubOptions>),
+}
+
+pub fn run(arguments: Arguments) -> CommandResult {
+    match arguments.benchmark {
+        Benchmark::Roofline { directory, json } => print_roofline(&measure_unit_costs(&directory)?, json),
+        Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
+    }
+    Ok(())
+}
+
+fn print_roofline(costs: &[UnitCost], is_json: bool) {
+    let sum_us: f64 = costs.iter().map(|cost| cost.cpu_us * f64::from(cost.count_per_hop)).sum();
+    if is_json {
+        println!("{:#}", serde_json::json!({"unit_costs": costs, "unbatched_cpu_per_hop_us": sum_us}));
+        return;
+    }
+    let mut table =
+        vec![["Operation", "CPU us", "Minimum", "Maximum", "Elapsed us", "Per hop"].map(String::from).to_vec()];
+    for cost in costs {
+        let times = [cost.cpu_us, cost.min_cpu_us, cost.max_cpu_us, cost.elapsed_us].map(|time| format!("{time:.1}"));
+        table.push(
+            [cost.operation.to_owned()].into_iter().chain(times).chain([cost.count_per_hop.to_string()]).collect(),
+        );
+    }
+    println!("{}\nunbatched CPU per hop: {sum_us:.1} us", format_table(&table, 1));
+}

@@ -1,0 +1,103 @@
+use sablewire_proto::{Msat, Tick};
+use sablewire_scenario::{Fault, FaultAction, FaultTarget, Outcome, Payment, PaymentClass, PhaseName};
+
+use crate::{read_edited_example, read_example, write_and_read};
+
+#[test]
+fn read_returns_every_field() {
+    let scenario = read_example();
+    let expected = Payment {
+        time_ms: 1200,
+        sender: 0,
+        receiver: 3,
+        amount_msat: Msat(7000),
+        class: PaymentClass::Attack,
+        outcome: Outcome::Timeout,
+        hold_ms: 0,
+        endorsed: Some(true),
+        expiry_tick: Some(Tick(2000)),
+        route: Some([1, 2, 3].into()),
+    };
+    assert_eq!(scenario.payments[1], expected);
+    let expected =
+        Fault { time_ms: 500, action: FaultAction::PowerLoss, target: FaultTarget::Node(1), duration_ms: 300 };
+    assert_eq!((scenario.faults[0], scenario.faults[1].target), (expected, FaultTarget::Ledger));
+    assert_eq!(scenario.find_phase_range(PhaseName::Attack), Some(1000..3000));
+    assert_eq!(scenario.list_rows_by_time(), [0, 2, 1]);
+    assert_eq!(scenario.list_target_nodes(), [1, 2]);
+}
+
+#[test]
+fn write_preserves_unusual_aliases() {
+    let mut scenario = read_example();
+    scenario.topology.aliases = ["=1+1", "<b>\"x\", y</b>", "'=1+1", "-d"].map(String::from).to_vec();
+    assert_eq!(write_and_read(&scenario), scenario);
+}
+
+#[test]
+fn spreadsheet_variants_give_the_same_scenario() {
+    type Edit = fn(&str) -> String;
+    let variants: [(&str, Edit); 11] = [
+        ("byte order mark", |text| format!("\u{feff}{text}")),
+        ("CRLF", |text| text.replace('\n', "\r\n")),
+        ("CR", |text| text.replace('\n', "\r")),
+        ("semicolons", |text| text.replace(',', ";")),
+        ("tabs", |text| text.replace(',', "\t")),
+        ("spaces", |text| text.replace(',', " , ").replace('>', " > ")),
+        ("upper case", str::to_uppercase),
+        ("empty rows", |text| text.replace('\n', "\n\n,,,\n")),
+        ("title rows", |text| format!("Export of March, draft\n\n{text}")),
+        ("extra column", |text| text.replace('\n', ",note\n")),
+        ("decimals", |text| text.replace("000,", "000.0,")),
+    ];
+    for (case_name, edit) in variants {
+        let scenario = read_edited_example(|name, text| if name.ends_with(".csv") { edit(text) } else { text.into() });
+        assert_eq!(scenario, Ok(read_example()), "{case_name}");
+    }
+}
+
+#[test]
+fn errors_name_file_line_field_and_value() {
+    for (file_name, original, replacement, line, field, value) in [
+        ("payments.csv", "5000", "5.000", 2, "amount_msat", "5.000"),
+        ("payments.csv", "9000", "0", 4, "amount_msat", "\"0\""),
+        ("payments.csv", "10,a", "-10,a", 2, "time_ms", "-10"),
+        ("payments.csv", "20,b", "20,nobody", 4, "sender", "nobody"),
+        ("payments.csv", "20,b", "20,a", 4, "receiver", "\"a\""),
+        ("payments.csv", "swap", "gift", 4, "class", "gift"),
+        ("payments.csv", "true", "maybe", 3, "endorsed", "maybe"),
+        ("payments.csv", "2000", "2425", 3, "expiry_tick", "2425"),
+        ("payments.csv", "b>c>d", "b>d", 3, "route", "b>d"),
+        ("payments.csv", "b>c>d", "b>c", 3, "route", "b>c"),
+        ("payments.csv", "b>c>d", "b>a>b>a>b>a>b>c>d", 3, "route", "at most 8 hops"),
+        ("payments.csv", "outcome", "result", 1, "outcome", "lacks"),
+        ("faults.csv", "pause", "reboot", 3, "action", "reboot"),
+        ("scenario.toml", "= 50", "= 0", 3, "tick_ms", "\"0\""),
+        ("scenario.toml", "= 50", "= \"fast\"", 3, "tick_ms", "fast"),
+        ("scenario.toml", "\"d\"", "\"e\"", 7, "attackers", "\"e\""),
+        ("scenario.toml", "attackers", "atackers", 7, "atackers", "unknown field"),
+        ("scenario.toml", "[2]", "[9]", 8, "target_channels", "\"9\""),
+        ("scenario.toml", "\"attack\"", "\"warmup\"", 15, "phase.name", "warmup"),
+        ("scenario.toml", "faults.csv", "absent.csv", 6, "faults", "absent.csv"),
+        ("topology.json", "\"scid\": 3", "\"scid\": 2", 8, "sim_network[2].scid", "\"2\""),
+        ("topology.json", "\"scid\": 2", "\"scid\": -2", 5, "sim_network[1].scid", "-2"),
+        ("topology.json", "\"alias\": \"d\"", "\"alias\": \"a\"", 10, "sim_network[2].node_2.alias", "\"a\""),
+        ("topology.json", ": 15", ": 484", 3, "sim_network[0].node_1.max_htlc_count", "484"),
+    ] {
+        for (prefix, terminator) in [("", "\n"), ("\u{feff}", "\r\n")] {
+            let error = read_edited_example(|name, text| {
+                let text = if name == file_name { text.replacen(original, replacement, 1) } else { text.into() };
+                prefix.to_owned() + &text.replace('\n', terminator)
+            })
+            .unwrap_err();
+            assert!(error.path.ends_with(file_name) && error.to_string().contains(value), "{error}");
+            assert_eq!((error.line, error.field.as_deref()), (Some(line), Some(field)), "{error}");
+        }
+    }
+}
+
+#[test]
+fn an_unquoted_digit_separator_is_refused() {
+    let error = read_edited_example(|_, text| text.replace("b,300", "b,1,300")).unwrap_err();
+    assert_eq!((error.line, error.message.as_str()), (Some(2), "the row has 5 fields, and the header has 4"));
+}

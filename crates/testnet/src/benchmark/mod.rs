@@ -1,0 +1,8 @@
+//! The unit costs of forwarding, and the throughput of one hub. benchmarks/README.md is the manual.
+
+mod hub;
+mod hub_load;
+mod roofline;
+
+pub use hub::{HubOptions, HubResult, measure_hub};
+pub use roofline::{UnitCost, measure_unit_costs};
