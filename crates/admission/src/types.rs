@@ -3,39 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::{Headroom, Rule};
+
+const REFERENCE_AMOUNT_MSAT: u64 = 20_000_000;
+
 /// A peer's public key.
 pub type PeerId = [u8; 32];
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum PolicyKind {
-    #[default]
-    Headroom,
-    None,
-    UpfrontOnly,
-    #[serde(rename = "bolt-1071")]
-    Bolt1071,
-    #[serde(rename = "bolt-1280")]
-    Bolt1280,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct AdmissionConfig {
-    pub policy: PolicyKind,
-}
-
-/// The durable scores of all peers.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Reputation {}
-
-/// The congestion signal in its wire form.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Headroom(pub [u8; 4]);
-
-impl Headroom {
-    pub const UNLIMITED: Self = Self([u8::MAX; 4]);
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Link {
@@ -64,9 +37,18 @@ pub struct Request {
     pub slot_limit: u32,
     /// The lesser of the outgoing channel's in-flight cap and its spendable plus in-flight balance.
     pub liquidity_limit_msat: u64,
+    /// The outgoing channel's in-flight cap.
+    pub max_in_flight_msat: u64,
     /// The incoming channel's limits, or 0 for the node's own payment.
     pub incoming_slot_limit: u32,
     pub incoming_liquidity_limit_msat: u64,
+}
+
+impl Request {
+    /// Returns the advertised fee for `amount_msat`, at least 1 msat. The fee that a sender offers never counts.
+    pub(crate) fn compute_fee_msat(&self, amount_msat: u64) -> f64 {
+        (self.base_fee_msat as f64 + amount_msat as f64 * f64::from(self.fee_rate_ppm) / 1e6).max(1.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -85,11 +67,65 @@ pub struct Grant {
     /// The signal of the outgoing HTLC.
     pub headroom: Headroom,
     pub bucket: Bucket,
+    pub(crate) incoming_channel_id: Option<u64>,
+    pub(crate) outgoing_channel_id: u64,
+    pub(crate) amount_msat: u64,
+    pub(crate) fee_msat: f32,
+    /// The fee in units of the fee for `REFERENCE_AMOUNT_MSAT`.
+    pub(crate) credit: f32,
+    pub(crate) tick_ms: u32,
+    pub(crate) charge: Charge,
 }
 
-/// The rule that refused an HTLC, with its numbers.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Refusal {}
+/// What a pending HTLC is counted against, besides the outgoing channel.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Charge {
+    None,
+    /// Observe-only mode admitted an HTLC that this rule refuses.
+    Observed(Rule),
+    Allowance {
+        cost: f32,
+    },
+    /// A slow resolution forfeits up to `pair_msat` of the pair's fees and `outgoing_msat` of the outgoing channel's.
+    Collateral {
+        locked_msat: f32,
+        pair_msat: f32,
+        outgoing_msat: f32,
+    },
+    Bolt1071 {
+        risk_msat: f32,
+    },
+    /// `slot_mask` selects among the pair's assigned slots in a general bucket of `general_slot_count` slots.
+    Bolt1280 {
+        risk_msat: f32,
+        slot_mask: u32,
+        general_slot_count: u16,
+    },
+}
+
+impl Grant {
+    /// Returns a grant in the general bucket that passes both signals through.
+    pub(crate) fn from_request(request: &Request) -> Self {
+        Self {
+            is_endorsed: request.is_endorsed,
+            headroom: request.headroom,
+            bucket: Bucket::General,
+            incoming_channel_id: request.incoming.map(|link| link.channel_id),
+            outgoing_channel_id: request.outgoing.channel_id,
+            amount_msat: request.amount_msat,
+            fee_msat: request.compute_fee_msat(request.amount_msat) as f32,
+            credit: (request.compute_fee_msat(request.amount_msat) / request.compute_fee_msat(REFERENCE_AMOUNT_MSAT))
+                as f32,
+            tick_ms: request.tick_ms.clamp(1, u32::MAX.into()) as u32,
+            charge: Charge::None,
+        }
+    }
+
+    /// The rule that would have refused this HTLC without observe-only mode.
+    pub fn observed_refusal(&self) -> Option<Rule> {
+        if let Charge::Observed(rule) = self.charge { Some(rule) } else { None }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resolution {

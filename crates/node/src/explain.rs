@@ -72,6 +72,6 @@ fn describe_remedy(error: &ForwardError) -> String {
         ForwardError::PeerLimitReached { htlc_count, amount_msat, .. } => {
             format!("limits of at least {htlc_count} HTLCs and {amount_msat} msat, set with `sablewire limitpeer`")
         }
-        ForwardError::Admission(_) => "less congestion on the outgoing channel, or more reputation".into(),
+        ForwardError::Admission(refusal) => refusal.describe_remedy(),
     }
 }

@@ -290,7 +290,7 @@ pub enum ForwardError {
     SettlesOverdue { unsettled_count: u32, limit: u32 },
     #[error("{htlc_count} HTLCs of {amount_msat} msat in all would exceed the operator's limit for peer {peer}")]
     PeerLimitReached { peer: NodeId, htlc_count: u32, amount_msat: Msat },
-    #[error("{0:?}")]
+    #[error("{}", .0.describe_reason())]
     Admission(Refusal),
 }
 

@@ -259,6 +259,7 @@ impl Switch {
                 .max_in_flight_msat
                 .min(link.spendable_balance() + link.counters.outgoing.amount)
                 .0,
+            max_in_flight_msat: policy.max_in_flight_msat.0,
             incoming_slot_limit: incoming_link
                 .map_or(0, |link| link.peer_policy().max_htlc_count.min(MAX_SLOT_COUNT).into()),
             incoming_liquidity_limit_msat: incoming_link

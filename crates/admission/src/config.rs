@@ -1,0 +1,129 @@
+//! The choice of policy and its settings.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, de::Error as _, de::IntoDeserializer};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PolicyKind {
+    #[default]
+    Headroom,
+    None,
+    UpfrontOnly,
+    #[serde(rename = "bolt-1071")]
+    Bolt1071,
+    #[serde(rename = "bolt-1280")]
+    Bolt1280,
+}
+
+impl PolicyKind {
+    pub const ALL: [Self; 5] = [Self::None, Self::UpfrontOnly, Self::Bolt1071, Self::Bolt1280, Self::Headroom];
+
+    pub fn charges_upfront_fees(self) -> bool {
+        self != Self::None
+    }
+}
+
+impl fmt::Display for PolicyKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl FromStr for PolicyKind {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.to_ascii_lowercase().into_deserializer())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdmissionConfig {
+    pub policy: PolicyKind,
+    /// Admits every HTLC with its signals unchanged, and counts those that the policy refuses.
+    pub observe_only: bool,
+    /// The longest hold of a fulfilled HTLC that costs no reputation.
+    pub resolution_period_ms: u64,
+    pub half_life_ticks: u64,
+    /// The part of a channel's slots that any HTLC may use without a price.
+    #[serde(deserialize_with = "deserialize_percentage")]
+    pub general_slot_percent: u8,
+    /// The same for liquidity. It exceeds 50 so that a payment of half the in-flight cap fits with its fees.
+    #[serde(deserialize_with = "deserialize_percentage")]
+    pub general_liquidity_percent: u8,
+    /// Scales the collateral that this node's congested channels require, in percent.
+    pub collateral_price_percent: u32,
+    /// Scales the allowance that this node's congested channels require, in percent.
+    pub allowance_price_percent: u32,
+    /// The most credit, in reference fees, that counts towards an outgoing channel's allowance.
+    pub max_credit: u32,
+    pub bolt: BoltConfig,
+}
+
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        Self {
+            policy: PolicyKind::Headroom,
+            observe_only: false,
+            resolution_period_ms: 1000,
+            half_life_ticks: 20_160,
+            general_slot_percent: 40,
+            general_liquidity_percent: 55,
+            collateral_price_percent: 100,
+            allowance_price_percent: 100,
+            max_credit: 25,
+            bolt: BoltConfig::default(),
+        }
+    }
+}
+
+/// The settings of `bolt-1071` and `bolt-1280`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BoltConfig {
+    /// The drafts use 2,016 blocks. The default suits runs of a few thousand ticks.
+    pub revenue_window_ticks: u64,
+    /// The reputation window in revenue windows.
+    pub reputation_multiplier: u32,
+    /// The general slots that `bolt-1280` assigns to a pair of 483-slot channels, from 5 to 32.
+    pub pair_slot_count: u8,
+    /// Seeds the slot assignment of `bolt-1280`.
+    pub salt: u32,
+}
+
+impl Default for BoltConfig {
+    fn default() -> Self {
+        Self { revenue_window_ticks: 40, reputation_multiplier: 12, pair_slot_count: 20, salt: 0 }
+    }
+}
+
+fn deserialize_percentage<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+    match u8::deserialize(deserializer)? {
+        percentage @ 1..=99 => Ok(percentage),
+        percentage => Err(D::Error::custom(format!("the percentage is {percentage}, expected 1 to 99"))),
+    }
+}
+
+impl AdmissionConfig {
+    /// Returns the half-life of reputation. The drafts' averages halve twice per window.
+    pub(crate) fn compute_half_life_ms(&self, tick_ms: u32) -> f64 {
+        match self.policy {
+            PolicyKind::Bolt1071 | PolicyKind::Bolt1280 => {
+                self.compute_revenue_half_life_ms(tick_ms) * f64::from(self.bolt.reputation_multiplier.max(1))
+            }
+            _ => self.half_life_ticks.max(1) as f64 * f64::from(tick_ms.max(1)),
+        }
+    }
+
+    pub(crate) fn compute_revenue_half_life_ms(&self, tick_ms: u32) -> f64 {
+        self.bolt.revenue_window_ticks.max(1) as f64 * f64::from(tick_ms.max(1)) / 2.0
+    }
+
+    /// Returns `duration_ms` in resolution periods.
+    pub(crate) fn count_periods(&self, duration_ms: u64) -> f64 {
+        duration_ms as f64 / self.resolution_period_ms.max(1) as f64
+    }
+}

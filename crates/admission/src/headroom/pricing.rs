@@ -1,0 +1,106 @@
+//! The price that a congested outgoing channel sets for one more HTLC.
+
+use crate::{AdmissionConfig, Bucket, Refusal, Request, Rule, Usage, occupancy::Exposure, signal::Price};
+
+/// The remaining ticks above which a price grows in proportion.
+const REFERENCE_EXPIRY_TICKS: f64 = 300.0;
+const MAX_EXPIRY_FACTOR: f64 = 64.0;
+/// The allowance that the smallest HTLC costs when half of the reserve is in use.
+const ALLOWANCE_PER_HTLC: f64 = 2.5;
+/// The further allowance that the whole liquidity reserve would cost at that level.
+const ALLOWANCE_PER_RESERVE: f64 = 64.0;
+/// An unendorsed HTLC never forfeits its collateral, so it locks more.
+const UNENDORSED_COLLATERAL_FACTOR: f64 = 4.0;
+/// The part of the reserve that unendorsed HTLCs may hold.
+const CONGESTION_SHARE: f64 = 0.5;
+/// The part of the reserve above which a pair may hold no more than is free.
+const PAIR_LIMIT_LEVEL: f64 = 0.8;
+/// A channel is quiet while at most this part of its liquidity is in flight.
+const QUIET_SHARE: f64 = 0.1;
+/// A quiet channel takes one large payment within these parts of its in-flight cap and of its liquidity.
+const LARGE_PAYMENT_CAP_SHARE: f64 = 0.52;
+const LARGE_PAYMENT_LIQUIDITY_SHARE: f64 = 0.85;
+const LARGE_PAYMENT_MAX_TICKS: u64 = 1000;
+const LARGE_PAYMENT_ALLOWANCE: f64 = 0.28;
+
+/// One resource of a channel: a general part without a price, and the reserve above it.
+struct Reserve {
+    size: f64,
+    /// The part of the reserve in use once the HTLC is added. Not positive within the general part.
+    level: f64,
+    /// The part of the reserve that the HTLC takes.
+    demand: f64,
+}
+
+impl Reserve {
+    fn new(limit: f64, general_limit: f64, used: f64, required: f64) -> Self {
+        // The extra unit keeps the price of the last slot finite.
+        let size = limit - general_limit + 1.0;
+        let level = (used + required - general_limit) / size;
+        Self { size, level, demand: level.min(required / size).max(0.0) }
+    }
+
+    /// Returns the ratio of the used to the free part of the reserve.
+    fn compute_scarcity(&self) -> f64 {
+        self.level.max(0.0) / (1.0 - self.level).max(1e-9)
+    }
+}
+
+pub(super) fn compute_expiry_factor(request: &Request) -> f64 {
+    (request.remaining_ticks as f64 / REFERENCE_EXPIRY_TICKS).clamp(1.0, MAX_EXPIRY_FACTOR)
+}
+
+/// Chooses the bucket and the price for a forward over an outgoing channel whose pending HTLCs are `outgoing`.
+pub(super) fn price_forward(
+    config: &AdmissionConfig,
+    request: &Request,
+    is_endorsed: bool,
+    outgoing: &Exposure,
+    pair_usage: Usage,
+) -> Result<(Bucket, Price), Refusal> {
+    let usage = outgoing.sum_usage();
+    let (slot_limit, limit_msat) = (f64::from(request.slot_limit), request.liquidity_limit_msat as f64);
+    let (used_msat, amount_msat) = (usage.amount_msat as f64, request.amount_msat as f64);
+    let compute_general_limit = |limit: f64, percent: u8| (limit * f64::from(percent.min(100)) / 100.0).ceil();
+    let general_slot_count = compute_general_limit(slot_limit, config.general_slot_percent);
+    let general_msat = compute_general_limit(limit_msat, config.general_liquidity_percent);
+    let slots = Reserve::new(slot_limit, general_slot_count, usage.htlc_count.into(), 1.0);
+    let liquidity = Reserve::new(limit_msat, general_msat, used_msat, amount_msat);
+    if slots.level <= 0.0 && liquidity.level <= 0.0 {
+        return Ok((Bucket::General, Price::default()));
+    }
+
+    let (slot_scarcity, liquidity_scarcity) = (slots.compute_scarcity(), liquidity.compute_scarcity());
+    let allowance = (slot_scarcity * ALLOWANCE_PER_HTLC)
+        .max(liquidity_scarcity * (ALLOWANCE_PER_HTLC + ALLOWANCE_PER_RESERVE * liquidity.demand));
+    let collateral = (slot_scarcity * slots.demand).max(liquidity_scarcity * liquidity.demand)
+        * compute_expiry_factor(request)
+        * if is_endorsed { 1.0 } else { UNENDORSED_COLLATERAL_FACTOR };
+    let price = Price {
+        allowance: allowance * f64::from(config.allowance_price_percent.max(1)) / 100.0,
+        collateral: collateral * f64::from(config.collateral_price_percent.max(1)) / 100.0,
+    };
+    let bucket = if is_endorsed { Bucket::Protected } else { Bucket::Congestion };
+
+    let is_quiet = slots.level <= 0.0 && used_msat <= QUIET_SHARE * limit_msat;
+    let max_large_msat = (LARGE_PAYMENT_CAP_SHARE * request.max_in_flight_msat as f64)
+        .min(LARGE_PAYMENT_LIQUIDITY_SHARE * limit_msat - used_msat);
+    if is_quiet && amount_msat <= max_large_msat && request.remaining_ticks <= LARGE_PAYMENT_MAX_TICKS {
+        return Ok((Bucket::General, Price { allowance: price.allowance.min(LARGE_PAYMENT_ALLOWANCE), ..price }));
+    }
+
+    // A resource that is not scarce has no limit.
+    let build_limit = |min_level: f64, compute_limit: fn(&Reserve) -> f64| {
+        let [htlc_count, amount_msat] = [&slots, &liquidity]
+            .map(|reserve| if reserve.level > min_level { compute_limit(reserve) } else { f64::MAX });
+        Usage { htlc_count: htlc_count.ceil() as u32, amount_msat: amount_msat.ceil() as u64 }
+    };
+    if !is_endorsed {
+        let limit = build_limit(0.0, |reserve| CONGESTION_SHARE * reserve.size);
+        let reserve_msat = (liquidity.demand * liquidity.size) as u64;
+        Rule::CongestionBucket.check_usage(outgoing.buckets[bucket as usize], reserve_msat, limit)?;
+    }
+    let pair_limit = build_limit(PAIR_LIMIT_LEVEL, |reserve| (1.0 - reserve.level + reserve.demand) * reserve.size);
+    Rule::PairLimit.check_usage(pair_usage, request.amount_msat, pair_limit)?;
+    Ok((bucket, price))
+}

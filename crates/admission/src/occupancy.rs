@@ -1,0 +1,118 @@
+//! What the pending HTLCs hold. It is rebuilt from their grants after a restart.
+
+use std::ops::Add;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Grant, reputation::Pair, types::Charge};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub htlc_count: u32,
+    pub amount_msat: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    Occupy,
+    Release,
+}
+
+impl Usage {
+    pub(crate) fn from_amount(amount_msat: u64) -> Self {
+        Self { htlc_count: 1, amount_msat }
+    }
+
+    pub(crate) fn apply_change(&mut self, change: Change, amount_msat: u64) {
+        *self = match change {
+            Change::Occupy => *self + Self::from_amount(amount_msat),
+            Change::Release => Self {
+                htlc_count: self.htlc_count.saturating_sub(1),
+                amount_msat: self.amount_msat.saturating_sub(amount_msat),
+            },
+        };
+    }
+}
+
+impl Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            htlc_count: self.htlc_count.saturating_add(other.htlc_count),
+            amount_msat: self.amount_msat.saturating_add(other.amount_msat),
+        }
+    }
+}
+
+/// The sums over a set of pending HTLCs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Exposure {
+    /// Indexed by `Bucket`.
+    pub buckets: [Usage; 3],
+    pub endorsed_fees_msat: f64,
+    pub allowance_cost: f64,
+    /// Locked collateral, or the in-flight risk of a BOLT policy.
+    pub locked_msat: f64,
+    pub unendorsed_locked_msat: f64,
+}
+
+impl Exposure {
+    pub fn sum_usage(&self) -> Usage {
+        self.buckets[0] + self.buckets[1] + self.buckets[2]
+    }
+
+    fn apply_change(&mut self, change: Change, grant: &Grant) {
+        let sign = if change == Change::Occupy { 1.0 } else { -1.0 };
+        self.buckets[grant.bucket as usize].apply_change(change, grant.amount_msat);
+        let (allowance_cost, locked_msat) = match grant.charge {
+            Charge::None | Charge::Observed(_) => (0.0, 0.0),
+            Charge::Allowance { cost } => (cost, 0.0),
+            Charge::Collateral { locked_msat, .. } => (0.0, locked_msat),
+            Charge::Bolt1071 { risk_msat } | Charge::Bolt1280 { risk_msat, .. } => (0.0, risk_msat),
+        };
+        self.allowance_cost += sign * f64::from(allowance_cost);
+        self.locked_msat += sign * f64::from(locked_msat);
+        if grant.is_endorsed {
+            self.endorsed_fees_msat += sign * f64::from(grant.fee_msat);
+        } else {
+            self.unendorsed_locked_msat += sign * f64::from(locked_msat);
+        }
+    }
+}
+
+/// Holds an entry only while it has pending HTLCs, so rounding errors end with the last of them.
+#[derive(Default)]
+pub(crate) struct ExposureMap<K>(pub HashMap<K, Exposure>);
+
+impl<K: Copy + Eq + std::hash::Hash> ExposureMap<K> {
+    pub fn get_exposure(&self, key: K) -> Exposure {
+        self.0.get(&key).copied().unwrap_or_default()
+    }
+
+    fn apply_change(&mut self, key: K, change: Change, grant: &Grant) {
+        let exposure = self.0.entry(key).or_default();
+        exposure.apply_change(change, grant);
+        if exposure.sum_usage().htlc_count == 0 {
+            self.0.remove(&key);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Occupancy {
+    pub incoming: ExposureMap<u64>,
+    pub outgoing: ExposureMap<u64>,
+    pub pairs: ExposureMap<Pair>,
+}
+
+impl Occupancy {
+    pub fn apply_change(&mut self, change: Change, grant: &Grant) {
+        self.outgoing.apply_change(grant.outgoing_channel_id, change, grant);
+        if let Some(incoming_id) = grant.incoming_channel_id {
+            self.incoming.apply_change(incoming_id, change, grant);
+            self.pairs.apply_change((incoming_id, grant.outgoing_channel_id), change, grant);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Why an HTLC was refused, and what would have admitted it.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::Usage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    /// A channel upstream is congested, and neither the pair's allowance nor its reputation covers the price.
+    Collateral,
+    /// The outgoing channel is nearly full, and the pair already holds more than its part.
+    PairLimit,
+    GeneralBucket,
+    CongestionBucket,
+    /// `bolt-1280`: the HTLC is accountable, and the outgoing channel's reputation is below the threshold.
+    OutgoingReputation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    Slots,
+    LiquidityMsat,
+    ReputationMsat,
+}
+
+/// The rule that refused an HTLC, with its numbers: `used + required` exceeds `limit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Refusal {
+    pub rule: Rule,
+    pub resource: Resource,
+    pub required: u64,
+    pub used: u64,
+    pub limit: u64,
+}
+
+impl Rule {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Collateral => "collateral",
+            Self::PairLimit => "pair_limit",
+            Self::GeneralBucket => "general_bucket",
+            Self::CongestionBucket => "congestion_bucket",
+            Self::OutgoingReputation => "outgoing_reputation",
+        }
+    }
+
+    /// Checks that one more HTLC of `amount_msat` keeps `usage` within `limit`.
+    pub(crate) fn check_usage(self, usage: Usage, amount_msat: u64, limit: Usage) -> Result<(), Refusal> {
+        for (resource, required, used, limit) in [
+            (Resource::Slots, 1, usage.htlc_count.into(), limit.htlc_count.into()),
+            (Resource::LiquidityMsat, amount_msat, usage.amount_msat, limit.amount_msat),
+        ] {
+            if required.saturating_add(used) > limit {
+                return Err(Refusal { rule: self, resource, required, used, limit });
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_reputation(self, used_msat: f64, required_msat: f64, limit_msat: f64) -> Result<(), Refusal> {
+        if used_msat + required_msat <= limit_msat {
+            return Ok(());
+        }
+        let (required, used) = (required_msat.ceil() as u64, used_msat.ceil() as u64);
+        Err(Refusal { rule: self, resource: Resource::ReputationMsat, required, used, limit: limit_msat as u64 })
+    }
+}
+
+impl Refusal {
+    /// Returns what would have admitted the HTLC, as a noun phrase.
+    pub fn describe_remedy(&self) -> String {
+        let deficit = self.used.saturating_add(self.required).saturating_sub(self.limit);
+        let unit = self.resource;
+        match self.rule {
+            Rule::Collateral | Rule::OutgoingReputation => format!(
+                "{deficit} more {unit}, which the outgoing peer earns by settling payments or frees by resolving HTLCs"
+            ),
+            Rule::PairLimit => format!("{deficit} fewer {unit} held between these two channels"),
+            Rule::GeneralBucket | Rule::CongestionBucket => {
+                format!("{deficit} more free {unit} in that bucket, or the reputation to use the protected bucket")
+            }
+        }
+    }
+
+    /// Returns the rule and its numbers as a sentence.
+    pub fn describe_reason(&self) -> String {
+        let Self { rule, resource, required, used, limit } = self;
+        let cause = match rule {
+            Rule::Collateral => "a channel upstream is congested and the outgoing peer lacks collateral",
+            Rule::PairLimit => "the outgoing channel is nearly full and the incoming peer holds too much of it",
+            Rule::GeneralBucket => "the general bucket is full",
+            Rule::CongestionBucket => "the congestion bucket, which unendorsed HTLCs use, is full",
+            Rule::OutgoingReputation => "the outgoing peer lacks the reputation for an accountable HTLC",
+        };
+        format!("{cause} ({resource}: {required} required, {used} of {limit} in use)")
+    }
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Slots => "slots",
+            Self::LiquidityMsat => "msat of liquidity",
+            Self::ReputationMsat => "msat of reputation",
+        })
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}; admission needs {}", self.describe_reason(), self.describe_remedy())
+    }
+}
+
+impl std::error::Error for Refusal {}

@@ -1,0 +1,66 @@
+//! The durable scores. They belong to channels, because a channel costs a deposit and a node identity costs nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+
+use crate::decay::{Decay, DecayingSum};
+
+/// The most channels, and the most pairs, with a score. Beyond it the lower half is dropped.
+const MAX_SCORE_COUNT: usize = 1 << 16;
+
+/// An incoming and an outgoing channel id.
+pub(crate) type Pair = (u64, u64);
+
+/// The durable scores of all channels.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Reputation {
+    pub(crate) channels: HashMap<u64, ChannelScore>,
+    pub(crate) pair_fees: HashMap<Pair, DecayingSum>,
+    /// The sum of all `outgoing_fees`.
+    pub(crate) total_fees: DecayingSum,
+    /// Of the last resolved HTLC.
+    pub(crate) tick_ms: u32,
+    pub(crate) observed_refusal_count: u64,
+}
+
+/// All sums but `credit` are in msat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChannelScore {
+    pub incoming_fees: DecayingSum,
+    /// For endorsed HTLCs that resolved slowly, and for late settles.
+    pub incoming_penalty: DecayingSum,
+    /// `headroom`: the sum of `pair_fees` with this incoming channel. BOLT policies: the revenue threshold.
+    pub revenue: DecayingSum,
+    /// Net of `outgoing_penalty`.
+    pub outgoing_fees: DecayingSum,
+    pub outgoing_penalty: DecayingSum,
+    /// In reference fees. Determines the allowance.
+    pub credit: DecayingSum,
+    /// When this outgoing channel last held a congestion slot of `bolt-1280` beyond the resolution period.
+    pub congestion_misused_at_ms: Option<u64>,
+}
+
+impl Reputation {
+    pub(crate) fn get_score(&self, channel_id: u64) -> ChannelScore {
+        self.channels.get(&channel_id).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn get_score_mut(&mut self, channel_id: u64) -> &mut ChannelScore {
+        self.channels.entry(channel_id).or_default()
+    }
+
+    pub(crate) fn prune_scores(&mut self, decay: Decay) {
+        prune_lower_half(&mut self.pair_fees, |fees| fees.get_value(decay));
+        prune_lower_half(&mut self.channels, |score| {
+            score.incoming_fees.get_value(decay) + score.outgoing_fees.get_value(decay)
+        });
+    }
+}
+
+fn prune_lower_half<K, V>(scores: &mut HashMap<K, V>, get_value: impl Fn(&V) -> f64) {
+    if scores.len() > MAX_SCORE_COUNT {
+        let mut values: Vec<f64> = scores.values().map(&get_value).collect();
+        let median = *values.select_nth_unstable_by(MAX_SCORE_COUNT / 2, f64::total_cmp).1;
+        scores.retain(|_, score| get_value(score) > median);
+    }
+}

@@ -1,0 +1,105 @@
+//! What an operator sees of reputation and occupancy.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Admission, PolicyKind, Usage, headroom};
+
+/// The sums over a peer's channels, after decay.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerReputation {
+    /// The incoming fees exceed the incoming penalty and risk, so the peer's endorsements can be passed on.
+    pub is_in_good_standing: bool,
+    /// Earned on HTLCs that came from the peer.
+    pub incoming_fees_msat: i64,
+    /// For its endorsed HTLCs that resolved slowly, and for its late settles.
+    pub incoming_penalty_msat: i64,
+    /// Of its pending endorsed HTLCs.
+    pub incoming_risk_msat: i64,
+    /// Earned on HTLCs that went to the peer, net of `outgoing_penalty_msat`. It is the source of collateral.
+    pub outgoing_fees_msat: i64,
+    /// Collateral that the peer forfeited by resolving slowly.
+    pub outgoing_penalty_msat: i64,
+    /// Collateral of the pending HTLCs to the peer.
+    pub outgoing_locked_msat: i64,
+    /// The largest allowance of its channels: 1 for a newcomer, less after slow failures.
+    pub allowance: f64,
+    pub incoming_usage: Usage,
+    pub outgoing_usage: Usage,
+}
+
+/// The pending outgoing HTLCs of a channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketUsage {
+    pub general: Usage,
+    pub protected: Usage,
+    pub congestion: Usage,
+}
+
+/// The pending HTLCs between two channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupant {
+    pub incoming_channel_id: u64,
+    pub outgoing_channel_id: u64,
+    pub usage: Usage,
+}
+
+impl Admission {
+    /// Returns the reputation of the peer whose channels are `channel_ids`.
+    pub fn describe_peer(&self, channel_ids: impl IntoIterator<Item = u64>, now_ms: u64) -> PeerReputation {
+        let decay = self.build_decay(now_ms, self.reputation.tick_ms);
+        let mut view = PeerReputation::default();
+        for channel_id in channel_ids {
+            let score = self.reputation.get_score(channel_id);
+            let incoming = self.occupancy.incoming.get_exposure(channel_id);
+            let outgoing = self.occupancy.outgoing.get_exposure(channel_id);
+            let (risk_msat, locked_msat) = match self.config.policy {
+                PolicyKind::Bolt1071 => (incoming.locked_msat, 0.0),
+                _ => (headroom::ENDORSEMENT_RISK * incoming.endorsed_fees_msat, outgoing.locked_msat),
+            };
+            for (sum_msat, value_msat) in [
+                (&mut view.incoming_fees_msat, score.incoming_fees.get_value(decay)),
+                (&mut view.incoming_penalty_msat, score.incoming_penalty.get_value(decay)),
+                (&mut view.incoming_risk_msat, risk_msat),
+                (&mut view.outgoing_fees_msat, score.outgoing_fees.get_value(decay)),
+                (&mut view.outgoing_penalty_msat, score.outgoing_penalty.get_value(decay)),
+                (&mut view.outgoing_locked_msat, locked_msat),
+            ] {
+                *sum_msat = sum_msat.saturating_add(value_msat.round() as i64);
+            }
+            view.allowance = view.allowance.max(headroom::compute_allowance(&score, decay));
+            view.incoming_usage = view.incoming_usage + incoming.sum_usage();
+            view.outgoing_usage = view.outgoing_usage + outgoing.sum_usage();
+        }
+        view.is_in_good_standing =
+            view.incoming_fees_msat > view.incoming_penalty_msat.saturating_add(view.incoming_risk_msat);
+        view
+    }
+
+    pub fn get_bucket_usage(&self, outgoing_channel_id: u64) -> BucketUsage {
+        let [general, protected, congestion] = self.occupancy.outgoing.get_exposure(outgoing_channel_id).buckets;
+        BucketUsage { general, protected, congestion }
+    }
+
+    /// Returns every pair with pending HTLCs, by outgoing channel and then by descending HTLC count.
+    pub fn list_occupants(&self) -> Vec<Occupant> {
+        let pairs = self.occupancy.pairs.0.iter();
+        let mut occupants: Vec<_> = pairs
+            .map(|(&(incoming_channel_id, outgoing_channel_id), exposure)| Occupant {
+                incoming_channel_id,
+                outgoing_channel_id,
+                usage: exposure.sum_usage(),
+            })
+            .collect();
+        occupants.sort_unstable_by_key(|occupant| {
+            (occupant.outgoing_channel_id, Reverse(occupant.usage.htlc_count), occupant.incoming_channel_id)
+        });
+        occupants
+    }
+
+    /// The resolved HTLCs that only observe-only mode admitted.
+    pub fn observed_refusal_count(&self) -> u64 {
+        self.reputation.observed_refusal_count
+    }
+}
