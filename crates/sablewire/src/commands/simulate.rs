@@ -4,8 +4,10 @@ use std::{path::PathBuf, time::Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use sablewire_admission::{AdmissionConfig, PolicyKind};
-use sablewire_scenario::{Scenario, files::create_directory};
-use serde::{Deserialize, de::IntoDeserializer};
+use sablewire_scenario::{
+    Scenario,
+    files::{create_directory, values::parse_variant},
+};
 
 use crate::failure::{CommandResult, Failure};
 
@@ -18,12 +20,8 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
     /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280
-    #[arg(long, value_name = "NAME", default_value = "headroom", value_parser = parse_policy)]
+    #[arg(long, value_name = "NAME", default_value = "headroom", value_parser = parse_variant::<PolicyKind>)]
     policy: PolicyKind,
-}
-
-fn parse_policy(name: &str) -> Result<PolicyKind, serde::de::value::Error> {
-    PolicyKind::deserialize(name.into_deserializer())
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {

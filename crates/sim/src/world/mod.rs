@@ -16,7 +16,7 @@ use sablewire_admission::AdmissionConfig;
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
-    ledger::{ChannelStatus, GenesisError, LedgerParameters, LedgerState},
+    ledger::{ChannelRecord, ChannelStatus, GenesisError, LedgerParameters, LedgerState},
 };
 use sablewire_routing::Graph;
 use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
@@ -204,8 +204,16 @@ impl World {
                 && [info.channel_count, info.active_channel_count] == [open_channels.count(); 2]
                 && info.is_synced
         };
+        let has_no_update_in_transit = |record: &ChannelRecord| {
+            let [first, second] = record.nodes.map(|node_id| {
+                let channel = self.find_switch(self.node_indices[&node_id])?.find_channel_state(record.scid)?;
+                Some([&channel.outgoing, &channel.incoming].map(|direction| direction.proof.header.body.sequence))
+            });
+            record.status != ChannelStatus::Open || first == second.map(|[outgoing, incoming]| [incoming, outgoing])
+        };
         self.list_nodes().chain([LEDGER]).all(|host| self.get_host(host).is_reachable())
             && self.list_nodes().all(|node| self.find_switch(node).is_some_and(is_idle))
+            && ledger.channels().all(has_no_update_in_transit)
     }
 
     fn get_host(&self, host: NodeIndex) -> &Host {

@@ -1,7 +1,7 @@
 //! Faults that other payment channel implementations have had. B is the node under test.
 
 use sablewire_proto::{
-    Msat, Preimage, Tick,
+    Preimage, Tick,
     crypto::Keyring,
     invoice::Invoice,
     ledger::{LedgerRequest, Operation},
