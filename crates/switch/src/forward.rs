@@ -46,6 +46,12 @@ impl Switch {
         self.state.totals.incoming_add_count += 1;
         self.state.totals.upfront_fee_earned_msat += add.upfront_fee;
         let Some(onion) = onion else { return self.refuse_forward(key, None, ForwardError::InvalidOnion) };
+        // A close waits at most `MAX_EXPIRY_TICKS` for an HTLC, so a later registration would not be paid.
+        if add.htlc.lock.expiry.ticks_since(self.tick()) > MAX_EXPIRY_TICKS
+            && let Err(error) = self.check_expiry(add.htlc.lock.expiry, Tick(u64::MAX))
+        {
+            return self.refuse_forward(key, None, error);
+        }
         match onion.payload {
             HopPayload::Receive { amount, expiry, payment_secret } => {
                 let is_intact = add.htlc.amount >= amount && add.htlc.lock.expiry >= expiry;

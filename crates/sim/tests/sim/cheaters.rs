@@ -1,7 +1,8 @@
 //! An honest node that reaches the ledger loses nothing to a cheating peer.
 
 use sablewire_proto::{
-    Msat, Preimage,
+    Msat, Preimage, Tick,
+    proof::{ProofHeader, Signed, hash_htlcs},
     wire::{PeerMessage, RemovalKind},
 };
 use sablewire_scenario::FaultAction::Kill;
@@ -147,4 +148,26 @@ fn each_cheat_is_observable_and_costs_honest_nodes_nothing() {
         };
         assert!(is_observed, "{cheat:?}: {observations}");
     }
+}
+
+/// The payout would precede the expiry, and the receiver would then reveal its preimage for nothing.
+#[test]
+fn htlc_that_could_outlast_a_close_is_refused() {
+    let mut world = start_line();
+    world.mark_cheater(A);
+    world.set_interceptor(|world, envelope| {
+        if let Payload::Peer(PeerMessage::Update(update)) = &mut envelope.payload
+            && let [add] = &mut update.delta.adds[..]
+        {
+            add.htlc.lock.expiry = Tick(u64::MAX);
+            let header = ProofHeader { htlc_set_hash: hash_htlcs(&[add.htlc]), ..update.delta.header.body };
+            update.delta.header = Signed::new(header, &world.get_keyring(A), &world.network_id);
+        }
+        true
+    });
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 2000);
+    assert_eq!(world.find_switch(B).unwrap().find_invoice(&payment_hash).unwrap().accepted_at_ms, None);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
+    assert_promises(&mut world);
+    assert!(is_open(&world, AB));
 }
