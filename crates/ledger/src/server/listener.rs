@@ -8,15 +8,14 @@ use tokio::{net::TcpListener, sync::Semaphore, time::sleep};
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves each authenticated connection in its own task. Closes a connection before its handshake if `is_available`
-/// is false or `max_connections` are open, handshakes included.
+/// is false or none of `permits` is free.
 pub(super) async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send>(
     listener: TcpListener,
     transport: Transport,
-    max_connections: usize,
+    permits: Arc<Semaphore>,
     is_available: impl Fn() -> bool,
     serve: impl FnOnce(Connection) -> F + Clone + Send + 'static,
 ) {
-    let permits = Arc::new(Semaphore::new(max_connections));
     loop {
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,

@@ -22,7 +22,7 @@ use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
 use sablewire_transport::{Transport, bind_listener};
 use tokio::{
     net::TcpListener,
-    sync::{mpsc, watch},
+    sync::{Semaphore, mpsc, watch},
 };
 
 use self::{listener::accept_connections, sequencer::Sequencer, session::Frontend};
@@ -36,11 +36,13 @@ use crate::{
 const MAX_QUEUED_INPUT_COUNT: usize = 1024;
 const MAX_REPLICA_CONNECTION_COUNT: usize = 256;
 
-/// What the sequencer publishes to the frontend. Both values are hints on which no answer depends.
-#[derive(Default)]
-struct SequencerHints {
+/// What the sequencer and the frontend know of each other. No answer depends on these values.
+struct SharedHints {
     is_leader: AtomicBool,
     graph_version: AtomicU64,
+    max_connections: usize,
+    /// Each client socket holds one, from before its handshake.
+    connection_permits: Arc<Semaphore>,
 }
 
 /// A running replica. Dropping it stops its threads without any final write, as a crash would.
@@ -74,17 +76,21 @@ impl LedgerServer {
             threads: Vec::new(),
         };
         let (input_sender, input_receiver) = mpsc::channel(MAX_QUEUED_INPUT_COUNT);
-        let hints = Arc::new(SequencerHints::default());
+        let hints = Arc::new(SharedHints {
+            is_leader: AtomicBool::new(false),
+            graph_version: AtomicU64::new(0),
+            max_connections: config.max_connections,
+            connection_permits: Arc::new(Semaphore::new(config.max_connections)),
+        });
 
         let frontend = Arc::new(Frontend::new(network_id, input_sender, hints.clone()));
-        let (transport, max_connections) =
-            (Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES), config.max_connections);
+        let transport = Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES);
         server.spawn_thread("frontend", failure_sender.clone(), async move {
             let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
             let is_leader = || frontend.hints.is_leader.load(Ordering::Relaxed);
             let handler = frontend.clone();
             let serve = move |connection| handler.serve_connection(connection);
-            accept_connections(listener, transport, max_connections, is_leader, serve).await;
+            accept_connections(listener, transport, frontend.hints.connection_permits.clone(), is_leader, serve).await;
             Ok(())
         })?;
 
@@ -101,7 +107,8 @@ impl LedgerServer {
                     raft: raft_cell.clone(),
                 };
                 let serve = move |connection| handler.serve_connection(connection);
-                tokio::spawn(accept_connections(listener, transport, MAX_REPLICA_CONNECTION_COUNT, || true, serve));
+                let permits = Arc::new(Semaphore::new(MAX_REPLICA_CONNECTION_COUNT));
+                tokio::spawn(accept_connections(listener, transport, permits, || true, serve));
             }
             let service = SharedService::new(keyring);
             let raft = start_raft(&config, store.clone(), service.clone(), network).await?;

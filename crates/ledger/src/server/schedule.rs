@@ -8,23 +8,39 @@ use crate::client::MAX_RETRY_INTERVAL;
 
 /// A block that is later than this marks a stall, whose ticks are skipped. A smaller delay is made up.
 const STALL_THRESHOLD: Duration = Duration::from_millis(400);
+const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct TickSchedule {
     interval: Duration,
     /// When the next block is due on the drift-free schedule, or `None` if no block has been produced on it yet.
     scheduled_time: Option<Instant>,
+    latest_resumption: Instant,
     pub next_block_time: Instant,
 }
 
 impl TickSchedule {
     /// Starts tick 0 at `now`.
     pub fn start(interval: Duration, now: Instant) -> Self {
-        Self { interval, scheduled_time: Some(now + interval), next_block_time: now + interval }
+        Self { interval, scheduled_time: Some(now + interval), latest_resumption: now, next_block_time: now + interval }
     }
 
     /// Resumes after an outage. The first block waits until nodes have had the time to reconnect and resubmit.
     pub fn resume(interval: Duration, now: Instant) -> Self {
-        Self { interval, scheduled_time: None, next_block_time: now + MAX_RETRY_INTERVAL + interval }
+        Self {
+            interval,
+            scheduled_time: None,
+            latest_resumption: now + MAX_RESUMPTION_DELAY,
+            next_block_time: now + MAX_RETRY_INTERVAL + interval,
+        }
+    }
+
+    /// Delays the first block after an outage further. Returns false if it has been produced or can wait no longer.
+    pub fn postpone_resumption(&mut self, now: Instant) -> bool {
+        let can_postpone = self.scheduled_time.is_none() && now < self.latest_resumption;
+        if can_postpone {
+            self.next_block_time = now + MAX_RETRY_INTERVAL;
+        }
+        can_postpone
     }
 
     /// Schedules the block after the one that was committed at `now`. Returns whether the ticks had stalled.
@@ -41,6 +57,17 @@ impl TickSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_first_block_after_an_outage_can_be_postponed() {
+        let start = Instant::now();
+        let mut schedule = TickSchedule::resume(Duration::from_millis(50), start);
+        let first_time = schedule.next_block_time;
+        assert!(schedule.postpone_resumption(first_time) && schedule.next_block_time > first_time);
+        assert!(!schedule.postpone_resumption(start + MAX_RESUMPTION_DELAY));
+        assert!(schedule.advance(schedule.next_block_time));
+        assert!(!schedule.postpone_resumption(schedule.next_block_time));
+    }
 
     #[test]
     fn delays_are_made_up_gradually_and_stalls_are_skipped() {

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{SequencerHints, schedule::TickSchedule};
+use super::{SharedHints, schedule::TickSchedule};
 use crate::{
     LedgerConfig,
     consensus::{LogStore, Raft, SharedService},
@@ -28,6 +28,8 @@ use crate::{
 
 /// The inputs that share one confirmation of leadership.
 const MAX_BATCH_INPUT_COUNT: usize = 256;
+/// A few stuck handshakes do not hold the clock.
+const MIN_HANDSHAKE_BACKLOG: usize = 16;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Input {
@@ -53,7 +55,7 @@ pub(super) struct Sequencer {
     raft: Raft,
     store: LogStore,
     service: SharedService,
-    hints: Arc<SequencerHints>,
+    hints: Arc<SharedHints>,
     replica_index: u64,
     tick_interval: Duration,
     /// How long the leader waits for a quorum before it disconnects its clients, so that they find its successor.
@@ -67,7 +69,7 @@ impl Sequencer {
         raft: Raft,
         store: LogStore,
         service: SharedService,
-        hints: Arc<SequencerHints>,
+        hints: Arc<SharedHints>,
     ) -> Self {
         let election_timeout_ms = config.replication.as_ref().map(|replication| replication.election_timeout_ms);
         Self {
@@ -114,6 +116,9 @@ impl Sequencer {
             tokio::select! {
                 biased;
                 () = sleep_until(schedule.next_block_time) => {
+                    if self.has_handshake_backlog() && schedule.postpone_resumption(Instant::now()) {
+                        continue;
+                    }
                     self.produce_block().await?;
                     if schedule.advance(Instant::now()) {
                         self.service.lock().push_heartbeats();
@@ -130,6 +135,11 @@ impl Sequencer {
                 }
             }
         }
+    }
+
+    fn has_handshake_backlog(&self) -> bool {
+        let socket_count = self.hints.max_connections - self.hints.connection_permits.available_permits();
+        socket_count > self.event_senders.len() + MIN_HANDSHAKE_BACKLOG
     }
 
     /// Proves with a quorum, and without trusting a clock, that the state includes every block committed before this

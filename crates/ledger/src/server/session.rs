@@ -19,7 +19,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{SequencerHints, sequencer::Input};
+use super::{SharedHints, sequencer::Input};
 use crate::protocol::{AdminRequest, SessionRequest};
 
 const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
@@ -33,7 +33,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) struct Frontend {
-    pub hints: Arc<SequencerHints>,
+    pub hints: Arc<SharedHints>,
     network_id: NodeId,
     input_sender: mpsc::Sender<Input>,
     graph_download_permits: Semaphore,
@@ -41,7 +41,7 @@ pub(super) struct Frontend {
 }
 
 impl Frontend {
-    pub fn new(network_id: NodeId, input_sender: mpsc::Sender<Input>, hints: Arc<SequencerHints>) -> Self {
+    pub fn new(network_id: NodeId, input_sender: mpsc::Sender<Input>, hints: Arc<SharedHints>) -> Self {
         let graph_download_permits = Semaphore::new(MAX_GRAPH_DOWNLOAD_COUNT);
         Self { hints, network_id, input_sender, graph_download_permits, next_connection_id: AtomicU64::new(0) }
     }

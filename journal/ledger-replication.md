@@ -1,0 +1,41 @@
+# Ledger replication
+
+An unreplicated ledger is a Raft cluster of one, so there is one storage format and one recovery path.
+
+## Old and empty disks
+
+Raft assumes that a disk never forgets. If a transaction is on replicas 1 and 2, and replica 1 returns from a backup and meets
+only replica 3, the two elect a leader without it. A replica cannot tell a backup from its current disk, so whatever protects
+against this must run at every start. These options were compared on paper:
+
+| option | verdict |
+| --- | --- |
+| `openraft`'s `loosen-follower-log-revert` | The leader tolerates the reverted log, but the replica still votes with it |
+| Rejoin as a learner under a new id | A membership change at every start, and no leader to make it after a full power loss |
+| Ask a majority of the others | Unsafe with five: a forgotten vote or acknowledgement may be known only to the candidate or leader that was not asked |
+| Ask all others, and adopt the highest vote and the newest log before Raft starts | Chosen. Raft never sees a reverted log |
+
+The cost is availability: a restarted replica waits while any other is unreachable. With three replicas no safe rule avoids
+that. With five, recovery with incarnation numbers could, at the price of changing every Raft message. `trust_local_disk` lets
+an operator supply the knowledge that the replica lacks; it is off because a wrong use loses confirmed transactions.
+
+## What reading `openraft` 0.9.26 changed
+
+- A replica whose stored vote is its own committed one resumes as leader without an election. On a stale disk it would reuse
+  log ids, so the catch-up stores the vote as uncommitted.
+- The purge after a snapshot installation is issued without waiting for the state machine. A durable purge could precede its
+  snapshot, so purges are not logged and never pass the stored snapshot.
+- The commit index is not stored, so a new or restarted leader commits an empty block before it answers.
+- Each linearizable read creates a network client and drops the slower calls at the quorum. A connection per client would mean
+  a handshake per read, so a task owns each connection.
+
+## Heartbeats of a deposed leader
+
+A node treats a heartbeat as proof that its channels were open when it asked. A lease would depend on clocks, which a suspended
+machine breaks. The leader instead confirms with a majority after it receives a batch of requests and before it answers.
+
+## Resuming the clock
+
+The first version resumed ticks 300 ms after a restart, which is the longest reconnection interval. That guess was wrong at scale.
+With 5,000 clients, an unoptimized build and a loaded 2-core machine, the handshakes took 5 s and about 100 ticks of 50 ms passed
+before most clients could have registered a preimage. The first tick now also waits for the handshake backlog, for at most 10 s.

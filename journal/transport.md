@@ -1,0 +1,19 @@
+# Transport
+
+**Problem.** 40,000 channels mean 80,000 connection ends, set up within seconds, in nodes that may use 4 MiB when idle.
+Node ids are Ed25519 keys, and Noise authenticates X25519 keys.
+
+| option | public-key operations per end | verdict |
+| --- | --- | --- |
+| `XX` with a signed static key | key generation, 3 exchanges, 1 verification | More work, and one more long-lived key |
+| `XK` with the onion key from the graph | key generation, 3 exchanges | The responder could not identify a node that is not yet in its graph |
+| `NN`, then a signature over the handshake hash and the role | key generation, 1 exchange, 1 signature, 1 verification | Chosen. It needs only the `Keyring` interface |
+
+The options were compared by counting operations; only the last was built.
+
+**Buffers.** One 64 KiB frame buffer per direction would take 10 GiB at this scale. The reader uses the stack and keeps only
+an incomplete frame or message; the writer frees its queue when it is flushed. The price is an allocation per read and two
+per write. A process with 5,000 clients, each with its own keys and task, had 31 MB resident, so about 6 KB each at most.
+
+**Rebinding.** `SO_REUSEADDR` on the listener is not enough with thousands of processes on one host: while a node is down,
+the kernel can give its port to another process's outgoing connection. Outgoing sockets therefore set the option too.
