@@ -246,4 +246,6 @@ pub struct ResourceSample {
     /// The private memory of all nodes, if it was measured.
     pub node_memory_bytes: Option<u64>,
     pub max_node_memory_bytes: Option<u64>,
+    /// The size of all data directories, if it was measured.
+    pub disk_bytes: Option<u64>,
 }

@@ -167,3 +167,15 @@ fn retention_deletes_old_segments_and_keeps_lifetime_totals() {
         assert_eq!(reader.find_event(3).unwrap(), None);
     }
 }
+
+#[test]
+fn discard_unsynced_writes_keeps_exactly_the_synced_events() {
+    for synced_count in [0, 5, 10] {
+        let directory = tempfile::tempdir().unwrap();
+        append_events(directory.path(), 0..synced_count);
+        HistoryWriter::open(directory.path(), HistoryConfig::default()).unwrap().sync().unwrap();
+        append_events(directory.path(), synced_count..10);
+        sablewire_node::history::discard_unsynced_writes(directory.path()).unwrap();
+        assert_eq!(HistoryWriter::open(directory.path(), HistoryConfig::default()).unwrap().next_index(), synced_count);
+    }
+}

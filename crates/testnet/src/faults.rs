@@ -6,22 +6,25 @@ use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc, time::Duratio
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
+use sablewire_client::types::{ChannelState, ChannelView};
+use sablewire_node::{get_history_directory, history::discard_unsynced_writes};
 use sablewire_scenario::{Fault, FaultAction, FaultTarget, NodeIndex};
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::{JoinSet, spawn_blocking},
-    time::Instant,
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
     clock::ScenarioClock,
     directory::copy_directory,
-    network::{Daemon, LocalNode, Network, RESPONSE_TIMEOUT, is_usable},
+    network::{Daemon, LocalNode, Network, RESPONSE_TIMEOUT},
 };
 
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const CHANNEL_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// How long after a node's return its channels are polled.
-const RECOVERY_OBSERVATION_MS: u64 = 3000;
+const RECOVERY_OBSERVATION_MS: u64 = 5000;
 /// A ledger fault that starts this soon after another has ended hits the same replica, which keeps a majority intact.
 const REPLICA_RECOVERY_MS: u64 = 3000;
 
@@ -40,7 +43,7 @@ pub struct Recovery {
     pub action: FaultAction,
     /// From `time_ms` until the API answered.
     pub api_ready_ms: u64,
-    /// From `time_ms` until all channels were active. `None` if that was not observed, as when a peer is down too.
+    /// From `time_ms` until the channels to all peers without a fault were active, if that was observed.
     pub channels_active_ms: Option<u64>,
 }
 
@@ -105,9 +108,12 @@ pub async fn back_up_disks(network: &Network, faults: &[Fault]) -> Result<()> {
 
 /// Returns once every daemon is back.
 pub async fn inject_faults(network: &Arc<Network>, faults: &[Fault], clock: ScenarioClock) -> Result<Vec<Recovery>> {
-    let mut tasks = JoinSet::new();
+    let (mut tasks, all_faults) = (JoinSet::new(), Arc::from(faults));
     for (target, faults) in group_faults(faults, network.replicas.len()) {
-        tasks.spawn(FaultInjector { network: Arc::clone(network), target, clock }.run_schedule(faults));
+        tasks.spawn(
+            FaultInjector { network: Arc::clone(network), all_faults: Arc::clone(&all_faults), target, clock }
+                .run_schedule(faults),
+        );
     }
     let mut recoveries = Vec::new();
     while let Some(result) = tasks.join_next().await {
@@ -142,6 +148,7 @@ fn kills_process(action: FaultAction) -> bool {
 
 struct FaultInjector {
     network: Arc<Network>,
+    all_faults: Arc<[Fault]>,
     target: Target,
     clock: ScenarioClock,
 }
@@ -211,12 +218,31 @@ impl FaultInjector {
         Ok(())
     }
 
+    /// Waits for the channels to all peers that have no fault of their own around `time_ms`.
+    async fn wait_for_channels(&self, node: &LocalNode, time_ms: u64) {
+        let find_faulty_node = |fault: &Fault| match fault.target {
+            FaultTarget::Node(peer)
+                if fault.time_ms < time_ms + RECOVERY_OBSERVATION_MS && time_ms < compute_end_ms(fault) =>
+            {
+                Some(self.network.node_ids[peer as usize])
+            }
+            _ => None,
+        };
+        let faulty_nodes: Vec<_> = self.all_faults.iter().filter_map(find_faulty_node).collect();
+        let is_recovered = |channel: &ChannelView| {
+            channel.is_active || channel.state != ChannelState::Open || faulty_nodes.contains(&channel.peer)
+        };
+        while !node.client.list_channels().await.is_ok_and(|channels| channels.iter().all(is_recovered)) {
+            sleep(CHANNEL_POLL_INTERVAL).await;
+        }
+    }
+
     async fn observe_recovery(&self, fault: &Fault, next_time_ms: u64) -> Option<Recovery> {
         let node = self.target.find_local_node(&self.network)?;
         let time_ms = compute_end_ms(fault);
         let api_ready_ms = self.clock.get_time_ms() - time_ms;
         let deadline = self.clock.to_instant(next_time_ms.min(time_ms + RECOVERY_OBSERVATION_MS));
-        let is_active = node.wait_until(is_usable, 2 * RESTART_POLL_INTERVAL, deadline).await.is_ok();
+        let is_active = timeout_at(deadline, self.wait_for_channels(node, time_ms)).await.is_ok();
         let channels_active_ms = is_active.then(|| self.clock.get_time_ms() - time_ms);
         node.client.close_idle_connections();
         Some(Recovery { time_ms, node: node.index, action: fault.action, api_ready_ms, channels_active_ms })
@@ -226,6 +252,11 @@ impl FaultInjector {
 fn damage_disk(action: FaultAction, data_directory: PathBuf, backup_path: PathBuf) -> io::Result<()> {
     if action.loses_history() && data_directory.exists() {
         fs::remove_dir_all(&data_directory)?;
+    }
+    // The WAL, which is all that a ledger stores, syncs every write and has nothing to discard.
+    let history_directory = get_history_directory(&data_directory);
+    if action == FaultAction::PowerLoss && history_directory.exists() {
+        discard_unsynced_writes(&history_directory)?;
     }
     if action == FaultAction::StaleDisk {
         copy_directory(&backup_path, &data_directory)?;

@@ -9,6 +9,7 @@ pub mod cluster;
 mod deployment;
 mod directory;
 mod drain;
+mod experiments;
 mod faults;
 mod layout;
 mod load;
@@ -27,6 +28,7 @@ mod supervisor;
 mod usage;
 
 pub use deployment::{Deployment, Manifest};
+pub use experiments::{Experiment, ExperimentKind, Measurement};
 pub use options::NetworkOptions;
 pub use records::{HostRecords, RunOutput, merge_hosts};
 pub use run::Run;

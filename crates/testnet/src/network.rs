@@ -3,10 +3,13 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use sablewire_client::{Client, ClientError, Pipeline, types::NodeInfo};
+use sablewire_client::{
+    Client, ClientError, Pipeline,
+    types::{InvoiceStatus, NodeInfo},
+};
 use sablewire_ledger::AdminClient;
 use sablewire_node::config::LedgerEndpoint;
-use sablewire_proto::{NodeId, ledger::LedgerParameters};
+use sablewire_proto::{NodeId, PaymentHash, ledger::LedgerParameters};
 use sablewire_scenario::NodeIndex;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -55,6 +58,9 @@ pub struct LocalNode {
     pub daemon: Daemon,
     pub admin_token: String,
     pub client: Client,
+    /// Set if the node drops finished invoices during the run, so that the audit must read them in time.
+    pub invoice_poll_interval: Option<Duration>,
+    pub invoice_statuses: Mutex<foldhash::HashMap<PaymentHash, InvoiceStatus>>,
     pipeline: Mutex<Option<Pipeline>>,
 }
 
@@ -81,7 +87,15 @@ impl Node {
 
 impl LocalNode {
     pub fn new(index: NodeIndex, daemon: Daemon, api_address: SocketAddr, admin_token: String) -> Self {
-        Self { index, daemon, client: Client::new(api_address, &admin_token), admin_token, pipeline: Mutex::default() }
+        Self {
+            index,
+            daemon,
+            client: Client::new(api_address, &admin_token),
+            admin_token,
+            invoice_poll_interval: None,
+            invoice_statuses: Mutex::default(),
+            pipeline: Mutex::default(),
+        }
     }
 
     /// Returns the connection that all invoices and payments share, and reopens it if it has closed.

@@ -4,6 +4,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -80,6 +81,7 @@ pub fn provision_network(
         addresses.push(provisioner.route_to_replica(&location.public.address, [replica_index; 2])?);
     }
     let ledger_endpoint = LedgerEndpoint { network_id, addresses };
+    let duration_ms = scenario.compute_duration_ms();
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
     for ((size, location), node) in
         compute_node_sizes(scenario, &layout, count_cores()).iter().zip(&layout.nodes).zip(0..)
@@ -88,7 +90,12 @@ pub fn provision_network(
         if layout.is_local(location) {
             let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
             max_stall_ticks = config.switch.max_stall_ticks;
-            local = Some(Arc::new(provisioner.write_node(node, &config)?));
+            let mut local_node = provisioner.write_node(node, &config)?;
+            if size.row_count > config.switch.history_limit {
+                let retention_ms = duration_ms * config.switch.history_limit as u64 / size.row_count as u64;
+                local_node.invoice_poll_interval = Some(Duration::from_millis(retention_ms / 4));
+            }
+            local = Some(Arc::new(local_node));
         }
         nodes.push(Node { host_index: location.host_index, availability: Default::default(), local });
     }

@@ -63,14 +63,32 @@ pub struct RunOutput {
     pub(crate) recoveries: Vec<Recovery>,
 }
 
+async fn read_invoices(node: &LocalNode) -> Result<()> {
+    let mut next_index = Some(0);
+    while let Some(start_index) = next_index {
+        let page = node.client.list_invoices(start_index, MAX_PAGE_LIMIT).await?;
+        node.invoice_statuses
+            .lock()
+            .await
+            .extend(page.items.iter().map(|view| (view.invoice.payment_hash, view.status)));
+        next_index = page.next_index;
+    }
+    Ok(())
+}
+
+/// Reads the invoices of a node with a short history before it drops them. Returns at once for any other node.
+pub(crate) async fn poll_invoices(node: Arc<LocalNode>) {
+    while let Some(interval) = node.invoice_poll_interval {
+        tokio::time::sleep(interval).await;
+        // A node that is down drops nothing.
+        let _ = read_invoices(&node).await;
+    }
+}
+
 pub(crate) async fn read_nodes(network: &Network) -> Result<Vec<NodeState>> {
     let read_node = |node: Arc<LocalNode>| async move {
-        let (mut invoices, mut next_index) = (Vec::new(), Some(0));
-        while let Some(start_index) = next_index {
-            let page = node.client.list_invoices(start_index, MAX_PAGE_LIMIT).await?;
-            invoices.extend(page.items.iter().map(|view| (view.invoice.payment_hash, view.status)));
-            next_index = page.next_index;
-        }
+        read_invoices(&node).await?;
+        let invoices = std::mem::take(&mut *node.invoice_statuses.lock().await).into_iter().collect();
         let (info, channels) = (node.client.get_info().await?, node.client.list_channels().await?);
         Ok(NodeState { node: node.index, info, channels, invoices })
     };
@@ -193,6 +211,7 @@ fn sum_resource_samples(samples: &[ResourceSample], host_count: usize) -> Vec<Re
         launcher_cpu_ms: samples.iter().map(|sample| sample.launcher_cpu_ms).sum(),
         node_memory_bytes: samples.iter().map(|sample| sample.node_memory_bytes).sum(),
         max_node_memory_bytes: samples.iter().filter_map(|sample| sample.max_node_memory_bytes).max(),
+        disk_bytes: samples.iter().map(|sample| sample.disk_bytes).sum(),
     };
     samples_by_time.into_iter().filter(|(_, samples)| samples.len() == host_count).map(sum_samples).collect()
 }

@@ -1,4 +1,4 @@
-//! Measurements during a run: CPU and memory, and the target nodes' revenue and slots.
+//! Measurements during a run: CPU, memory and disk, and the target nodes' revenue and slots.
 
 use std::{
     mem,
@@ -14,7 +14,7 @@ use tokio::{task::JoinSet, time::timeout};
 use crate::{
     clock::ScenarioClock,
     network::{Daemon, Network},
-    usage::{read_cpu_time, read_private_bytes},
+    usage::{measure_disk_bytes, read_cpu_time, read_private_bytes},
 };
 
 /// Reading a process's CPU time takes about 40 µs, so each second of the interval covers this many processes.
@@ -101,6 +101,7 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
         let sizes: Vec<_> = list_nodes().filter_map(|daemon| read_private_bytes(daemon.process.pid()?)).collect();
         sample.node_memory_bytes = Some(sizes.iter().sum());
         sample.max_node_memory_bytes = sizes.into_iter().max();
+        sample.disk_bytes = Some(measure_disk_bytes(&network.directory.path));
     }
     sample
 }

@@ -6,11 +6,13 @@
 //! before each snapshot.
 
 mod export;
+mod power_loss;
 mod reader;
 mod segment;
 mod writer;
 
 pub use export::export_csv;
+pub use power_loss::discard_unsynced_writes;
 pub use reader::HistoryReader;
 pub use segment::{get_segment_path, list_segments};
 pub use writer::{HistoryPosition, HistoryWriter};

@@ -121,6 +121,8 @@ impl HistoryWriter {
             && mem::take(&mut segment.needs_sync)
         {
             segment.file.sync_data()?;
+            let position = self.get_end_position()?.expect("a segment is open");
+            super::power_loss::record_synced_position(&self.directory, position)?;
         }
         Ok(())
     }

@@ -46,6 +46,8 @@ mod generate;
 mod import;
 // Test networks.
 mod cluster;
+mod demo;
+mod experiment;
 mod merge;
 mod run;
 
@@ -70,9 +72,11 @@ macro_rules! define_commands {
 
 define_commands! {
     // Test networks.
+    Demo => demo,
     Run => run,
     Merge => merge,
     Cluster => cluster,
+    Experiment => experiment,
 
     // Scenarios and audits.
     Generate => generate,

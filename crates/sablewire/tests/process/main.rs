@@ -1,7 +1,9 @@
 //! Tests that run the `sablewire` binary as real processes.
 
 mod access;
+mod cluster;
 mod jamming_controls;
+mod launcher;
 mod limits;
 mod network;
 mod payments;

@@ -1,0 +1,160 @@
+//! Repeatable measurements on real processes. Each builds its scenario, runs it, and derives figures from the records.
+
+mod performance;
+mod resilience;
+
+use std::{ops::Range, path::PathBuf, sync::Arc};
+
+use sablewire_audit::PaymentResult;
+use sablewire_scenario::{
+    Outcome, Payment, PaymentClass, Scenario,
+    generate::{Parameters, Preset, generate_scenario},
+};
+
+use crate::{NetworkOptions, Run, RunOutput, TestnetError};
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum ExperimentKind {
+    /// COUNT (1000) faults of all six kinds under both jams.
+    RandomFaults,
+    /// COUNT (10000) held HTLCs expire on one tick.
+    MassExpiry,
+    /// COUNT (1000) channels with pending HTLCs are force-closed at once on a congested ledger.
+    MassClose,
+    /// A node with 483 pending HTLCs on each of COUNT (20) channels is killed three times.
+    Restart,
+    /// Memory and disk over time under constant load.
+    SteadyLoad,
+    /// Launch time, memory and CPU of a network without payments.
+    Idle,
+    /// The node with the most channels is killed during the attack.
+    HubFailure,
+    /// Round trips per hop with a round trip of 50 ms per link.
+    LinkLatency,
+    /// Raises the rate until the network saturates, then offers twice the peak goodput.
+    Overload,
+}
+
+/// Every default is the experiment's full size.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Experiment {
+    pub kind: ExperimentKind,
+    #[arg(long, value_name = "DIR")]
+    pub output_directory: PathBuf,
+    /// The number of nodes.
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<usize>,
+    /// Honest payments per second.
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// The duration of the measured phase.
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
+    pub duration_ms: Option<u64>,
+    /// The number of faults, HTLCs or channels.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub count: Option<u32>,
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u32,
+    #[command(flatten)]
+    pub options: NetworkOptions,
+}
+
+pub struct Measurement {
+    scenario: Arc<Scenario>,
+    /// Of the last run.
+    pub output: RunOutput,
+    /// Each is a label and a value.
+    pub figures: Vec<Vec<String>>,
+}
+
+type ExperimentResult<T = Measurement> = Result<T, TestnetError>;
+
+impl Experiment {
+    pub async fn execute(&self) -> ExperimentResult {
+        match self.kind {
+            ExperimentKind::RandomFaults => self.measure_random_faults().await,
+            ExperimentKind::MassExpiry => self.measure_mass_expiry().await,
+            ExperimentKind::MassClose => self.measure_mass_close().await,
+            ExperimentKind::Restart => self.measure_restart().await,
+            ExperimentKind::SteadyLoad => self.measure_steady_load().await,
+            ExperimentKind::Idle => self.measure_idle().await,
+            ExperimentKind::HubFailure => self.measure_hub_failure().await,
+            ExperimentKind::LinkLatency => self.measure_link_latency().await,
+            ExperimentKind::Overload => self.measure_overload().await,
+        }
+    }
+
+    /// Generates a scenario from `preset`, changed by `adjust` and then by the `rate` option.
+    fn build_scenario(
+        &self,
+        preset: Preset,
+        default_node_count: usize,
+        adjust: impl FnOnce(&mut Parameters),
+    ) -> ExperimentResult<Scenario> {
+        let mut parameters = preset.build_parameters(self.nodes.unwrap_or(default_node_count), self.seed.into());
+        adjust(&mut parameters);
+        parameters.honest_rate = self.rate.unwrap_or(parameters.honest_rate);
+        generate_scenario(&parameters).map_err(|error| TestnetError::InvalidInput(error.into()))
+    }
+
+    fn create_run(&self, mut scenario: Scenario) -> Run {
+        let kind = clap::ValueEnum::to_possible_value(&self.kind).expect("no variant is skipped");
+        scenario.name = kind.get_name().to_owned();
+        Run::new(scenario, self.options.clone(), self.output_directory.clone())
+    }
+
+    fn get_count(&self, default: u32) -> usize {
+        self.count.unwrap_or(default) as usize
+    }
+}
+
+impl Measurement {
+    async fn execute_run(run: Run) -> ExperimentResult {
+        Ok(Self { scenario: Arc::clone(&run.scenario), output: run.execute().await?, figures: Vec::new() })
+    }
+
+    fn add_figure(&mut self, label: impl ToString, value: impl ToString) {
+        self.figures.push(vec![label.to_string(), value.to_string()]);
+    }
+
+    fn list_rows(&self) -> impl Iterator<Item = (&Payment, &PaymentResult)> {
+        self.scenario.payments.iter().zip(&self.output.records.results)
+    }
+
+    /// Returns the honest rows that should settle at once and were sent in `range_ms`.
+    fn list_honest_rows(&self, range_ms: Range<u64>) -> impl Iterator<Item = (&Payment, &PaymentResult)> {
+        self.list_rows().filter(move |(payment, _)| {
+            (payment.class, payment.outcome, payment.hold_ms) == (PaymentClass::Honest, Outcome::Settle, 0)
+                && range_ms.contains(&payment.time_ms)
+        })
+    }
+
+    fn add_ledger_figures(&mut self) {
+        let counts = self.output.records.ledger.transaction_counts;
+        self.add_figure("Ledger transactions", serde_json::to_string(&counts).expect("counters serialize"));
+    }
+}
+
+fn format_distribution(values: impl Iterator<Item = u64>, unit: &str) -> String {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    let Some(maximum) = values.last() else { return "no samples".into() };
+    let [p50, p99] = [50, 99].map(|percent| values[(values.len() * percent).div_ceil(100) - 1]);
+    format!("p50 {p50}, p99 {p99}, maximum {maximum} {unit} ({} samples)", values.len())
+}
+
+/// The latency covers failed rows too.
+fn format_rows<'a>(rows: impl Iterator<Item = (&'a Payment, &'a PaymentResult)>) -> String {
+    let results: Vec<_> = rows.map(|(_, result)| result).collect();
+    let settled_count = results.iter().filter(|result| result.is_settled()).count();
+    let latency = format_distribution(results.iter().map(|result| result.latency_ms), "ms");
+    format!("{settled_count} of {} settled; {latency}", results.len())
+}
+
+fn compute_finish_ms((payment, result): (&Payment, &PaymentResult)) -> u64 {
+    payment.time_ms + result.latency_ms
+}
+
+fn format_mebibytes(bytes: u64) -> String {
+    format!("{:.2} MiB", bytes as f64 / f64::from(1 << 20))
+}

@@ -1,0 +1,186 @@
+//! Experiments on resource use, latency and overload.
+
+use sablewire_scenario::{Fault, FaultAction, FaultTarget, NodeIndex, PhaseName, Topology, generate::Preset};
+
+use super::{
+    Experiment, ExperimentResult, Measurement, compute_finish_ms, format_distribution, format_mebibytes, format_rows,
+};
+
+const LINK_ROUND_TRIP_MS: u64 = 50;
+const HUB_OUTAGE_MS: u64 = 5000;
+const RATE_STEP_FACTOR: f64 = 1.5;
+/// The network is saturated once its goodput is below this share of the offered rate.
+const SATURATION_SHARE: f64 = 0.85;
+/// Retention limits that a run of minutes reaches. The defaults take days.
+const RETENTION_SETTINGS: [&str; 2] = ["switch.history_limit=1000", "history.max_size_mib=1"];
+const STEADY_LOAD_FIGURE_COUNT: usize = 12;
+
+impl Experiment {
+    pub(super) async fn measure_idle(&self) -> ExperimentResult {
+        let mut scenario = self.build_scenario(Preset::Peacetime, 5000, |parameters| {
+            (parameters.honest_rate, parameters.warmup_ms) = (1.0, 5000);
+            parameters.baseline_ms = self.duration_ms.unwrap_or(30_000);
+        })?;
+        scenario.payments.clear();
+        let range_ms = scenario.find_phase_range(PhaseName::Baseline).expect("its duration is not 0");
+        let node_count = scenario.topology.node_count() as u64;
+        let mut measurement = Measurement::execute_run(self.create_run(scenario)).await?;
+        let samples = &measurement.output.records.samples.resources;
+        let first = *samples.iter().rfind(|sample| sample.time_ms <= range_ms.start).expect("time 0 has a sample");
+        let last = *samples.last().expect("the end of the drain has a sample");
+        let format_cores = |cpu_ms: u64| format!("{:.3} cores", cpu_ms as f64 / (last.time_ms - first.time_ms) as f64);
+        measurement.add_figure(
+            "From launch until every channel is usable",
+            format!("{} ms", measurement.output.records.run.startup_ms),
+        );
+        measurement.add_figure(
+            format!("CPU of {node_count} idle nodes"),
+            format_cores(last.node_cpu_ms.saturating_sub(first.node_cpu_ms)),
+        );
+        measurement
+            .add_figure("CPU of the ledger", format_cores(last.ledger_cpu_ms.saturating_sub(first.ledger_cpu_ms)));
+        measurement.add_figure(
+            "Private memory per node, mean",
+            format_mebibytes(last.node_memory_bytes.unwrap_or(0) / node_count),
+        );
+        measurement
+            .add_figure("Private memory per node, maximum", format_mebibytes(last.max_node_memory_bytes.unwrap_or(0)));
+        measurement.add_figure("Disk", format_mebibytes(last.disk_bytes.unwrap_or(0)));
+        Ok(measurement)
+    }
+
+    pub(super) async fn measure_steady_load(&self) -> ExperimentResult {
+        let mut run = self.create_run(self.build_scenario(Preset::Peacetime, 40, |parameters| {
+            // Uniform popularity lets every node reach its retention limits.
+            (parameters.honest_rate, parameters.zipf_exponent, parameters.warmup_ms) = (1000.0, 0.0, 0);
+            (parameters.target_count, parameters.baseline_ms) = (0, self.duration_ms.unwrap_or(300_000));
+        })?);
+        run.options.node_settings.splice(0..0, RETENTION_SETTINGS.map(String::from));
+        let mut measurement = Measurement::execute_run(run).await?;
+        let samples: Vec<_> = (measurement.output.records.samples.resources.iter())
+            .filter_map(|sample| Some((sample.time_ms, sample.node_memory_bytes?, sample.disk_bytes?)))
+            .collect();
+        for &(time_ms, memory_bytes, disk_bytes) in
+            samples.iter().step_by(samples.len().div_ceil(STEADY_LOAD_FIGURE_COUNT))
+        {
+            let usage = format!("memory {}, disk {}", format_mebibytes(memory_bytes), format_mebibytes(disk_bytes));
+            measurement.add_figure(format!("All nodes at {} s", time_ms / 1000), usage);
+        }
+        Ok(measurement)
+    }
+
+    pub(super) async fn measure_hub_failure(&self) -> ExperimentResult {
+        let mut scenario = self.build_scenario(Preset::Mission, 5000, |parameters| {
+            (parameters.outage_count, parameters.attack_ms) = (0, self.duration_ms.unwrap_or(20_000));
+            parameters.slow_jam_ticks = parameters.slow_jam_ticks.min(parameters.attack_ms / parameters.tick_ms);
+        })?;
+        let neighbors = list_neighbors(&scenario.topology);
+        let hub = (0..neighbors.len()).max_by_key(|&node| neighbors[node].len()).expect("a topology has nodes");
+        let attack_ms = scenario.find_phase_range(PhaseName::Attack).expect("its duration is not 0");
+        let kill_ms = attack_ms.start.midpoint(attack_ms.end);
+        let target = FaultTarget::Node(hub as NodeIndex);
+        scenario.faults =
+            vec![Fault { time_ms: kill_ms, action: FaultAction::Kill, target, duration_ms: HUB_OUTAGE_MS }];
+        let mut measurement = Measurement::execute_run(self.create_run(scenario)).await?;
+
+        let nodes = &measurement.output.records.nodes;
+        let busier_count = nodes
+            .iter()
+            .filter(|node| node.totals.settled_forward_count > nodes[hub].totals.settled_forward_count)
+            .count();
+        measurement.add_figure(
+            "Killed hub",
+            format!("{} channels, rank {} by settled forwards", neighbors[hub].len(), busier_count + 1),
+        );
+        let components = label_components(&neighbors, hub);
+        let return_ms = kill_ms + HUB_OUTAGE_MS;
+        for (period, range_ms) in [
+            ("before the kill", attack_ms.start..kill_ms - 500),
+            ("in the last 500 ms before it", kill_ms - 500..kill_ms),
+            ("in the first second of the outage", kill_ms..kill_ms + 1000),
+            ("in the whole outage", kill_ms..return_ms),
+            ("after the return", return_ms..u64::MAX),
+        ] {
+            let rows = measurement.list_honest_rows(range_ms);
+            let rows = rows
+                .filter(|(payment, _)| components[payment.sender as usize] == components[payment.receiver as usize]);
+            measurement.add_figure(format!("Payments that can avoid it, {period}"), format_rows(rows));
+        }
+        Ok(measurement)
+    }
+
+    pub(super) async fn measure_link_latency(&self) -> ExperimentResult {
+        let mut run = self.create_run(self.build_scenario(Preset::Peacetime, 100, |parameters| {
+            (parameters.honest_rate, parameters.warmup_ms) = (50.0, 0);
+            parameters.baseline_ms = self.duration_ms.unwrap_or(20_000);
+        })?);
+        run.options.node_settings.insert(0, format!("testing.link_delay_ms={}", LINK_ROUND_TRIP_MS / 2));
+        let mut measurement = Measurement::execute_run(run).await?;
+        let results = measurement.list_honest_rows(0..u64::MAX).map(|(_, result)| result);
+        let percentages = (results.filter(|result| result.is_settled() && result.attempt_count == 1))
+            .map(|result| (100 * result.latency_ms).div_ceil(LINK_ROUND_TRIP_MS * u64::from(result.hop_count)));
+        measurement
+            .add_figure("Latency per hop of first attempts", format_distribution(percentages, "% of a round trip"));
+        measurement.add_figure("Honest payments", format_rows(measurement.list_honest_rows(0..u64::MAX)));
+        Ok(measurement)
+    }
+
+    pub(super) async fn measure_overload(&self) -> ExperimentResult {
+        let (mut rate, mut peak_goodput, mut figures) = (self.rate.unwrap_or(1000.0), 0.0_f64, Vec::new());
+        let mut is_last_run = false;
+        loop {
+            let (mut measurement, goodput) = self.measure_goodput(rate).await?;
+            peak_goodput = peak_goodput.max(goodput);
+            figures.append(&mut measurement.figures);
+            if is_last_run || measurement.output.report.audit.has_violation() {
+                measurement.figures = figures;
+                let label = format!("Goodput at {:.1} times the peak", rate / peak_goodput);
+                measurement.add_figure(label, format!("{:.1}% of the peak", 100.0 * goodput / peak_goodput));
+                return Ok(measurement);
+            }
+            is_last_run = goodput <= SATURATION_SHARE * rate;
+            rate = if is_last_run { 2.0 * peak_goodput } else { RATE_STEP_FACTOR * rate };
+        }
+    }
+
+    /// Goodput counts the payments that finish within the phase, so a backlog that settles in the drain adds nothing.
+    async fn measure_goodput(&self, rate: f64) -> ExperimentResult<(Measurement, f64)> {
+        let scenario =
+            Self { rate: Some(rate), ..self.clone() }.build_scenario(Preset::Peacetime, 40, |parameters| {
+                (parameters.target_count, parameters.baseline_ms) = (0, self.duration_ms.unwrap_or(10_000));
+                parameters.warmup_ms = parameters.baseline_ms / 3;
+            })?;
+        let range_ms = scenario.find_phase_range(PhaseName::Baseline).expect("its duration is not 0");
+        let mut measurement = Measurement::execute_run(self.create_run(scenario)).await?;
+        let settled_rows =
+            measurement.list_rows().filter(|&row| row.1.is_settled() && range_ms.contains(&compute_finish_ms(row)));
+        let goodput = 1000.0 * settled_rows.count() as f64 / (range_ms.end - range_ms.start) as f64;
+        let rows = format_rows(measurement.list_honest_rows(range_ms));
+        measurement.add_figure(format!("Offered {rate:.0}/s"), format!("goodput {goodput:.0}/s; {rows}"));
+        Ok((measurement, goodput))
+    }
+}
+
+fn list_neighbors(topology: &Topology) -> Vec<Vec<usize>> {
+    let mut neighbors = vec![Vec::new(); topology.node_count()];
+    for [first, second] in topology.channels.iter().map(|channel| channel.nodes.map(|node| node as usize)) {
+        neighbors[first].push(second);
+        neighbors[second].push(first);
+    }
+    neighbors
+}
+
+/// Returns a label for each node's connected component once `removed_node` is gone. That node's label is `None`.
+fn label_components(neighbors: &[Vec<usize>], removed_node: usize) -> Vec<Option<usize>> {
+    let mut labels = vec![None; neighbors.len()];
+    for root in 0..neighbors.len() {
+        let mut stack = vec![root];
+        while let Some(node) = stack.pop() {
+            if node != removed_node && labels[node].is_none() {
+                labels[node] = Some(root);
+                stack.extend(&neighbors[node]);
+            }
+        }
+    }
+    labels
+}
