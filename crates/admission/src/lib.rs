@@ -110,7 +110,7 @@ impl Admission {
         }
         Ok(match decision {
             Ok(grant) => Grant { is_endorsed: request.is_endorsed, headroom: request.headroom, ..grant },
-            Err(refusal) => Grant { charge: Charge::Observed(refusal.rule), ..Grant::from_request(request) },
+            Err(refusal) => Grant { charge: Charge::Observed(refusal), ..Grant::from_request(request) },
         })
     }
 

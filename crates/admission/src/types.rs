@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Headroom, Rule};
+use crate::{Headroom, Refusal};
 
 const REFERENCE_AMOUNT_MSAT: u64 = 20_000_000;
 
@@ -82,7 +82,7 @@ pub struct Grant {
 pub(crate) enum Charge {
     None,
     /// Observe-only mode admitted an HTLC that this rule refuses.
-    Observed(Rule),
+    Observed(Refusal),
     Allowance {
         cost: f32,
     },
@@ -122,8 +122,8 @@ impl Grant {
     }
 
     /// The rule that would have refused this HTLC without observe-only mode.
-    pub fn observed_refusal(&self) -> Option<Rule> {
-        if let Charge::Observed(rule) = self.charge { Some(rule) } else { None }
+    pub fn observed_refusal(&self) -> Option<Refusal> {
+        if let Charge::Observed(refusal) = self.charge { Some(refusal) } else { None }
     }
 }
 

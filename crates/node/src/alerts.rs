@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use sablewire_client::types::{AlertKind, ForwardEvent, ForwardStatus};
+use sablewire_client::types::{AlertKind, Bucket, ForwardEvent, ForwardStatus};
 use sablewire_proto::{Scid, Timestamp, onion::FailureCode};
 
 use crate::history::get_known_outgoing_scid;
 
 const WINDOW_MS: u64 = 10_000;
-const MIN_REFUSED_COUNT: u64 = 20;
+const MIN_CONGESTED_COUNT: u64 = 20;
 const MIN_FAILED_COUNT: u64 = 100;
 const MAX_INCIDENT_COUNT: usize = 64;
 
@@ -40,7 +40,9 @@ impl Incident {
 struct Window {
     started_at: Timestamp,
     settled_count: u64,
-    counts: FailureCounts,
+    failed_count: u64,
+    /// Refusals, and downstream failures outside the general bucket: a later hop refuses on this node's signal.
+    congested_count: u64,
     /// The failures that no incident includes yet.
     unreported_counts: HashMap<Scid, FailureCounts>,
 }
@@ -84,11 +86,12 @@ impl AttackDetector {
             *window = Window { started_at: now, ..Window::default() };
         }
         let counts = FailureCounts { refused_count: is_refused.into(), failed_count: is_failed.into() };
-        window.counts.add_counts(counts);
+        window.failed_count += counts.failed_count;
+        window.congested_count += u64::from(is_refused || event.bucket.is_some_and(|bucket| bucket != Bucket::General));
         window.unreported_counts.entry(event.incoming_scid).or_default().add_counts(counts);
-        let kind = if window.counts.refused_count >= MIN_REFUSED_COUNT {
+        let kind = if window.congested_count >= MIN_CONGESTED_COUNT {
             AlertKind::Congestion
-        } else if window.counts.failed_count >= MIN_FAILED_COUNT.max(window.settled_count) {
+        } else if window.failed_count >= MIN_FAILED_COUNT.max(window.settled_count) {
             AlertKind::FailureFlood
         } else {
             return None;

@@ -29,7 +29,7 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::InFlightCapReached { .. } => "in_flight_cap_reached",
         ForwardError::SettlesOverdue { .. } => "settles_overdue",
         ForwardError::PeerLimitReached { .. } => "peer_limit_reached",
-        ForwardError::Admission(_) => "admission",
+        ForwardError::Admission(refusal) => refusal.rule.name(),
     }
 }
 

@@ -344,5 +344,6 @@ pub struct ForwardEvent {
     /// The incoming HTLC's flag.
     pub is_endorsed: bool,
     pub bucket: Option<Bucket>,
+    /// With a status other than `local_failed`, a refusal that observe-only mode did not enforce.
     pub refusal: Option<ForwardError>,
 }

@@ -9,7 +9,7 @@ use sablewire_proto::{
 
 use crate::{
     Output, Switch,
-    api::{ForwardEvent, ForwardStatus, InvoiceStatus},
+    api::{ForwardError, ForwardEvent, ForwardStatus, InvoiceStatus},
     htlc::{HtlcKey, IncomingState, OutgoingHtlc, Role, Source},
     timers::Deadline,
     wal::Event,
@@ -321,6 +321,7 @@ impl Switch {
     ) {
         let Some(incoming) = self.state.get_incoming(key) else { return };
         let outgoing_key = if let Role::Forward(outgoing_key) = incoming.role { Some(outgoing_key) } else { None };
+        let grant = outgoing_key.and_then(|key| self.state.get_outgoing(key)?.grant.as_ref());
         let mut event = Box::new(ForwardEvent {
             index: self.state.next_forward_index,
             status,
@@ -332,8 +333,8 @@ impl Switch {
             success_fee_msat: Msat::ZERO,
             upfront_fee_msat: incoming.upfront_fee,
             is_endorsed: incoming.is_endorsed,
-            bucket: outgoing_key.and_then(|key| Some(self.state.get_outgoing(key)?.grant.as_ref()?.bucket)),
-            refusal: None,
+            bucket: grant.map(|grant| grant.bucket),
+            refusal: grant.and_then(|grant| grant.observed_refusal()).map(ForwardError::Admission),
         });
         complete(&mut event);
         self.log_event(Event::ForwardFinished(event));

@@ -5,6 +5,7 @@ mod operations;
 
 pub use history::*;
 pub use operations::*;
+pub use sablewire_admission::Bucket;
 use sablewire_proto::{Msat, NodeId, Preimage, invoice::Invoice};
 pub use sablewire_switch::api::*;
 use serde::{Deserialize, Serialize};

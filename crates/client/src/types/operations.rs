@@ -1,5 +1,6 @@
 //! What an operator monitors and controls.
 
+use sablewire_admission::{BucketUsage, PeerReputation, PolicyKind};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::ChannelPolicy};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,23 @@ pub struct PeerView {
     pub incoming_htlc_count: u32,
     pub outgoing_htlc_count: u32,
     pub limits: PeerLimits,
+    pub reputation: PeerReputation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmissionView {
+    pub policy: PolicyKind,
+    pub is_observe_only: bool,
+    /// The resolved HTLCs that only observe-only mode admitted.
+    pub observed_refusal_count: u64,
+    /// The channels that are not closed.
+    pub channels: Vec<ChannelBuckets>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelBuckets {
+    pub scid: Scid,
+    pub buckets: BucketUsage,
 }
 
 /// Changes the given fields of one channel's policy, or of every open channel's if `scid` is absent.
@@ -76,7 +94,7 @@ pub struct ForwardView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
-    /// Many HTLCs were refused for lack of slots, liquidity or reputation.
+    /// Many HTLCs were refused for congestion, or failed downstream while the general bucket was full.
     Congestion,
     /// Many HTLCs, and at least half of those forwarded, failed downstream.
     FailureFlood,

@@ -38,6 +38,10 @@ impl Api {
         self.driver.call(|driver| Ok(driver.switch.list_htlcs().collect())).await
     }
 
+    pub(super) async fn get_admission(&self) -> ApiResult<AdmissionView> {
+        self.driver.call(|driver| Ok(driver.describe_admission())).await
+    }
+
     pub(super) async fn list_alerts(&self) -> ApiResult<Vec<AttackAlert>> {
         self.driver.call(|driver| Ok(driver.list_alerts())).await
     }

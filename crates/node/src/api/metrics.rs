@@ -59,6 +59,19 @@ fn write_channel_metrics(text: &mut String, channels: &[ChannelView], alerts: &[
     write_gauge("channel_outgoing_htlcs", &|channel| channel.outgoing_htlc_count.into());
 }
 
+fn write_admission_metrics(text: &mut String, admission: &AdmissionView, peers: &[PeerView]) {
+    write_family(text, "observed_refusal_total", [(String::new(), admission.observed_refusal_count)]);
+    let buckets = admission.channels.iter().flat_map(|ChannelBuckets { scid, buckets }| {
+        [("general", buckets.general), ("protected", buckets.protected), ("congestion", buckets.congestion)]
+            .map(|(name, usage)| (format!(r#"scid="{scid}",bucket="{name}""#), usage))
+    });
+    write_family(text, "bucket_htlcs", buckets.clone().map(|(labels, usage)| (labels, usage.htlc_count)));
+    write_family(text, "bucket_msat", buckets.map(|(labels, usage)| (labels, usage.amount_msat)));
+    let get_standing =
+        |peer: &PeerView| (format!(r#"peer="{}""#, peer.node_id), u8::from(peer.reputation.is_in_good_standing));
+    write_family(text, "peer_is_in_good_standing", peers.iter().map(get_standing));
+}
+
 impl Api {
     pub(super) async fn render_metrics(&self) -> ApiResult<Response> {
         let (info, mut channels, alerts) = tokio::try_join!(self.get_info(), self.list_channels(), self.list_alerts())?;
@@ -66,6 +79,7 @@ impl Api {
         let mut text = String::new();
         write_node_metrics(&mut text, &info);
         write_channel_metrics(&mut text, &channels, &alerts);
+        write_admission_metrics(&mut text, &self.get_admission().await?, &self.list_peers().await?);
         Ok(build_text_response("text/plain; version=0.0.4; charset=utf-8", text))
     }
 }

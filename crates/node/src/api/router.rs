@@ -87,6 +87,7 @@ impl Api {
             }
             ("POST", ["v1", "chanpolicy"]) => build_json_response(self.update_policy(read_json(request).await?).await?),
             ("GET", ["v1", "htlcs"]) => build_json_response(self.list_htlcs().await?),
+            ("GET", ["v1", "admission"]) => build_json_response(self.get_admission().await?),
             ("GET", ["v1", "alerts"]) => build_json_response(self.list_alerts().await?),
 
             ("GET", ["v1", "invoices"]) => build_json_response(self.list_invoices(parse_query(&request)?).await?),

@@ -3,7 +3,9 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use foldhash::HashMap;
-use sablewire_client::types::{AlertSource, AttackAlert, ChannelState, HtlcState, PeerView};
+use sablewire_client::types::{
+    AdmissionView, AlertSource, AttackAlert, ChannelBuckets, ChannelState, HtlcState, PeerView,
+};
 use sablewire_proto::{Msat, Scid};
 
 use super::Driver;
@@ -26,12 +28,31 @@ impl Driver {
                 incoming_htlc_count: 0,
                 outgoing_htlc_count: 0,
                 limits: self.switch.peer_limits().get(&node_id).copied().unwrap_or_default(),
+                reputation: Default::default(),
             });
             peer.scids.push(channel.scid);
             peer.incoming_htlc_count += channel.incoming_htlc_count;
             peer.outgoing_htlc_count += channel.outgoing_htlc_count;
         }
+        for peer in peers.values_mut() {
+            peer.reputation = self.switch.admission().describe_peer(peer.scids.iter().map(|scid| scid.0), self.now.0);
+        }
         peers.into_values().collect()
+    }
+
+    pub fn describe_admission(&self) -> AdmissionView {
+        let admission = self.switch.admission();
+        let scids = self
+            .switch
+            .list_channels()
+            .filter(|channel| channel.state != ChannelState::Closed)
+            .map(|channel| channel.scid);
+        AdmissionView {
+            policy: admission.config().policy,
+            is_observe_only: admission.config().observe_only,
+            observed_refusal_count: admission.observed_refusal_count(),
+            channels: scids.map(|scid| ChannelBuckets { scid, buckets: admission.get_bucket_usage(scid.0) }).collect(),
+        }
     }
 
     /// Newest first.

@@ -29,6 +29,7 @@ mod node;
 mod openchannel;
 mod pay;
 mod paymentstatus;
+mod reputation;
 mod restore;
 mod settleinvoice;
 mod stop;
@@ -116,6 +117,7 @@ define_commands! {
     Export => export,
     Alerts => alerts,
     Explain => explain,
+    Reputation => reputation,
     Limitpeer => limitpeer,
     Events => events,
     Drain => drain,

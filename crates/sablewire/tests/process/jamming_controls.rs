@@ -77,3 +77,42 @@ fn fee_increase_fails_no_payment_while_it_propagates() {
         payment["success_fee_msat"] == 7000
     });
 }
+
+#[test]
+fn policy_refusals_are_explained_and_observe_only_mode_forwards_them() {
+    for (observe_only, expected_status) in [(false, "local_failed"), (true, "settled")] {
+        let network = Network::start_with(|node| {
+            node.edit_config(|config| {
+                // This policy's general bucket is a fixed half of the channel.
+                config.switch.admission.policy = "bolt-1071".parse().unwrap();
+                config.switch.admission.observe_only = observe_only;
+            })
+        });
+        let bob = &network.bob;
+        assert_eq!(network.pay(CAPACITY_MSAT * 2 / 5)["status"] == "settled", observe_only);
+        network.wait_until_drained();
+        let forward = bob.run_json_command(&["explain", "0"]);
+        assert_eq!(
+            json!([forward["status"], forward["explanation"]["rule"]]),
+            json!([expected_status, "general_bucket"])
+        );
+        assert!(forward["explanation"]["reason"].as_str().unwrap().contains("400000000"), "{forward}");
+        assert_eq!(bob.get("/v1/admission")["observed_refusal_count"], u64::from(observe_only));
+    }
+}
+
+#[test]
+fn reputation_and_bucket_usage_follow_the_traffic() {
+    let network = Network::start();
+    let fee_msat = get_integer(&network.pay(1_000_000), "/success_fee_msat");
+    network.wait_until_drained();
+    network.start_held_payment(7000);
+    let peers = network.bob.run_json_command(&["reputation"]);
+    let get_incoming_fees = |alias: &str| {
+        let peer = peers.as_array().unwrap().iter().find(|peer| peer["alias"] == alias).unwrap();
+        get_integer(peer, "/reputation/incoming_fees_msat")
+    };
+    assert!((1..=fee_msat).contains(&get_incoming_fees("alice")) && get_incoming_fees("carol") == 0, "{peers}");
+    let channel = &network.bob.get("/v1/admission")["channels"][1];
+    assert_eq!(channel["buckets"]["general"], json!({"htlc_count": 1, "amount_msat": 7000}));
+}
