@@ -33,6 +33,8 @@ an operator supply the knowledge that the replica lacks; it is off because a wro
 
 A node treats a heartbeat as proof that its channels were open when it asked. A lease would depend on clocks, which a suspended
 machine breaks. The leader instead confirms with a majority after it receives a batch of requests and before it answers.
+The first test of this passed without the confirmation, since short ticks keep an isolated leader blocked in a commit. It now uses
+a long tick, and fails without the confirmation. The stale-disk test likewise fails without the catch-up.
 
 ## Resuming the clock
 

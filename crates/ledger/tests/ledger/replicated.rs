@@ -47,6 +47,10 @@ fn copy_directory(source: &Path, destination: &Path) {
 
 impl Cluster {
     fn start(replica_count: usize) -> Self {
+        Self::start_with_config(replica_count, |_| {})
+    }
+
+    fn start_with_config(replica_count: usize, configure: impl Fn(&mut LedgerConfig)) -> Self {
         let (directory, isolated_index) = (TempDir::new().unwrap(), watch::Sender::new(None));
         let (ports, addresses): (Vec<_>, Vec<_>) = (0..2 * replica_count).map(|_| reserve_port()).unzip();
         let create_replica_config = |index| {
@@ -55,7 +59,8 @@ impl Cluster {
             let replication = Some(ReplicationConfig::new(addresses[index], proxies.collect(), index));
             LedgerConfig { replication, ..create_config(directory.path(), addresses[replica_count + index]) }
         };
-        let configs: Vec<_> = (0..replica_count).map(create_replica_config).collect();
+        let mut configs: Vec<_> = (0..replica_count).map(create_replica_config).collect();
+        configs.iter_mut().for_each(configure);
         let servers = configs.iter().map(|config| Some(LedgerServer::start(config.clone()).unwrap())).collect();
         Self { configs, servers, isolated_index, _ports: ports, directory }
     }
@@ -131,18 +136,25 @@ async fn replica_with_a_stale_or_empty_disk_neither_votes_nor_answers_before_cat
     }
 }
 
+/// The tick is long, so that no failed commit tells the leader that it has lost its quorum.
 #[tokio::test]
-async fn isolated_leader_answers_no_heartbeat_and_later_catches_up_from_a_snapshot() {
-    let mut cluster = Cluster::start(3);
-    open_channel(&mut create_client(&cluster.configs), 1).await;
+async fn isolated_leader_answers_no_heartbeat() {
+    let cluster = Cluster::start_with_config(3, |config| config.parameters.tick_ms = 600_000);
     let leader = cluster.wait_for_leader().await;
     let mut client = create_client(slice::from_ref(&cluster.configs[leader]));
     assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
 
     cluster.isolated_index.send_replace(Some(leader));
-    client.send_request(&LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 2 });
+    client.send_request(&LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 1 });
     assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
+}
 
+#[tokio::test]
+async fn isolated_leader_catches_up_from_a_snapshot() {
+    let mut cluster = Cluster::start(3);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.isolated_index.send_replace(Some(leader));
     let admin = create_admin(&cluster.configs);
     open_channel(&mut create_client(&cluster.configs), 2).await;
     let tick = wait_for_compaction(&admin).await;
