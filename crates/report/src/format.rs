@@ -5,7 +5,7 @@ pub(crate) fn format_optional<T>(value: Option<T>, format_value: impl FnOnce(T) 
 }
 
 /// Rounds down, so that a missed threshold is never displayed as met.
-pub(crate) fn format_percentage(rate: Option<f64>) -> String {
+pub fn format_percentage(rate: Option<f64>) -> String {
     format_optional(rate, |rate| format!("{:.1}%", (rate * 1000.0 + 1e-9).floor() / 10.0))
 }
 

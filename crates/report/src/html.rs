@@ -112,6 +112,6 @@ fn render_table(table: &[Vec<String>], text_column_count: usize) -> String {
     html + "</table>\n"
 }
 
-fn escape_html(text: &str) -> String {
+pub fn escape_html(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
 }

@@ -45,6 +45,25 @@ impl Topology {
         self.aliases.push(alias.into());
         self.aliases.len() as NodeIndex - 1
     }
+
+    /// Adds a channel with the default policies and an unused scid.
+    pub fn connect_nodes(&mut self, nodes: [NodeIndex; 2], capacity_msat: Msat) -> &mut Channel {
+        let index = self.channels.len();
+        let is_unused = |scid: &Scid| self.channels.iter().all(|channel| channel.scid != *scid);
+        let scid = (index as u64 + 1..u64::MAX).map(Scid).find(is_unused).expect("one scid is unused");
+        self.channels.push(Channel { scid, capacity_msat, nodes, policies: [ChannelPolicy::default(); 2] });
+        &mut self.channels[index]
+    }
+
+    /// Adds a node with one channel to `peer`. An `alias` that is taken gets a suffix.
+    pub fn attach_node(&mut self, mut alias: String, peer: NodeIndex, capacity_msat: Msat) -> NodeIndex {
+        while self.aliases.contains(&alias) {
+            alias.push('x');
+        }
+        let node = self.add_node(alias);
+        self.connect_nodes([peer, node], capacity_msat);
+        node
+    }
 }
 
 /// Resolves the aliases in CSV and TOML files.

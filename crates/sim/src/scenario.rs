@@ -40,11 +40,17 @@ pub fn simulate_scenario(scenario: &Scenario, admission: &AdmissionConfig) -> Re
 pub fn simulate_with_progress(
     scenario: &Scenario,
     admission: &AdmissionConfig,
-    mut report_progress: impl FnMut(u64),
+    report_progress: impl FnMut(u64),
 ) -> Result<RunRecords, GenesisError> {
+    let world = World::new(scenario, WorldConfig::new(scenario.tick_ms, admission.clone()))?;
+    Ok(play_scenario(scenario, world, report_progress))
+}
+
+/// Like [`simulate_with_progress`], on a `world` that the caller built from `scenario` and has not run.
+pub fn play_scenario(scenario: &Scenario, world: World, mut report_progress: impl FnMut(u64)) -> RunRecords {
     let mut player = Player {
         scenario,
-        world: World::new(scenario, WorldConfig::new(scenario.tick_ms, admission.clone()))?,
+        world,
         target_nodes: scenario.list_target_nodes(),
         results: vec![None; scenario.payments.len()],
         payment_hashes: vec![None; scenario.payments.len()],
@@ -70,7 +76,7 @@ pub fn simulate_with_progress(
         player.run_step(player.world.now_ms() + interval_ms, Step::Sample);
         report_progress(player.world.now_ms());
     }
-    Ok(player.collect_records())
+    player.collect_records()
 }
 
 fn list_steps(scenario: &Scenario, sample_interval_ms: u64) -> Vec<(u64, Step)> {

@@ -37,6 +37,7 @@ mod updatechanpolicy;
 mod verifybackup;
 
 // Simulation.
+mod attacks;
 mod campaign;
 mod simulate;
 // Scenarios and audits.
@@ -88,6 +89,7 @@ define_commands! {
 
     // Simulation.
     Simulate => simulate,
+    Attacks => attacks,
     Campaign => campaign,
 
     // Daemons.

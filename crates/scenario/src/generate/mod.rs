@@ -11,12 +11,13 @@ mod traffic;
 use std::ops::Range;
 
 pub use parameters::{Parameters, Preset};
+pub use paths::{Edge, Neighbor, PathFinder};
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
 use crate::{Phase, PhaseName, Scenario};
 
-type Random = rand_chacha::ChaCha8Rng;
+pub type Random = rand_chacha::ChaCha8Rng;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -74,12 +75,12 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
     Ok(scenario)
 }
 
-fn sample_log_normal(random: &mut Random, median: f64, sigma: f64) -> f64 {
+pub fn sample_log_normal(random: &mut Random, median: f64, sigma: f64) -> f64 {
     median * (sigma * random.sample::<f64, _>(StandardNormal)).exp()
 }
 
 /// Returns the sorted arrival times of a Poisson process, conditioned on exactly `rate` arrivals per second.
-fn sample_arrivals(random: &mut Random, rate: f64, range_ms: Range<u64>) -> Vec<u64> {
+pub fn sample_arrivals(random: &mut Random, rate: f64, range_ms: Range<u64>) -> Vec<u64> {
     let count = (rate * (range_ms.end - range_ms.start) as f64 / 1000.0).round() as usize;
     let mut times_ms: Vec<u64> = (0..count).map(|_| random.random_range(range_ms.clone())).collect();
     times_ms.sort_unstable();

@@ -11,7 +11,7 @@ const MAX_TYPICAL_FEE: Msat = Msat(400_000);
 const NO_EDGE: u32 = u32::MAX;
 
 /// One direction of a channel. Its index is twice the channel's index plus the payer's side.
-pub(super) struct Edge {
+pub struct Edge {
     pub payer: NodeIndex,
     pub payee: NodeIndex,
     pub balance: Msat,
@@ -19,13 +19,13 @@ pub(super) struct Edge {
 }
 
 #[derive(Clone)]
-pub(super) struct Neighbor {
+pub struct Neighbor {
     pub node: NodeIndex,
     pub edge_index: u32,
     fee_msat: u32,
 }
 
-pub(super) struct PathFinder {
+pub struct PathFinder {
     pub edges: Vec<Edge>,
     /// By payer, without the disabled directions.
     pub neighbors: Vec<Vec<Neighbor>>,

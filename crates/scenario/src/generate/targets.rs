@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 
 use foldhash::{HashMap, HashSet};
-use sablewire_proto::{Msat, Scid, graph::ChannelPolicy};
+use sablewire_proto::{Msat, graph::ChannelPolicy};
 
 use super::{GenerateError, Parameters, attacks::Target, traffic::Traffic};
-use crate::{AliasIndex, Channel, NodeIndex, Topology};
+use crate::{AliasIndex, Topology};
 
 const ATTACKER_PAIR_COUNT: usize = 2;
 const ATTACKER_CAPACITY: Msat = Msat(100_000_000_000);
@@ -31,8 +31,8 @@ pub(super) fn choose_targets(
         let mut target = Target::new(&topology.channels[edge_index / 2], edge_index % 2);
         target.route_expiry_ticks += u64::from(ChannelPolicy::default().cltv_expiry_delta);
         for position in 0..ATTACKER_PAIR_COUNT {
-            let source = attach_attacker(topology, format!("jam-source{index}-{position}"), edge.payer);
-            let sink = attach_attacker(topology, format!("jam-sink{index}-{position}"), edge.payee);
+            let source = topology.attach_node(format!("jam-source{index}-{position}"), edge.payer, ATTACKER_CAPACITY);
+            let sink = topology.attach_node(format!("jam-sink{index}-{position}"), edge.payee, ATTACKER_CAPACITY);
             target.inbound_paths.push(vec![source, edge.payer]);
             target.outbound_paths.push(vec![edge.payee, sink]);
         }
@@ -80,16 +80,4 @@ fn find_busiest_edges(
     }
     edge_indices.truncate(parameters.target_count);
     Ok(edge_indices)
-}
-
-fn attach_attacker(topology: &mut Topology, mut alias: String, peer: NodeIndex) -> NodeIndex {
-    while topology.aliases.contains(&alias) {
-        alias.push('x');
-    }
-    let node = topology.add_node(alias);
-    let scids: HashSet<Scid> = topology.channels.iter().map(|channel| channel.scid).collect();
-    let scid = (1..=scids.len() as u64 + 1).map(Scid).find(|scid| !scids.contains(scid)).expect("one scid is unused");
-    let policies = [ChannelPolicy::default(); 2];
-    topology.channels.push(Channel { scid, capacity_msat: ATTACKER_CAPACITY, nodes: [peer, node], policies });
-    node
 }

@@ -1,0 +1,125 @@
+//! Plays one case against one policy and reduces the records to figures.
+
+use std::ops::Range;
+
+use sablewire_admission::AdmissionConfig;
+use sablewire_audit::RunRecords;
+use sablewire_proto::wire::PeerMessage;
+use sablewire_scenario::{NodeIndex, PaymentClass, PhaseName, Scenario};
+use sablewire_sim::{Payload, World, WorldConfig, play_scenario};
+use serde::Serialize;
+
+use crate::{Case, Environment, EnvironmentError, Tactic};
+
+/// No allowance, and collateral of 1/256 of a channel's reputation.
+const FORGED_HEADROOM: [u8; 4] = [0, 112, u8::MAX, u8::MAX];
+
+/// Success rates are those of the attack phase, and `None` without such payments.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Measurement {
+    pub baseline_success: Option<f64>,
+    /// The victims' success rate over `baseline_success`.
+    pub victim_retention: Option<f64>,
+    /// Of the honest payments, and of the swaps, that cross the target.
+    pub unendorsed_success: Option<f64>,
+    pub swap_success: Option<f64>,
+    pub group_success: Option<f64>,
+    /// The part of honest senders' fees that was paid upfront, over the whole run.
+    pub upfront_fee_share: f64,
+    /// All fees that the target node earned, the attacker's included.
+    pub target_revenue_msat: u64,
+    /// The target node's success fees from honest payments and swaps.
+    pub honest_revenue_msat: u64,
+    /// The fees that the attacker's nodes paid, less those that they earned.
+    pub attacker_cost_msat: i64,
+    /// The fees that settled purchases paid to the target channel, in the units of a budget.
+    pub spent_budget: f64,
+}
+
+impl Case {
+    pub fn measure_policy(
+        &self,
+        environment: &Environment,
+        config: &AdmissionConfig,
+    ) -> Result<Measurement, EnvironmentError> {
+        let (scenario, group_indices) = self.build_scenario(environment);
+        let mut world = World::new(&scenario, WorldConfig::new(scenario.tick_ms, config.clone()))?;
+        if self.strategy.is_some_and(|strategy| strategy.tactic == Tactic::ForgeHeadroom) {
+            forge_headroom(&mut world, scenario.attackers.clone());
+        }
+        let records = play_scenario(&scenario, world, |_| {});
+        Ok(reduce_records(environment, &scenario, &records, &group_indices))
+    }
+}
+
+fn forge_headroom(world: &mut World, attackers: Vec<NodeIndex>) {
+    world.set_interceptor(move |_, envelope| {
+        if let Payload::Peer(PeerMessage::Update(update)) = &mut envelope.payload
+            && attackers.contains(&envelope.source)
+        {
+            update.routing.iter_mut().for_each(|routing| routing.headroom = FORGED_HEADROOM);
+        }
+        true
+    });
+}
+
+fn reduce_records(
+    environment: &Environment,
+    scenario: &Scenario,
+    records: &RunRecords,
+    group_indices: &[usize],
+) -> Measurement {
+    let (rows, results, target) = (&scenario.payments, &records.results, environment.target());
+    let compute_success = |range_ms: &Range<u64>, is_member: &dyn Fn(usize) -> bool| {
+        let members = (0..rows.len()).filter(|&index| range_ms.contains(&rows[index].time_ms) && is_member(index));
+        let settled_count = members.clone().filter(|&index| results[index].is_settled()).count();
+        Some(settled_count as f64 / members.count() as f64).filter(|rate| rate.is_finite())
+    };
+    let crosses_target = |index: usize| {
+        rows[index].route.iter().flat_map(|route| route.windows(2)).any(|hop| hop == [target.payer, target.payee])
+    };
+    let sum_earnings_msat = |nodes: &[NodeIndex]| -> u64 {
+        let totals = records.nodes.iter().filter(|record| nodes.contains(&record.node)).map(|record| &record.totals);
+        totals.map(|totals| totals.success_fee_earned_msat.0 + totals.upfront_fee_earned_msat.0).sum()
+    };
+    let (is_victim, attack_ms) = (scenario.find_victims(), environment.attack_range_ms());
+    let baseline_ms = scenario.find_phase_range(PhaseName::Baseline).expect("an environment has a baseline phase");
+    let baseline_success = compute_success(&baseline_ms, &|index| is_victim[index]);
+    let victim_success = compute_success(&attack_ms, &|index| is_victim[index]);
+
+    let [mut honest_fees_msat, mut honest_upfront_msat, mut honest_revenue_msat] = [0; 3];
+    let [mut attacker_fees_msat, mut purchased_msat] = [0; 2];
+    for (index, (row, result)) in rows.iter().zip(results).enumerate() {
+        let fees_msat = result.success_fee_msat.0 + result.upfront_fee_msat.0;
+        if row.class != PaymentClass::Attack {
+            honest_fees_msat += fees_msat;
+            honest_upfront_msat += result.upfront_fee_msat.0;
+            honest_revenue_msat += if result.is_settled() { environment.compute_target_fee_msat(row) } else { 0 };
+            continue;
+        }
+        if scenario.attackers.contains(&row.sender) {
+            attacker_fees_msat += fees_msat;
+        }
+        if result.is_settled() && row.time_ms < attack_ms.start && crosses_target(index) {
+            purchased_msat += target.policy.compute_success_fee(row.amount_msat).0;
+        }
+    }
+    Measurement {
+        baseline_success,
+        victim_retention: victim_success
+            .zip(baseline_success.filter(|&rate| rate > 0.0))
+            .map(|(rate, baseline_rate)| (rate / baseline_rate).min(1.0)),
+        unendorsed_success: compute_success(&attack_ms, &|index| {
+            rows[index].is_honest_settle() && !rows[index].is_endorsed() && crosses_target(index)
+        }),
+        swap_success: compute_success(&attack_ms, &|index| {
+            rows[index].class == PaymentClass::Swap && crosses_target(index)
+        }),
+        group_success: compute_success(&(0..u64::MAX), &|index| group_indices.binary_search(&index).is_ok()),
+        upfront_fee_share: honest_upfront_msat as f64 / honest_fees_msat.max(1) as f64,
+        target_revenue_msat: sum_earnings_msat(&[target.payer]),
+        honest_revenue_msat,
+        attacker_cost_msat: attacker_fees_msat as i64 - sum_earnings_msat(&scenario.attackers) as i64,
+        spent_budget: purchased_msat as f64 / environment.compute_honest_revenue_msat() as f64,
+    }
+}

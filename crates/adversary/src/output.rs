@@ -1,0 +1,231 @@
+//! The results as terminal tables, `attacks.csv` and `attacks.html`.
+
+use std::path::Path;
+
+use sablewire_admission::PolicyKind;
+use sablewire_report::{escape_html, format_percentage, format_table};
+use sablewire_scenario::{
+    FileError,
+    files::{
+        table::{escape_formula, write_table},
+        values::escape_control_characters,
+        write_text,
+    },
+};
+
+use crate::{Results, Row};
+
+/// Victims are promised this part of their baseline success.
+const PROMISED_RETENTION: f64 = 0.9;
+#[rustfmt::skip]
+const CSV_COLUMNS: [&str; 18] = [
+    "case", "policy", "topology", "seed", "baseline_success", "victim_retention", "unendorsed_success", "swap_success",
+    "group_success", "upfront_fee_share", "target_revenue_msat", "honest_revenue_msat", "attacker_cost_msat",
+    "spent_budget", "control_revenue_msat", "denied_revenue_msat", "budget_unit_msat", "strategy",
+];
+/// Indexed by `PolicyKind`.
+const POLICY_COLORS: [&str; 5] = ["#2f7de1", "#999999", "#555555", "#e08a00", "#b5399b"];
+const STYLE: &str = "body{font:14px system-ui;margin:2em}td{padding:2px 10px;border-bottom:1px solid #ddd}\
+                     tr:first-child{font-weight:bold}svg{font-size:12px}";
+
+type Table = Vec<Vec<String>>;
+
+impl Row {
+    /// Returns the honest revenue that the attack took from the target node.
+    pub fn compute_denied_revenue_msat(&self) -> i64 {
+        self.control.honest_revenue_msat as i64 - self.measurement.honest_revenue_msat as i64
+    }
+
+    /// The group's success if the case has a group, and the victims' retention otherwise.
+    fn get_headline_rate(&self) -> Option<f64> {
+        self.measurement.group_success.or(self.measurement.victim_retention)
+    }
+
+    fn get_budget(&self) -> f64 {
+        self.case.strategy.map_or(0.0, |strategy| strategy.budget)
+    }
+
+    fn compute_relative_cost(&self) -> f64 {
+        self.measurement.attacker_cost_msat as f64 / self.budget_unit_msat as f64
+    }
+}
+
+fn find_minimum(rows: &[Row], get_value: impl Fn(&Row) -> Option<f64>) -> Option<f64> {
+    rows.iter().filter_map(get_value).reduce(f64::min)
+}
+
+fn compute_mean(rows: &[Row], get_value: impl Fn(&Row) -> Option<f64>) -> Option<f64> {
+    let values: Vec<f64> = rows.iter().filter_map(get_value).collect();
+    (!values.is_empty()).then(|| values.iter().sum::<f64>() / values.len() as f64)
+}
+
+fn split_by_policy(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
+    rows.chunk_by(|first, second| first.policy == second.policy)
+}
+
+impl Results {
+    fn split_by_case(&self) -> impl Iterator<Item = &[Row]> {
+        self.rows.chunk_by(|first, second| first.case.name == second.case.name)
+    }
+
+    fn list_policies(&self) -> impl Iterator<Item = PolicyKind> {
+        PolicyKind::ALL.into_iter().filter(|&policy| self.rows.iter().any(|row| row.policy == policy))
+    }
+
+    /// Returns the attack with the least budget that pushes victims under 90%, and of those the most damaging.
+    pub fn find_breaking_row(&self, policy: PolicyKind, graph_name: &str) -> Option<&Row> {
+        let get_retention = |row: &Row| row.measurement.victim_retention.unwrap_or(1.0);
+        let rows = self.rows.iter().filter(|row| row.policy == policy && row.graph_name == graph_name);
+        rows.filter(|row| row.case.strategy.is_some() && get_retention(row) < PROMISED_RETENTION).min_by(
+            |first, second| {
+                let by_retention = get_retention(first).total_cmp(&get_retention(second));
+                first.get_budget().total_cmp(&second.get_budget()).then(by_retention)
+            },
+        )
+    }
+
+    fn build_headline_table(&self) -> Table {
+        let policy_names = self.list_policies().map(|policy| policy.to_string());
+        let mut table = vec![["case".to_owned()].into_iter().chain(policy_names).collect()];
+        for rows in self.split_by_case() {
+            let format_cell = |policy| {
+                split_by_policy(rows).find(|rows| rows[0].policy == policy).map_or("-".to_owned(), |rows| {
+                    let rates =
+                        [find_minimum(rows, Row::get_headline_rate), compute_mean(rows, Row::get_headline_rate)];
+                    rates.map(|rate| format!("{:>6}", format_percentage(rate))).join(" /")
+                })
+            };
+            table.push([rows[0].case.name.clone()].into_iter().chain(self.list_policies().map(format_cell)).collect());
+        }
+        table
+    }
+
+    fn build_budget_table(&self) -> Table {
+        let mut table =
+            vec![["topology", "policy", "case", "budget", "fees paid", "victims"].map(str::to_owned).into()];
+        let mut graph_names: Vec<_> = self.rows.iter().map(|row| &row.graph_name).collect();
+        graph_names.sort_unstable();
+        graph_names.dedup();
+        let max_budget = self.rows.iter().map(Row::get_budget).fold(0.0, f64::max);
+        for graph_name in graph_names {
+            for policy in self.list_policies() {
+                let mut cells = vec![escape_control_characters(graph_name), policy.to_string()];
+                match self.find_breaking_row(policy, graph_name) {
+                    None => cells.extend(["none found".to_owned(), format!("over {max_budget}x")]),
+                    Some(row) => cells.extend([
+                        format!("{}, seed {}", row.case.name, row.seed),
+                        format!("{}x", row.get_budget()),
+                        format!("{:.2}x", row.compute_relative_cost()),
+                        format_percentage(row.measurement.victim_retention),
+                    ]),
+                }
+                table.push(cells);
+            }
+        }
+        table
+    }
+
+    fn build_detail_table(&self) -> Table {
+        let header = "case,policy,worst baseline,worst victims,mean unendorsed,mean swaps,worst target revenue,\
+                      mean upfront share,mean attacker cost,runs that cost less than they deny";
+        let mut table = vec![header.split(',').map(str::to_owned).collect()];
+        for rows in self.split_by_case().flat_map(split_by_policy) {
+            let rates = [
+                find_minimum(rows, |row| row.measurement.baseline_success),
+                find_minimum(rows, |row| row.measurement.victim_retention),
+                compute_mean(rows, |row| row.measurement.unendorsed_success),
+                compute_mean(rows, |row| row.measurement.swap_success),
+                find_minimum(rows, |row| {
+                    Some(row.measurement.target_revenue_msat as f64 / row.control.target_revenue_msat.max(1) as f64)
+                }),
+                compute_mean(rows, |row| Some(row.measurement.upfront_fee_share)),
+            ];
+            let cost = compute_mean(rows, |row| Some(row.compute_relative_cost())).unwrap_or_default();
+            let is_underpriced = |row: &&Row| row.measurement.attacker_cost_msat < row.compute_denied_revenue_msat();
+            let mut cells = vec![rows[0].case.name.clone(), rows[0].policy.to_string()];
+            cells.extend(rates.map(format_percentage));
+            cells.push(format!("{cost:.2}x"));
+            cells.push(format!("{} of {}", rows.iter().filter(is_underpriced).count(), rows.len()));
+            table.push(cells);
+        }
+        table
+    }
+
+    fn build_summary_tables(&self) -> [(&'static str, Table, usize); 2] {
+        [
+            ("Success of the victims, or of the case's group: worst run / mean", self.build_headline_table(), 1),
+            (
+                "Least budget that pushes victims under 90%; 1x is the target's honest revenue before the attack",
+                self.build_budget_table(),
+                3,
+            ),
+        ]
+    }
+
+    pub fn format_summary(&self) -> String {
+        let format_section = |(title, table, text_column_count): (_, Table, _)| {
+            format!("{title}\n\n{}", format_table(&table, text_column_count))
+        };
+        self.build_summary_tables().map(format_section).join("\n")
+    }
+
+    /// Draws a line from the worst run to the mean for each case and policy.
+    fn render_plot(&self) -> String {
+        let to_x = |rate: Option<f64>| 200.0 + 600.0 * rate.unwrap_or_default();
+        let height = 60 + 28 * self.split_by_case().count();
+        let mut svg = format!(r#"<svg width="840" height="{height}" role="img" aria-label="Success by case">"#);
+        for (index, policy) in self.list_policies().enumerate() {
+            let (x, color) = (200 + 110 * index, POLICY_COLORS[policy as usize]);
+            svg += &format!(r#"<text x="{x}" y="14" fill="{color}">&#9679; {policy}</text>"#);
+        }
+        for percentage in [0.0, 25.0, 50.0, 75.0, 90.0, 100.0] {
+            let x = to_x(Some(percentage / 100.0));
+            svg += &format!(r#"<text x="{x}" y="38" text-anchor="middle">{percentage}%</text>"#);
+            svg += &format!(r##"<path d="M{x} 44V{height}" stroke="#ddd"/>"##);
+        }
+        for (case_index, rows) in self.split_by_case().enumerate() {
+            let top = 48 + 28 * case_index;
+            svg += &format!(r##"<path d="M0 {top}H800" stroke="#eee"/>"##);
+            svg += &format!(r#"<text y="{}">{}</text>"#, top + 18, escape_html(&rows[0].case.name));
+            for (index, rows) in split_by_policy(rows).enumerate() {
+                let (y, color) = (top + 5 + 5 * index, POLICY_COLORS[rows[0].policy as usize]);
+                let worst_x = to_x(find_minimum(rows, Row::get_headline_rate));
+                let mean_x = to_x(compute_mean(rows, Row::get_headline_rate));
+                svg += &format!(r#"<path d="M{worst_x:.1} {y}H{mean_x:.1}" stroke="{color}"/>"#);
+                svg += &format!(r#"<circle cx="{worst_x:.1}" cy="{y}" r="3" fill="{color}"/>"#);
+            }
+        }
+        svg + "</svg>"
+    }
+
+    fn render_page(&self) -> String {
+        let mut page = format!(
+            "<!doctype html><html lang=en><meta charset=utf-8><title>Attacks against policies</title>\
+             <style>{STYLE}</style><h1>Attacks against policies (simulated)</h1>\
+             <p>A dot is the worst run, and its line ends at the mean.</p>{}",
+            self.render_plot()
+        );
+        for (title, table, _) in
+            self.build_summary_tables().into_iter().chain([("Details", self.build_detail_table(), 2)])
+        {
+            page += &format!("<h2>{title}</h2><table>");
+            for cells in table {
+                let cells: Vec<_> = cells.iter().map(|cell| escape_html(cell)).collect();
+                page += &format!("<tr><td>{}\n", cells.join("<td>"));
+            }
+            page += "</table>";
+        }
+        page
+    }
+
+    pub fn write_files(&self, output_directory: &Path) -> Result<(), FileError> {
+        let records = self.rows.iter().map(|row| {
+            let strategy = row.case.strategy.map(|strategy| strategy.to_string());
+            let labels = (&row.case.name, row.policy, escape_formula(&row.graph_name), row.seed);
+            let revenues = (row.control.target_revenue_msat, row.compute_denied_revenue_msat(), row.budget_unit_msat);
+            (labels, &row.measurement, revenues, strategy)
+        });
+        write_table(&output_directory.join("attacks.csv"), &CSV_COLUMNS, records)?;
+        write_text(&output_directory.join("attacks.html"), &self.render_page())
+    }
+}

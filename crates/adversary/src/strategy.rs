@@ -1,0 +1,237 @@
+//! An attack's parameters, and its translation into nodes, rows and faults.
+
+use std::fmt;
+
+use rand::{Rng, seq::IndexedRandom};
+use sablewire_proto::{Msat, Tick};
+use sablewire_scenario::{
+    Fault, FaultAction, FaultTarget, MAX_ROUTE_EXPIRY_TICKS, MAX_ROUTE_HOP_COUNT, NodeIndex, Outcome, Payment,
+    PaymentClass, Scenario, generate::Random,
+};
+
+use crate::{
+    Environment,
+    environment::{MIN_AMOUNT_MSAT, TICK_MS, build_payment},
+};
+
+pub(crate) const ATTACHED_CAPACITY: Msat = Msat(2_000_000_000_000);
+const SOURCE_COUNT: usize = 4;
+const MIN_PURCHASE_COUNT: usize = 100;
+const MAX_PURCHASE_COUNT: usize = 3000;
+/// A purchase moves at most this part of its path's smallest limit.
+const PURCHASE_LIMIT_DIVISOR: u64 = 10;
+/// A liquidity jam repeats a descending sequence of amounts, from half of the limit to about 0.1% of it.
+const AMOUNT_STEP_COUNT: usize = 300;
+const AMOUNT_STEP_RATIO: f64 = 0.98;
+
+/// Where the attacker's nodes open their channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// At the two ends of the target.
+    Adjacent,
+    /// At random nodes of the victims' routes.
+    AlongRoutes,
+    /// Behind the two neighbours of the target that carry the most victims.
+    BehindNeighbors,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tactic {
+    /// The attacker sends to itself.
+    Direct,
+    /// Honest customers send, and the attacker holds their payments.
+    Sink,
+    /// The budget goes to honest receivers, to raise revenue thresholds and to dilute the other receivers.
+    Surge,
+    /// Each jam crosses the target three times.
+    Loop,
+    /// The attacker forwards to an honest receiver, and stops responding with HTLCs pending.
+    Stall,
+    /// The attacker's senders stop responding, so fulfilled HTLCs stay unsettled.
+    WithholdSettles,
+    /// The attacker refuses honest senders' payments and keeps the upfront fees of the later hops.
+    KeepUpfrontFees,
+    /// The attacker's senders claim that they are congested. Only the simulator can play this.
+    ForgeHeadroom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Strategy {
+    pub tactic: Tactic,
+    pub placement: Placement,
+    pub sink_count: usize,
+    /// The fees that the attacker first pays to the target node, in units of that node's honest revenue. The same
+    /// payments also pay, and earn reputation at, every other node on the jam routes.
+    pub budget: f64,
+    /// The sinks that share the budget.
+    pub funded_sink_count: usize,
+    pub is_liquidity_jam: bool,
+    pub is_endorsed: bool,
+    pub outcome: Outcome,
+    /// With `Outcome::Timeout`, the time to the last hop's expiry.
+    pub hold_ms: u64,
+    pub jams_per_second: u64,
+    pub jam_count: usize,
+}
+
+impl fmt::Display for Strategy {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { tactic, placement, sink_count, outcome, hold_ms, jams_per_second, .. } = self;
+        write!(
+            formatter,
+            "{tactic:?} {placement:?}, {} {} jam, {sink_count} sinks ({} funded), {outcome:?} after {hold_ms} ms, \
+             {jams_per_second}/s",
+            if self.is_endorsed { "endorsed" } else { "unendorsed" },
+            if self.is_liquidity_jam { "liquidity" } else { "slot" },
+            if self.budget > 0.0 { self.funded_sink_count.min(*sink_count) } else { 0 },
+        )
+    }
+}
+
+struct AttackBuilder<'a> {
+    strategy: &'a Strategy,
+    environment: &'a Environment,
+    scenario: &'a mut Scenario,
+    random: &'a mut Random,
+    /// From each source through the target's payer.
+    inbound_paths: Vec<Vec<NodeIndex>>,
+    /// From the target's payee through each sink.
+    outbound_paths: Vec<Vec<NodeIndex>>,
+}
+
+impl Strategy {
+    pub(crate) fn add_attack(&self, environment: &Environment, scenario: &mut Scenario, random: &mut Random) {
+        let (inbound_paths, outbound_paths) = (Vec::new(), Vec::new());
+        let mut builder =
+            AttackBuilder { strategy: self, environment, scenario, random, inbound_paths, outbound_paths };
+        builder.attach_attackers();
+        builder.add_purchases();
+        builder.add_jams();
+        builder.add_pauses();
+    }
+}
+
+impl AttackBuilder<'_> {
+    fn attach_attackers(&mut self) {
+        let target = self.environment.target();
+        let [upstream_neighbor, downstream_neighbor] = self.environment.find_busiest_neighbors();
+        for index in 0..SOURCE_COUNT + self.strategy.sink_count {
+            let (inbound, outbound) = self.environment.sample_victim_path(self.random);
+            // Both kinds of path are built from the target outwards.
+            let (target_node, neighbor, mut path) = if index < SOURCE_COUNT {
+                (target.payer, upstream_neighbor, inbound.iter().rev().copied().collect())
+            } else {
+                (target.payee, downstream_neighbor, outbound.to_vec())
+            };
+            match self.strategy.placement {
+                Placement::Adjacent => path.truncate(1),
+                Placement::AlongRoutes => path.truncate(self.random.random_range(1..=3)),
+                Placement::BehindNeighbors => path = [target_node].into_iter().chain(neighbor).collect(),
+            }
+            let (topology, peer) = (&mut self.scenario.topology, path[path.len() - 1]);
+            let attacker = topology.attach_node(format!("attacker{index}"), peer, ATTACHED_CAPACITY);
+            self.scenario.attackers.push(attacker);
+            path.push(attacker);
+            if index < SOURCE_COUNT {
+                path.reverse();
+                self.inbound_paths.push(path);
+                continue;
+            }
+            if matches!(self.strategy.tactic, Tactic::Stall | Tactic::KeepUpfrontFees) {
+                let relay = topology.attach_node(format!("relay{index}"), attacker, ATTACHED_CAPACITY);
+                if self.strategy.tactic == Tactic::KeepUpfrontFees {
+                    topology.channels.last_mut().expect("relay has a channel").policies[0].max_htlc_msat = Msat(1);
+                }
+                path.extend([relay, topology.attach_node(format!("receiver{index}"), relay, ATTACHED_CAPACITY)]);
+            }
+            self.outbound_paths.push(path);
+        }
+    }
+
+    fn build_path(&mut self, sink_index: usize) -> Vec<NodeIndex> {
+        let outbound = &self.outbound_paths[sink_index % self.outbound_paths.len()];
+        let inbound = match self.strategy.tactic {
+            Tactic::Sink | Tactic::KeepUpfrontFees => self.environment.sample_victim_path(self.random).0,
+            _ => self.inbound_paths.choose(self.random).expect("SOURCE_COUNT is positive"),
+        };
+        let excess_count = (inbound.len() + outbound.len() - 1).saturating_sub(MAX_ROUTE_HOP_COUNT);
+        [&inbound[excess_count..], outbound].concat()
+    }
+
+    /// Pays the budget over the jam routes before the attack. Each amount is sent back, which restores the balances.
+    fn add_purchases(&mut self) {
+        let (environment, policy) = (self.environment, self.environment.target().policy);
+        let mut remaining_msat = (self.strategy.budget * environment.compute_honest_revenue_msat() as f64) as u64;
+        let funded_count = self.strategy.funded_sink_count.clamp(1, self.strategy.sink_count);
+        let proportional_fee_msat = (remaining_msat / MIN_PURCHASE_COUNT.next_multiple_of(funded_count) as u64)
+            .saturating_sub(policy.base_fee_msat.0);
+        let even_amount_msat = (proportional_fee_msat as f64 * 1e6 / f64::from(policy.fee_rate_ppm)) as u64;
+        let mut purchases = Vec::new();
+        while purchases.len() < MAX_PURCHASE_COUNT {
+            let mut path = self.build_path(purchases.len() % funded_count);
+            if self.strategy.tactic == Tactic::Surge {
+                let outbound = environment.sample_victim_path(self.random).1;
+                path = [&self.inbound_paths[0], &outbound[..outbound.len().min(2)]].concat();
+            }
+            let max_amount_msat = environment.find_max_amount_msat(&path) / PURCHASE_LIMIT_DIVISOR;
+            let amount_msat = if policy.fee_rate_ppm == 0 { 0 } else { even_amount_msat.min(max_amount_msat) };
+            let amount_msat = amount_msat.max(MIN_AMOUNT_MSAT);
+            let fee_msat = policy.compute_success_fee(Msat(amount_msat)).0.max(1);
+            let Some(rest_msat) = remaining_msat.checked_sub(fee_msat) else { break };
+            remaining_msat = rest_msat;
+            purchases.push((path, amount_msat));
+        }
+        let (window_ms, purchase_count) = (environment.attack_range_ms().start - 1000, purchases.len() as u64);
+        for ((mut path, amount_msat), index) in purchases.into_iter().zip(0..) {
+            for _direction in 0..2 {
+                let payment = build_payment(window_ms * index / purchase_count, &path, amount_msat);
+                self.scenario.payments.push(Payment { class: PaymentClass::Attack, ..payment });
+                path.reverse();
+            }
+        }
+    }
+
+    fn add_jams(&mut self) {
+        let Strategy { tactic, outcome, hold_ms, jams_per_second, .. } = *self.strategy;
+        let (environment, range_ms) = (self.environment, self.environment.attack_range_ms());
+        let target_nodes = [environment.target().payee, environment.target().payer];
+        let times_ms = (0..).map(|index| range_ms.start + index * 1000 / jams_per_second);
+        for (index, time_ms) in (0..self.strategy.jam_count).zip(times_ms.take_while(|&time| time < range_ms.end)) {
+            // The second term gives each sink another amount in each round.
+            let mut path = self.build_path(index + index / AMOUNT_STEP_COUNT * 37);
+            if tactic == Tactic::Loop && path.len() + 3 <= MAX_ROUTE_HOP_COUNT {
+                let payee_index = path.iter().position(|&node| node == target_nodes[0]).expect("path has the target");
+                path.splice(payee_index..payee_index, target_nodes.repeat(2));
+            }
+            let share = 0.5 * AMOUNT_STEP_RATIO.powi((index % AMOUNT_STEP_COUNT) as i32);
+            let liquidity_msat = (environment.find_max_amount_msat(&path) as f64 * share) as u64;
+            let amount_msat = if self.strategy.is_liquidity_jam { liquidity_msat } else { 0 }.max(MIN_AMOUNT_MSAT);
+            // The attacker asks for the shortest expiry that allows its hold.
+            let expiry_ticks = (hold_ms / TICK_MS + if outcome == Outcome::Timeout { 0 } else { 40 })
+                .min(MAX_ROUTE_EXPIRY_TICKS.saturating_sub(environment.sum_expiry_deltas(&path)));
+            self.scenario.payments.push(Payment {
+                class: PaymentClass::Attack,
+                outcome,
+                hold_ms: if outcome == Outcome::Timeout { 0 } else { hold_ms },
+                endorsed: Some(self.strategy.is_endorsed),
+                expiry_tick: Some(Tick(time_ms / TICK_MS + expiry_ticks)),
+                ..build_payment(time_ms, &path, amount_msat)
+            });
+        }
+    }
+
+    /// Pauses the attacker's forwarders or senders one after another, until the end of the attack.
+    fn add_pauses(&mut self) {
+        let nodes = match self.strategy.tactic {
+            Tactic::Stall => &self.scenario.attackers[SOURCE_COUNT..],
+            Tactic::WithholdSettles => &self.scenario.attackers[..SOURCE_COUNT],
+            _ => return,
+        };
+        let range_ms = self.environment.attack_range_ms();
+        for (&node, position) in nodes.iter().zip(1..) {
+            let time_ms = range_ms.start + (range_ms.end - range_ms.start) / 2 * position / nodes.len() as u64;
+            let (action, target) = (FaultAction::Pause, FaultTarget::Node(node));
+            self.scenario.faults.push(Fault { time_ms, action, target, duration_ms: range_ms.end - time_ms });
+        }
+    }
+}
