@@ -25,5 +25,6 @@ pub mod seed;
 pub mod token;
 
 pub use config::NodeConfig;
+pub use connection::Generation;
 pub use daemon::{Daemon, get_history_directory};
 pub use token::{Scope, derive_token};

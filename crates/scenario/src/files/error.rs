@@ -37,9 +37,12 @@ impl FileError {
         Self { value: Some(value.to_string().chars().take(MAX_VALUE_CHARACTER_COUNT).collect()), ..self }
     }
 
-    /// Sets the field to `field_path` unless that is the document's root.
+    /// Sets the field to `field_path`, which prints the root as `.` and an unreadable key as `?`.
     pub(super) fn with_field_path(self, field_path: &serde_path_to_error::Path) -> Self {
-        if field_path.iter().next().is_some() { self.with_field(field_path.to_string()) } else { self }
+        match field_path.to_string().trim_end_matches(['.', '?']) {
+            "" => self,
+            field => self.with_field(field),
+        }
     }
 }
 

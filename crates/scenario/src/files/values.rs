@@ -8,14 +8,26 @@ use serde::{
 /// The largest time or duration, about 35 years. Sums of such values cannot overflow.
 pub const MAX_TIME_MS: u64 = 1 << 40;
 
-/// Accepts digits, optionally followed by the one or two zero decimals that spreadsheets add. Three zeros could
-/// be a digit group, and scientific notation may have been rounded, so both are refused.
+/// Accepts digits, with the one or two zero decimals or the digit groups that spreadsheets add. A single point or
+/// comma before three digits is ambiguous, and scientific notation may have been rounded, so both are refused.
 pub fn parse_integer(text: &str) -> Result<u64, String> {
-    let digits = match text.split_once(['.', ',']) {
-        Some((digits, "0" | "00")) => digits,
-        _ => text,
+    let parse_formatted = |_| {
+        let number = match text.rsplit_once(['.', ',']) {
+            Some((number, "0" | "00")) => number,
+            _ => text,
+        };
+        remove_digit_separators(number).as_deref().unwrap_or(number).parse()
     };
-    digits.parse().map_err(|_| "expected a non-negative 64-bit integer, without separators, exponent or unit".into())
+    (text.parse().or_else(parse_formatted))
+        .map_err(|_| "expected a non-negative 64-bit integer, without separators, exponent or unit".into())
+}
+
+fn remove_digit_separators(number: &str) -> Option<String> {
+    let separator = number.chars().find(|character| character.is_whitespace() || ",.'_".contains(*character))?;
+    let groups: Vec<&str> = number.split(separator).collect();
+    let is_ambiguous = groups.len() == 2 && matches!(separator, '.' | ',');
+    let is_grouped = (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|group| group.len() == 3);
+    (is_grouped && !is_ambiguous).then(|| groups.concat())
 }
 
 pub fn parse_time_ms(text: &str) -> Result<u64, String> {

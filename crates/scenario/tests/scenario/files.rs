@@ -1,5 +1,7 @@
 use sablewire_proto::{Msat, Tick};
-use sablewire_scenario::{Fault, FaultAction, FaultTarget, Outcome, Payment, PaymentClass, PhaseName};
+use sablewire_scenario::{
+    Fault, FaultAction, FaultTarget, Outcome, Payment, PaymentClass, PhaseName, files::values::parse_integer,
+};
 
 use crate::{read_edited_example, read_example, write_and_read};
 
@@ -100,4 +102,14 @@ fn errors_name_file_line_field_and_value() {
 fn an_unquoted_digit_separator_is_refused() {
     let error = read_edited_example(|_, text| text.replace("b,300", "b,1,300")).unwrap_err();
     assert_eq!((error.line, error.message.as_str()), (Some(2), "the row has 5 fields, and the header has 4"));
+}
+
+#[test]
+fn parse_integer_accepts_only_unambiguous_formats() {
+    for text in ["1234000", "1234000.00", "1,234,000", "1.234.000,0", "1\u{a0}234\u{a0}000"] {
+        assert_eq!(parse_integer(text), Ok(1_234_000), "{text}");
+    }
+    for text in ["", "1,234", "1.000", "1.5", "1,234.000", "12,34,000", "1.23E+06", "-1", "18446744073709551616"] {
+        assert!(parse_integer(text).is_err(), "{text}");
+    }
 }

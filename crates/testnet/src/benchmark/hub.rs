@@ -1,7 +1,7 @@
-//! One node process on its own cores, saturated by peers that are node processes too.
+//! One node process on its own cores, saturated by peers that run on this process's threads.
 
 use std::{
-    fmt, fs,
+    fmt,
     path::{Path, PathBuf},
     process::Command,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -10,31 +10,26 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use sablewire_admission::PolicyKind;
-use sablewire_node::NodeConfig;
-use sablewire_proto::{MAX_AMOUNT, Msat, Scid};
-use sablewire_scenario::{Channel, Scenario};
+use sablewire_proto::{MAX_AMOUNT, Msat, Scid, crypto::Keys};
+use sablewire_scenario::{Channel, NetworkPlan, Scenario};
 use tokio::{
+    runtime,
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 use super::{
-    hub_load::{LoadState, PaymentStream},
+    peer::{Load, run_peer},
     roofline::read_own_cpu_time,
 };
 use crate::{
     NetworkOptions, TestnetError,
     layout::Layout,
     network::{LocalNode, Network, RESPONSE_TIMEOUT},
-    options::apply_settings,
     provision::provision_network,
 };
 
-const TICK_MS: u64 = 1000;
-/// A short history keeps the peers' snapshots, and so the cost of the load, small.
-const PEER_HISTORY_LIMIT: usize = 4096;
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct HubOptions {
@@ -45,7 +40,7 @@ pub struct HubOptions {
     #[arg(long, value_name = "LIST")]
     peer_cores: String,
     /// Each peer has one channel with the hub and pays the next peer
-    #[arg(long, value_name = "N", default_value_t = 64, value_parser = value_parser!(u16).range(2..=5000))]
+    #[arg(long, value_name = "N", default_value_t = 64, value_parser = value_parser!(u16).range(2..=500))]
     peers: u16,
     /// The payments that each peer keeps in flight
     #[arg(long, value_name = "N", default_value_t = 64, value_parser = value_parser!(u16).range(1..=483))]
@@ -59,15 +54,12 @@ pub struct HubOptions {
     /// The duration of the measurement
     #[arg(long, value_name = "MS", default_value_t = 10_000)]
     duration_ms: u64,
-    /// The nodes' data goes into a temporary directory inside this one
+    /// The duration of a ledger tick. The hub keeps each onion's replay tag for 160 ticks
+    #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = value_parser!(u64).range(1..))]
+    tick_ms: u64,
+    /// The hub's data goes into a temporary directory inside this one
     #[arg(long, value_name = "DIR", default_value = ".")]
     directory: PathBuf,
-    /// Replaces --directory for the peers, so that their writes do not compete with the hub's
-    #[arg(long, value_name = "DIR")]
-    peer_directory: Option<PathBuf>,
-    /// Overrides a key of the hub's configuration, such as `worker_threads=3`. Repeatable
-    #[arg(long = "hub-setting", value_name = "KEY=VALUE")]
-    hub_settings: Vec<String>,
     #[command(flatten)]
     network: NetworkOptions,
 }
@@ -83,7 +75,6 @@ struct Sample {
     signed_proof_count: u64,
     wal_record_count: u64,
     hub_cpu_time: Duration,
-    /// Includes this process.
     peer_cpu_time: Duration,
 }
 
@@ -93,100 +84,112 @@ pub async fn measure_hub(options: HubOptions) -> Result<HubResult, TestnetError>
     let hub_core_count = hub_core_count.map_err(TestnetError::InvalidInput)?;
     (pin_process(std::process::id(), &options.peer_cores).context("invalid --peer-cores"))
         .map_err(TestnetError::InvalidInput)?;
-    let create_directory =
-        |parent| tempfile::tempdir_in(parent).map_err(|error| TestnetError::InvalidInput(error.into()));
-    let directory = create_directory(&options.directory)?;
-    let peer_directory = create_directory(options.peer_directory.as_ref().unwrap_or(&options.directory))?;
-    let network = provision_star(&options, hub_core_count, directory.path(), peer_directory.path());
-    let network = network.map_err(TestnetError::InvalidInput)?;
-    Ok(network.supervise(saturate_hub(&network, &options)).await?)
+    let directory = tempfile::tempdir_in(&options.directory).context("invalid --directory");
+    let directory = directory.map_err(TestnetError::InvalidInput)?;
+    let (network, plan) =
+        provision_star(&options, hub_core_count, directory.path()).map_err(TestnetError::InvalidInput)?;
+    Ok(network.supervise(saturate_hub(&network, &plan, &options)).await?)
 }
 
-/// Node 0 is the hub.
-fn provision_star(
-    options: &HubOptions,
-    hub_core_count: usize,
-    directory: &Path,
-    peer_directory: &Path,
-) -> Result<Network> {
-    let mut scenario = Scenario { seed: rand::random(), tick_ms: TICK_MS, ..Scenario::default() };
+/// Node 0 is the hub, and channel `i` connects it to node `i + 1`.
+fn provision_star(options: &HubOptions, hub_core_count: usize, directory: &Path) -> Result<(Network, NetworkPlan)> {
+    let mut scenario = Scenario { seed: rand::random(), tick_ms: options.tick_ms, ..Scenario::default() };
     let hub = scenario.topology.add_node("hub");
     for index in 1..=options.peers.into() {
         let nodes = [hub, scenario.topology.add_node(format!("peer{index}"))];
         let channel = Channel { scid: Scid(index), capacity_msat: MAX_AMOUNT, nodes, policies: Default::default() };
         scenario.topology.channels.push(channel);
     }
-    let layout =
-        Layout::reserve_loopback(scenario.topology.node_count(), options.network.select_replica_count(&scenario)?)?;
-    let network = provision_network(&scenario, &options.network, layout, directory)?;
-    for node in network.list_local_nodes() {
-        let mut config = NodeConfig::parse(&fs::read_to_string(&node.daemon.config_path)?)?;
-        if node.index == hub {
-            config.worker_threads = Some(hub_core_count - 1);
-            config = apply_settings(config, &options.hub_settings)?;
-        } else {
-            config.worker_threads = Some(0);
-            config.data_directory = peer_directory.join(&config.alias);
-            config.switch.history_limit = PEER_HISTORY_LIMIT;
-            config.switch.admission.policy = PolicyKind::UpfrontOnly;
-        }
-        fs::write(&node.daemon.config_path, config.to_toml()?)?;
-    }
-    Ok(network)
+    let mut settings = options.network.clone();
+    settings.node_settings.insert(0, format!("worker_threads={}", hub_core_count - 1));
+    let layout = Layout::reserve_loopback(scenario.topology.node_count(), settings.select_replica_count(&scenario)?)?;
+    let get_address = |node| layout.nodes[node as usize].public.address.clone();
+    let plan = NetworkPlan::new(&scenario, settings.policy, Keys::from_seed, get_address);
+    Ok((provision_network(&scenario, &settings, layout, directory)?, plan))
 }
 
-async fn saturate_hub(network: &Network, options: &HubOptions) -> Result<HubResult> {
-    let nodes: Vec<&LocalNode> = network.list_local_nodes().map(Arc::as_ref).collect();
-    let (hub, peers) = (nodes[0], &nodes[1..]);
-    network.start().await?;
+async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOptions) -> Result<HubResult> {
+    for replica in network.replicas.iter().flatten() {
+        replica.process.start().await?;
+    }
     network.ledger.start_clock().await?;
+    let channels = &plan.genesis.channels;
+    let load = Arc::new(Load {
+        network_id: network.ledger_endpoint.network_id,
+        hub: plan.genesis.nodes[0].clone(),
+        hub_policy: channels[0].policies[0],
+        amount: Msat(options.amount_msat),
+        in_flight_limit: options.in_flight.into(),
+        clock_start: std::time::Instant::now(),
+        tick_ms: options.tick_ms,
+        is_stopping: false.into(),
+        settled_count: 0.into(),
+        failed_count: 0.into(),
+    });
+    let hub = network.list_local_nodes().next().expect("the star has a hub");
+    hub.daemon.process.start().await?;
+    hub.wait_until(|info| info.is_synced && info.channel_count > 0, POLL_INTERVAL, Instant::now() + RESPONSE_TIMEOUT)
+        .await?;
     pin_process(hub.daemon.process.pid().context("the hub has exited")?, &options.hub_cores)?;
 
-    let (state, mut streams) = (Arc::new(LoadState::default()), JoinSet::new());
-    for (sender, receiver) in peers.iter().zip(peers.iter().cycle().skip(1)) {
-        let stream = PaymentStream {
-            sender: sender.get_pipeline().await?,
-            receiver: receiver.get_pipeline().await?,
-            route: [hub, receiver].map(|node| network.node_ids[node.index as usize]).to_vec(),
-            amount_msat: Msat(options.amount_msat),
-            in_flight_limit: options.in_flight.into(),
-        };
-        streams.spawn(stream.send_payments(Arc::clone(&state)));
+    let mut peers = JoinSet::new();
+    for (index, channel) in channels.iter().cloned().enumerate() {
+        let (load, keys) = (Arc::clone(&load), Keys::from_seed(&plan.node_seeds[index + 1]));
+        let receiver_scid = channels[(index + 1) % channels.len()].scid;
+        peers.spawn_blocking(move || {
+            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(run_peer(&load, keys, &channel, receiver_scid))
+        });
     }
+    tokio::select! {
+        result = sample_hub(hub, &load, options) => result,
+        Some(joined) = peers.join_next() => match joined?.context("a peer failed")? {},
+    }
+}
+
+async fn sample_hub(hub: &LocalNode, load: &Load, options: &HubOptions) -> Result<HubResult> {
     sleep(Duration::from_millis(options.warmup_ms)).await;
-    let first = take_sample(hub, peers, &state).await?;
+    let first = take_sample(hub, load).await?;
     sleep(Duration::from_millis(options.duration_ms)).await;
-    let last = take_sample(hub, peers, &state).await?;
-    state.is_stopping.store(true, Relaxed);
-    let results = timeout(RESPONSE_TIMEOUT, streams.join_all()).await.context("payments did not finish")?;
-    results.into_iter().collect::<Result<()>>()?;
-    verify_totals(hub, &state).await?;
+    let last = take_sample(hub, load).await?;
+    load.is_stopping.store(true, Relaxed);
+    verify_totals(hub, load).await?;
     ensure!(last.forward_count > first.forward_count, "the hub forwarded nothing in {} ms", options.duration_ms);
     Ok(HubResult([first, last]))
 }
 
-async fn take_sample(hub: &LocalNode, peers: &[&LocalNode], state: &LoadState) -> Result<Sample> {
+async fn take_sample(hub: &LocalNode, load: &Load) -> Result<Sample> {
     let totals = hub.client.get_info().await?.totals;
     Ok(Sample {
         time: Instant::now(),
         forward_count: totals.settled_forward_count,
-        settled_count: state.settled_count.load(Relaxed),
-        failed_count: state.failed_count.load(Relaxed),
+        settled_count: load.settled_count.load(Relaxed),
+        failed_count: load.failed_count.load(Relaxed),
         signed_proof_count: totals.signed_proof_count,
         wal_record_count: totals.wal_record_count,
         hub_cpu_time: hub.daemon.process.read_cpu_time(),
-        peer_cpu_time: read_own_cpu_time()
-            + peers.iter().map(|peer| peer.daemon.process.read_cpu_time()).sum::<Duration>(),
+        peer_cpu_time: read_own_cpu_time(),
     })
 }
 
-async fn verify_totals(hub: &LocalNode, state: &LoadState) -> Result<()> {
-    hub.wait_until(|info| info.pending_htlc_count == 0, DRAIN_POLL_INTERVAL, Instant::now() + RESPONSE_TIMEOUT).await?;
-    let totals = hub.client.get_info().await?.totals;
-    let recorded = (totals.settled_forward_count, totals.success_fee_earned_msat.0);
-    let expected = (state.settled_count.load(Relaxed), state.success_fee_msat.load(Relaxed));
-    ensure!(recorded == expected, "the hub's forwards and fees are {recorded:?}, and the senders report {expected:?}");
-    Ok(())
+/// Waits until the hub is drained and its totals equal what the peers settled.
+async fn verify_totals(hub: &LocalNode, load: &Load) -> Result<()> {
+    let deadline = Instant::now() + RESPONSE_TIMEOUT;
+    loop {
+        let info = hub.client.get_info().await?;
+        let settled_count = load.settled_count.load(Relaxed);
+        let recorded =
+            (info.pending_htlc_count, info.totals.settled_forward_count, info.totals.success_fee_earned_msat.0);
+        let expected = (0, settled_count, settled_count * load.hub_policy.compute_success_fee(load.amount).0);
+        if recorded == expected {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the hub's pending HTLCs, forwards and fees are {recorded:?}, expected {expected:?}"
+        );
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn count_listed_cores(cores: &str) -> Result<usize> {

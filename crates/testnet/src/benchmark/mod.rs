@@ -1,7 +1,7 @@
 //! The unit costs of forwarding, and the throughput of one hub. benchmarks/README.md is the manual.
 
 mod hub;
-mod hub_load;
+mod peer;
 mod roofline;
 
 pub use hub::{HubOptions, HubResult, measure_hub};
