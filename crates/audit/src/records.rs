@@ -48,6 +48,9 @@ pub struct RunInfo {
     pub core_count: usize,
     /// The size of all data directories after the drain.
     pub disk_bytes: Option<u64>,
+    /// The channels that the run force-closed in the role of an operator.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub requested_closes: Vec<Scid>,
 }
 
 /// What a row's sender reported.

@@ -172,6 +172,7 @@ impl Player<'_> {
             drain_ms: world.now_ms() - scenario.compute_duration_ms(),
             core_count: 1,
             disk_bytes: None,
+            requested_closes: Vec::new(),
         };
         RunRecords { run, results: results.collect(), invoices: invoices.collect(), channels, nodes, ledger, samples }
     }

@@ -146,6 +146,7 @@ impl Run {
                 startup_ms,
                 drain_ms: end_ms - duration_ms,
                 core_count: count_cores(),
+                requested_closes: self.force_closes.iter().map(|close| close.scid).collect(),
                 disk_bytes: Some(measure_disk_bytes(&network.directory.path)),
             },
         };

@@ -58,7 +58,8 @@ fn check_closes(context: &Context, violations: &mut Violations) {
             Some(CloseReason::SettleOverdue) => {
                 has_attacker() || channel.nodes.iter().any(|&node| context.had_long_outage(node))
             }
-            // A scenario asks for no close, and an honest peer violates no rule.
+            Some(CloseReason::OperatorRequest) if context.records.run.requested_closes.contains(&channel.scid) => true,
+            // Nobody asked for this close, and an honest peer violates no rule.
             Some(_) => has_attacker(),
         };
         violations.require(is_explained, || {

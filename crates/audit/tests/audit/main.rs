@@ -246,3 +246,16 @@ fn a_missing_or_repeated_result_row_is_a_violation() {
         assert_eq!(audit_records(&scenario, &records).has_violation(), expected, "{line_indices:?}");
     }
 }
+
+#[test]
+fn an_operator_request_explains_only_the_close_of_its_own_channel() {
+    for (requested_scid, expected_verdict) in [(Scid(1), Verdict::Held), (Scid(2), Verdict::Violated)] {
+        let audit = audit_edited_run(|_, records| {
+            force_close_first_channel(records);
+            let ChannelStatus::Closed { reason, .. } = &mut records.ledger.closes[0].status else { unreachable!() };
+            *reason = CloseReason::OperatorRequest;
+            records.run.requested_closes = vec![requested_scid];
+        });
+        assert_eq!(audit.promises[5].verdict, expected_verdict, "{audit}");
+    }
+}
