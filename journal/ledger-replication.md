@@ -41,3 +41,8 @@ a long tick, and fails without the confirmation. The stale-disk test likewise fa
 The first version resumed ticks 300 ms after a restart, which is the longest reconnection interval. That guess was wrong at scale.
 With 5,000 clients, an unoptimized build and a loaded 2-core machine, the handshakes took 5 s and about 100 ticks of 50 ms passed
 before most clients could have registered a preimage. The first tick now also waits for the handshake backlog, for at most 10 s.
+In a rerun at a load average of 28, the handshakes took 14 s: the clock stayed at its tick for the full 10 s, and about 40 ticks
+passed before the last clients connected. The handshakes of a burst advance together, so few complete early. Limiting their
+concurrency would finish some sooner, but would let idle sockets occupy the limit; it was not tried.
+
+The clients in both runs were `cargo run -p sablewire-ledger --example connections`, against 40,000 channels.
