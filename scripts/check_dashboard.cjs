@@ -25,7 +25,8 @@ process.on("exit", () => {
   fs.rmSync(directory, { recursive: true, maxRetries: 5 });
 });
 
-const runCommand = (...words) => execFileSync(binary, words, { cwd: directory, encoding: "utf8", stdio: "pipe" }).trim();
+const runCommand = (...words) =>
+  execFileSync(binary, words, { cwd: directory, encoding: "utf8", stdio: "pipe" }).trim();
 const startProcess = (...words) => children.push(spawn(binary, words, { cwd: directory, stdio: "ignore" }));
 const readToken = (node, scope) => fs.readFileSync(path.join(directory, node.name, "data", `${scope}.token`), "utf8");
 
@@ -67,11 +68,18 @@ async function sendPayment(sender, receiver, amountMsat, hold) {
 }
 
 async function main() {
-  const [hub, ...peers] = await startNodes(["routing-hub", "wallet-provider", "exchange", "merchant", "mallory", MARKUP_ALIAS]);
+  const [hub, ...peers] = await startNodes([
+    "routing-hub",
+    "wallet-provider",
+    "exchange",
+    "merchant",
+    "mallory",
+    MARKUP_ALIAS,
+  ]);
   const [wallet, exchange, merchant, mallory, markupNode] = peers;
   const openChannel = (peer) => callApi(hub, "channels", { peer: peer.id, capacity_msat: 4e9, push_msat: 2e9 });
   for (const peer of [wallet, exchange, merchant, mallory]) await openChannel(peer);
-  await waitUntil(async () => (await sendPayment(mallory, merchant, 1000)).status === "settled");
+  await waitUntil(async () => (await sendPayment(wallet, merchant, 1000)).status === "settled");
 
   const browser = await chromium.launch({ executablePath: chromiumPath, args: ["--disable-gpu", "--disable-quic"] });
   const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
@@ -91,7 +99,7 @@ async function main() {
 
   // The traffic fills the charts. The jam starts halfway.
   const durationMs = 60_000;
-  for (const startedAt = Date.now(); Date.now() - startedAt < durationMs; ) {
+  for (const startedAt = Date.now(); Date.now() - startedAt < durationMs;) {
     const senders = [wallet, exchange].slice(0, randomInt(1, 3));
     const payments = senders.map((sender) => sendPayment(sender, merchant, randomInt(1e5, 4e6)));
     const jamCount = Date.now() - startedAt > durationMs / 2 ? 12 : 0;
@@ -106,7 +114,9 @@ async function main() {
   if (screenshotFile) await page.screenshot({ path: screenshotFile, fullPage: true });
 
   const { totals } = await callApi(hub, "getinfo");
-  await page.locator("#totals", { hasText: `Upfront fees, msat${totals.upfront_fee_earned_msat.toLocaleString("en-US")}` }).waitFor();
+  await page
+    .locator("#totals", { hasText: `Upfront fees, msat${totals.upfront_fee_earned_msat.toLocaleString("en-US")}` })
+    .waitFor();
   await openChannel(markupNode);
   await page.fill("#filter", "<img");
   await waitUntil(async () => (await page.locator("#channels bdi").allTextContents()).join() === MARKUP_ALIAS);

@@ -89,12 +89,20 @@ function renderSummary(info, admission) {
 
 function createAlert(alert) {
   const title = alert.kind === "congestion" ? "Possible jam" : "Flood of failing payments";
-  const period = alert.is_active ? `since ${formatTime(alert.started_at_ms)}` : `ended ${formatTime(alert.updated_at_ms)}`;
+  const period = alert.is_active
+    ? `since ${formatTime(alert.started_at_ms)}`
+    : `ended ${formatTime(alert.updated_at_ms)}`;
   const peerName = createPeerName(alert.peer_alias, alert.peer);
   const heading = createElement("strong", "", `${title} on channel ${alert.scid} to `, peerName, `, ${period}`);
   const sources = alert.sources.slice(0, 3).map((source) => {
     const counts = `${source.refused_count} refused, ${source.failed_count} failed, ${source.pending_htlc_count} pending`;
-    return createElement("p", "", "From ", createPeerName(source.peer_alias, source.peer), ` on channel ${source.scid}: ${counts}`);
+    return createElement(
+      "p",
+      "",
+      "From ",
+      createPeerName(source.peer_alias, source.peer),
+      ` on channel ${source.scid}: ${counts}`,
+    );
   });
   return createElement("div", alert.is_active ? "alert" : "alert ended", heading, ...sources);
 }
@@ -155,7 +163,9 @@ function renderChannels(channels, admission) {
       return { ...channel, buckets, usedMsat, limitMsat };
     });
   const createState = (row) =>
-    row.is_active ? createBadge("good", "active") : createBadge("warning", row.state === "open" ? "offline" : row.state);
+    row.is_active
+      ? createBadge("good", "active")
+      : createBadge("warning", row.state === "open" ? "offline" : row.state);
   renderTable("channels", rows, [
     ["Channel", (row) => row.scid],
     ["Peer", (row) => createPeerName(row.peer_alias, row.peer)],
@@ -167,7 +177,8 @@ function renderChannels(channels, admission) {
   ]);
 }
 
-function renderPeers(peers) {
+function renderPeers(peers, alerts) {
+  const mainSources = alerts.filter((alert) => alert.is_active).map((alert) => alert.sources[0].peer);
   const countHtlcs = (peer) => peer.incoming_htlc_count + peer.outgoing_htlc_count;
   const rows = peers
     .filter((peer) => matchesFilter(peer.alias, peer.node_id))
@@ -182,6 +193,7 @@ function renderPeers(peers) {
   renderTable("peers", rows, [
     ["Peer", (peer) => createPeerName(peer.alias, peer.node_id)],
     ["Standing", createStanding],
+    ["", (peer) => (mainSources.includes(peer.node_id) ? createBadge("bad", "alert source") : "")],
     ["HTLCs in", (peer) => peer.incoming_htlc_count, "number"],
     createMsatColumn("Fees in, msat", "incoming_fees_msat"),
     createMsatColumn("Penalty", "incoming_penalty_msat"),
@@ -212,10 +224,15 @@ function renderRefusals(forwards, channels) {
 
 async function refreshDashboard() {
   const refusalPath = `forwards?status=local_failed&reverse=true&limit=${REFUSAL_COUNT}`;
-  const requests = ["getinfo", "channels", "peers", "admission", "alerts", refusalPath].map((path) => fetchJson(`v1/${path}`));
+  const requests = ["getinfo", "channels", "peers", "admission", "alerts", refusalPath].map((path) =>
+    fetchJson(`v1/${path}`),
+  );
   const [info, channels, peers, admission, alerts, refusals] = await Promise.all(requests);
   const seconds = performance.now() / 1000;
-  samples = [...samples.filter((sample) => seconds - sample.seconds <= CHART_SECONDS), { seconds, totals: info.totals }];
+  samples = [
+    ...samples.filter((sample) => seconds - sample.seconds <= CHART_SECONDS),
+    { seconds, totals: info.totals },
+  ];
 
   renderSummary(info, admission);
   renderAlerts(alerts);
@@ -229,7 +246,7 @@ async function refreshDashboard() {
     ["upfront fees", "upfront", "upfront_fee_earned_msat"],
   ]);
   renderChannels(channels, admission);
-  renderPeers(peers);
+  renderPeers(peers, alerts);
   renderRefusals(refusals.items, channels);
 }
 

@@ -21,7 +21,7 @@ use sablewire_proto::{Msat, NodeId, Scid, Timestamp};
 use serde_json::json;
 
 const CHANNEL_COUNT: usize = 1000;
-const FORWARD_COUNT: u64 = 10_000_000;
+const DEFAULT_FORWARD_COUNT: u64 = 10_000_000;
 /// Above the indices of the forwards that the node itself makes during the benchmark.
 const FIRST_INDEX: u64 = 1_000_000;
 const FORWARD_INTERVAL_MS: u64 = 250;
@@ -38,12 +38,12 @@ fn open_channels(node: &Node, channel_count: usize) -> Vec<Scid> {
 }
 
 /// Channels are drawn from a Zipf distribution. `rare_scid` has one forward in 50,000, the worst case for a filter.
-fn write_history(node: &Node, scids: &[Scid], rare_scid: Scid) {
+fn write_history(node: &Node, scids: &[Scid], rare_scid: Scid, forward_count: u64) {
     let mut writer =
         HistoryWriter::open(&get_history_directory(&node.config.data_directory), node.config.history).unwrap();
     let (mut rng, ranks) = (rand::rng(), rand_distr::Zipf::new(scids.len() as f64, 1.0).unwrap());
-    let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - FORWARD_COUNT * FORWARD_INTERVAL_MS;
-    for offset in 0..FORWARD_COUNT {
+    let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - forward_count * FORWARD_INTERVAL_MS;
+    for offset in 0..forward_count {
         let [incoming_scid, outgoing_scid] = [(); 2].map(|()| scids[rng.sample(ranks) as usize - 1]);
         let (status, success_fee, refusal) = match offset % 20 {
             0 => {
@@ -89,12 +89,13 @@ fn print_peak_memory(name: &str, node: &Node) {
 }
 
 fn main() {
+    let forward_count = std::env::var("FORWARD_COUNT").map_or(DEFAULT_FORWARD_COUNT, |text| text.parse().unwrap());
     let network = Network::start();
     let node = &network.bob;
     let mut scids = open_channels(node, CHANNEL_COUNT - network.scids.len());
     let rare_scid = scids.pop().unwrap();
-    write_history(node, &scids, rare_scid);
-    assert_eq!(node.get("/v1/fees")["total"]["upfront_fee_msat"], 11 * FORWARD_COUNT);
+    write_history(node, &scids, rare_scid, forward_count);
+    assert_eq!(node.get("/v1/fees")["total"]["upfront_fee_msat"], 11 * forward_count);
 
     for command in [
         "getinfo",
@@ -129,7 +130,7 @@ fn main() {
             scope.spawn(move || std::iter::repeat(()).take_while(|()| rows.skip_until(b'\n').unwrap() > 0).count());
         print_latency("invoice and payment during the export", 200, pay);
         assert!(!counter.is_finished(), "the export ended before the payments");
-        assert_eq!(counter.join().unwrap() as u64, FORWARD_COUNT);
+        assert_eq!(counter.join().unwrap() as u64, forward_count);
     });
     assert!(export.wait().unwrap().success());
     println!("{:64} {:.1?}", "export", started_at.elapsed());
