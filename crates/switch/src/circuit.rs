@@ -117,7 +117,7 @@ impl Switch {
             Source::Payment { payment_index } => {
                 self.state.update_outgoing(key, |outgoing| outgoing.source = Source::Resolved);
                 // A stale disk may have lost a later attempt.
-                if self.state.has_lost_data && !is_fresh {
+                if payment_index < self.state.first_intact_payment_index && !is_fresh {
                     self.mark_payment_lost(payment_index);
                 } else {
                     self.fail_attempt(payment_index, cause);

@@ -29,6 +29,8 @@ pub(crate) struct State {
     pub totals: Totals,
     pub next_forward_index: u64,
     pub has_lost_data: bool,
+    /// Payments with a lower index began before the last data loss was noticed.
+    pub first_intact_payment_index: u64,
     #[borsh(skip)]
     pub changes: Changes,
 }

@@ -173,6 +173,7 @@ impl Switch {
             }
             Event::ChannelRebuilt(channel) => {
                 state.has_lost_data = true;
+                state.first_intact_payment_index = state.payments.next_index();
                 let link = state.link_mut(channel.scid);
                 link.channel = *channel;
             }

@@ -45,10 +45,12 @@ pub enum Cheat {
     FillBlocks,
     /// Claims on reconnection that the peer has lost a proof, which removed the pending HTLCs unpaid.
     FeignPeerDataLoss,
+    /// Drops messages, repeats old ones, sends false acknowledgements and shutdowns, and finally force-closes.
+    ScrambleMessages,
 }
 
 impl Cheat {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::CloseWithOldProofs,
         Self::SignConflictingProof,
         Self::RetractRelease,
@@ -60,6 +62,7 @@ impl Cheat {
         Self::ReplayOnion,
         Self::FillBlocks,
         Self::FeignPeerDataLoss,
+        Self::ScrambleMessages,
     ];
 }
 
@@ -70,6 +73,7 @@ struct Cheater {
     /// The states that each channel has had.
     evidence_history: BTreeMap<Scid, Vec<ChannelEvidence>>,
     closed_scids: Vec<Scid>,
+    sent_messages: Vec<PeerMessage>,
     recorded_onions: BTreeMap<(NodeIndex, PaymentHash), OnionPacket>,
 }
 
@@ -84,8 +88,9 @@ pub fn install_cheater(world: &mut World, node: NodeIndex, cheat: Cheat, mut per
             world.inject_fault(node, FaultAction::Kill, 0)
         });
     }
-    let (evidence_history, closed_scids, recorded_onions) = Default::default();
-    let mut cheater = Cheater { node, cheat, period_ms, evidence_history, closed_scids, recorded_onions };
+    let (evidence_history, closed_scids, recorded_onions, sent_messages) = Default::default();
+    let mut cheater =
+        Cheater { node, cheat, period_ms, evidence_history, closed_scids, recorded_onions, sent_messages };
     world.set_interceptor(move |world, envelope| cheater.intercept_envelope(world, envelope));
 }
 
@@ -193,6 +198,11 @@ impl Cheater {
                 });
                 return false;
             }
+            (Cheat::ScrambleMessages, message) => {
+                let stray_message = self.choose_stray_message(world, message);
+                send_next(world, stray_message);
+                return world.rng.random_bool(0.9);
+            }
             (Cheat::ReplayOnion, PeerMessage::Update(update)) => self.replay_onions(world, peer, update),
             (Cheat::FeignPeerDataLoss, PeerMessage::Update(_)) if !self.closed_scids.contains(&channel.scid) => {
                 let delay_ms = world.rng.random_range(0..200);
@@ -203,16 +213,30 @@ impl Cheater {
                 message.evidence = channel.sign_evidence(&world.get_keyring(node), &world.network_id);
                 message.acknowledged_sequence = channel.outgoing.proof.header.body.sequence;
                 // The cheater's own switch cannot continue from the forged proof.
-                self.closed_scids.push(channel.scid);
-                let (evidence, scid) = (message.evidence.clone(), channel.scid);
+                self.close_after_period(world, channel.scid);
+                let evidence = message.evidence.clone();
                 world.schedule_action(1000, move |world| submit_force_close(world, node, evidence));
-                world.schedule_action(self.period_ms.end - world.now_ms() + 1000, move |world| {
-                    world.close_channel(node, scid, true)
-                });
             }
             _ => {}
         }
         true
+    }
+
+    fn choose_stray_message(&mut self, world: &mut World, message: &PeerMessage) -> PeerMessage {
+        let scid = message.scid();
+        self.close_after_period(world, scid);
+        self.sent_messages.push(message.clone());
+        match world.rng.random_range(0..20) {
+            0 => PeerMessage::Shutdown { scid },
+            1..4 => PeerMessage::Ack { scid, sequence: u64::MAX },
+            _ => self.sent_messages.choose(&mut world.rng).unwrap_or(message).clone(),
+        }
+    }
+
+    fn close_after_period(&mut self, world: &mut World, scid: Scid) {
+        let (node, delay_ms) = (self.node, self.period_ms.end - world.now_ms() + 1000);
+        self.closed_scids.push(scid);
+        world.schedule_action(delay_ms, move |world| world.close_channel(node, scid, true));
     }
 
     /// Closes with an old own proof, a recent proof of the peer, and no own release.

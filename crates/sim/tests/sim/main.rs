@@ -1,9 +1,9 @@
 mod campaign;
 mod cheaters;
-mod closes;
 mod decoders;
 mod mass_events;
 mod regressions;
+mod reports;
 mod scenario;
 mod support;
 mod wal;

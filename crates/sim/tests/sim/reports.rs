@@ -1,8 +1,11 @@
-//! What nodes report when a force-close overtakes a settle. The campaign found each of these cases.
+//! What senders and receivers report after a force-close or a data loss.
 
-use sablewire_scenario::FaultAction::Isolate;
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill};
 use sablewire_sim::LEDGER;
-use sablewire_switch::api::{HoldAction::Settle, InvoiceStatus, PaymentStatus};
+use sablewire_switch::api::{
+    HoldAction::{Fail, Settle},
+    InvoiceStatus, PaymentStatus,
+};
 
 use crate::support::*;
 
@@ -29,4 +32,17 @@ fn fulfill_on_a_closing_channel_settles_nothing_without_a_registration() {
     world.close_channel(A, AB, true);
     assert_promises(&mut world);
     assert_eq!((get_status(&world, A, payment_hash), get_balance(&world, A, AB)), (PaymentStatus::Failed, DEPOSIT));
+}
+
+#[test]
+fn payment_after_a_repaired_data_loss_has_a_known_outcome() {
+    let mut world = start_line();
+    send_payment(&mut world, &[A, B], Settle, 0);
+    world.inject_fault(A, EmptyDisk, 0);
+    world.run_for(10_000);
+    let payment_hash = send_payment(&mut world, &[A, B], Fail, 100);
+    world.inject_fault(A, Kill, 0);
+    assert_promises(&mut world);
+    assert!(world.find_switch(A).unwrap().get_info().has_lost_data);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
 }
