@@ -64,19 +64,20 @@ pub enum LineError {
 pub struct LineReader {
     body: Incoming,
     unread: Bytes,
+    partial_line: Vec<u8>,
     max_line_bytes: usize,
 }
 
 impl LineReader {
     pub fn new(body: Incoming, max_line_bytes: usize) -> Self {
-        Self { body, unread: Bytes::new(), max_line_bytes }
+        Self { body, unread: Bytes::new(), partial_line: Vec::new(), max_line_bytes }
     }
 
-    /// Returns the next line that is not blank, or `None` at the end of the body. Not cancellation safe.
+    /// Returns the next line that is not blank, or `None` at the end of the body. Cancellation safe.
     pub async fn read_line(&mut self) -> Result<Option<Vec<u8>>, LineError> {
-        let mut line = Vec::new();
+        let line = &mut self.partial_line;
         loop {
-            let consumed_length = io::BufRead::read_until(&mut &self.unread[..], b'\n', &mut line);
+            let consumed_length = io::BufRead::read_until(&mut &self.unread[..], b'\n', line);
             bytes::Buf::advance(&mut self.unread, consumed_length.expect("reading a slice cannot fail"));
             if line.len() > self.max_line_bytes {
                 return Err(LineError::TooLong(self.max_line_bytes));
@@ -85,12 +86,12 @@ impl LineReader {
             if !line.ends_with(b"\n") {
                 match self.body.frame().await {
                     Some(frame) => self.unread = frame?.into_data().unwrap_or_default(),
-                    None => return Ok((!is_blank).then_some(line)),
+                    None => return Ok((!is_blank).then(|| std::mem::take(line))),
                 }
             } else if is_blank {
                 line.clear();
             } else {
-                return Ok(Some(line));
+                return Ok(Some(std::mem::take(line)));
             }
         }
     }

@@ -4,7 +4,7 @@ use std::{io, pin::Pin, sync::Arc};
 
 use bytes::Bytes;
 use sablewire_client::{
-    ndjson::{LineReader, OutgoingBody, encode_line},
+    ndjson::{LineError, LineReader, OutgoingBody, encode_line},
     types::*,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Scope,
-    limits::{MAX_BODY_BYTES, MAX_PIPELINED_ITEM_COUNT},
+    limits::{MAX_BODY_BYTES, MAX_CALL_COUNT, MAX_PIPELINED_ITEM_COUNT},
 };
 
 const RESPONSE_QUEUE_CAPACITY: usize = 128;
@@ -26,6 +26,26 @@ type ResultFuture = Pin<Box<dyn Future<Output = ApiResult<PipelineResult>> + Sen
 
 fn encode_response(id: Option<u64>, result: ApiResult<PipelineResult>) -> Bytes {
     encode_line(&PipelineResponse { id, result: result.unwrap_or_else(PipelineResult::Error) })
+}
+
+/// Waits for one line, and adds those that have already arrived, so that their commands share one durable write.
+///
+/// The connection's task hands over one HTTP chunk at a time. On a single thread, the driver would run, and write,
+/// between any two of them if each were enqueued at once. See journal/load-generator.md.
+async fn read_available_lines(reader: &mut LineReader) -> Vec<Result<Option<Vec<u8>>, LineError>> {
+    let (mut lines, mut byte_count) = (vec![reader.read_line().await], 0);
+    while let Some(Ok(Some(line))) = lines.last() {
+        byte_count += line.len();
+        if lines.len() >= MAX_CALL_COUNT || byte_count >= MAX_BODY_BYTES {
+            break;
+        }
+        tokio::select! {
+            biased;
+            line = reader.read_line() => lines.push(line),
+            () = tokio::task::yield_now() => break,
+        }
+    }
+    lines
 }
 
 impl Api {
@@ -41,8 +61,13 @@ impl Api {
         responses: mpsc::Sender<io::Result<Bytes>>,
         scope: Scope,
     ) {
+        let mut lines = Vec::new().into_iter();
         loop {
-            let line = match reader.read_line().await {
+            let Some(line) = lines.next() else {
+                lines = read_available_lines(&mut reader).await.into_iter();
+                continue;
+            };
+            let line = match line {
                 Ok(Some(line)) => line,
                 Ok(None) => return,
                 Err(error) => {

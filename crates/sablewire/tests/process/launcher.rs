@@ -236,3 +236,11 @@ fn two_hosts_merge_into_one_audited_run() {
     run_command(directory.path(), &["audit", "output"]);
     assert!(count_failures(&read_checked_records(&directory.path().join("output")), "receiver_down") > 0);
 }
+
+#[test]
+fn simultaneous_rows_share_durable_writes() {
+    let mut scenario = build_scenario(&[]);
+    scenario.payments = vec![scenario.payments[0].clone(); 400];
+    let wal_record_count = run_scenario(&scenario).nodes[SENDER as usize].totals.wal_record_count;
+    assert!(wal_record_count < 300, "wal_record_count is {wal_record_count}");
+}
