@@ -74,7 +74,7 @@ fn inject_random_fault(world: &mut World) {
         let drift = world.rng.random_range(-MAX_CLOCK_DRIFT_MS_PER_SECOND..=MAX_CLOCK_DRIFT_MS_PER_SECOND);
         world.set_clock_skew(host, offset_ms, drift);
     }
-    match world.rng.random_range(0..13) {
+    match world.rng.random_range(0..14) {
         0 => world.inject_fault(host, FaultAction::Kill, duration_ms),
         1 => world.inject_fault(host, FaultAction::PowerLoss, duration_ms),
         2 => world.inject_fault(host, FaultAction::Pause, duration_ms),
@@ -97,6 +97,13 @@ fn inject_random_fault(world: &mut World) {
             world.partition_hosts(host, neighbor, duration_ms);
         }
         8 if host != LEDGER => world.advance_clock(host, duration_ms.min(MAX_CLOCK_STEP_MS)),
+        // Nobody can register while every node is down, so forgotten fulfills reach their expiry.
+        9 => {
+            for node in world.list_nodes() {
+                let staggered_duration_ms = world.rng.random_range(duration_ms / 2..=duration_ms);
+                world.inject_fault(node, FaultAction::PowerLoss, staggered_duration_ms);
+            }
+        }
         _ => {
             let boundary_count = world.rng.random_range(0..24);
             world.get_disk(host).set_crash_point(Some(boundary_count));

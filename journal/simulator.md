@@ -1,0 +1,62 @@
+# The simulator and what it found
+
+## Design choices
+
+**A checker with its own books.** Comparing a node's totals with its balances would only show that the switch agrees with
+itself. The checker rebuilds every direction from the updates that become durable, and links an incoming HTLC to its
+outgoing one by peeling the onion. Linking by payment hash fails on retries and looped routes.
+
+**Cheaters wrap the real switch.** A scripted peer would need most of a second implementation before it could reach an
+interesting state. An interceptor forges from the real state. The price is that the cheater's switch must drain too, so
+it is restarted or closes its channels afterwards, and that a cheat can silently do nothing. One test therefore requires a
+visible effect of each cheat.
+
+**Bursts.** Payments come in bursts, and faults start near them, because a payment is in transit for only milliseconds.
+
+**Planted bugs are source patches.** A cargo feature would be unified into the binary under `cargo test --workspace`, and
+either a feature or a `cfg` leaves deliberate bugs in the code that handles money. Patches can go stale; the script then
+stops and names the patch.
+
+**Cost.** On a loaded 2-core VM, a schedule took 3.4 to 4.0 ms of CPU in release. A 50-node `mission` took 4.4 s of user
+time for 73,491 hops under `perf`. The simulator's own functions were 5% of the samples and BLAKE3 over 25%, so the event
+loop was not optimized further.
+
+## Bugs in the switch
+
+The first 3,000 schedules had no violation under crashes and outages alone. Every bug involved a close or a lost disk.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A node had more funds than it reported, in 64 of 3,000 schedules | The peer's final proof held upfront fees that never arrived | Reconcile the payout with an expected payout |
+| An invoice was `cancelled` but paid, 2 of 3,000 | The settle reached only the ledger, and the HTLC had been dropped at its expiry | Keep lapsed HTLCs until the payout |
+| A payment was `settled` but unpaid, 1 of 3,000 | A fulfill on a closing channel settled it before the registration, which then missed the expiry | Wait for the registration. Sign decided settles into the final proof |
+| An incoming HTLC was released although its successor was paid, 1 of 3,000 | After a stale disk, on a route through the node twice, the first incoming HTLC was paired with the second outgoing one | Pair by hash only once every channel is confirmed |
+| An honest peer reported a violation, 1 of 12,000 | The backup held undelivered updates whose HTLC ids had been reused after an earlier loss | Compare whole HTLCs at a rebuild, and detect a superseded proof of equal sequence |
+| A whole amount was booked as upfront fees, 2 of 12,000 | The first reconciliation assumed that registering for the next hop succeeds | Debit the expected payout only on a timely registration |
+| The same, 1 of 20,000 | A crash forgot a relayed fulfill, and the settle reached only the ledger | Keep failed forwards until the payout too |
+| Found by reading: after one data loss, every later restart made failing payments `outcome_unknown` | The condition used a flag that is never cleared | Limit it to payments from before the loss |
+
+Sending the peer's final proof from the ledger was considered instead of reconciling the surplus. It does not settle the
+question either: a proof shows that an HTLC is gone, but not whether it was settled or expired. One case remains where
+the total is right and its category is not: a close pays an HTLC whose add never arrived, because another payment
+registered the same hash. The node books it as upfront fees, and the checker expects exactly that.
+
+## Mistakes in the checker
+
+- It took the final state of a closed channel from its two ends. A node can lose its disk after it has submitted evidence,
+  so the checker now reads the evidence from the blocks.
+- It called a network drained while two updates that add and remove an HTLC were still in transit.
+- It flagged honest nodes that gained money when a cheater registered a leaked preimage. With a cheater present, only a
+  loss is now a violation.
+- It flagged a restored backup for containing an undelivered proof under a reused sequence, and a cheater for its own forgery.
+
+## Planted bugs
+
+In the first run, 17 of 19 bugs were caught within the first 127 seeds. The other two, `forgotten-fulfill-ignored` and
+`no-dispute-response`, appeared to be caught at seed 778, but the control showed that this seed failed without any bug,
+through a mistake in the drain check. Without the control we would have reported 19 of 19.
+
+`no-dispute-response` was a badly chosen bug: the switch submits its evidence before it reaches the mutated branch, which
+matters only for a resubmission. `payout-uses-older-proof` replaced it. `forgotten-fulfill-ignored` showed a gap in the
+schedules: it needs a forwarder to crash after a fulfill and nobody to register until the expiry, which independent
+faults rarely produce. Schedules now include a power loss of all nodes with staggered restarts.
