@@ -52,7 +52,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
         launcher_cpu_ms: 1,
         node_memory_bytes: Some(900),
         max_node_memory_bytes: Some(500),
-        disk_bytes: Some(time_ms),
+        disk_bytes: Some(4096),
     };
     let records = RunRecords {
         run: RunInfo {
