@@ -8,3 +8,4 @@ mod limits;
 mod network;
 mod payments;
 mod recovery;
+mod scenarios;
