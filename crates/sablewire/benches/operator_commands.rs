@@ -105,7 +105,7 @@ fn main() {
         "feereport",
         "feereport --last-hours 240",
         "explain",
-        "explain 5000000",
+        &format!("explain {}", FIRST_INDEX + forward_count / 2),
         "listforwards",
         "listforwards --status local_failed --oldest-first",
         &format!("listforwards --outgoing-scid {}", scids[0]),

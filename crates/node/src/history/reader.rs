@@ -15,7 +15,7 @@ use sablewire_proto::Timestamp;
 use super::segment::{self, Segment, Summary};
 
 /// Bounds the latency of one page. A page that reaches it is short, and its `next_index` continues the scan.
-const MAX_SCANNED_SEGMENT_COUNT: usize = 16;
+const MAX_SCANNED_SEGMENT_COUNT: usize = 8;
 
 /// A view of the segments that existed when it was opened.
 pub struct HistoryReader {

@@ -1,0 +1,46 @@
+# The forward history
+
+**Problem.** A hub appends 50,000 forwards a second, and its operator wants filters and fee reports over 10 million of
+them within 100 ms. The same code runs in 5,000 small nodes that can afford no cache, thread or extra sync.
+
+## Options
+
+Only the last one was built. The others were rejected on paper.
+
+- An embedded B-tree with an index for each filter: several random inserts for each forward, a second commit protocol,
+  and a page cache in every node.
+- A plain log: a fee report would decode about 700 MB.
+- A log in segments, each with its own per-channel totals: a fee report would read 610 summaries of about 100 KB.
+- A log in segments, each with the **cumulative** totals of all earlier ones. A report is the difference of two headers
+  plus two partial segments. A filter finds the next segment with a match by binary search on a counter. Lifetime totals
+  survive retention.
+
+The history is synced only before a WAL snapshot and at the end of a segment, because a restart replays the later
+forwards from the WAL.
+
+## Measurements
+
+`cargo bench --bench operator_commands`: a running release node with 1,000 channels and synthetic history in the page
+cache. Times are for whole commands, process start included: median and maximum of 9 runs, in ms. Other jobs shared the
+2 cores, heavily during the larger run: a plain payment took 2.4 ms in the first run and 22 ms in the second.
+
+| Command | 1 million forwards | 10 million forwards |
+| --- | --- | --- |
+| `getinfo` | 6, 6 | 12, 20 |
+| `reputation` | 31, 33 | 68, 89 |
+| `feereport` | 22, 24 | 57, 71 |
+| `feereport --last-hours 240` | 27, 28 | 82, 120 |
+| `explain INDEX` | 13, 17 | 35, 42 |
+| `listforwards` | 8, 9 | 20, 27 |
+| `listforwards`, a channel with 1 forward in 50,000 | 77, 95 | 202, 247 |
+| `listforwards`, a rare pair of channels | 79, 83 | 196, 249 |
+| The slowest request of the dashboard | 4, 4 | 9, 14 |
+
+The export of 10 million rows took 19 s and raised the node's peak memory from 33 to 38 MiB (1 million: 0.8 s, 28 to
+31 MiB). The median payment through the node took 20 ms during it and 22 ms after it (1 million: 3.0 and 2.4 ms).
+
+## Wrong guesses
+
+A segment was expected to take 1 ms to read, and takes about 4.5 ms with its share of the header searches. Sparse
+filters decode a whole segment for each match, so they missed the target with the limit of 16 segments for each page
+that the table shows. The limit is now 8, which makes such pages shorter; the table has not been repeated with it.
