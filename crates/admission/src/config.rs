@@ -84,7 +84,8 @@ impl Default for AdmissionConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BoltConfig {
-    /// The drafts use 2,016 blocks. The default suits runs of a few thousand ticks.
+    /// The drafts use 2,016 blocks. The default is tuned for runs of a few thousand ticks; see
+    /// journal/admission-policy.md.
     pub revenue_window_ticks: u64,
     /// The reputation window in revenue windows.
     pub reputation_multiplier: u32,
@@ -96,7 +97,7 @@ pub struct BoltConfig {
 
 impl Default for BoltConfig {
     fn default() -> Self {
-        Self { revenue_window_ticks: 40, reputation_multiplier: 12, pair_slot_count: 20, salt: 0 }
+        Self { revenue_window_ticks: 8, reputation_multiplier: 600, pair_slot_count: 10, salt: 0 }
     }
 }
 

@@ -97,7 +97,10 @@ impl Admission {
     /// Decides on `request` without changing any state. The node's own payments are always granted.
     pub fn evaluate(&self, request: &Request) -> Result<Grant, Refusal> {
         let grant = Grant::from_request(request);
-        let Some(incoming) = request.incoming else { return Ok(grant) };
+        let Some(incoming) = request.incoming else {
+            let is_priced = self.config.policy == PolicyKind::Headroom && !self.config.observe_only;
+            return Ok(if is_priced { self.grant_own_payment(request, grant) } else { grant });
+        };
         let pair = (incoming.channel_id, request.outgoing.channel_id);
         let decision = match self.config.policy {
             PolicyKind::None | PolicyKind::UpfrontOnly => Ok(grant),

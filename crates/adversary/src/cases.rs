@@ -17,7 +17,7 @@ pub(crate) const QUICK_JAM: Strategy = Strategy {
     outcome: Outcome::Fail,
     hold_ms: 3000,
     jams_per_second: 300,
-    jam_count: usize::MAX,
+    jam_count: u64::MAX,
 };
 pub(crate) const SLOW_JAM: Strategy =
     Strategy { outcome: Outcome::Timeout, hold_ms: 50_000, jams_per_second: 600, jam_count: 1200, ..QUICK_JAM };

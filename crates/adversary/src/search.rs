@@ -23,6 +23,7 @@ pub(crate) fn search_strategies(
         Strategy { placement: Placement::Adjacent, is_liquidity_jam: true, ..lasting_jam },
         Strategy { placement: Placement::BehindNeighbors, sink_count: 30, ..lasting_jam },
         Strategy { tactic: Tactic::Sink, ..lasting_jam },
+        Strategy { placement: Placement::Adjacent, sink_count: 100, budget, ..QUICK_JAM },
     ];
     let random = &mut Random::seed_from_u64(environment.scenario.seed ^ budget.to_bits());
     let measure_strategy = |strategy| {

@@ -15,6 +15,8 @@ use crate::{
 };
 
 pub(crate) const ATTACHED_CAPACITY: Msat = Msat(2_000_000_000_000);
+/// Takes the slots that honest payments held when the channel first filled.
+const REFILL_JAMS_PER_SECOND: u64 = 20;
 const SOURCE_COUNT: usize = 4;
 const MIN_PURCHASE_COUNT: usize = 100;
 const MAX_PURCHASE_COUNT: usize = 3000;
@@ -71,7 +73,8 @@ pub struct Strategy {
     /// With `Outcome::Timeout`, the time to the last hop's expiry.
     pub hold_ms: u64,
     pub jams_per_second: u64,
-    pub jam_count: usize,
+    /// The jams at that rate. Later ones arrive at `REFILL_JAMS_PER_SECOND`.
+    pub jam_count: u64,
 }
 
 impl fmt::Display for Strategy {
@@ -195,8 +198,13 @@ impl AttackBuilder<'_> {
         let Strategy { tactic, outcome, hold_ms, jams_per_second, .. } = *self.strategy;
         let (environment, range_ms) = (self.environment, self.environment.attack_range_ms());
         let target_nodes = [environment.target().payee, environment.target().payer];
-        let times_ms = (0..).map(|index| range_ms.start + index * 1000 / jams_per_second);
-        for (index, time_ms) in (0..self.strategy.jam_count).zip(times_ms.take_while(|&time| time < range_ms.end)) {
+        let times_ms = (0..).map(|index: u64| {
+            let refill_count = index.saturating_sub(self.strategy.jam_count);
+            range_ms.start
+                + (index - refill_count) * 1000 / jams_per_second
+                + refill_count * 1000 / REFILL_JAMS_PER_SECOND
+        });
+        for (index, time_ms) in times_ms.take_while(|&time_ms| time_ms < range_ms.end).enumerate() {
             // The second term gives each sink another amount in each round.
             let mut path = self.build_path(index + index / AMOUNT_STEP_COUNT * 37);
             if tactic == Tactic::Loop && path.len() + 3 <= MAX_ROUTE_HOP_COUNT {

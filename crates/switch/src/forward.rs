@@ -20,8 +20,11 @@ use crate::{
 
 /// The least ticks from now to an expiry, which leave the payee time to register a preimage.
 pub(crate) const MIN_EXPIRY_TICKS: u64 = 3;
-/// The fulfilled HTLCs that an incoming channel may leave unsettled. It halves for every 8 overdue settles.
+/// The fulfilled HTLCs that an incoming channel may leave unsettled.
 const MAX_UNSETTLED_COUNT: u32 = 3072;
+/// The overdue settles that halve that limit. An honest peer is overdue whenever its own payer is, so a small count
+/// would let any sender close that peer's channel to new HTLCs.
+const OVERDUE_COUNT_PER_HALVING: u32 = 512;
 /// How far ahead of this node a sender's estimate of the tick may be when it computes the upfront fee.
 const CLOCK_TOLERANCE_TICKS: u64 = 60;
 
@@ -131,7 +134,7 @@ impl Switch {
             return Err(ForwardError::SlotsFull { scid: link.channel.scid, slot_limit: MAX_SLOT_COUNT.into() });
         }
         let unsettled_count = unsettled.htlc_count + overdue.htlc_count;
-        let limit = MAX_UNSETTLED_COUNT.checked_shr(overdue.htlc_count / 8).unwrap_or(0);
+        let limit = MAX_UNSETTLED_COUNT.checked_shr(overdue.htlc_count / OVERDUE_COUNT_PER_HALVING).unwrap_or(0);
         if unsettled_count > limit {
             return Err(ForwardError::SettlesOverdue { unsettled_count, limit });
         }

@@ -53,6 +53,13 @@ impl Admission {
         Ok(Grant { is_endorsed, headroom: passed_price.max(own_price).into(), bucket, charge, ..grant })
     }
 
+    /// Keeps a receiver that holds this node's own payments from filling the first channel.
+    pub(crate) fn grant_own_payment(&self, request: &Request, grant: Grant) -> Grant {
+        let usage = self.occupancy.outgoing.get_exposure(request.outgoing.channel_id).sum_usage();
+        let price = pricing::price_own_payment(&self.config, request, usage);
+        if price.is_zero() { grant } else { Grant { headroom: price.max(request.headroom.into()).into(), ..grant } }
+    }
+
     /// Returns the fees of an incoming channel that neither penalties nor pending endorsed HTLCs take up.
     fn compute_standing_msat(&self, channel_id: u64, decay: Decay) -> f64 {
         let score = self.reputation.get_score(channel_id);

@@ -33,17 +33,32 @@ struct Reserve {
 }
 
 impl Reserve {
-    fn new(limit: f64, general_limit: f64, used: f64, required: f64) -> Self {
+    fn new(limit: f64, general_percent: u8, used: f64, required: f64) -> Self {
+        let general_limit = (limit * f64::from(general_percent.min(100)) / 100.0).ceil();
         // The extra unit keeps the price of the last slot finite.
         let size = limit - general_limit + 1.0;
         let level = (used + required - general_limit) / size;
         Self { size, level, demand: level.min(required / size).max(0.0) }
     }
 
-    /// Returns the ratio of the used to the free part of the reserve.
-    fn compute_scarcity(&self) -> f64 {
-        self.level.max(0.0) / (1.0 - self.level).max(1e-9)
+    fn from_slots(config: &AdmissionConfig, request: &Request, usage: Usage) -> Self {
+        Self::new(request.slot_limit.into(), config.general_slot_percent, usage.htlc_count.into(), 1.0)
     }
+
+    fn compute_price(&self, config: &AdmissionConfig, request: &Request, is_endorsed: bool) -> Price {
+        let scarcity = self.level.max(0.0) / (1.0 - self.level).max(1e-9);
+        let endorsement_factor = if is_endorsed { 1.0 } else { UNENDORSED_COLLATERAL_FACTOR };
+        let collateral = scarcity * self.demand * compute_expiry_factor(request) * endorsement_factor;
+        Price {
+            allowance: scarcity * ALLOWANCE_PER_HTLC * f64::from(config.allowance_price_percent.max(1)) / 100.0,
+            collateral: collateral * f64::from(config.collateral_price_percent.max(1)) / 100.0,
+        }
+    }
+}
+
+/// Prices only the slots, because a node may spend its whole balance at once.
+pub(crate) fn price_own_payment(config: &AdmissionConfig, request: &Request, usage: Usage) -> Price {
+    Reserve::from_slots(config, request, usage).compute_price(config, request, request.is_endorsed)
 }
 
 pub(super) fn compute_expiry_factor(request: &Request) -> f64 {
@@ -59,27 +74,16 @@ pub(super) fn price_forward(
     pair_usage: Usage,
 ) -> Result<(Bucket, Price), Refusal> {
     let usage = outgoing.sum_usage();
-    let (slot_limit, limit_msat) = (f64::from(request.slot_limit), request.liquidity_limit_msat as f64);
+    let limit_msat = request.liquidity_limit_msat as f64;
     let (used_msat, amount_msat) = (usage.amount_msat as f64, request.amount_msat as f64);
-    let compute_general_limit = |limit: f64, percent: u8| (limit * f64::from(percent.min(100)) / 100.0).ceil();
-    let general_slot_count = compute_general_limit(slot_limit, config.general_slot_percent);
-    let general_msat = compute_general_limit(limit_msat, config.general_liquidity_percent);
-    let slots = Reserve::new(slot_limit, general_slot_count, usage.htlc_count.into(), 1.0);
-    let liquidity = Reserve::new(limit_msat, general_msat, used_msat, amount_msat);
+    let slots = Reserve::from_slots(config, request, usage);
+    let liquidity = Reserve::new(limit_msat, config.general_liquidity_percent, used_msat, amount_msat);
     if slots.level <= 0.0 && liquidity.level <= 0.0 {
         return Ok((Bucket::General, Price::default()));
     }
-
-    let (slot_scarcity, liquidity_scarcity) = (slots.compute_scarcity(), liquidity.compute_scarcity());
-    let allowance = (slot_scarcity * ALLOWANCE_PER_HTLC)
-        .max(liquidity_scarcity * (ALLOWANCE_PER_HTLC + ALLOWANCE_PER_RESERVE * liquidity.demand));
-    let collateral = (slot_scarcity * slots.demand).max(liquidity_scarcity * liquidity.demand)
-        * compute_expiry_factor(request)
-        * if is_endorsed { 1.0 } else { UNENDORSED_COLLATERAL_FACTOR };
-    let price = Price {
-        allowance: allowance * f64::from(config.allowance_price_percent.max(1)) / 100.0,
-        collateral: collateral * f64::from(config.collateral_price_percent.max(1)) / 100.0,
-    };
+    let mut liquidity_price = liquidity.compute_price(config, request, is_endorsed);
+    liquidity_price.allowance *= 1.0 + ALLOWANCE_PER_RESERVE / ALLOWANCE_PER_HTLC * liquidity.demand;
+    let price = slots.compute_price(config, request, is_endorsed).max(liquidity_price);
     let bucket = if is_endorsed { Bucket::Protected } else { Bucket::Congestion };
 
     let is_quiet = slots.level <= 0.0 && used_msat <= QUIET_SHARE * limit_msat;

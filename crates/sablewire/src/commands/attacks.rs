@@ -13,7 +13,7 @@ use sablewire_scenario::{
 
 use crate::failure::{CommandResult, Failure};
 
-const DEFAULT_BUDGETS: [f64; 4] = [0.0, 1.0, 3.0, 10.0];
+const DEFAULT_BUDGETS: [f64; 6] = [0.0, 0.1, 0.3, 1.0, 3.0, 10.0];
 
 /// Simulate jamming attacks against admission policies, and write the table and plots
 #[derive(clap::Args)]
@@ -24,7 +24,8 @@ pub struct Arguments {
     /// The rows of the table [default: all, unless --budgets is given]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = parse_case)]
     cases: Vec<Case>,
-    /// The adaptive attacker's budgets, in multiples of the target's revenue [default: 0,1,3,10, unless --cases is given]
+    /// The adaptive attacker's budgets, in multiples of the target's revenue
+    /// [default: 0,0.1,0.3,1,3,10, unless --cases is given]
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', value_parser = parse_budget)]
     budgets: Vec<f64>,
     /// The strategies that the adaptive attacker tries for each budget, policy, topology and seed

@@ -1,0 +1,4 @@
+mod bolt;
+mod common;
+mod headroom;
+mod support;
