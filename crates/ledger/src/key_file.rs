@@ -1,7 +1,7 @@
 //! The ledger's seed on disk.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
     path::{self, Path},
 };
@@ -28,7 +28,7 @@ pub fn load_or_create_keys(path: &Path) -> Result<Keys, LedgerError> {
 
 fn create_key_file(path: &Path) -> io::Result<()> {
     let directory = path::absolute(path)?.with_file_name("");
-    fs::create_dir_all(&directory)?;
+    sablewire_store::create_private_directory(&directory)?;
     let mut file = NamedTempFile::new_in(&directory)?;
     writeln!(file, "{}", hex::encode(rand::random::<Seed>()))?;
     file.as_file().sync_all()?;

@@ -1,11 +1,12 @@
 //! Durable creation of files and directories that only their owner can read.
 
 use std::{
-    fs::{DirBuilder, File},
+    fs::File,
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
+
+pub use sablewire_store::create_private_directory;
 
 /// Creates `path` atomically, so that no reader sees part of `content`. Fails if it exists.
 pub fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {
@@ -24,15 +25,6 @@ pub fn persist_file(file: tempfile::NamedTempFile, path: &Path) -> io::Result<Fi
     let file = file.persist_noclobber(path)?;
     sync_parent_directory(path)?;
     Ok(file)
-}
-
-/// Does nothing if `path` exists.
-pub fn create_private_directory(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    sync_parent_directory(path)
 }
 
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {

@@ -9,6 +9,8 @@ pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 128;
 pub const MAX_QUEUED_READ_COUNT: usize = 4;
 /// The messages that may await one connection's socket.
 pub const MAX_OUTBOX_MESSAGE_COUNT: usize = 32_768;
+/// The limit on their total encoded length.
+pub const MAX_OUTBOX_BYTES: usize = 64 << 20;
 /// The capacity of the driver's queue of network inputs, and the most that share one commit.
 pub const MAX_INPUT_COUNT: usize = 1024;
 /// The capacity of the driver's queue of API calls, and the most that share one commit.

@@ -7,11 +7,12 @@ use std::{
 
 use tokio::{runtime, sync::Notify, task::AbortHandle};
 
-use crate::limits::MAX_OUTBOX_MESSAGE_COUNT;
+use crate::limits::{MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGE_COUNT};
 
 /// Unlike a tokio channel, it holds no buffer while it is empty.
 pub struct Outbox<T> {
-    messages: Mutex<Vec<T>>,
+    /// With their total encoded length.
+    messages: Mutex<(Vec<T>, usize)>,
     has_messages: Notify,
 }
 
@@ -19,12 +20,12 @@ impl<T> Outbox<T> {
     /// Waits for at least one message and returns all. Cancellation safe.
     pub async fn take_messages(&self) -> Vec<T> {
         self.has_messages.notified().await;
-        mem::take(&mut self.messages.lock().unwrap())
+        mem::take(&mut *self.messages.lock().unwrap()).0
     }
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the remote end has left {MAX_OUTBOX_MESSAGE_COUNT} messages unread")]
+#[error("the remote end has left {MAX_OUTBOX_MESSAGE_COUNT} messages or {MAX_OUTBOX_BYTES} bytes unread")]
 pub struct OutboxFull;
 
 /// The driver's end of a connection. Dropping it closes the connection.
@@ -45,14 +46,16 @@ impl<T> ConnectionHandle<T> {
     }
 
     /// Never waits, so that one slow connection cannot stall the driver.
-    pub fn send(&self, message: T) -> Result<(), OutboxFull> {
-        let mut messages = self.outbox.messages.lock().unwrap();
+    pub fn send(&self, message: T, encoded_length: usize) -> Result<(), OutboxFull> {
+        let mut guard = self.outbox.messages.lock().unwrap();
+        let (messages, queued_bytes) = &mut *guard;
         let queued_count = messages.len();
-        if queued_count >= MAX_OUTBOX_MESSAGE_COUNT {
+        if queued_count >= MAX_OUTBOX_MESSAGE_COUNT || *queued_bytes >= MAX_OUTBOX_BYTES {
             return Err(OutboxFull);
         }
         messages.push(message);
-        drop(messages);
+        *queued_bytes += encoded_length;
+        drop(guard);
         if queued_count == 0 {
             self.outbox.has_messages.notify_one();
         }
@@ -71,12 +74,21 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn send_fails_at_the_byte_limit() {
+        let connection = ConnectionHandle::spawn(0, &runtime::Handle::current(), |_| async {});
+        let send_message = || connection.send((), MAX_OUTBOX_BYTES / 2).is_ok();
+        assert_eq!([send_message(), send_message(), send_message()], [true, true, false]);
+        connection.outbox.take_messages().await;
+        assert!(send_message());
+    }
+
+    #[tokio::test]
     async fn send_fails_while_the_outbox_is_full() {
         let connection = ConnectionHandle::spawn(0, &runtime::Handle::current(), |_| async {});
-        (0..MAX_OUTBOX_MESSAGE_COUNT).try_for_each(|index| connection.send(index)).unwrap();
-        assert!(connection.send(0).is_err());
+        (0..MAX_OUTBOX_MESSAGE_COUNT).try_for_each(|index| connection.send(index, 1)).unwrap();
+        assert!(connection.send(0, 1).is_err());
         assert!(connection.outbox.take_messages().await.into_iter().eq(0..MAX_OUTBOX_MESSAGE_COUNT));
-        connection.send(7).unwrap();
+        connection.send(7, 1).unwrap();
         assert_eq!(connection.outbox.take_messages().await, [7]);
     }
 }

@@ -83,6 +83,12 @@ impl Channel {
             .expect("the outgoing proof exceeds the local balance")
     }
 
+    /// The part of the local balance that can be sent without `transferred` overflowing when every HTLC settles.
+    pub fn spendable_balance(&self) -> Msat {
+        let max_transferred = Msat(u64::MAX) - self.capacity();
+        self.local_balance().min(max_transferred.saturating_sub(self.outgoing.proof.header.body.transferred))
+    }
+
     pub fn remote_balance(&self) -> Msat {
         self.capacity() - self.local_balance() - self.in_flight()
     }
@@ -278,4 +284,19 @@ fn apply_delta(proof: &mut Proof, delta: &ProofDelta) {
     proof.htlcs.retain(|htlc| removals.next_if(|removal| removal.id == htlc.id).is_none());
     proof.htlcs.extend(delta.adds.iter().map(|add| add.htlc));
     proof.header = delta.header.clone();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spendable_balance_reaches_zero_before_transferred_overflows() {
+        for (transferred, expected) in [(0, 100), (u64::MAX - 230, 30), (u64::MAX - 50, 0)] {
+            let mut channel = Channel::new(Scid(1), Side::First, [Msat(100); 2]);
+            channel.outgoing.proof.header.body.transferred = Msat(transferred);
+            channel.incoming.proof.header.body.transferred = Msat(transferred);
+            assert_eq!(channel.spendable_balance(), Msat(expected), "transferred {transferred}");
+        }
+    }
 }

@@ -14,6 +14,8 @@ use crate::{
 /// The longest description, which keeps the text within the length that the Bech32m checksum protects.
 pub const MAX_DESCRIPTION_BYTES: usize = 400;
 const PREFIX: Hrp = Hrp::parse_unchecked("sw");
+/// The first byte of the encoded data.
+const FORMAT_VERSION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Invoice {
@@ -35,6 +37,8 @@ impl Signable for Invoice {
 pub enum InvoiceError {
     #[error("invoice is malformed: {0}")]
     Malformed(String),
+    #[error("invoice has format version {0}, and this release reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
     #[error("invoice signature is invalid, or the invoice belongs to another network")]
     InvalidSignature,
     #[error("description length {0} exceeds the limit of {MAX_DESCRIPTION_BYTES} bytes")]
@@ -44,7 +48,7 @@ pub enum InvoiceError {
 impl Invoice {
     /// Returns the signed Bech32m text. `keyring` must be the receiver's.
     pub fn encode(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Result<String, InvoiceError> {
-        bech32::encode::<Bech32m>(PREFIX, &encode(&Signed::new(self.clone(), keyring, network_id)))
+        bech32::encode::<Bech32m>(PREFIX, &encode(&(FORMAT_VERSION, Signed::new(self.clone(), keyring, network_id))))
             .map_err(|_| InvoiceError::DescriptionTooLong(self.description.len()))
     }
 
@@ -55,11 +59,27 @@ impl Invoice {
         if checked.hrp() != PREFIX {
             return Err(InvoiceError::Malformed(format!("prefix is {}, expected {PREFIX}", checked.hrp())));
         }
-        let invoice: Signed<Self> = borsh::from_slice(&checked.byte_iter().collect::<Vec<_>>())
+        let mut bytes = checked.byte_iter();
+        if let Some(version) = bytes.next().filter(|version| *version != FORMAT_VERSION) {
+            return Err(InvoiceError::UnsupportedVersion(version));
+        }
+        let invoice: Signed<Self> = borsh::from_slice(&bytes.collect::<Vec<_>>())
             .map_err(|error| InvoiceError::Malformed(error.to_string()))?;
         if !invoice.is_signed_by(&invoice.body.receiver, keyring, network_id) {
             return Err(InvoiceError::InvalidSignature);
         }
         Ok(invoice.body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::Keys;
+
+    #[test]
+    fn decode_reports_an_unsupported_version() {
+        let (keys, text) = (Keys::from_seed(&[0; 32]), bech32::encode::<Bech32m>(PREFIX, &[2]).unwrap());
+        assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()), Err(InvoiceError::UnsupportedVersion(2)));
     }
 }

@@ -3,7 +3,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, OFlags, StatxFlags};
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 use rustix::io::ReadWriteFlags;
 
 use crate::{SECTOR_SIZE, Segment, Storage, StoreError};
@@ -35,7 +35,7 @@ impl FileStorage {
     pub fn open(directory: &Path, sync_mode: SyncMode) -> Result<Self, StoreError> {
         let wrap_error = |error| StoreError::Open { path: directory.to_owned(), error };
         let directory = std::path::absolute(directory).map_err(wrap_error)?;
-        create_directory(&directory).map_err(wrap_error)?;
+        create_private_directory(&directory).map_err(wrap_error)?;
         let directory_lock = File::open(&directory).map_err(wrap_error)?;
         match directory_lock.try_lock() {
             Ok(()) => {}
@@ -58,10 +58,11 @@ impl FileStorage {
     }
 }
 
-/// Creates the absolute path `directory` and its missing ancestors durably.
-fn create_directory(directory: &Path) -> io::Result<()> {
+/// Durably creates `directory` and its missing ancestors with mode 0700. Does nothing if it exists.
+pub fn create_private_directory(directory: &Path) -> io::Result<()> {
+    let directory = &std::path::absolute(directory)?;
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
-    create_directory(parent)?;
+    create_private_directory(parent)?;
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     File::open(parent)?.sync_all()
 }
@@ -85,6 +86,8 @@ impl Storage for FileStorage {
     }
 
     fn read_segment(&mut self, segment: Segment) -> io::Result<Vec<u8>> {
+        // After a failed `fdatasync`, Linux keeps the unwritten pages in the cache and marks them clean.
+        rustix::fs::fadvise(&self.files[segment as usize], 0, None, Advice::DontNeed)?;
         fs::read(self.directory.join(segment.get_file_name()))
     }
 

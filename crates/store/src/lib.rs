@@ -23,7 +23,7 @@ mod storage;
 mod wal;
 
 pub use error::StoreError;
-pub use file_storage::{FileStorage, SyncMode};
+pub use file_storage::{FileStorage, SyncMode, create_private_directory};
 pub use recovery::Recovered;
 pub use storage::{SECTOR_SIZE, Segment, Storage};
 pub use wal::{Wal, WalOptions};

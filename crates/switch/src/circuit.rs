@@ -37,12 +37,12 @@ impl Switch {
         match source {
             Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, preimage),
             // On a closing channel the payment is settled only once the registration is known to be timely.
-            Source::Payment { .. } if is_frozen => self.register_outgoing_preimage(key, preimage),
+            Source::Payment { .. } if is_frozen => self.register_first_fulfill(key, preimage),
             Source::Payment { payment_index } => {
                 self.settle_outgoing(key, preimage);
                 self.settle_payment(payment_index, preimage);
             }
-            Source::Unmatched => self.register_outgoing_preimage(key, preimage),
+            Source::Unmatched => self.register_first_fulfill(key, preimage),
             Source::Resolved => {}
         }
     }
@@ -161,6 +161,10 @@ impl Switch {
         self.cancel_registration(key);
         let Some(incoming) = self.state.replace_incoming(key, None) else { return };
         self.state.totals.incoming_removed_count += 1;
+        // An HTLC that was restored from the peer has an unchecked expiry, so its deadlines may never be reached.
+        if incoming.secret.is_none() {
+            self.cancel_restored_deadlines(key, &incoming.htlc);
+        }
         if let IncomingState::Owed(_) = incoming.state {
             self.update_expected_payout(key.scid, |payout| payout + incoming.htlc.amount);
         }

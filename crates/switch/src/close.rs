@@ -128,16 +128,19 @@ impl Switch {
         let agreement = signed.body;
         self.advance_cooperative_close(agreement.scid);
         let link = self.state.link(agreement.scid);
+        // The signatures are not compared: the peer can make any number of valid ones for the same agreement.
+        let is_close = |operation: &Operation| matches!(operation, Operation::CooperativeClose { agreement: other, .. } if *other == agreement);
         if let CloseProgress::Agreed { is_initiator } = link.info.close
             && agreement == build_agreement(link)
+            && !self.ledger.is_submitting(is_close)
         {
             let signature = agreement.compute_signature(&*self.keyring, &self.identity.network_id);
             let signatures = order_by_side(link.channel.side, signature, signed.signature);
             let operation = Operation::CooperativeClose { agreement, signatures };
             // The initiator pays the fee. The other side submits only if the initiator does not.
             if is_initiator {
-                self.submit_once(operation);
-            } else if !self.ledger.is_submitting(|other| *other == operation) {
+                self.submit_operation(operation, Vec::new());
+            } else {
                 self.submit_later(Submission::new(operation, Vec::new()), INITIATOR_TIMEOUT_MS);
             }
         }

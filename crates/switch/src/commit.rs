@@ -149,7 +149,10 @@ impl Switch {
     fn build_update(&mut self, scid: Scid) -> Option<Update> {
         let link = self.state.link_mut(scid);
         let (mut removals, mut statements) = (Vec::with_capacity(link.staged.removals.len()), Vec::new());
+        // A payer can settle before its add is forwarded. The removal of a staged add belongs in the following update.
+        let first_staged_id = link.channel.outgoing.proof.header.body.next_htlc_id;
         while statements.len() < MAX_UPDATE_STATEMENT_COUNT
+            && link.staged.removals.first_key_value().is_some_and(|(id, _)| *id < first_staged_id)
             && let Some((id, kind)) = link.staged.removals.pop_first()
         {
             removals.push(Removal { id, kind });

@@ -96,6 +96,9 @@ pub(crate) struct OutgoingHtlc {
     /// The HTLC was added since the last start. Otherwise a relayed fulfill may have been forgotten.
     #[borsh(skip)]
     pub is_fresh: bool,
+    /// The payee's fulfill has caused a claim since the last start.
+    #[borsh(skip)]
+    pub has_queued_claim: bool,
 }
 
 impl IncomingHtlc {
@@ -147,6 +150,7 @@ impl OutgoingHtlc {
             settle_preimage: None,
             statement: None,
             is_fresh: source != Source::Unmatched,
+            has_queued_claim: false,
         }
     }
 }

@@ -255,7 +255,7 @@ impl Switch {
         }
     }
 
-    pub(crate) fn submit_once(&mut self, operation: Operation) {
+    fn submit_once(&mut self, operation: Operation) {
         if !self.ledger.is_submitting(|other| *other == operation) {
             self.submit_operation(operation, Vec::new());
         }

@@ -75,7 +75,7 @@ pub(crate) enum Session {
     #[default]
     Inactive,
     /// This node has sent its `Reestablish` and awaits the peer's.
-    Reestablishing,
+    Reestablishing { has_retransmitted: bool },
     /// Updates through `retransmitted_sequence` were signed before this connection.
     Active { retransmitted_sequence: u64 },
 }
@@ -231,7 +231,7 @@ impl Link {
     }
 
     pub fn spendable_balance(&self) -> Msat {
-        self.channel.local_balance() - self.staged.added_amount
+        self.channel.spendable_balance().saturating_sub(self.staged.added_amount)
     }
 
     /// Returns whether the peer can no longer claim `outgoing`.

@@ -62,9 +62,13 @@ impl Switch {
             _ if !self.ledger.is_fresh(self.now) => {
                 self.disconnect_peer(scid, "the ledger heartbeat is too old".into())
             }
-            (Session::Reestablishing, PeerMessage::Reestablish(message)) => self.handle_reestablish(*message),
-            (Session::Reestablishing, PeerMessage::Ping { .. }) => self.send_reestablish(scid),
-            (Session::Reestablishing, _) | (_, PeerMessage::Reestablish(_)) => {}
+            (Session::Reestablishing { .. }, PeerMessage::Reestablish(message)) => self.handle_reestablish(*message),
+            // Answered once, because a `Reestablish` can be 50,000 times the size of a `Ping`.
+            (Session::Reestablishing { has_retransmitted: false }, PeerMessage::Ping { .. }) => {
+                self.state.link_mut(scid).session = Session::Reestablishing { has_retransmitted: true };
+                self.send_reestablish(scid);
+            }
+            (Session::Reestablishing { .. }, _) | (_, PeerMessage::Reestablish(_)) => {}
             (Session::Active { retransmitted_sequence }, PeerMessage::Update(update)) => {
                 let is_retransmitted = update.delta.header.body.sequence <= retransmitted_sequence;
                 self.handle_update(*update, onions, is_retransmitted);

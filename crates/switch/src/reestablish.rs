@@ -35,7 +35,7 @@ impl Switch {
         let peer = &self.peers[&link.peer()];
         if link.session == Session::Inactive && peer.is_connected && !link.is_frozen() && self.ledger.is_fresh(self.now)
         {
-            link.session = Session::Reestablishing;
+            link.session = Session::Reestablishing { has_retransmitted: false };
             if peer.has_dropped_reestablish {
                 self.outbox.push_durable(Output::Message { peer: link.peer(), message: PeerMessage::Ping { scid } });
             }

@@ -96,6 +96,15 @@ impl Switch {
         }
     }
 
+    /// Ignores a repeated fulfill, with which the payee could otherwise queue any number of claims.
+    pub(crate) fn register_first_fulfill(&mut self, key: HtlcKey, preimage: Preimage) {
+        if let Some(outgoing) = self.state.link_mut(key.scid).outgoing.get_mut(&key.id)
+            && !std::mem::replace(&mut outgoing.has_queued_claim, true)
+        {
+            self.register_outgoing_preimage(key, preimage);
+        }
+    }
+
     pub(crate) fn submit_claims(&mut self) {
         if !self.ledger.is_ready() {
             return;

@@ -53,6 +53,13 @@ impl Switch {
         self.remove_incoming(key);
     }
 
+    pub(crate) fn cancel_restored_deadlines(&mut self, key: HtlcKey, htlc: &Htlc) {
+        let stall_end = htlc.lock.expiry.saturating_add(self.config.max_stall_ticks);
+        self.timers.by_tick.remove(&(compute_safe_tick(htlc, None), Deadline::QueryIncoming(key)));
+        self.timers.by_tick.remove(&(htlc.lock.expiry, Deadline::QueryIncoming(key)));
+        self.timers.by_tick.remove(&(stall_end, Deadline::IncomingStalled(key)));
+    }
+
     pub(crate) fn has_unconfirmed_links(&self) -> bool {
         self.state.links.values().any(|link| may_hide_htlcs(link))
     }

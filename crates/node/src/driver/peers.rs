@@ -170,7 +170,9 @@ impl Driver {
     }
 
     pub(super) fn send_to_peer(&mut self, node_id: NodeId, message: QueuedMessage) {
-        if let Some(Err(error)) = self.peers.get_connection(&node_id).map(|connection| connection.send(message)) {
+        let length = borsh::object_length(&message.1).expect("a PeerMessage is serializable");
+        if let Some(Err(error)) = self.peers.get_connection(&node_id).map(|connection| connection.send(message, length))
+        {
             self.disconnect_peer(node_id, &error);
         }
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod compatibility;
 mod jamming_controls;
 mod launcher;
 mod limits;

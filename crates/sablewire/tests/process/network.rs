@@ -11,8 +11,11 @@ use std::{
 };
 
 use sablewire_client::Client;
-use sablewire_node::{NodeConfig, Scope, token::get_token_path};
-use sablewire_proto::NodeId;
+use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_path};
+use sablewire_proto::{
+    NodeId,
+    crypto::{Keyring, Keys},
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -89,6 +92,12 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn load(directory: PathBuf) -> Self {
+        let config = NodeConfig::load(&directory.join("node.toml")).unwrap();
+        let node_id = Keys::from_seed(&read_seed_file(&config.seed_file).unwrap()).node_id();
+        Self { directory, node_id, config, process: None }
+    }
+
     pub fn edit_config(&mut self, edit: impl FnOnce(&mut NodeConfig)) {
         edit(&mut self.config);
         fs::write(self.directory.join("node.toml"), self.config.to_toml().unwrap()).unwrap();
@@ -216,6 +225,29 @@ impl Network {
         let network = Self { alice, bob, carol, scids, _ledger: ledger, directory };
         network.wait_for_channels();
         network
+    }
+
+    /// Starts the processes on the files that [`Self::kill_processes`] left.
+    pub fn resume(directory: TempDir) -> Self {
+        let path = directory.path();
+        let ledger = Process::spawn(create_command(path, &["ledger"]), path.join("ledger.log"));
+        let mut nodes = ["alice", "bob", "carol"].map(|alias| Node::load(path.join(alias)));
+        nodes.iter_mut().for_each(Node::restart);
+        let [alice, bob, carol] = nodes;
+        let scids = bob.get("/v1/channels").as_array().unwrap().iter().map(|view| get_integer(view, "/scid")).collect();
+        let network = Self { alice, bob, carol, scids, _ledger: ledger, directory };
+        network.wait_for_channels();
+        network
+    }
+
+    pub fn kill_processes(self) -> TempDir {
+        self.directory
+    }
+
+    pub fn get_balance_before_ledger_fees(&self, node: &Node) -> u64 {
+        let output = run_command(self.directory.path(), &["ledger", "account", &node.node_id.to_string(), "--json"]);
+        let account: Value = serde_json::from_str(&output).unwrap();
+        get_integer(&account, "/balance_msat") + get_integer(&account, "/fee_paid_msat")
     }
 
     pub fn nodes(&self) -> [&Node; 3] {

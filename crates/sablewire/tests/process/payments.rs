@@ -4,7 +4,7 @@ use std::process::Command;
 
 use sablewire_client::types::*;
 use sablewire_proto::Msat;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::task::JoinSet;
 
 use crate::network::*;
@@ -32,9 +32,7 @@ fn opening_paying_and_closing_gives_exact_ledger_balances() {
         (bob, INITIAL_BALANCE_MSAT + 1111),
         (carol, INITIAL_BALANCE_MSAT + push_msat + 1_000_000),
     ] {
-        let output = run_command(network.directory.path(), &["ledger", "account", &node.node_id.to_string(), "--json"]);
-        let account: Value = serde_json::from_str(&output).unwrap();
-        assert_eq!(get_integer(&account, "/balance_msat") + get_integer(&account, "/fee_paid_msat"), expected_msat);
+        assert_eq!(network.get_balance_before_ledger_fees(node), expected_msat);
     }
 }
 

@@ -2,6 +2,7 @@ mod campaign;
 mod cheaters;
 mod decoders;
 mod mass_events;
+mod peer_input;
 mod regressions;
 mod reports;
 mod scenario;

@@ -1,11 +1,13 @@
 //! Faults that other payment channel implementations have had. B is the node under test.
 
+use sablewire_admission::PolicyKind;
 use sablewire_proto::{
-    Preimage, Tick,
+    Msat, Preimage, Tick,
     crypto::Keyring,
     invoice::Invoice,
     ledger::{LedgerRequest, Operation},
-    onion::OnionPacket,
+    onion::{HopPayload, OnionPacket},
+    proof::{ProofHeader, Signed, hash_htlcs},
     wire::PeerMessage,
 };
 use sablewire_scenario::FaultAction::{Isolate, Kill, PowerLoss, StaleDisk};
@@ -328,4 +330,43 @@ fn storage_levels_off_under_steady_load() {
     });
     assert!(sizes[4].iter().zip(sizes[0]).all(|(last, first)| *last < first * 5 / 4), "{sizes:?}");
     assert_promises(&mut world);
+}
+
+#[test]
+fn forward_with_an_expiry_near_the_maximum_fails_promptly() {
+    // The first two overflow when the expiry delta is added, and the third when it is converted to milliseconds.
+    for expiry in [u64::MAX, u64::MAX - 39, u64::MAX / 2].map(Tick) {
+        for (policy, is_incoming_distant) in PolicyKind::ALL.into_iter().flat_map(|kind| [(kind, false), (kind, true)])
+        {
+            let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.admission.policy = policy);
+            world.mark_cheater(A);
+            world.set_interceptor(move |world, envelope| {
+                if let (A, Payload::Peer(PeerMessage::Update(update))) = (envelope.source, &mut envelope.payload)
+                    && let ([add], [routing]) = (&mut update.delta.adds[..], &mut update.routing[..])
+                {
+                    let (sender, lock) = (world.get_keyring(A), &mut add.htlc.lock);
+                    let payload = HopPayload::Forward { scid: BC, amount: AMOUNT, expiry, upfront_fee: Msat::ZERO };
+                    let hops = [(world.get_keyring(B).onion_key(), payload)];
+                    routing.onion = OnionPacket::build(&sender, &[1; 32], &lock.payment_hash, &hops).unwrap().0;
+                    if is_incoming_distant {
+                        lock.expiry = Tick(u64::MAX);
+                    }
+                    let header = ProofHeader { htlc_set_hash: hash_htlcs(&[add.htlc]), ..update.delta.header.body };
+                    update.delta.header = Signed::new(header, &sender, &world.network_id);
+                }
+                true
+            });
+            let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
+            let case_name = format!("expiry {expiry}, policy {policy}, is_incoming_distant {is_incoming_distant}");
+            assert_eq!(get_status(&world, A, payment_hash), Failed, "{case_name}");
+            assert!(matches!(world.refusals[..], [(B, ForwardError::ExpiryOutOfRange { .. })]), "{case_name}");
+            assert_eq!(get_totals(&world, B).outgoing_add_count, 0, "{case_name}");
+
+            world.set_interceptor(|_, _| true);
+            let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
+            assert_promises(&mut world);
+            assert_eq!(get_status(&world, A, payment_hash), Settled, "{case_name}");
+            assert!(is_open(&world, AB), "{case_name}");
+        }
+    }
 }

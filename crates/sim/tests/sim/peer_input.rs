@@ -1,0 +1,104 @@
+//! Valid messages in an order or a quantity that no honest peer sends. B is the node under test.
+
+use sablewire_proto::{
+    HtlcId, Msat, Preimage, Tick,
+    invoice::Invoice,
+    ledger::{LedgerRequest, Operation},
+    proof::{CloseAgreement, Signed},
+    wire::{PeerMessage, Removal, RemovalKind, Update},
+};
+use sablewire_scenario::FaultAction::{Kill, Pause};
+use sablewire_sim::{Payload, World};
+use sablewire_switch::{
+    Output,
+    api::{HoldAction::Wait, InvoiceRequest},
+};
+
+use crate::support::*;
+
+const PREIMAGE: Preimage = Preimage([1; 32]);
+
+fn create_swap_invoice(world: &mut World, receiver: u32) -> Invoice {
+    let request = InvoiceRequest { payment_hash: Some(PREIMAGE.compute_hash()), ..build_request(Wait, 0) };
+    create_invoice(world, receiver, request)
+}
+
+/// Passes `messages` from A to B in one cycle, and returns B's outputs.
+fn deliver_batch(mut world: World, messages: impl IntoIterator<Item = PeerMessage>) -> Vec<Output> {
+    let peer = world.plan.node_ids[A as usize];
+    let outputs = world.execute_command(B, |switch| {
+        for message in messages {
+            switch.handle_peer_message(switch.codec().verify(peer, message).unwrap());
+        }
+        switch.commit(true).outputs
+    });
+    outputs.unwrap()
+}
+
+fn list_submitted_operations(outputs: Vec<Output>) -> Vec<Operation> {
+    let extract_operation = |output| match output {
+        Output::Ledger(LedgerRequest::Submit(transaction)) => Some(transaction.body.operation),
+        _ => None,
+    };
+    outputs.into_iter().filter_map(extract_operation).collect()
+}
+
+#[test]
+fn add_and_its_settle_in_one_batch_are_both_forwarded() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, C);
+    world.mark_cheater(A);
+    world.inject_fault(B, Pause, 100);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    let removal = Removal { id: HtlcId(0), kind: RemovalKind::Settled(PREIMAGE) };
+    let delta = get_channel(&world, A, AB).build_delta(vec![removal], Vec::new());
+    let mut settle = PeerMessage::Update(Box::new(Update { delta, routing: Vec::new(), statements: Vec::new() }));
+    world.find_switch(A).unwrap().codec().sign(&mut settle);
+    world.run_for(10);
+    world.inject_payload(A, B, Payload::Peer(settle));
+    world.run_for(300);
+    assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT);
+    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + Msat(1111));
+    world.inject_fault(A, Kill, 100);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn repeated_pings_request_one_reestablish() {
+    let mut world = start_line();
+    drop_messages(&mut world, A, B);
+    world.partition_hosts(A, B, 0);
+    world.run_for(1000);
+    let outputs = deliver_batch(world, vec![PeerMessage::Ping { scid: AB }; 100]);
+    let is_reestablish =
+        |output: &&Output| matches!(output, Output::Message { message: PeerMessage::Reestablish(_), .. });
+    assert_eq!(outputs.iter().filter(is_reestablish).count(), 1);
+}
+
+#[test]
+fn different_signatures_of_one_close_agreement_cause_one_transaction() {
+    let mut world = start_line();
+    drop_messages(&mut world, A, B);
+    world.close_channel(B, AB, false);
+    let agreement = CloseAgreement { scid: AB, payouts: [DEPOSIT; 2] };
+    let mut signed = Signed::new(agreement, &world.get_keyring(A), &world.network_id);
+    let agreements = (0..100).map(|nonce| {
+        signed.signature.0[63] = nonce;
+        PeerMessage::CloseSigned(signed.clone())
+    });
+    let outputs = deliver_batch(world, [PeerMessage::Shutdown { scid: AB }].into_iter().chain(agreements));
+    assert_eq!(list_submitted_operations(outputs).len(), 1);
+}
+
+#[test]
+fn repeated_fulfills_on_a_closing_channel_cause_one_claim() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, A);
+    pay_invoice(&mut world, &[B, A], &invoice, Some(Tick(200)));
+    world.close_channel(B, AB, true);
+    let outputs = deliver_batch(world, vec![PeerMessage::Fulfill { scid: AB, id: HtlcId(0), preimage: PREIMAGE }; 100]);
+    let [Operation::RegisterPreimages(claims)] = &list_submitted_operations(outputs)[..] else {
+        panic!("expected one registration");
+    };
+    assert_eq!(claims.len(), 1);
+}
