@@ -3,6 +3,7 @@ mod cheaters;
 mod decoders;
 mod mass_events;
 mod peer_input;
+mod random_peers;
 mod regressions;
 mod reports;
 mod scenario;
