@@ -25,6 +25,8 @@ struct Peers {
     network_id: NodeId,
     keyrings: [HashKeyring; 3],
     preimages: Vec<Preimage>,
+    /// 0 for half of the seeds, because the settle of a failed HTLC is a gain for B that can hide a loss.
+    settle_probability: f64,
 }
 
 impl Peers {
@@ -51,7 +53,7 @@ impl Peers {
     fn build_update(&mut self, switch: &Switch, channel: &Channel) -> Update {
         let mut removals = Vec::new();
         for htlc in &channel.outgoing.proof.htlcs {
-            if self.rng.random_bool(0.2) {
+            if self.rng.random_bool(self.settle_probability) {
                 removals.push(Removal { id: htlc.id, kind: RemovalKind::Settled(self.find_preimage(htlc)) });
             } else if channel.outgoing.release.body.contains(htlc.id) && self.rng.random() {
                 removals.push(Removal { id: htlc.id, kind: RemovalKind::Released });
@@ -78,8 +80,9 @@ impl Peers {
             }
             (35..42, _) => PeerMessage::Ack { scid, sequence: u64::MAX },
             (42..54, _) => {
-                // An update that B never received feigns a data loss.
+                // An update that B never received feigns a data loss, and may drop an HTLC unpaid.
                 if self.rng.random_bool(0.3) {
+                    channel.outgoing.proof.htlcs.retain(|_| self.rng.random_bool(0.8));
                     channel.apply_outgoing_update(self.build_update(switch, &channel));
                 }
                 switch.handle_peer_connected(keyring.node_id());
@@ -106,7 +109,9 @@ fn run_seed(seed: u64) -> u64 {
         config.switch.admission.policy = PolicyKind::ALL[seed as usize % PolicyKind::ALL.len()];
     });
     let (rng, keyrings) = (ChaCha8Rng::seed_from_u64(seed), [A, B, C].map(|node| world.get_keyring(node)));
-    let mut peers = Peers { rng, network_id: world.network_id, keyrings, preimages: vec![Preimage([0; 32])] };
+    let settle_probability = [0.0, 0.2][seed as usize % 2];
+    let mut peers =
+        Peers { rng, network_id: world.network_id, keyrings, preimages: vec![Preimage([0; 32])], settle_probability };
     for peer in [A, C] {
         world.inject_fault(peer, Kill, 10_000_000);
     }
