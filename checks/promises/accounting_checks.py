@@ -1,0 +1,143 @@
+"""Check balances, fees and atomicity to the msat. Each check yields one message per violation."""
+
+import hashlib
+from collections import Counter
+from collections.abc import Iterator
+
+from record import Checkpoint, Record
+from recorder import JsonObject
+from topology import CAPACITY_MSAT, CHANNELS, GENESIS_BALANCE_MSAT, NODES, Hop
+
+
+def compare_values(description: str, actual: object, expected: object) -> Iterator[str]:
+    if actual != expected:
+        yield f"{description} is {actual}, expected {expected}"
+
+
+def compare_totals(checkpoint: Checkpoint, name: str, expected: Counter[str]) -> Iterator[str]:
+    for node in NODES:
+        if node not in checkpoint.nodes_with_data_loss:
+            actual = checkpoint.node_info[node]["totals"][name]
+            yield from compare_values(f"{checkpoint.name}: {name} of {node}", actual, expected[node])
+
+
+def count_adds(checkpoint: Checkpoint, intent: JsonObject, hops: list[Hop]) -> list[int]:
+    """Count the attempts on each hop from its payer's history, or from its payee's if the payer lost data."""
+    payment = checkpoint.get_payment(intent)
+    counts = [payment["attempt_count"]]
+    for index, hop in enumerate(hops[1:]):
+        if hop.payer in checkpoint.nodes_with_data_loss:
+            counts.append(len(checkpoint.get_forwards(hop)))
+        else:
+            counts.append(sum(forward["status"] != "local_failed" for forward in checkpoint.get_forwards(hops[index])))
+    return counts
+
+
+def check_capacity(record: Record) -> Iterator[str]:
+    for sample in record.channel_samples:
+        for channel in sample["response"]:
+            amounts = [channel[name] for name in ("local_balance_msat", "remote_balance_msat", "in_flight_msat")]
+            if sum(amounts) != CAPACITY_MSAT or min(amounts) < 0 or channel["capacity_msat"] != CAPACITY_MSAT:
+                yield f"{sample['node']} at {sample['time']:.3f} s: {amounts} do not sum to the capacity: {channel}"
+
+
+def check_balances(record: Record) -> Iterator[str]:
+    for checkpoint in record.checkpoints.values():
+        transferred_msat: Counter[tuple[str, str]] = Counter()
+        for intent in checkpoint.intents:
+            hops = record.hops[intent["key"]]
+            for hop, add_count in zip(hops, count_adds(checkpoint, intent, hops), strict=True):
+                settled_msat = hop.amount_msat if checkpoint.is_settled(intent) else 0
+                transferred_msat[hop.payer, hop.payee] += settled_msat + add_count * hop.upfront_msat
+        for (node, peer), channel in checkpoint.channels.items():
+            expected_msat = CAPACITY_MSAT // 2 + transferred_msat[peer, node] - transferred_msat[node, peer]
+            yield from compare_values(
+                f"{checkpoint.name}: (local, remote) balance of {node} with {peer}",
+                (channel["local_balance_msat"], channel["remote_balance_msat"]),
+                (expected_msat, CAPACITY_MSAT - expected_msat),
+            )
+
+
+def check_upfront_fees(record: Record) -> Iterator[str]:
+    for checkpoint in record.checkpoints.values():
+        paid_msat: Counter[str] = Counter()
+        earned_msat: Counter[str] = Counter()
+        for intent in checkpoint.intents:
+            prefix = f"{checkpoint.name}: {intent['key']}:"
+            hops = record.hops[intent["key"]]
+            add_counts = count_adds(checkpoint, intent, hops)
+            fee_msat = checkpoint.get_payment(intent)["upfront_fee_msat"]
+            yield from compare_values(f"{prefix} upfront fee paid", fee_msat, add_counts[0] * hops[0].upfront_msat)
+            paid_msat[hops[0].payer] += fee_msat
+            for hop, add_count in zip(hops[:-1], add_counts[:-1], strict=True):
+                if hop.payee in checkpoint.nodes_with_data_loss:
+                    continue
+                forwards = checkpoint.get_forwards(hop)
+                yield from compare_values(f"{prefix} forward count of {hop.payee}", len(forwards), add_count)
+                for forward in forwards:
+                    expected_msat = hop.upfront_msat if forward["status"] == "local_failed" else hop.upfront_fee_msat
+                    description = f"{prefix} upfront fee earned by {hop.payee}"
+                    yield from compare_values(description, forward["upfront_fee_msat"], expected_msat)
+                    earned_msat[hop.payee] += expected_msat
+        yield from compare_totals(checkpoint, "upfront_fee_paid_msat", paid_msat)
+        yield from compare_totals(checkpoint, "upfront_fee_earned_msat", earned_msat)
+
+
+def check_payment_atomicity(checkpoint: Checkpoint, intent: JsonObject, hops: list[Hop]) -> Iterator[str]:
+    payment = checkpoint.get_payment(intent)
+    is_settled = checkpoint.is_settled(intent)
+    prefix = f"{checkpoint.name}: {intent['key']} ({payment['status']} at the sender):"
+    expected_fee_msat = hops[0].amount_msat - intent["amount_msat"] if is_settled else 0
+    yield from compare_values(f"{prefix} success fee paid", payment["success_fee_msat"], expected_fee_msat)
+    if is_settled:
+        preimage_hash = hashlib.sha256(bytes.fromhex(payment["preimage"] or "")).hexdigest()
+        yield from compare_values(f"{prefix} hash of the preimage", preimage_hash, intent["payment_hash"])
+        if intent["payment_class"] in ("cancelled", "timeout", "quick_jam", "slow_jam", "filler"):
+            yield f"{prefix} the receiver never requested a settle"
+    for hop in hops[:-1]:
+        if hop.payee not in checkpoint.nodes_with_data_loss:
+            fees = [item["success_fee_msat"] for item in checkpoint.get_forwards(hop) if item["status"] == "settled"]
+            expected_fees = [hop.success_fee_msat] if is_settled else []
+            yield from compare_values(f"{prefix} fee list of settled forwards at {hop.payee}", fees, expected_fees)
+    if hops[-1].payee not in checkpoint.nodes_with_data_loss:
+        status = checkpoint.invoices.get(intent["payment_hash"], {}).get("status")
+        if (status == "settled") != is_settled:
+            yield f"{prefix} the invoice is {status}"
+
+
+def check_final_invoices(record: Record, checkpoint: Checkpoint) -> Iterator[str]:
+    """A receiver that lost data may forget an invoice, but must never report the wrong final status."""
+    for intent in checkpoint.intents:
+        invoices = [request["response"] for request in record.invoice_requests[intent["payment_hash"]]]
+        invoices.append(checkpoint.invoices.get(intent["payment_hash"], {}))
+        wrong_status = "cancelled" if checkpoint.is_settled(intent) else "settled"
+        if any(invoice.get("status") == wrong_status for invoice in invoices):
+            status = checkpoint.get_payment(intent)["status"]
+            yield f"{checkpoint.name}: {intent['key']} is {status}, but its receiver reported {wrong_status}"
+
+
+def check_atomicity(record: Record) -> Iterator[str]:
+    for checkpoint in record.checkpoints.values():
+        yield from check_final_invoices(record, checkpoint)
+        names = ("sent_msat", "received_msat", "success_fee_paid_msat", "success_fee_earned_msat")
+        totals: dict[str, Counter[str]] = {name: Counter() for name in names}
+        for intent in checkpoint.intents:
+            hops = record.hops[intent["key"]]
+            yield from check_payment_atomicity(checkpoint, intent, hops)
+            if checkpoint.is_settled(intent):
+                totals["sent_msat"][hops[0].payer] += intent["amount_msat"]
+                totals["received_msat"][hops[-1].payee] += intent["amount_msat"]
+                for hop in hops:
+                    totals["success_fee_paid_msat"][hops[0].payer] += hop.success_fee_msat
+                    totals["success_fee_earned_msat"][hop.payee] += hop.success_fee_msat
+        for name, expected in totals.items():
+            yield from compare_totals(checkpoint, name, expected)
+
+
+def check_payouts(record: Record) -> Iterator[str]:
+    for node, account in record.accounts.items():
+        channels = record.checkpoints["disk_faults"].channels
+        payout_msat = sum(channel["local_balance_msat"] for (owner, _), channel in channels.items() if owner == node)
+        deposit_msat = CAPACITY_MSAT * sum(opener == node for opener, _ in CHANNELS)
+        expected_msat = GENESIS_BALANCE_MSAT - deposit_msat + payout_msat - account["fee_paid_msat"]
+        yield from compare_values(f"ledger balance of {node}", account["balance_msat"], expected_msat)

@@ -1,0 +1,101 @@
+"""Send requests to the nodes and the ledger, and record each one with its response."""
+
+import http.client
+import json
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from network import Network
+from recorder import JsonObject, Recorder
+
+TIMEOUT_SECONDS = 60
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int  # 0 if no response arrived.
+    body: Any
+
+
+class Client:
+    def __init__(self, network: Network, recorder: Recorder) -> None:
+        self.network = network
+        self.recorder = recorder
+        self.ledger_tick = 0
+        self.is_stopping = threading.Event()
+        self._tokens: dict[str, str] = {}
+
+    def wait_until(self, get_result: Callable[[], Result | None], description: str) -> Result:
+        """Return the first truthy value of `get_result`."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not (result := get_result()):
+            if self.is_stopping.wait(0.25) or time.monotonic() > deadline:
+                raise TimeoutError(f"timeout of {TIMEOUT_SECONDS} s while waiting for {description}")
+        return result
+
+    def send_request(
+        self, node: str, path: str, body: JsonObject | None = None, checkpoint: str | None = None
+    ) -> Response:
+        """Send one POST of `body`, or one GET if `body` is None."""
+        start_time = self.recorder.get_time()
+        connection = http.client.HTTPConnection(*self.network.get_api_address(node), timeout=TIMEOUT_SECONDS)
+        try:
+            if not self._tokens.get(node):
+                self._tokens[node] = (self.network.directory / node / "data/admin.token").read_text().strip()
+            method, payload = ("GET", None) if body is None else ("POST", json.dumps(body))
+            connection.request(method, path, payload, {"Authorization": f"Bearer {self._tokens[node]}"})
+            http_response = connection.getresponse()
+            response = Response(http_response.status, json.loads(http_response.read()))
+        except (OSError, http.client.HTTPException) as error:
+            response = Response(0, repr(error))
+        finally:
+            connection.close()
+        self.recorder.write_entry(
+            "request",
+            start_time=start_time,
+            node=node,
+            path=path,
+            body=body,
+            status=response.status,
+            response=response.body,
+            checkpoint=checkpoint,
+        )
+        return response
+
+    def retry_request(
+        self, node: str, path: str, body: JsonObject | None = None, checkpoint: str | None = None
+    ) -> Response:
+        """Repeat a request until its response has a status below 500."""
+
+        def get_response() -> Response | None:
+            response = self.send_request(node, path, body, checkpoint)
+            return response if 0 < response.status < 500 else None
+
+        return self.wait_until(get_response, f"a response to {path} from {node}")
+
+    def fetch_json(self, node: str, path: str, body: JsonObject | None = None, checkpoint: str | None = None) -> Any:
+        """Return the response body of a request that must succeed."""
+        response = self.retry_request(node, path, body, checkpoint)
+        if response.status != 200:
+            raise RuntimeError(f"{node} answered {path} with status {response.status}: {response.body}")
+        return response.body
+
+    def query_ledger(self, *arguments: str, checkpoint: str | None = None) -> JsonObject | None:
+        """Return the output of `sablewire ledger ARGUMENTS --json`, or None if the command fails."""
+        start_time = self.recorder.get_time()
+        response: JsonObject | None
+        try:
+            response = json.loads(self.network.run_command("ledger", *arguments, "--json", timeout_seconds=5))
+        except subprocess.SubprocessError:
+            response = None
+        self.recorder.write_entry(
+            "ledger", start_time=start_time, arguments=arguments, response=response, checkpoint=checkpoint
+        )
+        if response and arguments == ("status",):
+            self.ledger_tick = response["tick"]
+        return response

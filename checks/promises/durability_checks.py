@@ -1,0 +1,83 @@
+"""Check that no response is contradicted later. Each check yields one message per violation."""
+
+import math
+from collections.abc import Iterator
+from itertools import combinations
+
+from record import Record
+from recorder import JsonObject
+
+STATUS_RANKS = {"absent": 0, "open": 1, "pending": 1, "accepted": 2, "settled": 3, "failed": 3, "cancelled": 3}
+FINAL_RANK = 3
+
+
+def get_data_loss_time(record: Record, node: str) -> float:
+    faults = (fault for fault in record.entries["fault"] if fault["daemon"] == node)
+    return float(min((fault["time"] for fault in faults if fault["action"].endswith("_disk")), default=math.inf))
+
+
+def build_observation(time: float, response: JsonObject) -> JsonObject:
+    return {"start_time": time, "time": time, "response": response}
+
+
+def check_history(description: str, observations: list[JsonObject]) -> Iterator[str]:
+    """Require that the status only advances, and a final view never changes, between non-overlapping requests."""
+    for earlier, later in combinations(sorted(observations, key=lambda observation: observation["time"]), 2):
+        before, after = earlier["response"], later["response"]
+        rank = STATUS_RANKS[before["status"]]
+        is_contradiction = STATUS_RANKS[after["status"]] < rank or (rank == FINAL_RANK and before != after)
+        if is_contradiction and earlier["time"] < later["start_time"]:
+            yield f"{description} changed from {before} at {earlier['time']:.3f} s to {after} at {later['time']:.3f} s"
+            return
+
+
+def check_durability(record: Record) -> Iterator[str]:
+    for intent in record.intents:
+        payments = list(record.payment_requests[intent["key"]])
+        invoices = [build_observation(intent["time"], {"status": "open"})]
+        invoices += record.invoice_requests[intent["payment_hash"]]
+        for checkpoint in record.checkpoints.values():
+            if checkpoint.time > intent["time"]:
+                payments.append(build_observation(checkpoint.time, checkpoint.get_payment(intent)))
+                invoice = checkpoint.invoices.get(intent["payment_hash"], {"status": "absent"})
+                invoices.append(build_observation(checkpoint.time, invoice))
+        loss_time = get_data_loss_time(record, intent["route"][-1])
+        yield from check_history(f"payment {intent['key']}", payments)
+        yield from check_history(f"invoice of {intent['key']}", [item for item in invoices if item["time"] < loss_time])
+    for sample in record.ledger_samples:
+        tick, earlier_tick = sample["response"]["tick"], record.get_tick_bounds(sample["start_time"])[0]
+        if tick < earlier_tick:
+            yield f"the ledger's tick decreased from {earlier_tick} to {tick} at {sample['time']:.3f} s"
+
+
+def check_idempotency(record: Record) -> Iterator[str]:
+    for intent in record.intents:
+        payments = [request["response"] for request in record.payment_requests[intent["key"]]]
+        for checkpoint in record.checkpoints.values():
+            payments += checkpoint.payments.get(intent["key"], [])
+        identities = {(payment["index"], payment["created_at_ms"]) for payment in payments}
+        if len(identities) > 1:
+            yield f"{intent['key']} has several (index, created_at_ms) values: {sorted(identities)}"
+        for payment in payments:
+            if any(payment[name] != intent[name] for name in ("payment_hash", "amount_msat")):
+                yield f"{intent['key']} returned a payment of another invoice: {payment}"
+    for checkpoint in record.checkpoints.values():
+        for key, payments in checkpoint.payments.items():
+            expected_count = int(key in record.hops)
+            if len(payments) != expected_count:
+                yield f"{checkpoint.name}: {key} is listed {len(payments)} times, expected {expected_count}"
+
+
+def check_disk_recovery(record: Record) -> Iterator[str]:
+    for checkpoint in record.checkpoints.values():
+        for node, info in checkpoint.node_info.items():
+            if info["has_lost_data"] != (node in checkpoint.nodes_with_data_loss):
+                yield f"{checkpoint.name}: has_lost_data of {node} is {info['has_lost_data']}"
+    # dave only receives, so a decrease of its balance is stale state.
+    highest_msat = 0
+    for sample in record.channel_samples:
+        for channel in sample["response"] if sample["node"] == "dave" else []:
+            balance_msat = channel["local_balance_msat"]
+            if channel["is_active"] and balance_msat < highest_msat:
+                yield f"dave at {sample['time']:.3f} s: active with stale balance {balance_msat} after {highest_msat}"
+            highest_msat = max(highest_msat, balance_msat)

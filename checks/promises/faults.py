@@ -1,0 +1,114 @@
+"""Schedule and inject process, network and disk faults."""
+
+import random
+import shutil
+import signal
+import time
+from dataclasses import dataclass
+
+from client import Client
+from topology import HUBS, LEDGER
+
+PROCESS_ACTIONS = ("kill", "pause", "isolate")
+DISK_ACTIONS = ("stale_disk", "empty_disk")
+# A forwarder and a receiver. They share no channel, so one end of every channel keeps its history.
+DISK_FAULT_NODES = ("hub2", "dave")
+
+
+@dataclass(frozen=True)
+class Fault:
+    action: str
+    daemon: str
+    start_seconds: float
+    end_seconds: float
+
+
+def plan_outage_across_expiry() -> list[Fault]:
+    """Pause hub3 past the incoming expiry of its `timeout` HTLCs, and let its peers reach it before the ledger does."""
+    return [Fault("pause", "hub3", 1.0, 5.0), Fault("isolate", LEDGER, 4.9, 5.5)]
+
+
+def plan_process_faults(generator: random.Random, duration_seconds: float) -> list[Fault]:
+    """Plan overlapping sequences for forwarders, endpoints and the ledger. Each contains every process action."""
+    faults = []
+    for daemons, outages_seconds, max_gap_seconds in (
+        (HUBS, (0.05, 3.0, 0.3, 0.05, 1.0), 1.8),
+        (("alice", "bob", "carol", "dave"), (0.3, 0.05, 1.0, 2.5), 1.8),
+        ((LEDGER,), (0.6, 1.2), 4.0),
+    ):
+        actions = [*generator.sample(PROCESS_ACTIONS, len(PROCESS_ACTIONS)), "kill", "kill"]
+        index = 0
+        start_seconds = generator.uniform(0.5, max_gap_seconds)
+        while index < len(PROCESS_ACTIONS) or start_seconds < duration_seconds:
+            end_seconds = start_seconds + outages_seconds[index % len(outages_seconds)]
+            faults.append(Fault(actions[index % len(actions)], generator.choice(daemons), start_seconds, end_seconds))
+            start_seconds = end_seconds + generator.uniform(0.5, max_gap_seconds)
+            index += 1
+    return faults
+
+
+def plan_disk_faults(generator: random.Random, duration_seconds: float) -> list[Fault]:
+    """Plan one fault every 2 s, and each combination of action and node at least once."""
+    combinations = [(action, node) for action in DISK_ACTIONS for node in DISK_FAULT_NODES]
+    generator.shuffle(combinations)
+    faults = []
+    for index in range(max(len(combinations), int(duration_seconds / 2))):
+        action, node = combinations[index % len(combinations)]
+        faults.append(Fault(action, node, 2 * index + 1, 2 * index + 1 + generator.uniform(0.05, 0.5)))
+    return faults
+
+
+def copy_disks(client: Client) -> None:
+    """Kill each of `DISK_FAULT_NODES`, copy its data directory for `stale_disk`, and restart it."""
+    network = client.network
+    for node in DISK_FAULT_NODES:
+        fault = Fault("kill", node, 0, 0)
+        start_fault(client, fault)
+        shutil.copytree(network.directory / node / "data", network.directory / node / "stale-data")
+        end_fault(client, fault)
+
+
+def set_isolation(client: Client, daemon: str, is_isolated: bool) -> None:
+    if daemon != LEDGER:
+        client.fetch_json(daemon, "/v1/faults/isolation", {"is_isolated": is_isolated})
+    elif is_isolated:
+        client.network.relay.is_forwarding.clear()
+    else:
+        client.network.relay.is_forwarding.set()
+
+
+def start_fault(client: Client, fault: Fault) -> None:
+    network = client.network
+    network.require_running_daemons()
+    client.recorder.write_entry("fault", action=fault.action, daemon=fault.daemon)
+    if fault.action == "pause":
+        network.processes[fault.daemon].send_signal(signal.SIGSTOP)
+    elif fault.action == "isolate":
+        set_isolation(client, fault.daemon, True)
+    else:
+        network.kill_daemon(fault.daemon)
+        data_directory = network.directory / fault.daemon / "data"
+        if fault.action in DISK_ACTIONS:
+            shutil.rmtree(data_directory)
+        if fault.action == "stale_disk":
+            shutil.copytree(data_directory.with_name("stale-data"), data_directory)
+
+
+def end_fault(client: Client, fault: Fault) -> None:
+    if fault.action == "pause":
+        client.network.processes[fault.daemon].send_signal(signal.SIGCONT)
+    elif fault.action == "isolate":
+        set_isolation(client, fault.daemon, False)
+    else:
+        client.network.start_daemon(fault.daemon)
+    client.recorder.write_entry("fault_end", action=fault.action, daemon=fault.daemon)
+
+
+def inject_faults(client: Client, faults: list[Fault]) -> None:
+    steps = [(fault.start_seconds, start_fault, fault) for fault in faults]
+    steps += [(fault.end_seconds, end_fault, fault) for fault in faults]
+    previous_seconds = 0.0
+    for step_seconds, apply_step, fault in sorted(steps, key=lambda step: step[0]):
+        time.sleep(step_seconds - previous_seconds)
+        apply_step(client, fault)
+        previous_seconds = step_seconds

@@ -1,0 +1,124 @@
+"""The behaviour of the sender and the receiver for each class of payment."""
+
+import hashlib
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from client import Client
+from recorder import JsonObject
+from topology import LONG_EXPIRY_TICKS, find_route
+
+MANUAL_HOLD: JsonObject = {"hold": {"duration_ms": 60_000, "action": "wait"}}
+# A forward has no payment hash, so a distinct amount identifies its payment. The step exceeds a route's fees.
+AMOUNTS_MSAT = itertools.count(1_000_000, 10_007)
+
+
+@dataclass(frozen=True)
+class Payment:
+    client: Client
+    sender: str
+    receiver: str
+    invoice_path: str
+    request: JsonObject
+
+    def start_payment(self) -> None:
+        self.client.retry_request(self.sender, "/v1/payments?wait=false", self.request)
+
+    def complete_payment(self) -> None:
+        self.client.retry_request(self.sender, "/v1/payments", self.request)
+
+    def cancel_invoice(self) -> None:
+        self.client.retry_request(self.receiver, f"{self.invoice_path}/cancel", {})
+
+    def is_accepted_or_resolved(self) -> bool:
+        invoice = self.client.retry_request(self.receiver, self.invoice_path)
+        if invoice.status != 200 or invoice.body["status"] != "open":
+            return True
+        payment = self.client.retry_request(self.sender, f"/v1/payments/{self.request['idempotency_key']}")
+        return payment.status != 200 or payment.body["status"] != "pending"
+
+    def wait_for_acceptance(self) -> None:
+        self.client.wait_until(self.is_accepted_or_resolved, f"the acceptance of {self.invoice_path}")
+
+
+def prepare_payment(
+    client: Client,
+    payment_class: str,
+    sender: str,
+    receiver: str,
+    invoice_options: JsonObject,
+    *,
+    expiry_ticks: int = LONG_EXPIRY_TICKS,
+    is_endorsed: bool = False,
+) -> Payment:
+    """Create an invoice and record the intent to pay it. `invoice_options` overrides the invoice request's fields."""
+    distinct_amount_msat = next(AMOUNTS_MSAT)
+    invoice_request = {"amount_msat": distinct_amount_msat, **invoice_options}
+    response = client.retry_request(receiver, "/v1/invoices", invoice_request)
+    if response.status == 200:
+        invoice, fields = response.body["invoice"], response.body["fields"]
+    elif "payment_hash" in invoice_options:
+        # An earlier request created the invoice, and its response was lost.
+        view = client.fetch_json(receiver, f"/v1/invoices/{invoice_options['payment_hash']}")
+        state_names = ("index", "status", "accepted_at_ms", "resolved_at_ms")
+        invoice = fields = {name: value for name, value in view.items() if name not in state_names}
+    else:
+        raise RuntimeError(f"{receiver} rejected the invoice request {invoice_request}: {response}")
+    route = find_route(sender, receiver)
+    request = {
+        "invoice": invoice,
+        "idempotency_key": f"{payment_class}-{distinct_amount_msat}",
+        "endorsed": is_endorsed,
+        "expiry_tick": client.ledger_tick + expiry_ticks,
+    }
+    if payment_class not in ("ordinary", "repeated"):
+        request["route"] = [client.network.node_ids[node] for node in route[1:]]
+    client.recorder.write_entry(
+        "intent",
+        key=request["idempotency_key"],
+        payment_class=payment_class,
+        route=route,
+        amount_msat=invoice_request["amount_msat"],
+        payment_hash=fields["payment_hash"],
+        expiry_tick=request["expiry_tick"],
+    )
+    return Payment(client, sender, receiver, f"/v1/invoices/{fields['payment_hash']}", request)
+
+
+def run_payment(client: Client, payment_class: str, sender: str, receiver: str, variation: float) -> None:
+    """Run one payment to its result. `variation`, from 0 to 1, selects its hold time, expiry or endorsement."""
+    preimage = hashlib.sha256(repr(variation).encode()).digest()
+    invoice_options: dict[str, JsonObject] = {
+        "held": {**MANUAL_HOLD, "payment_hash": hashlib.sha256(preimage).hexdigest()},
+        "cancelled": MANUAL_HOLD,
+        "timeout": MANUAL_HOLD,
+        "near_expiry": {"hold": {"duration_ms": int(1500 * variation), "action": "settle"}},
+        "quick_jam": {"hold": {"duration_ms": 0, "action": "fail"}},
+    }
+    payment = prepare_payment(
+        client,
+        payment_class,
+        sender,
+        receiver,
+        invoice_options.get(payment_class, {}),
+        expiry_ticks=18 if payment_class in ("timeout", "near_expiry") else LONG_EXPIRY_TICKS,
+        is_endorsed=payment_class in ("ordinary", "repeated") or (payment_class == "quick_jam" and variation < 0.5),
+    )
+    if payment_class in ("held", "cancelled"):
+        payment.start_payment()
+        payment.wait_for_acceptance()
+        time.sleep(2 * variation)
+        if payment_class == "held":
+            client.retry_request(receiver, f"{payment.invoice_path}/settle", {"preimage": preimage.hex()})
+        else:
+            payment.cancel_invoice()
+    elif payment_class == "repeated":
+        with ThreadPoolExecutor(3) as executor:
+            for future in [executor.submit(payment.complete_payment) for _ in range(3)]:
+                future.result()
+        time.sleep(2 * variation)
+    payment.complete_payment()
+    if payment_class != "quick_jam":
+        client.retry_request(receiver, payment.invoice_path)

@@ -1,0 +1,142 @@
+"""The phases of a run, from opening the channels to closing them."""
+
+import random
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+
+import faults
+from client import Client
+from load import generate_load
+from observer import is_network_idle, record_checkpoint
+from payments import MANUAL_HOLD, Payment, prepare_payment
+from topology import CAPACITY_MSAT, CHANNELS, MAX_IN_FLIGHT_MSAT, NODES, SLOT_COUNT
+
+HONEST_PAIRS = (("alice", "carol"), ("bob", "dave"), ("alice", "dave"), ("carol", "bob"))
+ATTACK_PAIRS = (("mallory", "sink"),)
+MIXED_CLASSES = ("ordinary",) * 5 + ("repeated", "held", "held", "cancelled", "timeout", "near_expiry", "near_expiry")
+HONEST_PAYMENTS_PER_SECOND = 25
+QUICK_JAMS_PER_SECOND = 40
+SLOW_JAM_COUNT = SLOT_COUNT + 17
+# The length of the baseline and of the attack. It is fixed because the slow jams expire after 20 s.
+MEASUREMENT_SECONDS = 5
+
+
+@contextmanager
+def record_interval(client: Client, name: str) -> Iterator[None]:
+    start_time = client.recorder.get_time()
+    print(f"{start_time:5.1f} s  {name}", flush=True)
+    yield
+    client.recorder.write_entry("interval", name=name, start_time=start_time)
+
+
+def is_route_usable(client: Client, sender: str, receiver: str) -> bool:
+    payment = prepare_payment(client, "ordinary", sender, receiver, {})
+    response = client.retry_request(sender, "/v1/payments", payment.request)
+    return response.status == 200 and response.body["status"] == "settled"
+
+
+def open_channels(client: Client) -> None:
+    client.wait_until(lambda: all(client.fetch_json(node, "/v1/getinfo")["is_synced"] for node in NODES), "is_synced")
+    for opener, peer in CHANNELS:
+        body = {"peer": client.network.node_ids[peer], "capacity_msat": CAPACITY_MSAT, "push_msat": CAPACITY_MSAT // 2}
+        client.fetch_json(opener, "/v1/channels", body)
+    client.wait_until(partial(is_network_idle, client), "active channels")
+    for sender, receiver in HONEST_PAIRS + ATTACK_PAIRS:
+        client.wait_until(partial(is_route_usable, client, sender, receiver), f"a route from {sender} to {receiver}")
+
+
+def start_slow_jam(client: Client, index: int) -> Payment:
+    payment = prepare_payment(client, "slow_jam", "mallory", "sink", MANUAL_HOLD, is_endorsed=index % 2 == 0)
+    payment.start_payment()
+    return payment
+
+
+def run_jamming_phase(client: Client, generator: random.Random) -> None:
+    with generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS):
+        with record_interval(client, "baseline"):
+            time.sleep(MEASUREMENT_SECONDS)
+        with ThreadPoolExecutor(4) as executor:
+            slow_jams = list(executor.map(partial(start_slow_jam, client), range(SLOW_JAM_COUNT)))
+        with (
+            generate_load(client, generator.random(), QUICK_JAMS_PER_SECOND, ["quick_jam"], ATTACK_PAIRS),
+            record_interval(client, "attack"),
+        ):
+            time.sleep(MEASUREMENT_SECONDS)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(Payment.cancel_invoice, slow_jams))
+
+
+def probe_full_channel(client: Client, name: str, amounts_msat: list[int]) -> None:
+    """Fill hub3's side of its channel to sink with holds of `amounts_msat`, then send and forward more payments."""
+
+    def start_hold(amount_msat: int) -> Payment:
+        payment = prepare_payment(client, "filler", "hub3", "sink", {**MANUAL_HOLD, "amount_msat": amount_msat})
+        payment.start_payment()
+        return payment
+
+    with ThreadPoolExecutor(4) as executor:
+        holds = list(executor.map(start_hold, amounts_msat))
+        holds[-1].wait_for_acceptance()
+        with record_interval(client, name):
+            for sender in ("hub3", "carol", "alice") * 3:
+                prepare_payment(client, "probe", sender, "sink", {}, is_endorsed=True).complete_payment()
+            client.fetch_json("hub3", "/v1/htlcs")
+        list(executor.map(Payment.cancel_invoice, holds))
+    client.wait_until(lambda: not client.fetch_json("sink", "/v1/htlcs"), f"the removal of the holds of {name}")
+
+
+def run_limits_phase(client: Client, generator: random.Random) -> None:
+    """Fill a channel while other payments time out. No preimage is revealed, so no registration is justified."""
+    with generate_load(client, generator.random(), 10, ["timeout"], HONEST_PAIRS):
+        probe_full_channel(client, "full_slots", [1000] * SLOT_COUNT)
+        probe_full_channel(client, "full_liquidity", [MAX_IN_FLIGHT_MSAT // 4] * 4)
+
+
+def run_process_fault_phase(client: Client, generator: random.Random, duration_seconds: float) -> None:
+    with (
+        record_interval(client, "process_faults"),
+        generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS),
+        generate_load(client, generator.random(), 8, ["quick_jam", "timeout"], ATTACK_PAIRS),
+    ):
+        faults.inject_faults(client, faults.plan_outage_across_expiry())
+        faults.inject_faults(client, faults.plan_process_faults(generator, duration_seconds))
+
+
+def run_disk_fault_phase(client: Client, generator: random.Random, duration_seconds: float) -> None:
+    with (
+        record_interval(client, "disk_faults"),
+        generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS),
+        generate_load(client, generator.random(), 8, ["quick_jam", "timeout"], ATTACK_PAIRS),
+    ):
+        time.sleep(1)  # The copies must contain pending HTLCs.
+        faults.copy_disks(client)
+        faults.inject_faults(client, faults.plan_disk_faults(generator, duration_seconds))
+
+
+def close_channels(client: Client) -> None:
+    for opener, peer in CHANNELS:
+        for channel in client.fetch_json(opener, "/v1/channels"):
+            if channel["peer"] == client.network.node_ids[peer]:
+                client.fetch_json(opener, f"/v1/channels/{channel['scid']}/close", {"force": False})
+    client.wait_until(
+        lambda: all(client.fetch_json(node, "/v1/getinfo")["channel_count"] == 0 for node in NODES), "closed channels"
+    )
+    for node, node_id in client.network.node_ids.items():
+        client.wait_until(partial(client.query_ledger, "account", node_id), f"the ledger account of {node}")
+
+
+def run_phases(client: Client, seed: int, duration_seconds: float) -> None:
+    generator = random.Random(seed)
+    open_channels(client)
+    run_jamming_phase(client, generator)
+    record_checkpoint(client, "jamming")
+    run_limits_phase(client, generator)
+    record_checkpoint(client, "limits")
+    run_process_fault_phase(client, generator, 0.6 * duration_seconds)
+    record_checkpoint(client, "process_faults")
+    run_disk_fault_phase(client, generator, 0.4 * duration_seconds)
+    record_checkpoint(client, "disk_faults")
+    close_channels(client)

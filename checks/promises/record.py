@@ -1,0 +1,117 @@
+"""Parse and index a record for the checks."""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from recorder import JsonObject
+from topology import Hop, compute_hops
+
+
+@dataclass
+class Checkpoint:
+    """Every node's state and complete history while no HTLC is pending."""
+
+    name: str
+    time: float = math.inf
+    nodes_with_data_loss: set[str] = field(default_factory=set)
+    intents: list[JsonObject] = field(default_factory=list)
+    ledger_status: JsonObject = field(default_factory=dict)
+    node_info: dict[str, JsonObject] = field(default_factory=dict)
+    channels: dict[tuple[str, str], JsonObject] = field(default_factory=dict)  # By node and peer.
+    payments: dict[str, list[JsonObject]] = field(default_factory=dict)  # By idempotency key.
+    invoices: dict[str, JsonObject] = field(default_factory=dict)  # By payment hash.
+    forwards: dict[tuple[str, int, int], list[JsonObject]] = field(default_factory=dict)  # By node, scid and amount.
+
+    def get_payment(self, intent: JsonObject) -> JsonObject:
+        """Return the sender's view of `intent`, with the status `absent` if the sender does not list it."""
+        absent_payment = {"status": "absent", "attempt_count": 0, "success_fee_msat": 0, "upfront_fee_msat": 0}
+        return self.payments.get(intent["key"], [absent_payment])[0]
+
+    def is_settled(self, intent: JsonObject) -> bool:
+        return bool(self.get_payment(intent)["status"] == "settled")
+
+    def get_forwards(self, hop: Hop) -> list[JsonObject]:
+        """Return the forwards of `hop.payee`, one for each attempt that reached it."""
+        return self.forwards.get((hop.payee, self.channels[hop.payee, hop.payer]["scid"], hop.amount_msat), [])
+
+
+class Record:
+    def __init__(self, record_file: Path) -> None:
+        self.entries: defaultdict[str, list[JsonObject]] = defaultdict(list)
+        with record_file.open() as file:
+            for line in file:
+                entry = json.loads(line)
+                self.entries[entry["kind"]].append(entry)
+        self.aliases = {node_id: alias for alias, node_id in self.entries["header"][0]["node_ids"].items()}
+        self.intents = self.entries["intent"]
+        self.hops = {intent["key"]: compute_hops(intent["route"], intent["amount_msat"]) for intent in self.intents}
+        self.successful_requests = [request for request in self.entries["request"] if request["status"] == 200]
+        ledger_queries = [query for query in self.entries["ledger"] if query["response"]]
+        self.ledger_samples = [query for query in ledger_queries if query["arguments"] == ["status"]]
+        self.accounts: dict[str, JsonObject] = {
+            self.aliases[query["arguments"][1]]: query["response"]
+            for query in ledger_queries
+            if query["arguments"][0] == "account"
+        }
+        self.channel_samples = [
+            request
+            for request in self.successful_requests
+            if request["path"] == "/v1/channels" and request["body"] is None
+        ]
+        # The requests that returned one payment, by idempotency key, or one invoice, by payment hash.
+        self.payment_requests: defaultdict[str, list[JsonObject]] = defaultdict(list)
+        self.invoice_requests: defaultdict[str, list[JsonObject]] = defaultdict(list)
+        for request in self.successful_requests:
+            if request["path"].startswith("/v1/payments") and not request["checkpoint"]:
+                key = request["body"]["idempotency_key"] if request["body"] else request["path"].split("/")[3]
+                self.payment_requests[key].append(request)
+            elif request["path"].startswith("/v1/invoices/"):
+                self.invoice_requests[request["path"].split("/")[3]].append(request)
+        self.checkpoints = {entry["name"]: self._build_checkpoint(entry) for entry in self.entries["checkpoint"]}
+
+    def _build_checkpoint(self, entry: JsonObject) -> Checkpoint:
+        checkpoint = Checkpoint(entry["name"], entry["time"])
+        checkpoint.intents = [intent for intent in self.intents if intent["time"] < checkpoint.time]
+        for fault in self.entries["fault"]:
+            if fault["action"].endswith("_disk") and fault["time"] < checkpoint.time:
+                checkpoint.nodes_with_data_loss.add(fault["daemon"])
+        for sample in self.ledger_samples:
+            if sample["checkpoint"] == checkpoint.name:
+                checkpoint.ledger_status = sample["response"]
+        for request in self.successful_requests:
+            if request["checkpoint"] == checkpoint.name:
+                self._index_response(checkpoint, request)
+        return checkpoint
+
+    def _index_response(self, checkpoint: Checkpoint, request: JsonObject) -> None:
+        node, response = request["node"], request["response"]
+        match request["path"].partition("?")[0]:
+            case "/v1/getinfo":
+                checkpoint.node_info[node] = response
+            case "/v1/channels":
+                checkpoint.channels.update({(node, self.aliases[channel["peer"]]): channel for channel in response})
+            case "/v1/invoices":
+                checkpoint.invoices.update({invoice["payment_hash"]: invoice for invoice in response["items"]})
+            case "/v1/payments":
+                for payment in response["items"]:
+                    checkpoint.payments.setdefault(payment["idempotency_key"], []).append(payment)
+            case "/v1/forwards":
+                for forward in response["items"]:
+                    key = (node, forward["incoming_scid"], forward["amount_msat"])
+                    checkpoint.forwards.setdefault(key, []).append(forward)
+
+    def filter_by_interval(self, name: str, entries: list[JsonObject]) -> list[JsonObject]:
+        """Return those of `entries` that were written during the interval `name`."""
+        for interval in self.entries["interval"]:
+            if interval["name"] == name:
+                return [entry for entry in entries if interval["start_time"] <= entry["time"] <= interval["time"]]
+        return []
+
+    def get_tick_bounds(self, time: float) -> tuple[float, float]:
+        """Return a lower and an upper bound on the ledger's tick at `time`."""
+        earlier_ticks = (sample["response"]["tick"] for sample in self.ledger_samples if sample["time"] <= time)
+        later_ticks = (sample["response"]["tick"] for sample in self.ledger_samples if sample["start_time"] >= time)
+        return max(earlier_ticks, default=0), min(later_ticks, default=math.inf)
