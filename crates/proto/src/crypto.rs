@@ -2,9 +2,10 @@
 
 use aws_lc_rs::{
     agreement,
-    signature::{self, Ed25519KeyPair, KeyPair},
+    signature::{Ed25519KeyPair, KeyPair},
 };
 use borsh::BorshSerialize;
+use ed25519_dalek::{Verifier, VerifyingKey};
 
 use crate::{NodeId, OnionKey, Signature, encode};
 
@@ -70,7 +71,8 @@ impl Keyring for Keys {
     }
 
     fn verify(&self, signer: &NodeId, message: &[u8], signature: &Signature) -> bool {
-        signature::UnparsedPublicKey::new(&signature::ED25519, &signer.0).verify(message, &signature.0).is_ok()
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&signer.0).and_then(|key| key.verify(message, &signature)).is_ok()
     }
 
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
