@@ -72,7 +72,8 @@ impl Keyring for Keys {
 
     fn verify(&self, signer: &NodeId, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&signer.0).and_then(|key| key.verify(message, &signature)).is_ok()
+        // Anyone can sign for a key of small order.
+        VerifyingKey::from_bytes(&signer.0).is_ok_and(|key| !key.is_weak() && key.verify(message, &signature).is_ok())
     }
 
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
