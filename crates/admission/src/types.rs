@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Headroom, Refusal};
 
-const REFERENCE_AMOUNT_MSAT: u64 = 20_000_000;
+pub(crate) const REFERENCE_AMOUNT_MSAT: u64 = 20_000_000;
 
 /// A peer's public key.
 pub type PeerId = [u8; 32];

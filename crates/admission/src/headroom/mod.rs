@@ -14,7 +14,7 @@ use crate::{
     occupancy::Exposure,
     reputation::{ChannelScore, Pair},
     signal::Price,
-    types::Charge,
+    types::{Charge, REFERENCE_AMOUNT_MSAT},
 };
 
 /// The part of an endorsed HTLC's fee that the incoming channel risks.
@@ -23,12 +23,18 @@ pub(crate) const ENDORSEMENT_RISK: f64 = 0.25;
 const OUTGOING_CHANNEL_WEIGHT: f64 = 0.2;
 /// The part of a pair's reputation that the next hop may divide among its own pairs.
 const DELEGATED_SHARE: f64 = 0.8;
-/// While no more than this part of a pair's reputation is locked, the next hop may still use its allowances.
+/// While no more than this part of a pair's reputation is locked, the next hop may still admit newcomers.
 const SPONSORED_SHARE: f64 = 0.15;
+/// Beyond that part, the price that is passed on exceeds a newcomer's allowance.
+const MIN_UNSPONSORED_PRICE: f64 = 1.05;
+/// The free part of a pair's reputation below which the allowance price that is passed on rises.
+const ALLOWANCE_MARGIN: f64 = 0.5;
 /// The part of a pair's reputation that unendorsed HTLCs may lock.
 const UNENDORSED_SHARE: f64 = 0.5;
 /// The credit that a slow HTLC forfeits for each unit of allowance.
 const CREDIT_PENALTY: f64 = 4.0;
+/// The least reputation that a settled payment of the reference amount earns.
+const MIN_REFERENCE_VALUE_MSAT: f64 = 1000.0;
 const MIN_CREDIT: f64 = -8.0;
 /// The resolution periods for which a failed HTLC may be held without a penalty.
 const FAILURE_GRACE_PERIODS: f64 = 0.25;
@@ -93,7 +99,11 @@ impl Admission {
         let passed_price = Price { collateral: locked_fraction / DELEGATED_SHARE, ..price };
 
         let cost = price.allowance * pricing::compute_expiry_factor(request);
-        if exposure.allowance_cost + cost <= compute_allowance(&outgoing_score, decay) {
+        let allowance = compute_allowance(&outgoing_score, decay);
+        let free_allowance = allowance - exposure.allowance_cost;
+        if cost <= free_allowance {
+            // The price rises as this allowance fills, so the next hop refuses its newcomers before this pair runs out.
+            let passed_price = Price { allowance: price.allowance * (allowance / free_allowance), ..passed_price };
             return Ok((Charge::Allowance { cost: cost as f32 }, passed_price));
         }
         Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
@@ -106,8 +116,15 @@ impl Admission {
             pair_msat: (locked_fraction.min(1.0) * pair_fees_msat) as f32,
             outgoing_msat: (locked_fraction.min(1.0) * outgoing_fees_msat) as f32,
         };
-        let is_sponsored = exposure.locked_msat + collateral_msat <= SPONSORED_SHARE * reputation_msat;
-        Ok((charge, if is_sponsored { passed_price } else { Price { allowance: f64::INFINITY, ..passed_price } }))
+        let locked_share = (exposure.locked_msat + collateral_msat) / reputation_msat;
+        if locked_share <= SPONSORED_SHARE {
+            return Ok((charge, passed_price));
+        }
+        // Both prices diverge as the reputation runs out, so the next hop refuses before this pair has to.
+        let compute_factor = |margin: f64, locked_share: f64| (margin / (1.0 - locked_share).max(0.0)).max(1.0);
+        let allowance = price.allowance.max(MIN_UNSPONSORED_PRICE) * compute_factor(ALLOWANCE_MARGIN, locked_share);
+        let collateral_factor = compute_factor(1.0 - DELEGATED_SHARE, locked_share - locked_fraction);
+        Ok((charge, Price { allowance, collateral: passed_price.collateral * collateral_factor }))
     }
 
     pub(crate) fn resolve_headroom(&mut self, grant: &Grant, pair: Pair, resolution: &Resolution, decay: Decay) {
@@ -158,12 +175,19 @@ impl Admission {
             incoming.incoming_penalty.add_value(decay, fee_msat);
         }
         incoming.incoming_fees.add_value(decay, fee_msat);
-        incoming.revenue.add_value(decay, fee_msat);
+        let value_msat = fee_msat.max(compute_min_value_msat(grant.amount_msat));
+        incoming.revenue.add_value(decay, value_msat);
+        self.reputation.total_fees.add_value(decay, value_msat);
+        self.reputation.pair_fees.entry(pair).or_default().add_value(decay, value_msat);
         let outgoing = self.reputation.get_score_mut(pair.1);
-        outgoing.outgoing_fees.add_value(decay, fee_msat);
-        let max_credit = f64::from(self.config.max_credit);
-        outgoing.credit.update_value(decay, |credit| (credit + f64::from(grant.credit)).min(max_credit));
-        self.reputation.total_fees.add_value(decay, fee_msat);
-        self.reputation.pair_fees.entry(pair).or_default().add_value(decay, fee_msat);
+        outgoing.outgoing_fees.add_value(decay, value_msat);
+        // A forwarder shares the penalties of the receivers behind it, so any settled payment clears a negative credit.
+        let (gain, max_credit) = (f64::from(grant.credit.max(grant.credit.sqrt())), f64::from(self.config.max_credit));
+        outgoing.credit.update_value(decay, |credit| (credit.max(0.0) + gain).min(max_credit));
     }
+}
+
+/// Keeps the share of a channel with a very low fee from vanishing beside the node's other channels.
+fn compute_min_value_msat(amount_msat: u64) -> f64 {
+    MIN_REFERENCE_VALUE_MSAT * (amount_msat as f64 / REFERENCE_AMOUNT_MSAT as f64).sqrt().min(1.0)
 }

@@ -20,6 +20,8 @@ const QUIET_SHARE: f64 = 0.1;
 /// A quiet channel takes one large payment within these parts of its in-flight cap and of its liquidity.
 const LARGE_PAYMENT_CAP_SHARE: f64 = 0.52;
 const LARGE_PAYMENT_LIQUIDITY_SHARE: f64 = 0.85;
+/// A payment within this part of the cap may take the whole balance of a quiet, nearly depleted channel.
+const DEPLETED_CAP_SHARE: f64 = 0.05;
 const LARGE_PAYMENT_MAX_TICKS: u64 = 1000;
 const LARGE_PAYMENT_ALLOWANCE: f64 = 0.28;
 
@@ -88,7 +90,8 @@ pub(super) fn price_forward(
 
     let is_quiet = slots.level <= 0.0 && used_msat <= QUIET_SHARE * limit_msat;
     let max_large_msat = (LARGE_PAYMENT_CAP_SHARE * request.max_in_flight_msat as f64)
-        .min(LARGE_PAYMENT_LIQUIDITY_SHARE * limit_msat - used_msat);
+        .min(LARGE_PAYMENT_LIQUIDITY_SHARE * limit_msat - used_msat)
+        .max(DEPLETED_CAP_SHARE * request.max_in_flight_msat as f64);
     if is_quiet && amount_msat <= max_large_msat && request.remaining_ticks <= LARGE_PAYMENT_MAX_TICKS {
         return Ok((Bucket::General, Price { allowance: price.allowance.min(LARGE_PAYMENT_ALLOWANCE), ..price }));
     }

@@ -80,3 +80,19 @@ fn own_payments_are_priced_by_slots_and_never_refused() {
         node.occupy(&grant);
     }
 }
+
+#[test]
+fn small_payment_may_empty_a_depleted_channel() {
+    let request = Request { amount_msat: 1_000_000, liquidity_limit_msat: 1_000_000, ..build_request() };
+    Line::new(PolicyKind::Headroom).add_htlc(&VICTIM_ROUTE, &request).unwrap();
+}
+
+#[test]
+fn small_receiver_keeps_its_allowance_beside_a_prepaid_sink() {
+    let mut line = Line::new(PolicyKind::Headroom);
+    for (receiver, payment_count) in [(4, 3), (5, 5000), (6, 5000)] {
+        line.settle_payments(&[1, TARGET, 3, receiver], payment_count);
+    }
+    line.fill_route(&SINK_ROUTE, &Request { remaining_ticks: 2000, ..build_request() });
+    line.add_htlc(&VICTIM_ROUTE, &build_request()).unwrap();
+}
