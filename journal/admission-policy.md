@@ -59,6 +59,15 @@ Settings, on the first version, as the mean of two 10x Sybil attacks on b1 and b
 | --- | --- | --- | --- | --- | --- | --- |
 | 87.9 | 84.3 | 75.6 | 78.4 | 85.3 | 87.7 | 85.6 |
 
+Seeds 101 and 102 then showed the same loss (48.8 in the worst run), so we tried `max_credit` again on the tuning seeds
+and lowered it from 25 to 9. Those two seeds are therefore no longer entirely unseen.
+
+| `max_credit` | 25 | 9 | 4 |
+| --- | --- | --- | --- |
+| `sink-10x`, b1 and b2 | 94.6, 97.6 | 98.1, 100 | 100, 98.9 |
+| `sybils-short-expiry-1x` | 97.5, 97.2 | 98.5, 95.9 | 96.3, 93.7 |
+| `sybils-short-expiry-10x` | 90.2, 57.6 | 86.7, 70.7 | 87.8, 71.1 |
+
 ## Tuning the BOLT policies
 
 `bolt-1280` follows the rules of LDK's resource manager for that draft, with a plain decaying revenue in place of its

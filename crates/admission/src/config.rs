@@ -74,7 +74,7 @@ impl Default for AdmissionConfig {
             general_liquidity_percent: 55,
             collateral_price_percent: 100,
             allowance_price_percent: 100,
-            max_credit: 25,
+            max_credit: 9,
             bolt: BoltConfig::default(),
         }
     }

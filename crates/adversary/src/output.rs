@@ -127,7 +127,7 @@ impl Results {
 
     fn build_detail_table(&self) -> Table {
         let header = "case,policy,worst baseline,worst victims,mean unendorsed,mean swaps,worst target revenue,\
-                      mean upfront share,mean attacker cost,runs that cost less than they deny";
+                      mean upfront share,least attacker cost,runs that cost less than they deny";
         let mut table = vec![header.split(',').map(str::to_owned).collect()];
         for rows in self.split_by_case().flat_map(split_by_policy) {
             let rates = [
@@ -140,7 +140,7 @@ impl Results {
                 }),
                 compute_mean(rows, |row| Some(row.measurement.upfront_fee_share)),
             ];
-            let cost = compute_mean(rows, |row| Some(row.compute_relative_cost())).unwrap_or_default();
+            let cost = find_minimum(rows, |row| Some(row.compute_relative_cost())).unwrap_or_default();
             let is_underpriced = |row: &&Row| row.measurement.attacker_cost_msat < row.compute_denied_revenue_msat();
             let mut cells = vec![rows[0].case.name.clone(), rows[0].policy.to_string()];
             cells.extend(rates.map(format_percentage));
