@@ -17,3 +17,15 @@ per write. A process with 5,000 clients, each with its own keys and task, had 31
 
 **Rebinding.** `SO_REUSEADDR` on the listener is not enough with thousands of processes on one host: while a node is down,
 the kernel can give its port to another process's outgoing connection. Outgoing sockets therefore set the option too.
+
+## Full listeners
+
+The node and the ledger each had an accept loop with a semaphore, so idle sockets or free keypairs could hold every
+slot. They now share `ConnectionTable`. The alternatives were rejected by reasoning.
+
+| option | problem |
+| --- | --- |
+| A limit per source address | A test network connects 5,000 nodes from one address |
+| A fixed share for authenticated clients | Every client starts unauthenticated, so the other share is the target |
+| Evict the oldest unprotected connection at once | When a hub restarts, its peers' handshakes evict each other |
+| Evict it once it is 1 s old | Chosen. The node's handshake limit rose from 128 to 512, so that a full backlog of 4,096 drains in 8 s, within the 10 s handshake timeout |

@@ -19,7 +19,7 @@ use sablewire_proto::{
     wire::{MAX_MESSAGE_BYTES, PeerMessage},
 };
 use sablewire_switch::MessageCodec;
-use sablewire_transport::{Connection, MessageReader, MessageWriter, Transport};
+use sablewire_transport::{Connection, ConnectionSlot, MessageReader, MessageWriter, Transport};
 use tokio::{
     net::TcpStream,
     runtime,
@@ -72,9 +72,9 @@ impl Network {
         let _ = self.inputs.send(input).await;
     }
 
-    pub async fn accept_peer(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+    pub async fn accept_peer(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
         anyhow::ensure!(!self.is_isolated(), "the node is isolated");
-        self.offer_connection(self.transport.accept(stream).await?).await
+        slot.run_until_evicted(async { self.offer_connection(self.transport.accept(stream).await?).await }).await
     }
 
     pub async fn dial_peer(self: Arc<Self>, peer: NodeId, address: String) {
@@ -149,5 +149,46 @@ impl Network {
                 writer.enqueue_value(&message);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_proto::{
+        Scid,
+        crypto::{Keyring, Keys},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn socket_is_not_read_while_the_peer_has_its_share_of_the_input_queue() {
+        let keyring = Arc::new(Keys::from_seed(&[1; 32]));
+        let (node_id, (inputs, mut input_receiver)) = (keyring.node_id(), mpsc::channel(2 * MAX_QUEUED_READ_COUNT));
+        let transport = Transport::new(keyring.clone(), node_id, MAX_MESSAGE_BYTES);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut peer_end, mut node_end) =
+            tokio::join!(async { transport.connect(listener.local_addr().unwrap(), node_id).await.unwrap() }, async {
+                transport.accept(listener.accept().await.unwrap().0).await.unwrap()
+            },);
+        let network = Network {
+            transport,
+            codec: MessageCodec::new(keyring, node_id),
+            inputs,
+            workers: runtime::Handle::current(),
+            link_delay: Duration::ZERO,
+            is_isolated: false.into(),
+        };
+        tokio::spawn(async move { network.receive_messages(&mut node_end.reader, node_id, 0).await });
+
+        let (ping, mut queued_inputs) = (PeerMessage::Ping { scid: Scid(1) }, Vec::new());
+        for _ in 0..MAX_QUEUED_READ_COUNT {
+            peer_end.writer.send_value(&ping).await.unwrap();
+            queued_inputs.push(input_receiver.recv().await.unwrap());
+        }
+        peer_end.writer.send_value(&ping).await.unwrap();
+        assert!(time::timeout(Duration::from_millis(100), input_receiver.recv()).await.is_err());
+        queued_inputs.pop();
+        assert!(matches!(input_receiver.recv().await, Some(Input::PeerMessages { .. })));
     }
 }

@@ -18,7 +18,7 @@ use sablewire_proto::{
 use sablewire_routing::Graph;
 use sablewire_store::{Wal, WalOptions};
 use sablewire_switch::{Environment, Switch, config::Identity};
-use sablewire_transport::{Transport, bind_listener};
+use sablewire_transport::{ConnectionTable, Transport, bind_listener};
 use tokio::{runtime, sync::mpsc};
 use tokio_rustls::TlsAcceptor;
 
@@ -30,7 +30,6 @@ use crate::{
     driver::{Driver, DriverHandle},
     history::HistoryWriter,
     limits::*,
-    listener::accept_connections,
     seed::read_seed_file,
 };
 
@@ -105,10 +104,10 @@ impl Daemon {
         });
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
         let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger));
-        let accept_peer = move |stream| Arc::clone(&network).accept_peer(stream);
-        workers.spawn(accept_connections(peer_listener, MAX_INBOUND_HANDSHAKE_COUNT, accept_peer));
-        let serve_client = move |stream| Arc::clone(&api).serve_connection(stream);
-        workers.spawn(accept_connections(api_listener, MAX_API_CONNECTION_COUNT, serve_client));
+        let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
+        workers.spawn(ConnectionTable::new(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
+        let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
+        workers.spawn(ConnectionTable::new(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
         tracing::info!(
             node_id = %info.node_id,
             listen_address = %config.listen_address,

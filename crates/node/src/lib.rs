@@ -19,7 +19,6 @@ pub mod files;
 mod frame;
 pub mod history;
 pub mod limits;
-mod listener;
 mod outbox;
 pub mod seed;
 pub mod token;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 pub use sablewire_client::ndjson::MAX_BODY_BYTES;
 
-pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 128;
+/// Evicting this many per `MIN_EVICTION_AGE` drains a full listen backlog within the handshake timeout.
+pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 512;
 /// The socket reads of one peer that may await the driver. This makes the input queue a round robin over the peers.
 pub const MAX_QUEUED_READ_COUNT: usize = 4;
 /// The messages that may await one connection's socket.

@@ -5,6 +5,7 @@
 //! messages and one message can span many frames.
 
 mod handshake;
+mod listener;
 mod reader;
 mod resolver;
 mod socket;
@@ -13,6 +14,7 @@ mod writer;
 use std::time::Duration;
 
 pub use handshake::Transport;
+pub use listener::{ConnectionSlot, ConnectionTable, MIN_EVICTION_AGE};
 pub use reader::MessageReader;
 use sablewire_proto::{NodeId, wire::WIRE_VERSION};
 pub use socket::bind_listener;

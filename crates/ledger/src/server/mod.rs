@@ -3,7 +3,6 @@
 //! The *consensus* thread runs Raft, the WAL and the [`Sequencer`]. The *frontend* thread runs the handshakes and
 //! sockets of clients, so that thousands of simultaneous reconnections delay neither a tick nor an election.
 
-mod listener;
 mod schedule;
 mod sequencer;
 mod session;
@@ -19,13 +18,13 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
-use sablewire_transport::{Transport, bind_listener};
+use sablewire_transport::{ConnectionSlot, ConnectionTable, Transport, bind_listener};
 use tokio::{
-    net::TcpListener,
-    sync::{Semaphore, mpsc, watch},
+    net::{TcpListener, TcpStream},
+    sync::{mpsc, watch},
 };
 
-use self::{listener::accept_connections, sequencer::Sequencer, session::Frontend};
+use self::{sequencer::Sequencer, session::Frontend};
 use crate::{
     LedgerConfig, LedgerError,
     consensus::{LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
@@ -40,9 +39,8 @@ const MAX_REPLICA_CONNECTION_COUNT: usize = 256;
 struct SharedHints {
     is_leader: AtomicBool,
     graph_version: AtomicU64,
-    max_connections: usize,
-    /// Each client socket holds one, from before its handshake.
-    connection_permits: Arc<Semaphore>,
+    /// Every client socket, from before its handshake.
+    connections: Arc<ConnectionTable>,
 }
 
 /// A running replica. Dropping it stops its threads without any final write, as a crash would.
@@ -79,18 +77,16 @@ impl LedgerServer {
         let hints = Arc::new(SharedHints {
             is_leader: AtomicBool::new(false),
             graph_version: AtomicU64::new(0),
-            max_connections: config.max_connections,
-            connection_permits: Arc::new(Semaphore::new(config.max_connections)),
+            connections: ConnectionTable::new(config.max_connections),
         });
 
-        let frontend = Arc::new(Frontend::new(network_id, input_sender, hints.clone()));
         let transport = Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES);
+        let frontend = Arc::new(Frontend::new(transport, input_sender, hints.clone()));
+        let connections = hints.connections.clone();
         server.spawn_thread("frontend", failure_sender.clone(), async move {
             let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
-            let is_leader = || frontend.hints.is_leader.load(Ordering::Relaxed);
-            let handler = frontend.clone();
-            let serve = move |connection| handler.serve_connection(connection);
-            accept_connections(listener, transport, frontend.hints.connection_permits.clone(), is_leader, serve).await;
+            let serve = move |stream, slot| frontend.clone().serve_connection(stream, slot);
+            connections.accept_connections(listener, serve).await;
             Ok(())
         })?;
 
@@ -106,9 +102,8 @@ impl LedgerServer {
                     store: store.clone(),
                     raft: raft_cell.clone(),
                 };
-                let serve = move |connection| handler.serve_connection(connection);
-                let permits = Arc::new(Semaphore::new(MAX_REPLICA_CONNECTION_COUNT));
-                tokio::spawn(accept_connections(listener, transport, permits, || true, serve));
+                let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
+                tokio::spawn(ConnectionTable::new(MAX_REPLICA_CONNECTION_COUNT).accept_connections(listener, serve));
             }
             let service = SharedService::new(keyring);
             let raft = start_raft(&config, store.clone(), service.clone(), network).await?;
@@ -169,6 +164,19 @@ impl Drop for LedgerServer {
             let _ = thread.join();
         }
     }
+}
+
+async fn serve_replica(
+    transport: Transport,
+    server: ReplicaServer,
+    stream: TcpStream,
+    slot: ConnectionSlot,
+) -> anyhow::Result<()> {
+    let connection = slot.run_until_evicted(transport.accept(stream)).await?;
+    if connection.remote_id == transport.network_id {
+        slot.protect_from_eviction();
+    }
+    slot.run_until_evicted(server.serve_connection(connection)).await
 }
 
 fn bind_address(address: SocketAddr) -> anyhow::Result<std::net::TcpListener> {

@@ -33,10 +33,12 @@ const MIN_HANDSHAKE_BACKLOG: usize = 16;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Input {
+    /// `is_funded_sender` receives whether `node_id` has a balance or an unclosed channel.
     Open {
         connection_id: ConnectionId,
         node_id: NodeId,
         event_sender: mpsc::Sender<Vec<u8>>,
+        is_funded_sender: oneshot::Sender<bool>,
     },
     /// `done_sender` fires once the immediate answers are in the connection's event queue.
     Requests {
@@ -138,8 +140,7 @@ impl Sequencer {
     }
 
     fn has_handshake_backlog(&self) -> bool {
-        let socket_count = self.hints.max_connections - self.hints.connection_permits.available_permits();
-        socket_count > self.event_senders.len() + MIN_HANDSHAKE_BACKLOG
+        self.hints.connections.connection_count() > self.event_senders.len() + MIN_HANDSHAKE_BACKLOG
     }
 
     /// Proves with a quorum, and without trusting a clock, that the state includes every block committed before this
@@ -184,11 +185,12 @@ impl Sequencer {
 
     async fn handle_input(&mut self, input: Input, schedule: &mut TickSchedule) -> anyhow::Result<()> {
         match input {
-            Input::Open { connection_id, node_id, event_sender } => {
+            Input::Open { connection_id, node_id, event_sender, is_funded_sender } => {
                 // The empty message accepts the session.
                 if event_sender.try_send(Vec::new()).is_ok() {
                     self.event_senders.insert(connection_id, event_sender);
                     self.service.lock().open_connection(connection_id, node_id);
+                    let _ = is_funded_sender.send(self.service.lock().state().is_funded(&node_id));
                 }
             }
             Input::Requests { connection_id, requests, done_sender } => {

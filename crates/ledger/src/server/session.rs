@@ -13,8 +13,9 @@ use sablewire_proto::{
     NodeId, encode,
     ledger::{ConnectionId, LedgerRequest},
 };
-use sablewire_transport::{Connection, MessageReader};
+use sablewire_transport::{Connection, ConnectionSlot, MessageReader, Transport};
 use tokio::{
+    net::TcpStream,
     sync::{Semaphore, mpsc, oneshot},
     time::timeout,
 };
@@ -27,40 +28,65 @@ const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
 const MAX_BATCH_REQUEST_COUNT: usize = 32;
 /// The connections that may have a graph snapshot, or more than `MAX_SMALL_UPDATE_COUNT` updates, in memory at once.
 const MAX_GRAPH_DOWNLOAD_COUNT: usize = 32;
+/// A separate limit for identities without a balance or a channel, which cost nothing to create.
+const MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT: usize = 4;
 const MAX_SMALL_UPDATE_COUNT: u64 = 256;
 const SESSION_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) struct Frontend {
-    pub hints: Arc<SharedHints>,
-    network_id: NodeId,
+    hints: Arc<SharedHints>,
+    transport: Transport,
     input_sender: mpsc::Sender<Input>,
-    graph_download_permits: Semaphore,
+    funded_download_permits: Semaphore,
+    unfunded_download_permits: Semaphore,
     next_connection_id: AtomicU64,
 }
 
 impl Frontend {
-    pub fn new(network_id: NodeId, input_sender: mpsc::Sender<Input>, hints: Arc<SharedHints>) -> Self {
-        let graph_download_permits = Semaphore::new(MAX_GRAPH_DOWNLOAD_COUNT);
-        Self { hints, network_id, input_sender, graph_download_permits, next_connection_id: AtomicU64::new(0) }
+    pub fn new(transport: Transport, input_sender: mpsc::Sender<Input>, hints: Arc<SharedHints>) -> Self {
+        Self {
+            hints,
+            transport,
+            input_sender,
+            funded_download_permits: Semaphore::new(MAX_GRAPH_DOWNLOAD_COUNT),
+            unfunded_download_permits: Semaphore::new(MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT),
+            next_connection_id: AtomicU64::new(0),
+        }
     }
 
-    pub async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> anyhow::Result<()> {
-        if let SessionRequest::Admin(request) =
-            timeout(SESSION_REQUEST_TIMEOUT, connection.reader.receive_value()).await??
-        {
-            let response = self.execute_admin_request(connection.remote_id, request).await?;
-            return Ok(timeout(WRITE_TIMEOUT, connection.writer.send(&response)).await??);
+    pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, mut slot: ConnectionSlot) -> anyhow::Result<()> {
+        if !self.hints.is_leader.load(Ordering::Relaxed) {
+            return Ok(());
         }
+        let (connection, request) = slot.run_until_evicted(self.accept_session(stream)).await?;
+        if let SessionRequest::Admin(request) = request {
+            if connection.remote_id == self.transport.network_id {
+                slot.protect_from_eviction();
+            }
+            return slot.run_until_evicted(self.serve_admin(connection, request)).await;
+        }
+        slot.claim_identity(connection.remote_id);
         let connection_id = ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed));
-        let result = self.serve_node(connection_id, connection).await;
+        let result = slot.run_until_evicted(self.serve_node(connection_id, connection, &slot)).await;
         self.input_sender.send(Input::Close(connection_id)).await?;
         result
     }
 
+    async fn accept_session(&self, stream: TcpStream) -> anyhow::Result<(Connection, SessionRequest)> {
+        let mut connection = self.transport.accept(stream).await?;
+        let request = timeout(SESSION_REQUEST_TIMEOUT, connection.reader.receive_value()).await??;
+        Ok((connection, request))
+    }
+
+    async fn serve_admin(&self, mut connection: Connection, request: AdminRequest) -> anyhow::Result<()> {
+        let response = self.execute_admin_request(connection.remote_id, request).await?;
+        Ok(timeout(WRITE_TIMEOUT, connection.writer.send(&response)).await??)
+    }
+
     async fn execute_admin_request(&self, remote_id: NodeId, request: AdminRequest) -> anyhow::Result<Vec<u8>> {
-        if request.requires_ledger_key() && remote_id != self.network_id {
+        if request.requires_ledger_key() && remote_id != self.transport.network_id {
             return Ok(encode(&Err::<(), _>(format!("{request:?} requires the ledger's key"))));
         }
         let (response_sender, response_receiver) = oneshot::channel();
@@ -68,10 +94,22 @@ impl Frontend {
         Ok(response_receiver.await?)
     }
 
-    async fn serve_node(&self, connection_id: ConnectionId, connection: Connection) -> anyhow::Result<()> {
+    async fn serve_node(
+        &self,
+        connection_id: ConnectionId,
+        connection: Connection,
+        slot: &ConnectionSlot,
+    ) -> anyhow::Result<()> {
         let Connection { remote_id: node_id, mut reader, mut writer } = connection;
         let (event_sender, mut event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
-        self.input_sender.send(Input::Open { connection_id, node_id, event_sender }).await?;
+        let (is_funded_sender, is_funded_receiver) = oneshot::channel();
+        self.input_sender.send(Input::Open { connection_id, node_id, event_sender, is_funded_sender }).await?;
+        let download_permits = if is_funded_receiver.await? {
+            slot.protect_from_eviction();
+            &self.funded_download_permits
+        } else {
+            &self.unfunded_download_permits
+        };
         loop {
             let mut download_permit = None;
             tokio::select! {
@@ -79,7 +117,7 @@ impl Frontend {
                 requests = timeout(IDLE_TIMEOUT, receive_batch(&mut reader)) => {
                     let requests = requests??;
                     if requests.last().is_some_and(|request| self.is_graph_download(request)) {
-                        download_permit = Some(self.graph_download_permits.acquire().await?);
+                        download_permit = Some(download_permits.acquire().await?);
                     }
                     let (done_sender, done_receiver) = oneshot::channel();
                     self.input_sender.send(Input::Requests { connection_id, requests, done_sender }).await?;

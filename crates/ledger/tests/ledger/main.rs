@@ -1,5 +1,6 @@
 //! The daemon and its clients over loopback sockets.
 
+mod limits;
 mod replicated;
 mod single;
 
@@ -116,7 +117,7 @@ async fn assert_channels(admin: &AdminClient, channel_count: u64) {
     let actual: Vec<_> = channels.iter().map(|channel| (channel.scid.0, channel.capacity().0)).collect();
     assert_eq!(actual, (1..=channel_count).map(|nonce| (nonce, nonce)).collect::<Vec<_>>());
     let account = admin.get_account(create_keys(NODE_SEED).node_id()).await.unwrap();
-    assert_eq!(account.balance_msat, BALANCE - (1..=channel_count).map(|nonce| Msat(1000 + nonce)).sum());
+    assert_eq!(account.balance_msat, BALANCE - (1..=channel_count).map(|nonce| Msat(2000 + nonce)).sum());
 }
 
 /// Waits for enough blocks that the WAL is compacted and the log is purged. Returns the last observed tick.

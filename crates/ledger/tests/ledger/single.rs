@@ -59,16 +59,15 @@ async fn clock_is_held_until_the_ledger_key_starts_it() {
 }
 
 #[tokio::test]
-async fn malformed_or_excess_connection_does_not_affect_others() {
+async fn malformed_request_does_not_affect_other_connections() {
     let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
-    let configs = [LedgerConfig { max_connections: 2, ..create_config(directory.path(), address) }];
+    let configs = [create_config(directory.path(), address)];
     let _server = LedgerServer::start(configs[0].clone()).unwrap();
     let mut client = create_client(&configs);
     open_channel(&mut client, 1).await;
 
     let transport = Transport::new(create_keys(3), get_network_id(), 1024);
     let mut second = transport.connect(address, get_network_id()).await.unwrap();
-    assert!(transport.connect(address, get_network_id()).await.is_err());
     second.writer.send(&[0xff; 9]).await.unwrap();
     assert!(second.reader.receive().await.is_err());
 

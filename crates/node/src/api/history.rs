@@ -74,7 +74,7 @@ impl Api {
     }
 
     /// `produce` receives the history directory, and a function that blocks until the client accepts a chunk.
-    fn start_download(
+    pub(super) fn start_download(
         &self,
         content_type: &'static str,
         produce: impl FnOnce(&Path, &dyn Fn(Vec<u8>) -> io::Result<()>) -> io::Result<()> + Send + 'static,

@@ -10,6 +10,8 @@ mod pipeline;
 mod request;
 mod response;
 mod router;
+#[cfg(test)]
+mod tests;
 
 use std::{convert::Infallible, path::PathBuf, sync::Arc};
 
@@ -21,6 +23,7 @@ use sablewire_proto::{
     NodeId,
     crypto::{Keys, Seed},
 };
+use sablewire_transport::ConnectionSlot;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -78,20 +81,27 @@ impl Api {
         })
     }
 
-    pub async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+    pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         // Ends an event stream whose client has vanished.
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
         match self.tls.clone() {
-            Some(tls) => Box::pin(self.serve_http(timeout(API_READ_TIMEOUT, tls.accept(stream)).await??)).await,
-            None => self.serve_http(stream).await,
+            Some(tls) => {
+                let handshake = slot.run_until_evicted(async { timeout(API_READ_TIMEOUT, tls.accept(stream)).await? });
+                Box::pin(self.serve_http(handshake.await?, &slot)).await
+            }
+            None => self.serve_http(stream, &slot).await,
         }
     }
 
-    async fn serve_http(self: Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) -> anyhow::Result<()> {
+    async fn serve_http(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        slot: &ConnectionSlot,
+    ) -> anyhow::Result<()> {
         let service = service_fn(move |request| {
             let api = Arc::clone(&self);
-            Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request).await) })
+            Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request, slot).await) })
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -99,7 +109,7 @@ impl Api {
             .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(2 * MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        Ok(connection.await?)
+        slot.run_until_evicted(async { Ok(connection.await?) }).await
     }
 }
 

@@ -94,7 +94,11 @@ impl Api {
         }
     }
 
-    async fn enqueue_command(&self, line: &[u8], scope: Scope) -> ApiResult<(u64, ResultFuture, OwnedSemaphorePermit)> {
+    pub(super) async fn enqueue_command(
+        &self,
+        line: &[u8],
+        scope: Scope,
+    ) -> ApiResult<(u64, ResultFuture, OwnedSemaphorePermit)> {
         let PipelineRequest { id, command } = parse_json(line)?;
         match command {
             PipelineCommand::Pay(request) => {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hyper::header::{self, HeaderValue};
 use sablewire_client::types::{ApiError, ErrorCode};
+use sablewire_transport::ConnectionSlot;
 
 use super::{
     Api, ApiResult,
@@ -29,8 +30,11 @@ pub fn require_scope(actual: Scope, required: Scope) -> ApiResult<()> {
 }
 
 impl Api {
-    pub(super) async fn handle_request(self: Arc<Self>, request: Request) -> Response {
+    pub(super) async fn handle_request(self: Arc<Self>, request: Request, slot: &ConnectionSlot) -> Response {
         let scope = self.authenticate(&request);
+        if scope.is_some() {
+            slot.protect_from_eviction();
+        }
         let mut response = match (ASSETS.iter().find(|(path, ..)| *path == request.uri().path()), scope) {
             (Some((_, content_type, content)), _) => build_text_response(content_type, *content),
             (None, Some(scope)) => self.route_request(request, scope).await.unwrap_or_else(build_error_response),

@@ -118,21 +118,22 @@ impl LedgerState {
                 if push > capacity {
                     return Err(format!("push {push} msat exceeds capacity {capacity} msat"));
                 }
-                let balance = self.get_account(*author).balance_msat;
-                if balance < *capacity + base_fee {
+                // The opener prepays the peer's first policy, so an unsolicited channel costs the peer nothing.
+                let (balance, fee) = (self.get_account(*author).balance_msat, base_fee + base_fee);
+                if balance < *capacity + fee {
                     return Err(format!(
-                        "account balance {balance} msat is below capacity {capacity} msat plus fee {base_fee} msat"
+                        "account balance {balance} msat is below capacity {capacity} msat plus fee {fee} msat"
                     ));
                 }
-                Ok(Some(base_fee))
+                Ok(Some(fee))
             }
             Operation::UpdatePolicy { scid, policy } => {
                 let (channel, side) = self.find_own_channel(author, *scid)?;
                 if channel.status != ChannelStatus::Open {
                     return Err(format!("channel {scid} is not open"));
                 }
-                let is_unchanged = channel.policies[side.index()] == Some(*policy);
-                self.check_credit(author, if is_unchanged { Msat::ZERO } else { base_fee })
+                let is_free = channel.policies[side.index()].is_none_or(|published| published == *policy);
+                self.check_credit(author, if is_free { Msat::ZERO } else { base_fee })
             }
             // A channel closes once, so the fee of a close is exempt from the credit limit.
             Operation::CooperativeClose { agreement, .. } => {

@@ -159,6 +159,13 @@ impl LedgerState {
         AccountRecord { node_id, balance_msat: funds.balance_msat, fee_paid_msat: funds.fee_paid_msat, fee_debt_msat }
     }
 
+    /// Whether `node_id` has a balance or an unclosed channel.
+    pub fn is_funded(&self, node_id: &NodeId) -> bool {
+        self.accounts
+            .get(node_id)
+            .is_some_and(|account| account.funds.balance_msat.max(account.credit_limit) > Msat::ZERO)
+    }
+
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = AccountRecord> {
         self.accounts.keys().map(|node_id| self.get_account(*node_id))
     }

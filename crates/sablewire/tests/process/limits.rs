@@ -4,19 +4,19 @@ use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     sync::Arc,
-    time::Duration,
+    time::Instant,
 };
 
 use sablewire_node::{Scope, limits::*, seed::read_seed_file};
 use sablewire_proto::{crypto::Keys, wire::MAX_MESSAGE_BYTES};
-use sablewire_transport::{Connection, Transport, TransportError};
+use sablewire_transport::{Connection, MIN_EVICTION_AGE, Transport, TransportError};
 use tokio::time::timeout;
 
 use crate::network::*;
 
-async fn connect_as_peer(keys: Keys, node: &Node, handshake_timeout: Duration) -> Result<Connection, TransportError> {
+async fn connect_as_peer(keys: Keys, node: &Node) -> Result<Connection, TransportError> {
     let mut transport = Transport::new(Arc::new(keys), node.config.ledger.network_id, MAX_MESSAGE_BYTES);
-    transport.handshake_timeout = handshake_timeout;
+    transport.handshake_timeout = TIMEOUT;
     let mut connection = transport.connect(node.config.listen_address, node.node_id).await?;
     if transport.keyring.node_id() < node.node_id {
         let generation: [u64; 2] = rand::random();
@@ -47,12 +47,12 @@ async fn malformed_peer_message_drops_only_its_connection() {
     let log_length = read_log(&network).len();
     for message in [vec![0xff; 40], vec![1; 40], vec![0; MAX_MESSAGE_BYTES + 1]] {
         let keys = Keys::from_seed(&read_seed_file(&network.alice.config.seed_file).unwrap());
-        let mut connection = connect_as_peer(keys, &network.bob, TIMEOUT).await.unwrap();
+        let mut connection = connect_as_peer(keys, &network.bob).await.unwrap();
         connection.reader.receive().await.expect("bob adopts the connection");
         let _ = connection.writer.send(&message).await;
         wait_for_close(connection).await;
     }
-    let stranger = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob, TIMEOUT).await.unwrap();
+    let stranger = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob).await.unwrap();
     assert_eq!(wait_for_close(stranger).await, 0, "a node without a channel gets no message");
 
     network.alice.restart();
@@ -61,27 +61,35 @@ async fn malformed_peer_message_drops_only_its_connection() {
     assert!(log.contains("malformed peer message") && !log.contains(&network.carol.node_id.to_string()), "{log}");
 }
 
+fn assert_closed(mut stream: &TcpStream) {
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+}
+
 #[tokio::test]
-async fn connection_limits_delay_only_new_inbound_connections() {
-    let mut network = Network::start();
-    let short_timeout = Duration::from_millis(200);
-    let handshakes = open_idle_connections(network.bob.config.listen_address, MAX_INBOUND_HANDSHAKE_COUNT);
-    let result = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob, short_timeout).await;
-    assert!(matches!(result, Err(TransportError::HandshakeTimeout(_))));
-    // Bob dials carol himself.
-    network.carol.restart();
-    network.wait_for_channels();
+async fn idle_connections_do_not_exclude_peers_or_api_clients() {
+    let network = Network::start();
+    let bob = &network.bob;
+    let started_at = Instant::now();
+    let handshakes = open_idle_connections(bob.config.listen_address, MAX_INBOUND_HANDSHAKE_COUNT);
+    connect_as_peer(Keys::from_seed(&[7; 32]), bob).await.unwrap();
+    assert!(started_at.elapsed() >= MIN_EVICTION_AGE);
+    assert_closed(&handshakes[0]);
+    handshakes[1].set_nonblocking(true).unwrap();
+    assert!(handshakes[1].peek(&mut [0]).is_err(), "only the oldest handshake is evicted");
     drop(handshakes);
 
-    let mut connections = open_idle_connections(network.bob.config.api.listen_address, MAX_API_CONNECTION_COUNT + 1);
-    let mut waiting_connection = connections.pop().unwrap();
-    waiting_connection.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
-    waiting_connection.set_read_timeout(Some(short_timeout)).unwrap();
-    assert!(waiting_connection.read_exact(&mut [0]).is_err());
-    assert_eq!(network.pay(1000)["status"], "settled");
-    connections.pop();
-    waiting_connection.set_read_timeout(Some(TIMEOUT)).unwrap();
-    waiting_connection.read_exact(&mut [0]).unwrap();
+    let request = format!("GET /v1/getinfo HTTP/1.1\r\nAuthorization: Bearer {}\r\n", bob.read_token(Scope::ReadOnly));
+    let mut authenticated = TcpStream::connect(bob.config.api.listen_address).unwrap();
+    authenticated.set_read_timeout(Some(TIMEOUT)).unwrap();
+    write!(authenticated, "{request}\r\n").unwrap();
+    authenticated.read_exact(&mut [0]).unwrap();
+    let connections = open_idle_connections(bob.config.api.listen_address, MAX_API_CONNECTION_COUNT);
+    assert_eq!(bob.get("/v1/getinfo")["active_channel_count"], 2);
+    assert_closed(&connections[0]);
+    write!(authenticated, "{request}Connection: close\r\n\r\n").unwrap();
+    let responses = std::io::read_to_string(authenticated).unwrap();
+    assert_eq!(responses.matches("200 OK").count(), 2, "{responses}");
 }
 
 #[test]

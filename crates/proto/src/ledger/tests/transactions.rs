@@ -23,7 +23,7 @@ fn invalid_transactions_are_rejected_without_a_fee() {
         (create_open(peer, 0, 0), "capacity 0"),
         (create_open(peer, u64::MAX, 0), "outside the range"),
         (create_open(peer, 10, 11), "push 11"),
-        (create_open(peer, BALANCE.0 - 999, 0), "account balance"),
+        (create_open(peer, BALANCE.0 - 1999, 0), "account balance"),
         (create_policy_update(Scid(7), 1), "channel 7 does not exist"),
         (create_announcement(&harness.keys[B], "b"), "differs from author"),
         (create_announcement(&harness.keys[A], &"a".repeat(65)), "alias length 65"),
@@ -104,10 +104,32 @@ fn channel_party_with_an_empty_account_pays_fees_from_its_payout() {
     ] {
         assert!(!matches!(harness.execute_operation(C, operation), Receipt::Rejected(_)));
     }
-    assert_eq!(harness.get_account(C).fee_debt_msat, Msat(5200));
+    assert_eq!(harness.get_account(C).fee_debt_msat, Msat(4200));
     harness.advance_ticks(WINDOW);
     let account = harness.get_account(C);
-    assert_eq!([account.balance_msat, account.fee_paid_msat, account.fee_debt_msat], [44_800, 5200, 0].map(Msat));
+    assert_eq!([account.balance_msat, account.fee_paid_msat, account.fee_debt_msat], [45_800, 4200, 0].map(Msat));
+}
+
+#[test]
+fn opener_prepays_only_the_first_policy_of_the_peer() {
+    let mut harness = Harness::new(0);
+    harness.execute_operation(A, create_open(harness.keys[B].node_id(), 1, 0));
+    for (author, fee_rate_ppm, expected_fees) in [(B, 1, [2000, 0]), (B, 2, [2000, 1000]), (A, 1, [3000, 1000])] {
+        assert_eq!(harness.execute_operation(author, create_policy_update(SCID, fee_rate_ppm)), Receipt::Applied);
+        assert_eq!([A, B].map(|node| harness.get_account(node).fee_paid_msat.0), expected_fees);
+    }
+}
+
+#[test]
+fn node_is_funded_while_it_has_a_balance_or_an_unclosed_channel() {
+    let mut harness = Harness::new(0);
+    let list_funded =
+        |harness: &Harness| [B, C, D].map(|node| harness.service.state().is_funded(&harness.keys[node].node_id()));
+    harness.execute_operation(A, create_open(harness.keys[C].node_id(), 1, 0));
+    harness.execute_operation(A, create_force_close(create_initial_evidence(SCID)));
+    assert_eq!(list_funded(&harness), [true, true, false]);
+    harness.advance_ticks(WINDOW);
+    assert_eq!(list_funded(&harness), [true, false, false]);
 }
 
 #[test]
@@ -115,7 +137,8 @@ fn debt_is_bounded_by_channel_capacity_but_never_blocks_a_close() {
     let mut harness = Harness::new(0);
     harness.execute_operation(A, create_open(harness.keys[C].node_id(), 1000, 0));
     assert_eq!(harness.execute_operation(C, create_policy_update(SCID, 1)), Receipt::Applied);
-    assert_rejected(harness.execute_operation(C, create_policy_update(SCID, 2)), "credit limit of 1000");
+    assert_eq!(harness.execute_operation(C, create_policy_update(SCID, 2)), Receipt::Applied);
+    assert_rejected(harness.execute_operation(C, create_policy_update(SCID, 3)), "credit limit of 1000");
     assert_eq!(harness.execute_operation(C, create_force_close(create_initial_evidence(SCID))), Receipt::Applied);
 }
 
