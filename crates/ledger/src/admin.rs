@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
-    ledger::{AccountRecord, ChannelRecord, Registration},
+    ledger::{AccountRecord, ChannelRecord},
 };
 use sablewire_transport::{Transport, TransportError};
 use tokio::time::{sleep, timeout};
@@ -64,10 +64,6 @@ impl AdminClient {
     /// Returns every channel, closed ones too.
     pub async fn list_channels(&self) -> Result<Vec<ChannelRecord>, AdminError> {
         self.send_request(AdminRequest::ListChannels).await
-    }
-
-    pub async fn list_registrations(&self) -> Result<Vec<Registration>, AdminError> {
-        self.send_request(AdminRequest::ListRegistrations).await
     }
 
     async fn send_request<T: BorshDeserialize>(&self, request: AdminRequest) -> Result<T, AdminError> {

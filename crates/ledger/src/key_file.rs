@@ -1,15 +1,11 @@
 //! The ledger's seed on disk.
 
-use std::{
-    fs::File,
-    io::{self, Write},
-    path::{self, Path},
-};
+use std::{io, path::Path};
 
 use anyhow::Context;
 use hex::FromHex;
 use sablewire_proto::crypto::{Keys, Seed};
-use tempfile::NamedTempFile;
+use sablewire_store::files::{create_private_directory, create_private_file, get_parent_directory};
 
 use crate::{LedgerError, config::read_text};
 
@@ -27,11 +23,7 @@ pub fn load_or_create_keys(path: &Path) -> Result<Keys, LedgerError> {
 }
 
 fn create_key_file(path: &Path) -> io::Result<()> {
-    let directory = path::absolute(path)?.with_file_name("");
-    sablewire_store::create_private_directory(&directory)?;
-    let mut file = NamedTempFile::new_in(&directory)?;
-    writeln!(file, "{}", hex::encode(rand::random::<Seed>()))?;
-    file.as_file().sync_all()?;
-    file.persist_noclobber(path)?;
-    File::open(directory)?.sync_all()
+    create_private_directory(&get_parent_directory(path)?)?;
+    let line = hex::encode(rand::random::<Seed>()) + "\n";
+    create_private_file(path, line.as_bytes()).map(drop)
 }

@@ -26,7 +26,6 @@ pub(crate) enum AdminRequest {
     StartClock,
     ListAccounts,
     ListChannels,
-    ListRegistrations,
 }
 
 impl AdminRequest {

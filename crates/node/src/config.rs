@@ -8,12 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use sablewire_proto::NodeId;
+use sablewire_proto::{
+    NodeId,
+    graph::{MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
+};
 pub use sablewire_switch::config::SwitchConfig;
 use serde::{Deserialize, Serialize};
-
-const MAX_ALIAS_BYTES: usize = 64;
-const MAX_ADDRESS_BYTES: usize = 255;
 
 /// Relative paths start at the directory of the configuration file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MAX_AMOUNT, MAX_SLOT_COUNT, Msat, NodeId, OnionKey, Scid};
 
+/// The longest [`GraphNode::alias`].
+pub const MAX_ALIAS_BYTES: usize = 64;
+/// The longest [`GraphNode::address`].
+pub const MAX_ADDRESS_BYTES: usize = 255;
 /// The remaining ticks above which an upfront fee grows in proportion.
 const UPFRONT_FEE_REFERENCE_TICKS: u64 = 300;
 

@@ -21,7 +21,7 @@ use sablewire_scenario::{
         write_text,
     },
 };
-pub use statistics::{Group, GroupStatistics, Latency};
+pub use statistics::{Group, GroupStatistics, Latency, get_percentile};
 pub use summary::format_comparison;
 
 const REPORT_FILE_NAME: &str = "report.json";

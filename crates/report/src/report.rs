@@ -198,7 +198,7 @@ impl PeriodReport {
             start_ms,
             duration_ms,
             classes: Group::ALL.map(|group| (group, GroupStatistics::compute(rows, group, duration_ms))).into(),
-            target_revenue: Revenue::measure(&records.samples.revenue, start_ms, end_ms),
+            target_revenue: Revenue::from_samples(&records.samples.revenue, start_ms, end_ms),
             attacker_fee_paid_msat: attacker_results
                 .map(|result| (result.success_fee_msat + result.upfront_fee_msat).0)
                 .sum(),
@@ -220,7 +220,7 @@ impl Revenue {
     }
 
     /// Sums each node's earnings between its samples nearest to `start_ms` and to `end_ms`.
-    fn measure(samples: &[RevenueSample], start_ms: u64, end_ms: u64) -> Self {
+    fn from_samples(samples: &[RevenueSample], start_ms: u64, end_ms: u64) -> Self {
         let mut bounds_by_node: BTreeMap<NodeIndex, [&RevenueSample; 2]> = BTreeMap::new();
         for sample in samples {
             let bounds = bounds_by_node.entry(sample.node).or_insert([sample; 2]);

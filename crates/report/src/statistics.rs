@@ -135,7 +135,11 @@ impl Latency {
     fn compute(mut latencies_ms: Vec<u64>) -> Option<Self> {
         latencies_ms.sort_unstable();
         let max_ms = *latencies_ms.last()?;
-        let get_percentile = |percentage: usize| latencies_ms[(latencies_ms.len() * percentage).div_ceil(100) - 1];
-        Some(Self { p50_ms: get_percentile(50), p99_ms: get_percentile(99), max_ms })
+        Some(Self { p50_ms: get_percentile(&latencies_ms, 50), p99_ms: get_percentile(&latencies_ms, 99), max_ms })
     }
+}
+
+/// Returns the nearest-rank percentile of `sorted_values`, which must not be empty.
+pub fn get_percentile(sorted_values: &[u64], percentage: usize) -> u64 {
+    sorted_values[(sorted_values.len() * percentage).div_ceil(100) - 1]
 }

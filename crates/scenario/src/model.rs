@@ -108,6 +108,9 @@ pub struct Fault {
 }
 
 impl FaultAction {
+    pub const ALL: [Self; 6] =
+        [Self::Kill, Self::Pause, Self::Isolate, Self::PowerLoss, Self::StaleDisk, Self::EmptyDisk];
+
     /// Returns whether the action discards durable data.
     pub fn loses_history(self) -> bool {
         matches!(self, Self::StaleDisk | Self::EmptyDisk)

@@ -48,7 +48,7 @@ impl NetworkPlan {
         };
         let nodes: Vec<GraphNode> = node_seeds.iter().zip(0..).map(build_node).collect();
         let node_ids: Vec<NodeId> = nodes.iter().map(|node| node.node_id).collect();
-        let has_upfront_fees = policy != PolicyKind::None;
+        let has_upfront_fees = policy.charges_upfront_fees();
         let build_channel = |channel: &Channel| GenesisChannel {
             scid: channel.scid,
             nodes: channel.nodes.map(|node| node_ids[node as usize]),

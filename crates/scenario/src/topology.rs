@@ -64,6 +64,23 @@ impl Topology {
         self.connect_nodes([peer, node], capacity_msat);
         node
     }
+
+    /// Returns for each node the lowest index in its connected component, over the channels that satisfy `is_included`.
+    pub fn label_components(&self, is_included: impl Fn(&Channel) -> bool) -> Vec<NodeIndex> {
+        fn find_root(parents: &mut [NodeIndex], mut node: NodeIndex) -> NodeIndex {
+            while parents[node as usize] != node {
+                parents[node as usize] = parents[parents[node as usize] as usize];
+                node = parents[node as usize];
+            }
+            node
+        }
+        let mut parents: Vec<NodeIndex> = (0..self.node_count() as NodeIndex).collect();
+        for channel in self.channels.iter().filter(|channel| is_included(channel)) {
+            let [first, second] = channel.nodes.map(|node| find_root(&mut parents, node));
+            parents[first.max(second) as usize] = first.min(second);
+        }
+        (0..self.node_count() as NodeIndex).map(|node| find_root(&mut parents, node)).collect()
+    }
 }
 
 /// Resolves the aliases in CSV and TOML files.

@@ -2,7 +2,7 @@
 
 use foldhash::HashSet;
 
-use crate::{Channel, NodeIndex, Outcome, Payment, PaymentClass, Scenario};
+use crate::{Channel, Outcome, Payment, PaymentClass, Scenario};
 
 impl Payment {
     /// Returns whether this is an `honest` row that its receiver settles.
@@ -15,14 +15,11 @@ impl Scenario {
     /// Returns for each row whether it is a victim: an endorsed `honest` row with outcome `settle` whose route
     /// crosses a target channel or, without a route, whose endpoints the target channels separate.
     pub fn find_victims(&self) -> Vec<bool> {
-        let (node_count, channels) = (self.topology.node_count(), &self.topology.channels);
         let list_directions = |channel: &Channel| [channel.nodes, [channel.nodes[1], channel.nodes[0]]];
         let target_hops: HashSet<_> = self.list_target_channels().into_iter().flat_map(list_directions).collect();
-        let components = label_components(node_count, channels.iter());
-        let components_without_targets = label_components(
-            node_count,
-            channels.iter().filter(|channel| !self.target_channels.contains(&channel.scid)),
-        );
+        let components = self.topology.label_components(|_| true);
+        let components_without_targets =
+            self.topology.label_components(|channel| !self.target_channels.contains(&channel.scid));
         let depends_on_target = |payment: &Payment| match &payment.route {
             Some(route) => {
                 let payers = std::iter::once(&payment.sender).chain(route.iter());
@@ -38,21 +35,4 @@ impl Scenario {
             |payment: &Payment| payment.is_honest_settle() && payment.is_endorsed() && depends_on_target(payment);
         self.payments.iter().map(is_victim).collect()
     }
-}
-
-/// Returns for each node the lowest index in its connected component.
-fn label_components<'a>(node_count: usize, channels: impl Iterator<Item = &'a Channel>) -> Vec<NodeIndex> {
-    fn find_root(parents: &mut [NodeIndex], mut node: NodeIndex) -> NodeIndex {
-        while parents[node as usize] != node {
-            parents[node as usize] = parents[parents[node as usize] as usize];
-            node = parents[node as usize];
-        }
-        node
-    }
-    let mut parents: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
-    for channel in channels {
-        let [first, second] = channel.nodes.map(|node| find_root(&mut parents, node));
-        parents[first.max(second) as usize] = first.min(second);
-    }
-    (0..node_count as NodeIndex).map(|node| find_root(&mut parents, node)).collect()
 }

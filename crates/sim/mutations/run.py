@@ -18,7 +18,7 @@ COPY = WORKSPACE / "target/mutations"
 MAX_SEED_COUNT = 20_000
 
 
-def plant_mutation(name, mutation):
+def plant_mutation(name: str, mutation: dict[str, str]) -> None:
     """Replaces mutation["original"], ignoring whitespace. In the replacement, ENABLED and ORIGINAL are expanded."""
     path = COPY / "crates" / mutation["file"]
     pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", mutation["original"])))
@@ -30,17 +30,20 @@ def plant_mutation(name, mutation):
     path.write_text(source)
 
 
-def find_violation(name, seed_count):
+def find_violation(name: str, seed_count: int) -> str:
     """Returns the campaign's first violation with mutation `name` enabled, or an empty string."""
-    command = [COPY / "target/release/examples/campaign", "0", str(seed_count)]
+    command = [str(COPY / "target/release/examples/campaign"), "0", str(seed_count)]
     environment = os.environ | {"MUTATION": name}
-    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as run:
+    with subprocess.Popen(
+        command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+    ) as run:
+        assert run.stdout is not None
         violation = run.stdout.readline()
         run.kill()
     return violation
 
 
-def main():
+def main() -> None:
     mutations = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
     shutil.rmtree(COPY / "crates", ignore_errors=True)
     shutil.copytree(WORKSPACE / "crates", COPY / "crates", copy_function=shutil.copy)
@@ -48,7 +51,7 @@ def main():
         shutil.copy(WORKSPACE / file_name, COPY)
     for name, mutation in mutations.items():
         plant_mutation(name, mutation)
-    build_arguments = "build --release --target-dir target -p sablewire-sim --example campaign".split()
+    build_arguments = ["build", "--release", "--target-dir", "target", "-p", "sablewire-sim", "--example", "campaign"]
     subprocess.run([os.environ.get("CARGO", "cargo"), *build_arguments], cwd=COPY, check=True)
 
     failing_seeds = []

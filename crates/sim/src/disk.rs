@@ -18,13 +18,11 @@ struct DiskState {
     contents: [Vec<u8>; 2],
     unsynced_writes: [Vec<UnsyncedWrite>; 2],
     boundaries_until_crash: Option<u64>,
-    boundary_count: u64,
     is_full: bool,
 }
 
 impl DiskState {
     fn cross_boundary(&mut self) -> io::Result<()> {
-        self.boundary_count += 1;
         let is_crash_point = self.boundaries_until_crash == Some(0);
         self.boundaries_until_crash = self.boundaries_until_crash.and_then(|count| count.checked_sub(1));
         if is_crash_point { Err(io::Error::other("injected crash")) } else { Ok(()) }
@@ -48,10 +46,6 @@ impl SimulatedDisk {
     /// boundaries: before the write, between the write and its sync, and after the sync.
     pub fn set_crash_point(&self, boundary_count: Option<u64>) {
         self.0.borrow_mut().boundaries_until_crash = boundary_count;
-    }
-
-    pub fn get_boundary_count(&self) -> u64 {
-        self.0.borrow().boundary_count
     }
 
     /// While full, a write stores its first half and fails. As on a copy-on-write file system, overwrites fail too.

@@ -1,12 +1,14 @@
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+//! The storage of the log on a real file system.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 use rustix::io::ReadWriteFlags;
 
-use crate::{SECTOR_SIZE, Segment, Storage, StoreError};
+use crate::{SECTOR_SIZE, Segment, Storage, StoreError, files::create_private_directory};
 
 /// How a write is made durable. Both modes give the same guarantee.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,15 +58,6 @@ impl FileStorage {
         // The previous process may have been killed between a write and its sync.
         Ok(Self { directory, _directory_lock: directory_lock, files, direct_alignment, needs_sync: [true; 2] })
     }
-}
-
-/// Durably creates `directory` and its missing ancestors with mode 0700. Does nothing if it exists.
-pub fn create_private_directory(directory: &Path) -> io::Result<()> {
-    let directory = &std::path::absolute(directory)?;
-    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
-    create_private_directory(parent)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    File::open(parent)?.sync_all()
 }
 
 fn open_segment(directory: &Path, segment: Segment) -> Result<File, StoreError> {

@@ -17,13 +17,14 @@
 
 mod error;
 mod file_storage;
+pub mod files;
 mod frame;
 mod recovery;
 mod storage;
 mod wal;
 
 pub use error::StoreError;
-pub use file_storage::{FileStorage, SyncMode, create_private_directory};
+pub use file_storage::{FileStorage, SyncMode};
 pub use recovery::Recovered;
 pub use storage::{SECTOR_SIZE, Segment, Storage};
 pub use wal::{Wal, WalOptions};

@@ -1,3 +1,5 @@
+//! The storage interface, which the file system and the simulated disk implement.
+
 use std::{fmt, io};
 
 /// The smallest write alignment. Every frame starts at a multiple of it.

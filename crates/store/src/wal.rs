@@ -1,3 +1,5 @@
+//! Appends records and switches generations at each snapshot.
+
 use std::path::Path;
 
 use crate::frame::{COMMIT_MARKER_INDEX, FrameId, HEADER_LENGTH, SNAPSHOT_INDEX, encode_header};

@@ -8,7 +8,7 @@ use std::{
 use rand::Rng;
 use sablewire_proto::{
     Preimage, Scid, Side, Timestamp,
-    graph::{GraphChannel, GraphNode, GraphUpdate},
+    graph::{GraphNode, GraphUpdate},
     ledger::{
         Account, ChannelRecord, ChannelStatus, Heartbeat, LedgerEvent, LedgerRequest, Operation, Receipt, Transaction,
     },
@@ -192,12 +192,7 @@ impl Switch {
         let scid = record.scid;
         let Some(side) = Side::BOTH.into_iter().find(|side| record.nodes[side.index()] == self.node_id) else { return };
         self.router.graph.apply_update(match record.status {
-            ChannelStatus::Open => GraphUpdate::UpsertChannel(GraphChannel {
-                scid,
-                nodes: record.nodes,
-                capacity: record.deposits[0] + record.deposits[1],
-                policies: record.policies,
-            }),
+            ChannelStatus::Open => GraphUpdate::UpsertChannel(record.to_graph_channel()),
             _ => GraphUpdate::RemoveChannel(scid),
         });
         let published_policy = record.policies[side.index()];

@@ -7,7 +7,8 @@
 //!
 //! The result of a command or a view may reflect unsaved state. Reveal it only after a commit with `is_forced`.
 //!
-//! An HTLC enters in `peer`, is admitted in `forward`, is signed in `commit`, and is resolved in `circuit`.
+//! An HTLC enters in `peer`, is checked in `forward`, admitted in `offer`, signed in `commit`, and resolved in
+//! `circuit`.
 
 pub mod api;
 mod circuit;
@@ -22,6 +23,7 @@ mod htlc;
 mod invoices;
 mod ledger;
 mod link;
+mod offer;
 mod payments;
 mod payout;
 mod peer;

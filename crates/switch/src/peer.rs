@@ -81,7 +81,7 @@ impl Switch {
                 });
             }
             (_, PeerMessage::Ack { sequence, .. }) => {
-                self.acknowledge(scid, |channel| channel.acknowledge_sequence(sequence))
+                self.apply_acknowledgement(scid, |channel| channel.acknowledge_sequence(sequence))
             }
             (_, PeerMessage::Shutdown { .. }) => self.start_shutdown(scid, false),
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(agreement),
@@ -131,7 +131,7 @@ impl Switch {
             .is_some_and(|outgoing| outgoing.htlc.lock.payment_hash == preimage.compute_hash())
         {
             if self.state.link(key.scid).is_active() {
-                self.acknowledge(key.scid, |channel| channel.acknowledge_add(key.id));
+                self.apply_acknowledgement(key.scid, |channel| channel.acknowledge_add(key.id));
             }
             // An add that is only staged has not reached the peer, so a fulfill for it is a guess.
             if self.state.link(key.scid).channel.outgoing.proof.find_htlc(key.id).is_some() {
@@ -153,7 +153,7 @@ impl Switch {
         }
         let mut released_ids = release.body.htlc_ids.clone();
         released_ids.retain(|id| !channel.outgoing.release.body.contains(*id));
-        self.acknowledge(scid, |channel| channel.acknowledge_sequence(release.body.sequence));
+        self.apply_acknowledgement(scid, |channel| channel.acknowledge_sequence(release.body.sequence));
         self.log_event(Event::ReleaseReceived(release));
         let mut failures: foldhash::HashMap<_, _> = failures.into_iter().collect();
         for id in released_ids {
@@ -180,7 +180,7 @@ impl Switch {
     }
 
     /// Applies an acknowledgement, and restarts the peer's timeout if it made progress.
-    pub(crate) fn acknowledge(&mut self, scid: Scid, apply: impl FnOnce(&mut Channel)) {
+    pub(crate) fn apply_acknowledgement(&mut self, scid: Scid, apply: impl FnOnce(&mut Channel)) {
         let link = self.state.link_mut(scid);
         let (previous_sequence, was_responsive) = (link.channel.acknowledged_sequence(), link.is_responsive(self.now));
         apply(&mut link.channel);

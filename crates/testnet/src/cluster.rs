@@ -85,7 +85,7 @@ pub async fn serve_cluster(
         .map_err(TestnetError::InvalidInput)?;
     network.supervise(network.start()).await?;
     network.ledger.start_clock().await?;
-    let cluster = Cluster::describe(&scenario.topology, &network);
+    let cluster = Cluster::from_network(&scenario.topology, &network);
     let description_path = network.directory.path.join(DESCRIPTION_FILE_NAME);
     let temporary_path = description_path.with_extension("tmp");
     write_private_file(&network.directory.path, &temporary_path, &serde_json::to_string_pretty(&cluster)?)?;
@@ -154,7 +154,7 @@ pub fn stop_cluster(directory: &Path) -> Result<bool> {
 }
 
 impl Cluster {
-    fn describe(topology: &Topology, network: &Network) -> Self {
+    fn from_network(topology: &Topology, network: &Network) -> Self {
         let describe_node = |node: &Arc<LocalNode>| {
             let location = &network.layout.nodes[node.index as usize];
             ClusterNode {

@@ -59,7 +59,7 @@ pub fn provision_network(
     raise_descriptor_limit((local_node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT) as u64)?;
 
     let directory = NetworkDirectory::create(output_directory)?;
-    (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(&directory.path.join(GRAPH_FILE_NAME)))
+    (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(directory.path.join(GRAPH_FILE_NAME)))
         .and_then(|()| fs::write(directory.path.join(GENESIS_FILE_NAME), serde_json::to_vec(&plan.genesis)?))
         .with_context(|| format!("cannot write to {}", directory.path.display()))?;
     let mut provisioner = Provisioner {

@@ -239,7 +239,6 @@ impl Sequencer {
             AdminRequest::StartClock => encode_success(()),
             AdminRequest::ListAccounts => encode_success(Vec::from_iter(state.accounts())),
             AdminRequest::ListChannels => encode_success(Vec::from_iter(state.channels())),
-            AdminRequest::ListRegistrations => encode_success(Vec::from_iter(state.registrations())),
         }
     }
 

@@ -3,6 +3,7 @@
 //! [`LedgerState`] is a deterministic function of the genesis and the blocks. [`LedgerService`] adds the volatile
 //! parts: connections, subscriptions and the mempool.
 
+mod close;
 mod genesis;
 mod mempool;
 mod messages;

@@ -126,7 +126,7 @@ impl ChannelRecord {
         self.deposits[0] + self.deposits[1]
     }
 
-    pub(super) fn to_graph_channel(&self) -> GraphChannel {
+    pub fn to_graph_channel(&self) -> GraphChannel {
         GraphChannel { scid: self.scid, nodes: self.nodes, capacity: self.capacity(), policies: self.policies }
     }
 }

@@ -23,14 +23,6 @@ const RECEIVER: u32 = 3;
 const AMOUNT: Msat = Msat(1_000_000);
 const ROW_INTERVAL_MS: u64 = 100;
 const FAULT_INTERVAL_MS: u64 = 1500;
-const ALL_ACTIONS: [FaultAction; 6] = [
-    FaultAction::Kill,
-    FaultAction::Pause,
-    FaultAction::Isolate,
-    FaultAction::PowerLoss,
-    FaultAction::StaleDisk,
-    FaultAction::EmptyDisk,
-];
 
 /// A chain of four nodes. Half of the rows are held, so that every fault meets pending HTLCs.
 fn build_scenario(faults: &[(FaultAction, FaultTarget)]) -> Scenario {
@@ -111,7 +103,7 @@ fn count_failures(records: &RunRecords, reason: &str) -> usize {
 
 #[test]
 fn every_fault_of_a_forwarder_keeps_exact_balances() {
-    let records = run_scenario(&build_scenario(&ALL_ACTIONS.map(|action| (action, FaultTarget::Node(1)))));
+    let records = run_scenario(&build_scenario(&FaultAction::ALL.map(|action| (action, FaultTarget::Node(1)))));
     assert!(records.nodes[1].has_lost_data);
     assert!(!records.results.iter().any(|result| result.is_unknown()));
 }
@@ -119,7 +111,8 @@ fn every_fault_of_a_forwarder_keeps_exact_balances() {
 #[test]
 fn outages_of_endpoints_and_ledger_lose_no_result() {
     let targets = [FaultTarget::Node(SENDER), FaultTarget::Node(RECEIVER), FaultTarget::Ledger];
-    let faults: Vec<_> = ALL_ACTIONS[..4].iter().flat_map(|&action| targets.map(|target| (action, target))).collect();
+    let faults: Vec<_> =
+        FaultAction::ALL[..4].iter().flat_map(|&action| targets.map(|target| (action, target))).collect();
     let records = run_scenario(&build_scenario(&faults));
     assert!(!records.results.iter().any(|result| result.is_unknown()));
     assert!(count_failures(&records, "sender_down") > 0 && count_failures(&records, "receiver_down") > 0);
@@ -152,7 +145,7 @@ fn invoices_lost_with_the_receivers_disk_are_created_again() {
 
 #[test]
 fn every_fault_of_a_ledger_replica_keeps_exact_balances() {
-    let records = run_scenario(&build_scenario(&ALL_ACTIONS.map(|action| (action, FaultTarget::Ledger))));
+    let records = run_scenario(&build_scenario(&FaultAction::ALL.map(|action| (action, FaultTarget::Ledger))));
     assert!(!records.results.iter().any(|result| result.is_unknown()));
 }
 

@@ -52,8 +52,8 @@ async fn malformed_peer_message_drops_only_its_connection() {
         let _ = connection.writer.send(&message).await;
         wait_for_close(connection).await;
     }
-    let stranger = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob).await.unwrap();
-    assert_eq!(wait_for_close(stranger).await, 0, "a node without a channel gets no message");
+    let unknown_peer = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob).await.unwrap();
+    assert_eq!(wait_for_close(unknown_peer).await, 0, "a node without a channel gets no message");
 
     network.alice.restart();
     network.settle_held_payment(&payment_hash);

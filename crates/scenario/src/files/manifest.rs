@@ -70,7 +70,7 @@ impl ManifestFile<'_> {
         })
     }
 
-    fn convert<V: Display, T>(
+    fn convert_field<V: Display, T>(
         &self,
         field: &str,
         value: &Spanned<V>,
@@ -85,12 +85,12 @@ impl ManifestFile<'_> {
     fn convert_phases(&self, entries: &[PhaseEntry]) -> Result<Vec<Phase>, FileError> {
         let mut phases: Vec<Phase> = Vec::new();
         for entry in entries {
-            let name = self.convert("phase.name", &entry.name, |text| match parse_variant(text)? {
+            let name = self.convert_field("phase.name", &entry.name, |text| match parse_variant(text)? {
                 name if phases.last().is_none_or(|previous| previous.name < name) => Ok(name),
                 _ => Err("expected each phase at most once, in the order warmup, baseline, attack, recovery".into()),
             })?;
-            let duration_ms =
-                self.convert("phase.duration_ms", &entry.duration_ms, |&value| check_range(value, 0, MAX_TIME_MS))?;
+            let duration_ms = self
+                .convert_field("phase.duration_ms", &entry.duration_ms, |&value| check_range(value, 0, MAX_TIME_MS))?;
             phases.push(Phase { name, duration_ms });
         }
         Ok(phases)
@@ -104,21 +104,24 @@ impl Scenario {
         let file = ManifestFile { path: &path, text: &read_text(&path)? };
         let manifest = file.parse()?;
         let resolve_path = |field: &str, name: &Spanned<String>| {
-            file.convert(field, name, |name| match directory.join(name) {
+            file.convert_field(field, name, |name| match directory.join(name) {
                 path if path.is_file() => Ok(path),
                 path => Err(format!("{} is not a file", path.display())),
             })
         };
-        let tick_ms = file.convert("tick_ms", &manifest.tick_ms, |&value| check_range(value, 1, MAX_TICK_MS))?;
+        let tick_ms = file.convert_field("tick_ms", &manifest.tick_ms, |&value| check_range(value, 1, MAX_TICK_MS))?;
         let phases = file.convert_phases(&manifest.phase)?;
         let topology = Topology::read(&resolve_path("topology", &manifest.topology)?)?;
         let aliases = AliasIndex::new(&topology);
         let (mut attackers, mut target_channels) = (Vec::new(), Vec::new());
         for alias in &manifest.attackers {
-            push_unique(&mut attackers, file.convert("attackers", alias, |alias| aliases.find_node(alias.trim()))?);
+            push_unique(
+                &mut attackers,
+                file.convert_field("attackers", alias, |alias| aliases.find_node(alias.trim()))?,
+            );
         }
         for scid in &manifest.target_channels {
-            let channel = file.convert("target_channels", scid, |&scid| {
+            let channel = file.convert_field("target_channels", scid, |&scid| {
                 let channel = topology.channels.iter().find(|channel| channel.scid.0 == scid);
                 channel.ok_or_else(|| "the topology has no channel with this scid".into())
             })?;
@@ -135,21 +138,24 @@ impl Scenario {
 
     /// Creates `directory` if necessary and writes the scenario's files into it.
     pub fn write(&self, directory: &Path) -> Result<(), FileError> {
-        fn wrap<T>(value: T) -> Spanned<T> {
+        fn add_empty_span<T>(value: T) -> Spanned<T> {
             Spanned::new(0..0, value)
         }
-        let format_alias = |&node| wrap(super::table::escape_formula(self.topology.get_alias(node)).into_owned());
-        let build_entry =
-            |phase: &Phase| PhaseEntry { name: wrap(format_variant(phase.name)), duration_ms: wrap(phase.duration_ms) };
+        let format_alias =
+            |&node| add_empty_span(super::table::escape_formula(self.topology.get_alias(node)).into_owned());
+        let build_entry = |phase: &Phase| PhaseEntry {
+            name: add_empty_span(format_variant(phase.name)),
+            duration_ms: add_empty_span(phase.duration_ms),
+        };
         let manifest = Manifest {
             name: self.name.clone(),
             seed: self.seed,
-            tick_ms: wrap(self.tick_ms),
-            topology: wrap("topology.json".into()),
-            payments: wrap("payments.csv".into()),
-            faults: (!self.faults.is_empty()).then(|| wrap("faults.csv".into())),
+            tick_ms: add_empty_span(self.tick_ms),
+            topology: add_empty_span("topology.json".into()),
+            payments: add_empty_span("payments.csv".into()),
+            faults: (!self.faults.is_empty()).then(|| add_empty_span("faults.csv".into())),
             attackers: self.attackers.iter().map(format_alias).collect(),
-            target_channels: self.target_channels.iter().map(|scid| wrap(scid.0)).collect(),
+            target_channels: self.target_channels.iter().map(|scid| add_empty_span(scid.0)).collect(),
             phase: self.phases.iter().map(build_entry).collect(),
         };
         create_directory(directory)?;

@@ -3,7 +3,10 @@
 use std::path::Path;
 
 use foldhash::{HashMap, HashSet};
-use sablewire_proto::{MAX_AMOUNT, MAX_SLOT_COUNT, Msat, Scid, graph::ChannelPolicy};
+use sablewire_proto::{
+    MAX_AMOUNT, MAX_SLOT_COUNT, Msat, Scid,
+    graph::{ChannelPolicy, MAX_ALIAS_BYTES},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -12,8 +15,6 @@ use super::{
     values::check_range,
 };
 use crate::{Channel, NodeIndex, Topology};
-
-pub(crate) const MAX_ALIAS_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct TopologyFile {

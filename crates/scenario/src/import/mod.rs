@@ -10,7 +10,7 @@ use formats::PublicGraph;
 use crate::{Channel, FileError, NodeIndex, Topology};
 
 /// Leaves room for a suffix within the limit of an alias.
-const MAX_BASE_ALIAS_BYTES: usize = crate::files::topology::MAX_ALIAS_BYTES - 16;
+const MAX_BASE_ALIAS_BYTES: usize = sablewire_proto::graph::MAX_ALIAS_BYTES - 16;
 
 /// The part of a graph around one node.
 #[derive(Clone, Debug)]

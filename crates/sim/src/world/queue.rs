@@ -1,3 +1,5 @@
+//! The queue of scheduled events.
+
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 /// Orders events by time, and simultaneous ones by insertion.

@@ -139,7 +139,7 @@ fn format_distribution(values: impl Iterator<Item = u64>, unit: &str) -> String 
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
     let Some(maximum) = values.last() else { return "no samples".into() };
-    let [p50, p99] = [50, 99].map(|percent| values[(values.len() * percent).div_ceil(100) - 1]);
+    let [p50, p99] = [50, 99].map(|percent| sablewire_report::get_percentile(&values, percent));
     format!("p50 {p50}, p99 {p99}, maximum {maximum} {unit} ({} samples)", values.len())
 }
 

@@ -74,8 +74,9 @@ impl Experiment {
             (parameters.outage_count, parameters.attack_ms) = (0, self.duration_ms.unwrap_or(20_000));
             parameters.slow_jam_ticks = parameters.slow_jam_ticks.min(parameters.attack_ms / parameters.tick_ms);
         })?;
-        let neighbors = list_neighbors(&scenario.topology);
-        let hub = (0..neighbors.len()).max_by_key(|&node| neighbors[node].len()).expect("a topology has nodes");
+        let channel_counts = count_node_channels(&scenario.topology);
+        let hub = (0..channel_counts.len()).max_by_key(|&node| channel_counts[node]).expect("a topology has nodes");
+        let components = scenario.topology.label_components(|channel| !channel.nodes.contains(&(hub as NodeIndex)));
         let attack_ms = scenario.find_phase_range(PhaseName::Attack).expect("its duration is not 0");
         let kill_ms = attack_ms.start.midpoint(attack_ms.end);
         let target = FaultTarget::Node(hub as NodeIndex);
@@ -90,9 +91,8 @@ impl Experiment {
             .count();
         measurement.add_figure(
             "Killed hub",
-            format!("{} channels, rank {} by settled forwards", neighbors[hub].len(), busier_count + 1),
+            format!("{} channels, rank {} by settled forwards", channel_counts[hub], busier_count + 1),
         );
-        let components = label_components(&neighbors, hub);
         let return_ms = kill_ms + HUB_OUTAGE_MS;
         for (period, range_ms) in [
             ("before the kill", attack_ms.start..kill_ms - 500),
@@ -161,26 +161,10 @@ impl Experiment {
     }
 }
 
-fn list_neighbors(topology: &Topology) -> Vec<Vec<usize>> {
-    let mut neighbors = vec![Vec::new(); topology.node_count()];
-    for [first, second] in topology.channels.iter().map(|channel| channel.nodes.map(|node| node as usize)) {
-        neighbors[first].push(second);
-        neighbors[second].push(first);
+fn count_node_channels(topology: &Topology) -> Vec<usize> {
+    let mut channel_counts = vec![0; topology.node_count()];
+    for node in topology.channels.iter().flat_map(|channel| channel.nodes) {
+        channel_counts[node as usize] += 1;
     }
-    neighbors
-}
-
-/// Returns a label for each node's connected component once `removed_node` is gone. That node's label is `None`.
-fn label_components(neighbors: &[Vec<usize>], removed_node: usize) -> Vec<Option<usize>> {
-    let mut labels = vec![None; neighbors.len()];
-    for root in 0..neighbors.len() {
-        let mut stack = vec![root];
-        while let Some(node) = stack.pop() {
-            if node != removed_node && labels[node].is_none() {
-                labels[node] = Some(root);
-                stack.extend(&neighbors[node]);
-            }
-        }
-    }
-    labels
+    channel_counts
 }

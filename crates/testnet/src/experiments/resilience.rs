@@ -13,14 +13,6 @@ use sablewire_scenario::{
 use super::{Experiment, ExperimentResult, Measurement, compute_finish_ms, format_distribution, format_rows};
 use crate::{TestnetError, run::ForceClose};
 
-const ALL_ACTIONS: [FaultAction; 6] = [
-    FaultAction::Kill,
-    FaultAction::Pause,
-    FaultAction::Isolate,
-    FaultAction::PowerLoss,
-    FaultAction::StaleDisk,
-    FaultAction::EmptyDisk,
-];
 const HELD_AMOUNT: Msat = Msat(100_000);
 const CLOSE_TIME_MS: u64 = 5000;
 /// At most four force-closes fit in a block.
@@ -36,12 +28,14 @@ impl Experiment {
             parameters.attack_ms = self.duration_ms.unwrap_or(150_000);
             parameters.slow_jam_ticks = parameters.slow_jam_ticks.min(parameters.attack_ms / parameters.tick_ms);
             (parameters.outage_count, parameters.fault_count) = (0, self.get_count(1000));
-            (parameters.fault_actions, parameters.fault_duration_ms) = (ALL_ACTIONS.to_vec(), 1500);
+            (parameters.fault_actions, parameters.fault_duration_ms) = (FaultAction::ALL.to_vec(), 1500);
         })?;
         // Only a replicated ledger survives the loss of a disk, so the generator draws no such fault.
         if self.options.ledger_replicas.is_some_and(|count| count > 1) {
             let ledger_faults = scenario.faults.iter_mut().filter(|fault| fault.target == FaultTarget::Ledger);
-            ledger_faults.zip(ALL_ACTIONS.into_iter().rev().cycle()).for_each(|(fault, action)| fault.action = action);
+            ledger_faults
+                .zip(FaultAction::ALL.into_iter().rev().cycle())
+                .for_each(|(fault, action)| fault.action = action);
         }
         let faults = scenario.faults.clone();
         let exceeds_expiry_delta = |fault: &&Fault| {
@@ -54,7 +48,7 @@ impl Experiment {
         };
         let long_outage_count = faults.iter().filter(exceeds_expiry_delta).count();
         let mut measurement = Measurement::execute_run(self.create_run(scenario)).await?;
-        for action in ALL_ACTIONS {
+        for action in FaultAction::ALL {
             let recoveries = measurement.output.recoveries.iter().filter(|recovery| recovery.action == action);
             let times = format_distribution(recoveries.filter_map(|recovery| recovery.channels_active_ms), "ms");
             let fault_count = faults.iter().filter(|fault| fault.action == action).count();

@@ -1,12 +1,20 @@
 //! Durable creation of files and directories that only their owner can read.
 
 use std::{
-    fs::File,
+    fs::{DirBuilder, File},
     io::{self, Write},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
-pub use sablewire_store::create_private_directory;
+/// Durably creates `directory` and its missing ancestors with mode 0700. Does nothing if it exists.
+pub fn create_private_directory(directory: &Path) -> io::Result<()> {
+    let directory = &std::path::absolute(directory)?;
+    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
+    create_private_directory(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    File::open(parent)?.sync_all()
+}
 
 /// Creates `path` atomically, so that no reader sees part of `content`. Fails if it exists.
 pub fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {

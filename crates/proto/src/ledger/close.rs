@@ -1,0 +1,92 @@
+//! The end of a channel: the evidence of a dispute, the wait for its HTLCs, and the payout.
+
+use super::{
+    ChannelStatus, CloseReason, LedgerState,
+    payout::{compute_payouts, find_claimable_htlcs},
+};
+use crate::{
+    MAX_EXPIRY_TICKS, Msat, NodeId, Scid, Side, Tick,
+    graph::GraphUpdate,
+    proof::{ChannelEvidence, DirectionEvidence, Release},
+};
+
+/// How often a channel whose dispute window has ended is checked for newly registered HTLCs.
+const PAYOUT_RECHECK_TICKS: u64 = 16;
+
+impl LedgerState {
+    pub(super) fn record_evidence(
+        &mut self,
+        author: &NodeId,
+        scid: Scid,
+        reason: CloseReason,
+        evidence: &ChannelEvidence,
+    ) {
+        let dispute_end = self.tick.saturating_add(self.parameters.dispute_window_ticks);
+        let (channel, side) = self.get_checked_channel(author, scid);
+        if let ChannelStatus::Closing { has_submitted, .. } = &mut channel.status {
+            has_submitted[side.index()] = true;
+            self.transaction_counts.dispute_response += 1;
+        } else {
+            let has_submitted = Side::BOTH.map(|submitter| submitter == side);
+            channel.status = ChannelStatus::Closing { initiator: side, reason, dispute_end, has_submitted };
+            self.transaction_counts.force_close += 1;
+            self.payout_schedule.insert((dispute_end, scid));
+            self.publish_graph_update(GraphUpdate::RemoveChannel(scid));
+        }
+        let create_initial =
+            || Box::new([(); 2].map(|()| Side::BOTH.map(|payer| DirectionEvidence::initial(scid, payer))));
+        let stored = &mut self.disputes.entry(scid).or_insert_with(create_initial)[side.index()];
+        *stored = merge_evidence(stored, evidence);
+    }
+
+    /// Pays out a closing channel and returns its scid, or schedules another attempt while an HTLC is unresolved.
+    pub(super) fn settle_dispute(&mut self, scid: Scid) -> Option<Scid> {
+        let channel = &self.channels[&scid];
+        let ChannelStatus::Closing { initiator, reason, dispute_end, .. } = channel.status else { return None };
+        let submissions = &*self.disputes[&scid];
+        let unresolved_htlcs = submissions
+            .iter()
+            .flat_map(|submission| Side::BOTH.map(|payer| find_claimable_htlcs(submissions, submission, payer)))
+            .flatten()
+            .filter(|htlc| !self.is_registered_in_time(&htlc.lock));
+        // The bound stops a payer from locking the channel's funds with a self-signed HTLC that never expires.
+        let resolution_tick = unresolved_htlcs
+            .fold(Tick(0), |latest, htlc| latest.max(htlc.lock.expiry))
+            .min(dispute_end.saturating_add(MAX_EXPIRY_TICKS));
+        if resolution_tick > self.tick {
+            self.payout_schedule.insert((resolution_tick.min(self.tick.saturating_add(PAYOUT_RECHECK_TICKS)), scid));
+            return None;
+        }
+        let payouts = compute_payouts(channel.deposits, submissions, |lock| self.is_registered_in_time(lock));
+        self.close_channel(scid, initiator, reason, payouts);
+        Some(scid)
+    }
+
+    pub(super) fn close_channel(&mut self, scid: Scid, initiator: Side, reason: CloseReason, payouts: [Msat; 2]) {
+        let channel = self.channels.get_mut(&scid).expect("the caller found the channel");
+        channel.status = ChannelStatus::Closed { initiator, reason, tick: self.tick, payouts };
+        for (node_id, payout) in channel.nodes.into_iter().zip(payouts) {
+            let account = self.accounts.entry(node_id).or_default();
+            account.credit_limit -= channel.capacity();
+            account.deposit(payout);
+        }
+        // A disputed channel left the graph when its dispute began.
+        if self.disputes.remove(&scid).is_none() {
+            self.publish_graph_update(GraphUpdate::RemoveChannel(scid));
+        }
+    }
+}
+
+/// Keeps the newer proof and the newer release of each direction, so that a replayed submission changes nothing.
+pub(super) fn merge_evidence(stored: &ChannelEvidence, submitted: &ChannelEvidence) -> ChannelEvidence {
+    let compute_rank = |release: &Release| (release.sequence, release.htlc_ids.len());
+    Side::BOTH.map(|payer| {
+        let (stored, submitted) = (&stored[payer.index()], &submitted[payer.index()]);
+        let is_proof_newer = submitted.proof.header.body.sequence > stored.proof.header.body.sequence;
+        let is_release_newer = compute_rank(&submitted.release.body) > compute_rank(&stored.release.body);
+        DirectionEvidence {
+            proof: if is_proof_newer { submitted } else { stored }.proof.clone(),
+            release: if is_release_newer { submitted } else { stored }.release.clone(),
+        }
+    })
+}
