@@ -90,6 +90,9 @@ impl Switch {
             }
             // The payer missed the release, and another payment with the same hash was registered.
             Role::Refused => self.state.totals.success_fee_earned_msat += amount,
+            Role::Unmatched { .. } if self.has_unconfirmed_links() => {
+                self.unmatched_settles.push((incoming.htlc, preimage))
+            }
             Role::Unmatched { .. } => {}
         }
         self.state.update_incoming(key, |incoming| incoming.state = IncomingState::Owed(preimage));

@@ -21,6 +21,8 @@ pub struct SwitchConfig {
     pub settle_delay_ms: u64,
     /// The default ticks from sending a payment to the expiry of its last hop, not counting the invoice's hold.
     pub final_expiry_ticks: u64,
+    /// Raises `final_expiry_ticks` on a ledger with short ticks, so that a receiver has seconds in which to register.
+    pub min_final_expiry_ms: u64,
     /// How long after its expiry an owed HTLC may stay unsettled before the channel is force-closed.
     pub max_stall_ticks: u64,
     /// A peer that acknowledges no update for this long receives no new HTLCs until it answers.
@@ -42,6 +44,7 @@ impl Default for SwitchConfig {
         Self {
             settle_delay_ms: 100,
             final_expiry_ticks: 120,
+            min_final_expiry_ms: 6000,
             max_stall_ticks: 2016,
             peer_timeout_ms: 2000,
             registration_timeout_ms: 2200,

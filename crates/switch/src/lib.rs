@@ -30,6 +30,7 @@ mod peer;
 mod reestablish;
 mod registry;
 mod route;
+mod send_window;
 mod settings;
 mod state;
 mod timers;
@@ -45,9 +46,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use sablewire_admission::{Admission, Reputation};
 use sablewire_proto::{
-    NodeId, Scid, Timestamp,
+    NodeId, Preimage, Scid, Timestamp,
     crypto::Keyring,
     ledger::{CloseReason, LedgerRequest, Receipt},
+    proof::Htlc,
     wire::PeerMessage,
 };
 use sablewire_routing::{Graph, Router};
@@ -136,6 +138,8 @@ pub struct Switch {
     outbox: Outbox,
     payment_queue: PaymentQueue,
     unmatched_htlcs: BTreeSet<HtlcKey>,
+    /// Unmatched incoming HTLCs that were settled before every channel was confirmed.
+    unmatched_settles: Vec<(Htlc, Preimage)>,
 }
 
 impl Switch {
@@ -158,6 +162,7 @@ impl Switch {
             outbox: Outbox::default(),
             payment_queue: PaymentQueue::default(),
             unmatched_htlcs: BTreeSet::new(),
+            unmatched_settles: Vec::new(),
             identity,
             config,
             keyring,

@@ -18,6 +18,7 @@ use crate::{
     history::HistoryEntry,
     htlc::{Offer, Source},
     route::{PricedRoute, RouteError},
+    send_window::SendWindow,
     timers::Timer,
 };
 
@@ -63,12 +64,13 @@ pub(crate) struct PaymentQueue {
     ready: Vec<u64>,
     /// Payments that wait for a newer graph.
     waiting: Vec<u64>,
+    window: SendWindow,
 }
 
 /// What follows an attempt, or a try to start one.
 enum Step {
     AwaitAttempt,
-    Retry,
+    Attempt,
     RefreshGraph,
     Fail(&'static str),
 }
@@ -133,10 +135,13 @@ impl Switch {
             last_failure: None,
             attempt: None,
         };
+        let is_admitted =
+            !active.is_windowed() || self.payment_queue.window.admit_payment(self.now, index, active.is_endorsed());
         self.state.payments.insert(Payment { view: view.clone(), invoice_expiry, active: Some(Box::new(active)) });
         self.payment_queue.indices_by_key.insert(idempotency_key, index);
         self.payment_queue.pending_count += 1;
-        self.payment_queue.ready.push(index);
+        let step = if is_admitted { Step::Attempt } else { Step::Fail(FailureCode::NodeOverloaded.as_str()) };
+        self.advance_payment(index, |_, _| step);
         Ok(view)
     }
 
@@ -202,7 +207,7 @@ impl Switch {
         };
         match decide(self, &mut active) {
             Step::AwaitAttempt => {}
-            Step::Retry => self.payment_queue.ready.push(index),
+            Step::Attempt => self.payment_queue.ready.push(index),
             Step::RefreshGraph => {
                 active.has_refreshed_graph = true;
                 if self.payment_queue.waiting.is_empty() {
@@ -249,7 +254,7 @@ impl Switch {
             Err(hop_index) => return active.exclude_channel(hops[hop_index].scid, "no_route"),
         };
         let routing = AddRouting {
-            is_endorsed: active.options.endorsed.unwrap_or(active.invoice.hold_ms <= MAX_ENDORSED_HOLD_MS),
+            is_endorsed: active.is_endorsed(),
             headroom: active.options.headroom.unwrap_or(Headroom::UNLIMITED).0,
             onion,
         };
@@ -322,7 +327,12 @@ impl Switch {
 
     pub(crate) fn settle_payment(&mut self, index: u64, preimage: Preimage) {
         let Some(payment) = self.state.payments.get_mut(index) else { return };
-        let Some(attempt) = payment.active.take().and_then(|active| active.attempt) else { return };
+        let Some(active) = payment.active.take() else { return };
+        let Some(attempt) = &active.attempt else { return };
+        if active.is_windowed() && payment.view.attempt_count == 1 {
+            let latency_ms = self.now.ms_since(payment.view.created_at_ms);
+            self.payment_queue.window.record_latency(self.now, latency_ms, attempt.hops.len() as u64);
+        }
         (payment.view.preimage, payment.view.success_fee_msat) = (Some(preimage), attempt.success_fee);
         self.state.totals.sent_msat += payment.view.amount_msat;
         self.state.totals.success_fee_paid_msat += attempt.success_fee;
@@ -345,6 +355,7 @@ impl Switch {
         (view.status, view.resolved_at_ms) = (status, Some(now));
         let output = Output::PaymentResolved(Box::new(view.clone()));
         self.payment_queue.pending_count -= 1;
+        self.payment_queue.window.finish_payment(index);
         self.outbox.push_durable(output);
     }
 
@@ -361,11 +372,20 @@ impl Switch {
 }
 
 impl ActivePayment {
+    fn is_endorsed(&self) -> bool {
+        self.options.endorsed.unwrap_or(self.invoice.hold_ms <= MAX_ENDORSED_HOLD_MS)
+    }
+
+    /// A given route is always attempted, and the latency of a held payment says nothing about load.
+    fn is_windowed(&self) -> bool {
+        self.options.route.is_none() && self.invoice.hold_ms == 0
+    }
+
     fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {
         self.last_failure = Some(reason.into());
         self.excluded_channels.push(scid);
         let is_exhausted = self.options.route.is_some() || self.excluded_channels.len() > MAX_ATTEMPT_COUNT as usize;
-        if is_exhausted { Step::Fail(reason) } else { Step::Retry }
+        if is_exhausted { Step::Fail(reason) } else { Step::Attempt }
     }
 }
 

@@ -80,7 +80,9 @@ impl Switch {
         let total_delta: u64 = hops[1..].iter().map(get_delta).sum();
         let max_final_ticks = (MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS).saturating_sub(total_delta);
         let hold_ticks = invoice.hold_ms.div_ceil(self.ledger.clock.tick_ms);
-        let final_ticks = self.config.final_expiry_ticks.saturating_add(hold_ticks).min(max_final_ticks);
+        let min_final_ticks = self.config.min_final_expiry_ms.div_ceil(self.ledger.clock.tick_ms);
+        let final_ticks =
+            self.config.final_expiry_ticks.max(min_final_ticks).saturating_add(hold_ticks).min(max_final_ticks);
         if is_checked
             && final_ticks < self.config.final_expiry_ticks
             && let Some(slowest_hop) = hops[1..].iter().max_by_key(|hop| get_delta(hop))

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, Tick,
+    HtlcId, MAX_EXPIRY_TICKS, Scid, Tick,
     onion::FailureCode,
     proof::{HashLock, Htlc},
 };
@@ -28,6 +28,16 @@ fn may_hide_htlcs(link: &Link) -> bool {
 fn compute_safe_tick(htlc: &Htlc, offer: Option<&Offer>) -> Tick {
     let last_tick = Tick(htlc.lock.expiry.0.saturating_sub(1));
     offer.map_or(last_tick, |offer| offer.lock.expiry.min(last_tick))
+}
+
+/// Returns the candidates that can continue `htlc`, latest expiry first.
+fn list_partners(
+    candidates: &BTreeMap<(HashLock, HtlcKey), Htlc>,
+    htlc: &Htlc,
+) -> impl Iterator<Item = (HashLock, HtlcKey)> {
+    let first_key = HtlcKey { scid: Scid(0), id: HtlcId(0) };
+    let earlier = candidates.range((HashLock { expiry: Tick(0), ..htlc.lock }, first_key)..(htlc.lock, first_key));
+    earlier.rev().filter(|(_, outgoing)| outgoing.amount <= htlc.amount).map(|(candidate, _)| *candidate)
 }
 
 impl Switch {
@@ -84,6 +94,18 @@ impl Switch {
         for key in self.unmatched_htlcs.clone() {
             self.match_htlc(key, &mut candidates);
         }
+        if !self.has_unconfirmed_links() {
+            for (htlc, preimage) in std::mem::take(&mut self.unmatched_settles) {
+                // A released HTLC may belong to an earlier attempt.
+                let partner = list_partners(&candidates, &htlc)
+                    .find(|(_, key)| !self.state.link(key.scid).channel.outgoing.release.body.contains(key.id));
+                if let Some(candidate @ (_, key)) = partner {
+                    candidates.remove(&candidate);
+                    self.free_slot(key, true);
+                    self.settle_outgoing(key, preimage);
+                }
+            }
+        }
         for (_, key) in candidates.into_keys() {
             self.schedule_removal(key);
         }
@@ -105,15 +127,10 @@ impl Switch {
         };
         // On a route that passes this node twice, the partner is the one with the next lower expiry. Without the onion,
         // that one is known only once no channel hides its HTLCs.
-        let same_hash = candidates.range(..(htlc.lock, key)).rev();
-        let partner = same_hash
-            .take_while(|((lock, _), _)| lock.payment_hash == htlc.lock.payment_hash)
-            .filter(|((lock, _), outgoing)| lock.expiry < htlc.lock.expiry && outgoing.amount <= htlc.amount)
-            .map(|(candidate, _)| *candidate)
-            .find(|(lock, outgoing_key)| match offer {
-                Some(offer) => (offer.scid, offer.lock) == (outgoing_key.scid, *lock),
-                None => !self.has_unconfirmed_links(),
-            });
+        let partner = list_partners(candidates, htlc).find(|(lock, outgoing_key)| match offer {
+            Some(offer) => (offer.scid, offer.lock) == (outgoing_key.scid, *lock),
+            None => !self.has_unconfirmed_links(),
+        });
         if let Some(candidate @ (_, outgoing_key)) = partner {
             candidates.remove(&candidate);
             self.unmatched_htlcs.remove(&key);

@@ -1,12 +1,13 @@
 //! `sablewire benchmark`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use sablewire_report::format_table;
-use sablewire_testnet::benchmark::{HubOptions, UnitCost, measure_hub, measure_unit_costs};
+use sablewire_scenario::Scenario;
+use sablewire_testnet::benchmark::{HubOptions, UnitCost, measure_hub, measure_pathfinding, measure_unit_costs};
 
 use super::run::run_launcher;
-use crate::failure::CommandResult;
+use crate::failure::{CommandResult, Failure};
 
 /// Measure the unit costs of forwarding, or the throughput of one hub
 #[derive(clap::Args)]
@@ -28,12 +29,22 @@ enum Benchmark {
     },
     /// Saturate one durable node process, and print its forwards per second and its CPU time per forward
     Hub(Box<HubOptions>),
+    /// Print the time of a route search for a scenario's payments
+    Pathfinding { scenario_directory: PathBuf },
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
     match arguments.benchmark {
         Benchmark::Roofline { directory, json } => print_roofline(&measure_unit_costs(&directory)?, json),
         Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
+        Benchmark::Pathfinding { scenario_directory } => {
+            let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
+            let (durations, route_count) = measure_pathfinding(&scenario);
+            println!("searches: {}, with a route: {route_count}", durations.len());
+            if let Some(p99) = durations.get(durations.len() * 99 / 100) {
+                println!("mean: {:.1?}, p99: {p99:.1?}", durations.iter().sum::<Duration>() / durations.len() as u32);
+            }
+        }
     }
     Ok(())
 }

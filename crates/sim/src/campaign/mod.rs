@@ -203,6 +203,7 @@ fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
     );
     config.switch.max_stall_ticks = DISPUTE_WINDOW_TICKS;
     config.switch.final_expiry_ticks = choose_value(rng, &[15, 40, 120]);
+    config.switch.min_final_expiry_ms = 0;
     config.switch.settle_delay_ms = choose_value(rng, &[0, 100, 400]);
     config
 }

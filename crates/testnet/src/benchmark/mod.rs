@@ -1,8 +1,10 @@
 //! The unit costs of forwarding, and the throughput of one hub. benchmarks/README.md is the manual.
 
 mod hub;
+mod pathfinding;
 mod peer;
 mod roofline;
 
 pub use hub::{HubOptions, HubResult, measure_hub};
+pub use pathfinding::measure_pathfinding;
 pub use roofline::{UnitCost, measure_unit_costs};
