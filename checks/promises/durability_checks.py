@@ -1,6 +1,7 @@
 """Check that no response is contradicted later. Each check yields one message per violation."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from itertools import combinations
 
@@ -73,11 +74,22 @@ def check_disk_recovery(record: Record) -> Iterator[str]:
         for node, info in checkpoint.node_info.items():
             if info["has_lost_data"] != (node in checkpoint.nodes_with_data_loss):
                 yield f"{checkpoint.name}: has_lost_data of {node} is {info['has_lost_data']}"
-    # dave only receives, so a decrease of its balance is stale state.
-    highest_msat = 0
+            if info["unconfirmed_channel_count"]:
+                yield f"{checkpoint.name}: unconfirmed_channel_count of {node} is {info['unconfirmed_channel_count']}"
+        for intent in filter(checkpoint.is_settled, checkpoint.intents):
+            if checkpoint.invoices.get(intent["payment_hash"], {}).get("status") == "open":
+                yield f"{checkpoint.name}: the paid invoice of {intent['key']} is open"
+    # The balance of an end that never pays cannot decrease, so each confirmed value must lie between the previous one
+    # and that of the next checkpoint, which `check_balances` requires to be exact.
+    paying_ends = {(hop.payer, hop.payee) for hops in record.hops.values() for hop in hops}
+    highest_msat: Counter[tuple[str, str]] = Counter()
     for sample in record.channel_samples:
-        for channel in sample["response"] if sample["node"] == "dave" else []:
-            balance_msat = channel["local_balance_msat"]
-            if channel["is_active"] and balance_msat < highest_msat:
-                yield f"dave at {sample['time']:.3f} s: active with stale balance {balance_msat} after {highest_msat}"
-            highest_msat = max(highest_msat, balance_msat)
+        for channel in sample["response"]:
+            end = (sample["node"], record.aliases[channel["peer"]])
+            description, balance_msat = f"{end} at {sample['time']:.3f} s", channel["local_balance_msat"]
+            if channel["is_active"] and not channel["is_confirmed"]:
+                yield f"{description}: active but unconfirmed"
+            if channel["is_confirmed"] and end not in paying_ends:
+                if balance_msat < highest_msat[end]:
+                    yield f"{description}: confirmed with stale balance {balance_msat} after {highest_msat[end]}"
+                highest_msat[end] = max(highest_msat[end], balance_msat)

@@ -81,6 +81,9 @@ def generate_history_mutations(record: Record) -> Iterator[Mutation]:
     checkpoint = record.checkpoints["disk_faults"]
     yield Mutation("disk_recovery", "has_lost_data", [checkpoint.node_info["hub2"]], "has_lost_data", False)
     yield Mutation("disk_recovery", "stale balance", [checkpoint.channels["dave", "hub3"]], "local_balance_msat", 1)
+    yield Mutation("disk_recovery", "but unconfirmed", [checkpoint.channels["dave", "hub3"]], "is_confirmed", False)
+    yield build_increment("disk_recovery", "count of dave", checkpoint.node_info["dave"], "unconfirmed_channel_count")
+    yield Mutation("disk_recovery", "paid invoice", [invoice], "status", "open")
 
 
 def generate_admission_mutations(record: Record) -> Iterator[Mutation]:

@@ -19,7 +19,7 @@ def check_resolution(record: Record) -> Iterator[str]:
             if checkpoint.get_payment(intent)["status"] == "pending":
                 yield f"{checkpoint.name}: {intent['key']} is still pending"
             status = checkpoint.invoices.get(intent["payment_hash"], {}).get("status")
-            if status == "accepted" and intent["route"][-1] not in checkpoint.nodes_with_data_loss:
+            if status == "accepted":
                 yield f"{checkpoint.name}: the invoice of {intent['key']} is still accepted"
 
 

@@ -1,6 +1,13 @@
 //! A node's connection to whichever replica is the leader.
 
-use std::{io, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    pin::Pin,
+    sync::{Arc, OnceLock},
+    task::Poll,
+    time::Duration,
+};
 
 use sablewire_proto::{
     NodeId,
@@ -14,7 +21,9 @@ use crate::protocol::{MAX_RESPONSE_BYTES, SessionRequest};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
-/// Bounds the time that a paused replica delays the attempt on the next one.
+/// The delay between the first attempts on consecutive replicas.
+const REPLICA_STAGGER: Duration = Duration::from_millis(50);
+/// Bounds the time until the next attempt on an unresponsive replica.
 const REPLICA_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The response timeout doubles after each expiry, so that a graph snapshot also arrives over a slow link.
 const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -152,37 +161,50 @@ pub(crate) async fn open_session(
     Ok(connection)
 }
 
-/// Tries the addresses in turn from `first_index`, with a backoff between rounds. Only a leader accepts a session.
+/// Tries the addresses concurrently, starting at `first_index`, so that an unresponsive replica does not delay the others.
 async fn find_leader(transport: Transport, addresses: Arc<[String]>, first_index: usize) -> Session {
     // The node id supplies the jitter that spreads the reconnections of many nodes.
     let jitter_factor = 0.5 + f64::from(transport.keyring.node_id().0[0]) / 512.0;
-    let mut retry_interval = MIN_RETRY_INTERVAL;
-    loop {
-        let mut errors = Vec::new();
-        for address_index in (0..addresses.len()).map(|offset| (first_index + offset) % addresses.len()) {
-            let attempt = async {
-                let mut connection = open_session(&transport, &addresses[address_index], SessionRequest::Node).await?;
-                timeout(transport.handshake_timeout, connection.reader.receive())
-                    .await
-                    .map_err(|_| create_timeout_error())??;
-                Ok::<_, TransportError>(connection)
-            };
-            match attempt.await {
-                Ok(connection) => {
-                    return Session {
-                        connection,
-                        address_index,
-                        outstanding_count: 0,
-                        response_deadline: Instant::now(),
-                    };
+    let first_errors = vec![OnceLock::<String>::new(); addresses.len()];
+    let (transport, addresses, first_errors) = (&transport, &addresses, &first_errors);
+    let mut attempts = Vec::new();
+    for offset in 0..addresses.len() {
+        let address_index = (first_index + offset) % addresses.len();
+        attempts.push(Box::pin(async move {
+            sleep(REPLICA_STAGGER * offset as u32).await;
+            let (address, mut retry_interval) = (&addresses[address_index], MIN_RETRY_INTERVAL);
+            loop {
+                let error = match open_node_session(transport, address).await {
+                    Ok(connection) => {
+                        return Session {
+                            connection,
+                            address_index,
+                            outstanding_count: 0,
+                            response_deadline: Instant::now(),
+                        };
+                    }
+                    Err(error) => format!("{address}: {error}"),
+                };
+                if first_errors[address_index].set(error).is_ok()
+                    && let Some(errors) =
+                        first_errors.iter().map(|error| error.get().cloned()).collect::<Option<Vec<_>>>()
+                {
+                    tracing::warn!(errors = errors.join("; "), "cannot reach the ledger; retrying");
                 }
-                Err(error) => errors.push(format!("{}: {error}", addresses[address_index])),
+                sleep(retry_interval.mul_f64(jitter_factor)).await;
+                retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
             }
-        }
-        if retry_interval == MIN_RETRY_INTERVAL {
-            tracing::warn!(errors = errors.join("; "), "cannot reach the ledger; retrying");
-        }
-        sleep(retry_interval.mul_f64(jitter_factor)).await;
-        retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
+        }));
     }
+    poll_fn(|context| {
+        attempts.iter_mut().map(|attempt| attempt.as_mut().poll(context)).find(Poll::is_ready).unwrap_or(Poll::Pending)
+    })
+    .await
+}
+
+/// Only a leader accepts the session.
+async fn open_node_session(transport: &Transport, address: &str) -> Result<Connection, TransportError> {
+    let mut connection = open_session(transport, address, SessionRequest::Node).await?;
+    timeout(transport.handshake_timeout, connection.reader.receive()).await.map_err(|_| create_timeout_error())??;
+    Ok(connection)
 }

@@ -6,6 +6,11 @@ const CHART_SECONDS = 60;
 const MAX_ROW_COUNT = 25;
 const REFUSAL_COUNT = 5;
 const MAX_ENDED_ALERT_COUNT = 2;
+const ALERT_TITLES = {
+  congestion: "Possible jam",
+  failure_flood: "Flood of failing payments",
+  slots_held: "Possible slow jam",
+};
 
 /** The node's totals over the last `CHART_SECONDS`, as `{ seconds, totals }`. */
 let samples = [];
@@ -88,7 +93,7 @@ function renderSummary(info, admission) {
 }
 
 function createAlert(alert) {
-  const title = alert.kind === "congestion" ? "Possible jam" : "Flood of failing payments";
+  const title = ALERT_TITLES[alert.kind];
   const period = alert.is_active
     ? `since ${formatTime(alert.started_at_ms)}`
     : `ended ${formatTime(alert.updated_at_ms)}`;
@@ -162,10 +167,11 @@ function renderChannels(channels, admission) {
       const limitMsat = Math.min(channel.policy.max_in_flight_msat, channel.local_balance_msat + usedMsat);
       return { ...channel, buckets, usedMsat, limitMsat };
     });
-  const createState = (row) =>
-    row.is_active
-      ? createBadge("good", "active")
-      : createBadge("warning", row.state === "open" ? "offline" : row.state);
+  const createState = (row) => {
+    if (!row.is_confirmed) return createBadge("warning", row.state === "open" ? "unconfirmed" : "closing, unconfirmed");
+    if (row.is_active) return createBadge("good", "active");
+    return createBadge("warning", row.state === "open" ? "offline" : row.state);
+  };
   renderTable("channels", rows, [
     ["Channel", (row) => row.scid],
     ["Peer", (row) => createPeerName(row.peer_alias, row.peer)],

@@ -1,10 +1,11 @@
-//! Detects jamming from the outcomes of forwards. It needs no timer, and no memory while nothing fails.
+//! Detects jamming from the outcomes of forwards and from slot usage. It needs no timer, and no memory without a jam.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use sablewire_client::types::{AlertKind, Bucket, ForwardEvent, ForwardStatus};
 use sablewire_proto::{Scid, Timestamp, onion::FailureCode};
+use sablewire_switch::Switch;
 
 use crate::history::get_known_outgoing_scid;
 
@@ -12,6 +13,10 @@ const WINDOW_MS: u64 = 10_000;
 const MIN_CONGESTED_COUNT: u64 = 20;
 const MIN_FAILED_COUNT: u64 = 100;
 const MAX_INCIDENT_COUNT: usize = 64;
+const SLOT_CHECK_INTERVAL_MS: u64 = 2000;
+const MIN_HOLD_MS: u64 = 10_000;
+/// Of the general bucket's slots, because the admission policy keeps a jam from taking much more.
+const MIN_HELD_PERCENT: u32 = 75;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FailureCounts {
@@ -51,6 +56,7 @@ struct Window {
 pub struct AttackDetector {
     windows: HashMap<Scid, Window>,
     incidents: VecDeque<Incident>,
+    slots_checked_at: Timestamp,
 }
 
 impl FailureCounts {
@@ -97,21 +103,44 @@ impl AttackDetector {
             return None;
         };
 
-        let index = self.incidents.iter().position(|incident| incident.scid == scid && incident.is_active(now));
-        if index.is_none() {
-            if self.incidents.len() == MAX_INCIDENT_COUNT {
-                let ended_index = self.incidents.iter().rposition(|incident| !incident.is_active(now))?;
-                self.incidents.remove(ended_index);
+        let (started_at, counts_by_incoming_scid) = (window.started_at, std::mem::take(&mut window.unreported_counts));
+        self.merge_incident(Incident { scid, kind, started_at, updated_at: now, counts_by_incoming_scid })
+    }
+
+    /// Returns the incidents that held slots start. On an otherwise idle node, the ledger heartbeat causes the calls.
+    pub fn check_slots(&mut self, switch: &Switch, now: Timestamp) -> Vec<Incident> {
+        if now.ms_since(self.slots_checked_at) < SLOT_CHECK_INTERVAL_MS {
+            return Vec::new();
+        }
+        self.slots_checked_at = now;
+        let min_slot_percent = u32::from(switch.admission().config().general_slot_percent) * MIN_HELD_PERCENT / 100;
+        let record_channel = |(scid, incoming_scids): (Scid, Vec<Scid>)| {
+            let counts_by_incoming_scid =
+                incoming_scids.into_iter().map(|scid| (scid, FailureCounts::default())).collect();
+            let kind = AlertKind::SlotsHeld;
+            self.merge_incident(Incident { scid, kind, started_at: now, updated_at: now, counts_by_incoming_scid })
+        };
+        switch.list_held_channels(min_slot_percent, MIN_HOLD_MS).into_iter().filter_map(record_channel).collect()
+    }
+
+    /// Adds `update` to the active incident of its channel. Returns it if it starts a new incident.
+    fn merge_incident(&mut self, update: Incident) -> Option<Incident> {
+        let (scid, now) = (update.scid, update.updated_at);
+        if let Some(incident) =
+            self.incidents.iter_mut().find(|incident| incident.scid == scid && incident.is_active(now))
+        {
+            incident.updated_at = now;
+            for (incoming_scid, counts) in update.counts_by_incoming_scid {
+                incident.counts_by_incoming_scid.entry(incoming_scid).or_default().add_counts(counts);
             }
-            let (started_at, counts_by_incoming_scid) = (window.started_at, HashMap::default());
-            self.incidents.push_front(Incident { scid, kind, started_at, updated_at: now, counts_by_incoming_scid });
+            return None;
         }
-        let incident = &mut self.incidents[index.unwrap_or(0)];
-        incident.updated_at = now;
-        for (incoming_scid, counts) in window.unreported_counts.drain() {
-            incident.counts_by_incoming_scid.entry(incoming_scid).or_default().add_counts(counts);
+        if self.incidents.len() == MAX_INCIDENT_COUNT {
+            let ended_index = self.incidents.iter().rposition(|incident| !incident.is_active(now))?;
+            self.incidents.remove(ended_index);
         }
-        index.is_none().then(|| incident.clone())
+        self.incidents.push_front(update.clone());
+        Some(update)
     }
 }
 

@@ -179,6 +179,8 @@ impl NodeConfig {
             ensure!(thread_count <= 256, "worker_threads {thread_count} exceeds 256");
         }
         ensure!(self.switch.heartbeat_interval_ms > 0, "switch.heartbeat_interval_ms 0 is below the minimum of 1");
+        ensure!(self.history.max_size_mib > 0, "history.max_size_mib 0 is below the minimum of 1");
+        ensure!(self.history.max_age_days > 0, "history.max_age_days 0 is below the minimum of 1");
         sablewire_switch::validate_policy(&self.switch.default_policy).context("switch.default_policy")
     }
 

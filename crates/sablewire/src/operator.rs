@@ -10,19 +10,19 @@ use std::{
 use anyhow::Context;
 use sablewire_client::{
     Client, ClientError,
-    types::{ErrorCode, ForwardQuery, ForwardStatus, PageQuery, TimeRange},
+    types::{ChannelState, ChannelView, ErrorCode, ForwardQuery, ForwardStatus, PageQuery, TimeRange},
 };
 use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_path};
 use sablewire_proto::{Scid, Timestamp, crypto::Seed};
 
 use crate::{
     failure::{CommandResult, Failure},
-    output::Column,
+    output::{Column, OutputFormat, print_json},
 };
 
-pub const CHANNEL_COLUMNS: &[Column] = &[
+const CHANNEL_COLUMNS: &[Column] = &[
     ("SCID", "/scid"),
-    ("PEER", "/peer_alias"),
+    ("PEER", "/peer_alias|/peer"),
     ("STATE", "/state"),
     ("ACTIVE", "/is_active"),
     ("CAPACITY_MSAT", "/capacity_msat"),
@@ -32,6 +32,27 @@ pub const CHANNEL_COLUMNS: &[Column] = &[
     ("HTLCS_IN", "/incoming_htlc_count"),
     ("HTLCS_OUT", "/outgoing_htlc_count"),
 ];
+
+impl OutputFormat {
+    pub fn print_channels(&self, channels: &[ChannelView]) -> CommandResult {
+        if self.json {
+            return print_json(&channels);
+        }
+        let build_row = |channel: &ChannelView| {
+            let mut row = serde_json::json!(channel);
+            if !channel.is_confirmed {
+                row["state"] =
+                    if channel.state == ChannelState::Open { "unconfirmed" } else { "closing,unconfirmed" }.into();
+            }
+            row
+        };
+        self.print_table(&channels.iter().map(build_row).collect::<Vec<_>>(), CHANNEL_COLUMNS)
+    }
+
+    pub fn print_channel(&self, channel: ChannelView) -> CommandResult {
+        if self.json { print_json(&channel) } else { self.print_channels(&[channel]) }
+    }
+}
 
 #[derive(clap::Args)]
 pub struct ConfigFile {

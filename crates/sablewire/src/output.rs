@@ -8,7 +8,8 @@ use serde_json::Value;
 
 use crate::failure::CommandResult;
 
-/// A heading, and the JSON pointer of its value within a row.
+/// A heading, and the JSON pointer of its value within a row. Of several pointers separated by `|`, the first
+/// whose value is present and not an empty string applies.
 pub type Column = (&'static str, &'static str);
 
 #[derive(clap::Args)]
@@ -36,7 +37,7 @@ impl OutputFormat {
         let mut rows = vec![columns.iter().map(|(heading, _)| (*heading).to_owned()).collect()];
         for item in items {
             let item = serde_json::to_value(item)?;
-            let cells = columns.iter().map(|(_, pointer)| format_cell(item.pointer(pointer).unwrap_or(&Value::Null)));
+            let cells = columns.iter().map(|(_, pointer)| format_cell(select_value(&item, pointer)));
             rows.push(cells.collect());
         }
         Ok(write_stdout(align_columns(&rows).as_bytes())?)
@@ -70,6 +71,11 @@ pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
     }
 }
 
+fn select_value<'a>(row: &'a Value, pointers: &str) -> &'a Value {
+    let mut values = pointers.split('|').filter_map(|pointer| row.pointer(pointer));
+    values.find(|value| value.as_str() != Some("")).unwrap_or(&Value::Null)
+}
+
 fn collect_fields(path: &str, value: &Value, rows: &mut Vec<Vec<String>>) {
     match value {
         Value::Null => {}
@@ -99,4 +105,16 @@ fn align_columns(rows: &[Vec<String>]) -> String {
         format!("{}\n", cells.join("  ").trim_end())
     };
     rows.iter().map(format_row).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn select_value_skips_an_empty_alias() {
+        for (alias, expected) in [("bob", "bob"), ("", "11")] {
+            assert_eq!(select_value(&serde_json::json!({"alias": alias, "peer": "11"}), "/alias|/peer"), expected);
+        }
+    }
 }

@@ -70,6 +70,8 @@ pub enum InvoiceStatus {
     Accepted,
     Settled,
     Cancelled,
+    /// A data loss hides whether the invoice was paid. It accepts no payment.
+    OutcomeUnknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -134,6 +136,7 @@ pub struct PaymentView {
     pub upfront_fee_msat: Msat,
     pub preimage: Option<Preimage>,
     /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired` or `unreadable_failure`.
+    /// [`OUTCOME_UNKNOWN`] on a pending payment.
     pub failure_reason: Option<String>,
     pub created_at_ms: Timestamp,
     pub resolved_at_ms: Option<Timestamp>,
@@ -155,6 +158,8 @@ pub struct ChannelView {
     pub state: ChannelState,
     /// The channel can carry a new HTLC now.
     pub is_active: bool,
+    /// The peer has confirmed the state since the node started, or the channel is closed. Otherwise the balances may be stale.
+    pub is_confirmed: bool,
     pub capacity_msat: Msat,
     /// The ledger's payout once the channel is closed.
     pub local_balance_msat: Msat,
@@ -236,6 +241,8 @@ pub struct NodeInfo {
     /// Channels that are not closed.
     pub channel_count: usize,
     pub active_channel_count: usize,
+    /// Channels whose `is_confirmed` is false.
+    pub unconfirmed_channel_count: usize,
     /// HTLCs in the newest proofs of both directions.
     pub pending_htlc_count: usize,
     pub pending_payment_count: usize,
@@ -288,10 +295,15 @@ pub enum ForwardError {
     InFlightCapReached { required_msat: Msat, limit_msat: Msat },
     #[error("the incoming peer has {unsettled_count} fulfilled HTLCs unsettled, and its limit is {limit}")]
     SettlesOverdue { unsettled_count: u32, limit: u32 },
+    /// Only read from stored events. New events use `PeerLimitExceeded`, which includes the limit.
     #[error("{htlc_count} HTLCs of {amount_msat} msat in all would exceed the operator's limit for peer {peer}")]
+    #[serde(rename = "unspecified_peer_limit_reached")]
     PeerLimitReached { peer: NodeId, htlc_count: u32, amount_msat: Msat },
     #[error("{}", .0.describe_reason())]
     Admission(Refusal),
+    #[error("a pending total of {required} would exceed {limit_name} {limit} of peer {peer}")]
+    #[serde(rename = "peer_limit_reached")]
+    PeerLimitExceeded { peer: NodeId, limit_name: String, limit: u64, required: u64 },
 }
 
 impl ForwardError {
@@ -311,6 +323,7 @@ impl ForwardError {
             | Self::InFlightCapReached { .. }
             | Self::SettlesOverdue { .. }
             | Self::PeerLimitReached { .. }
+            | Self::PeerLimitExceeded { .. }
             | Self::Admission(_) => FailureCode::ChannelCongested,
         }
     }

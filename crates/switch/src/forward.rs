@@ -138,7 +138,7 @@ impl Switch {
         }
         let Some(limits) = self.state.peer_limits.get(&link.peer()) else { return Ok(()) };
         let usage = self.sum_peer_usage(&link.peer(), |counters| counters.incoming);
-        check_peer_limit(link.peer(), usage, limits.max_incoming_htlc_count, limits.max_incoming_msat)
+        check_peer_limit(link.peer(), "incoming", usage, limits.max_incoming_htlc_count, limits.max_incoming_msat)
     }
 
     /// Checks that the incoming HTLC pays for the outgoing one under `policy`.
@@ -177,12 +177,19 @@ impl Switch {
 
 pub(crate) fn check_peer_limit(
     peer: NodeId,
+    direction: &str,
     usage: Usage,
     max_count: Option<u32>,
     max_amount: Option<Msat>,
 ) -> Result<(), ForwardError> {
-    if max_count.is_some_and(|limit| usage.htlc_count > limit) || max_amount.is_some_and(|limit| usage.amount > limit) {
-        return Err(ForwardError::PeerLimitReached { peer, htlc_count: usage.htlc_count, amount_msat: usage.amount });
+    for (unit, limit, required) in [
+        ("htlc_count", max_count.map(u64::from), u64::from(usage.htlc_count)),
+        ("msat", max_amount.map(|amount| amount.0), usage.amount.0),
+    ] {
+        if let Some(limit) = limit.filter(|limit| required > *limit) {
+            let limit_name = format!("max_{direction}_{unit}");
+            return Err(ForwardError::PeerLimitExceeded { peer, limit_name, limit, required });
+        }
     }
     Ok(())
 }

@@ -69,7 +69,7 @@ impl Switch {
         self.state.invoices.evict(limit, |entry| match entry.view.status {
             InvoiceStatus::Open => entry.view.invoice.expires_at_ms <= now,
             InvoiceStatus::Accepted => false,
-            InvoiceStatus::Settled | InvoiceStatus::Cancelled => true,
+            InvoiceStatus::Settled | InvoiceStatus::Cancelled | InvoiceStatus::OutcomeUnknown => true,
         });
         if self.state.invoices.len() / 2 > limit {
             return Err(CommandError::Unavailable(format!("open invoices exceed twice the history_limit of {limit}")));
@@ -124,6 +124,11 @@ impl Switch {
         let is_revealed = htlc_key.and_then(|key| self.state.get_incoming(key)?.preimage()).is_some();
         if is_revealed || entry.view.status == InvoiceStatus::Settled {
             return Err(CommandError::Conflict(format!("invoice {payment_hash} is already fulfilled")));
+        }
+        if entry.view.status == InvoiceStatus::OutcomeUnknown {
+            return Err(CommandError::Conflict(format!(
+                "invoice {payment_hash} may have been paid before a data loss"
+            )));
         }
         self.reject_invoice(index, htlc_key);
         Ok(self.find_invoice_entry(payment_hash)?.view.clone())
@@ -218,7 +223,17 @@ impl Switch {
         }
     }
 
+    /// Disables the open invoices that came from a stale disk, because they may have been paid in the lost period.
+    pub(crate) fn mark_stored_invoices_unknown(&mut self) {
+        let stored = self.list_invoices(0).take_while(|view| view.index < self.first_new_invoice_index);
+        let open = stored.filter(|view| view.status == InvoiceStatus::Open);
+        for index in open.map(|view| view.index).collect::<Vec<_>>() {
+            self.resolve_invoice(index, InvoiceStatus::OutcomeUnknown);
+        }
+    }
+
     pub(crate) fn resume_invoices(&mut self) {
+        self.first_new_invoice_index = self.state.invoices.next_index();
         self.state.invoices.rebuild_index();
         for view in self.state.invoices.iter_from(0).map(|entry| &entry.view) {
             if let (InvoiceStatus::Accepted, Some(accepted_at)) = (view.status, view.accepted_at_ms) {

@@ -303,7 +303,8 @@ impl Switch {
 
     fn retry_submission(&mut self, mut submission: Submission, reason: String) {
         if submission.rejection_count == 0 && self.is_needed(&submission.operation) {
-            self.outbox.push_immediate(Output::Alert(Alert::TransactionRejected { reason }));
+            let transaction = describe_operation(&submission.operation);
+            self.outbox.push_immediate(Output::Alert(Alert::TransactionRejected { transaction, reason }));
         }
         let delay_ms = RESUBMIT_DELAY_MS << submission.rejection_count.min(MAX_RESUBMIT_DOUBLING_COUNT);
         submission.rejection_count += 1;
@@ -314,5 +315,16 @@ impl Switch {
         let nonce = self.rng.random();
         self.ledger.submissions.insert(nonce, submission);
         self.timers.by_time.insert((self.now.add_ms(delay_ms), Timer::Resubmit { nonce }));
+    }
+}
+
+fn describe_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::AnnounceNode(_) => "announce_node".into(),
+        Operation::OpenChannel { peer, .. } => format!("open_channel with peer {peer}"),
+        Operation::UpdatePolicy { scid, .. } => format!("update_policy of channel {scid}"),
+        Operation::CooperativeClose { agreement, .. } => format!("cooperative_close of channel {}", agreement.scid),
+        Operation::ForceClose { scid, .. } => format!("force_close of channel {scid}"),
+        Operation::RegisterPreimages(claims) => format!("register_preimages with {} claims", claims.len()),
     }
 }

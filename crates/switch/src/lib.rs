@@ -99,7 +99,7 @@ pub enum Output {
         receipt: Receipt,
     },
     PaymentResolved(Box<PaymentView>),
-    /// An invoice was accepted, settled or cancelled.
+    /// An invoice was accepted, settled or cancelled, or its outcome became unknown.
     InvoiceUpdated(Box<InvoiceView>),
     Forward(Box<ForwardEvent>),
     Alert(Alert),
@@ -114,8 +114,10 @@ pub enum Alert {
     ProtocolViolation { scid: Scid, description: String },
     #[error("channel {scid} is being force-closed, reason {reason:?}")]
     ForceClose { scid: Scid, reason: CloseReason },
-    #[error("the ledger rejected a transaction: {reason}")]
-    TransactionRejected { reason: String },
+    #[error(
+        "the ledger rejected the transaction {transaction}: {reason}; the node retries it; if the fee is the cause, fund the ledger account with the payout of a channel"
+    )]
+    TransactionRejected { transaction: String, reason: String },
 }
 
 pub struct Switch {
@@ -140,6 +142,8 @@ pub struct Switch {
     unmatched_htlcs: BTreeSet<HtlcKey>,
     /// Unmatched incoming HTLCs that were settled before every channel was confirmed.
     unmatched_settles: Vec<(Htlc, Preimage)>,
+    /// Invoices with a lower index were read from the disk.
+    first_new_invoice_index: u64,
 }
 
 impl Switch {
@@ -163,6 +167,7 @@ impl Switch {
             payment_queue: PaymentQueue::default(),
             unmatched_htlcs: BTreeSet::new(),
             unmatched_settles: Vec::new(),
+            first_new_invoice_index: 0,
             identity,
             config,
             keyring,

@@ -202,6 +202,10 @@ impl Link {
         matches!(self.info.record.status, ChannelStatus::Closed { .. })
     }
 
+    pub fn is_balance_confirmed(&self) -> bool {
+        self.is_confirmed || self.is_closed()
+    }
+
     pub fn close_reason(&self) -> Option<CloseReason> {
         match (self.info.record.status, self.info.close) {
             (ChannelStatus::Closing { reason, .. } | ChannelStatus::Closed { reason, .. }, _)

@@ -86,7 +86,7 @@ impl Switch {
         let Some(limits) = self.state.peer_limits.get(&link.peer()) else { return Ok(()) };
         let mut peer_usage = self.sum_peer_usage(&link.peer(), |counters| counters.outgoing);
         peer_usage.add(offer.amount);
-        check_peer_limit(link.peer(), peer_usage, limits.max_outgoing_htlc_count, limits.max_outgoing_msat)
+        check_peer_limit(link.peer(), "outgoing", peer_usage, limits.max_outgoing_htlc_count, limits.max_outgoing_msat)
     }
 
     fn request_grant(&self, source: Source, offer: &Offer) -> Result<Grant, ForwardError> {

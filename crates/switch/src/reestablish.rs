@@ -10,6 +10,7 @@ use sablewire_proto::{
 
 use crate::{
     Alert, Output, Switch,
+    api::InvoiceStatus,
     circuit::FailureCause,
     htlc::{HtlcKey, IncomingHtlc, IncomingState, OutgoingHtlc, Role, Source},
     link::Session,
@@ -165,6 +166,10 @@ impl Switch {
         self.log_event(Event::ChannelRebuilt(Box::new(channel.clone())));
         self.outbox.push_durable(Output::Alert(Alert::DataLoss { scid }));
         self.state.link_info_mut(scid).rebuilt_at = Some(self.tick());
+        // A disk cannot become stale while the node runs, so a peer's later claim does not affect the invoices.
+        if !self.state.link(scid).is_confirmed {
+            self.mark_stored_invoices_unknown();
+        }
         let unconfirmed = self.state.links.values().filter(|link| !link.is_confirmed && !link.info.may_be_stale);
         for other_scid in unconfirmed.map(|link| link.channel.scid).collect::<Vec<_>>() {
             self.state.link_info_mut(other_scid).may_be_stale = true;
@@ -177,6 +182,12 @@ impl Switch {
         }
         for key in self.state.list_incoming_keys(scid) {
             if channel.incoming.proof.find_htlc(key.id).is_none() {
+                // Also a cancelled invoice: the restored node may have cancelled a hold that it had settled.
+                if let Some(&Role::Receive { invoice_index }) =
+                    self.state.get_incoming(key).map(|incoming| &incoming.role)
+                {
+                    self.resolve_invoice(invoice_index, InvoiceStatus::OutcomeUnknown);
+                }
                 self.forget_incoming(key);
             }
         }

@@ -24,6 +24,7 @@ impl Switch {
             has_lost_data: self.state.has_lost_data,
             channel_count: links.clone().filter(|link| !link.is_closed()).count(),
             active_channel_count: links.clone().filter(|link| link.is_usable(self.now)).count(),
+            unconfirmed_channel_count: links.clone().filter(|link| !link.is_balance_confirmed()).count(),
             pending_htlc_count: links.map(|link| link.incoming.len() + link.outgoing.len()).sum(),
             pending_payment_count: self.payment_queue.pending_count,
             account: self.ledger.account,
@@ -96,6 +97,23 @@ impl Switch {
         })
     }
 
+    /// Returns each channel on which forwards older than `min_age_ms` hold at least `min_slot_percent` of the slots,
+    /// with the incoming scid of each such forward.
+    pub fn list_held_channels(&self, min_slot_percent: u32, min_age_ms: u64) -> Vec<(Scid, Vec<Scid>)> {
+        let find_holders = |link: &Link| {
+            let min_count = (link.slot_limit() * min_slot_percent).div_ceil(100).max(1);
+            if link.counters.outgoing.htlc_count < min_count {
+                return None;
+            }
+            let incoming_scids: Vec<_> = (link.outgoing.values())
+                .filter(|outgoing| outgoing.holds_slot && self.now.ms_since(outgoing.added_at) >= min_age_ms)
+                .filter_map(|outgoing| if let Source::Forward(key) = outgoing.source { Some(key.scid) } else { None })
+                .collect();
+            (incoming_scids.len() >= min_count as usize).then_some((link.channel.scid, incoming_scids))
+        };
+        self.state.links.values().filter_map(|link| find_holders(link)).collect()
+    }
+
     fn describe_link(&self, link: &Link) -> ChannelView {
         let (channel, side) = (&link.channel, link.info.side);
         let balances = [channel.local_balance(), channel.remote_balance(), channel.in_flight()];
@@ -112,6 +130,7 @@ impl Switch {
             peer_alias: self.find_node(&link.peer()).map(|node| node.alias).unwrap_or_default(),
             state,
             is_active: link.is_usable(self.now),
+            is_confirmed: link.is_balance_confirmed(),
             capacity_msat: channel.capacity(),
             local_balance_msat,
             remote_balance_msat,

@@ -44,6 +44,7 @@ pub struct Recovery {
     /// From `time_ms` until the API answered.
     pub api_ready_ms: u64,
     /// From `time_ms` until the channels to all peers without a fault were active, if that was observed.
+    /// If an outage of an unreplicated ledger ended in between, it counts from that end.
     pub channels_active_ms: Option<u64>,
 }
 
@@ -85,6 +86,12 @@ fn group_faults(faults: &[Fault], replica_count: usize) -> BTreeMap<Target, Vec<
 
 fn compute_end_ms(fault: &Fault) -> u64 {
     fault.time_ms + fault.duration_ms
+}
+
+/// Returns the last end of a ledger fault from `start_ms` to `end_ms`.
+fn find_ledger_return(faults: &[Fault], start_ms: u64, end_ms: u64) -> Option<u64> {
+    let ledger_faults = faults.iter().filter(|fault| fault.target == FaultTarget::Ledger);
+    ledger_faults.map(compute_end_ms).filter(|time_ms| (start_ms..=end_ms).contains(time_ms)).max()
 }
 
 fn get_backup_path(daemon: &Daemon) -> PathBuf {
@@ -243,7 +250,11 @@ impl FaultInjector {
         let api_ready_ms = self.clock.get_time_ms() - time_ms;
         let deadline = self.clock.to_instant(next_time_ms.min(time_ms + RECOVERY_OBSERVATION_MS));
         let is_active = timeout_at(deadline, self.wait_for_channels(node, time_ms)).await.is_ok();
-        let channels_active_ms = is_active.then(|| self.clock.get_time_ms() - time_ms);
+        let active_ms = self.clock.get_time_ms();
+        // A replicated ledger must stay available during the fault of one replica.
+        let ledger_return_ms =
+            find_ledger_return(&self.all_faults, time_ms, active_ms).filter(|_| self.network.replicas.len() == 1);
+        let channels_active_ms = is_active.then(|| active_ms - ledger_return_ms.unwrap_or(time_ms));
         node.client.close_idle_connections();
         Some(Recovery { time_ms, node: node.index, action: fault.action, api_ready_ms, channels_active_ms })
     }
@@ -270,6 +281,15 @@ mod tests {
 
     fn create_fault(time_ms: u64, action: FaultAction, duration_ms: u64) -> Fault {
         Fault { time_ms, action, target: FaultTarget::Ledger, duration_ms }
+    }
+
+    #[test]
+    fn find_ledger_return_ignores_node_faults_and_other_periods() {
+        let node_fault = Fault { target: FaultTarget::Node(0), ..create_fault(0, FaultAction::Kill, 35) };
+        let faults = [create_fault(10, FaultAction::Kill, 20), node_fault];
+        for (start_ms, end_ms, expected) in [(15, 40, Some(30)), (15, 29, None), (31, 40, None)] {
+            assert_eq!(find_ledger_return(&faults, start_ms, end_ms), expected);
+        }
     }
 
     #[test]

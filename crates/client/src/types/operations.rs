@@ -17,6 +17,9 @@ pub struct PeerView {
     /// HTLCs that hold a slot.
     pub incoming_htlc_count: u32,
     pub outgoing_htlc_count: u32,
+    /// The amounts of those HTLCs.
+    pub incoming_pending_msat: Msat,
+    pub outgoing_pending_msat: Msat,
     pub limits: PeerLimits,
     pub reputation: PeerReputation,
 }
@@ -98,6 +101,8 @@ pub enum AlertKind {
     Congestion,
     /// Many HTLCs, and at least half of those forwarded, failed downstream.
     FailureFlood,
+    /// Slow HTLCs hold most of the slots that the channel offers without a price.
+    SlotsHeld,
 }
 
 /// A possible jam of the outgoing channel `scid`.

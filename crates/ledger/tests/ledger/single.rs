@@ -112,3 +112,22 @@ async fn invalid_input_is_reported_with_its_file_and_field() {
         assert!(expected.iter().all(|part| message.contains(part)), "{message}");
     }
 }
+
+#[tokio::test]
+async fn client_tries_the_next_replica_while_the_first_is_unresponsive() {
+    let first = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let second = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = [&first, &second].map(|listener| listener.local_addr().unwrap().to_string());
+    let mut client = LedgerClient::new(create_keys(NODE_SEED), get_network_id(), addresses.into());
+    let accept_connections = async {
+        let mut stream = first.accept().await.unwrap().0.into_std().unwrap();
+        second.accept().await.unwrap();
+        std::io::Read::read_to_end(&mut stream, &mut Vec::new()).map_err(|error| error.kind())
+    };
+    tokio::select! {
+        event = client.receive_event() => panic!("unexpected {event:?}"),
+        result = timeout(TIMEOUT, accept_connections) => {
+            assert_eq!(result.unwrap(), Err(std::io::ErrorKind::WouldBlock), "the first connection is still open");
+        }
+    }
+}

@@ -19,10 +19,12 @@ impl Api {
 
     pub(super) async fn set_peer_limits(&self, node_id: NodeId, limits: PeerLimits) -> ApiResult<PeerLimits> {
         let call = self.driver.call(move |driver| {
-            if driver.switch.find_node(&node_id).is_none()
-                && !driver.list_peers().iter().any(|peer| peer.node_id == node_id)
+            // A former peer's limits can still be removed.
+            if !driver.switch.peer_limits().contains_key(&node_id)
+                && !driver.switch.list_channel_peers().contains(&node_id)
             {
-                return Err(ApiError::new(ErrorCode::NotFound, format!("node_id {node_id} is not in the graph")));
+                let message = format!("node_id {node_id} has no open channel with this node");
+                return Err(ApiError::new(ErrorCode::NotFound, message));
             }
             driver.switch.set_peer_limits(node_id, limits);
             Ok(limits)

@@ -34,6 +34,7 @@ fn write_node_metrics(text: &mut String, info: &NodeInfo) {
         ("has_lost_data", info.has_lost_data.into()),
         ("channels", info.channel_count as u64),
         ("active_channels", info.active_channel_count as u64),
+        ("unconfirmed_channels", info.unconfirmed_channel_count as u64),
         ("pending_htlcs", info.pending_htlc_count as u64),
         ("pending_payments", info.pending_payment_count as u64),
         ("ledger_balance_msat", info.account.balance_msat.0),
@@ -49,6 +50,7 @@ fn write_channel_metrics(text: &mut String, channels: &[ChannelView], alerts: &[
         write_family(text, name, channels.iter().map(|channel| (get_labels(channel), get_value(channel))));
     };
     write_gauge("channel_is_active", &|channel| channel.is_active.into());
+    write_gauge("channel_is_confirmed", &|channel| channel.is_confirmed.into());
     write_gauge("channel_has_alert", &|channel| {
         alerts.iter().any(|alert| alert.is_active && alert.scid == channel.scid).into()
     });

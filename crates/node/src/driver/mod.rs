@@ -180,6 +180,9 @@ impl Driver {
             snapshot = self.wal.should_snapshot().then(|| self.switch.encode_snapshot());
         }
         self.dispatch_outputs(commit.outputs);
+        for incident in self.detector.check_slots(&self.switch, self.now) {
+            self.publish_incident(&incident);
+        }
         self.history.flush_if_full().context("cannot write the forward history")?;
         for reply in mem::take(&mut self.replies) {
             reply(self)?;

@@ -9,7 +9,7 @@ use tokio::{
 };
 
 use super::Driver;
-use crate::events::EventBuffer;
+use crate::{alerts::Incident, events::EventBuffer};
 
 impl Driver {
     /// Returns whether there were any.
@@ -43,13 +43,8 @@ impl Driver {
                 }
                 Output::InvoiceUpdated(invoice) => self.events.publish(|| EventKind::Invoice(invoice)),
                 Output::Forward(event) => {
-                    if let Some(incident) = self.detector.record_event(&event)
-                        && let Some(alert) = self.describe_incident(&incident)
-                    {
-                        let sources: Vec<_> = alert.sources.iter().map(|source| source.peer.to_string()).collect();
-                        let (scid, peer, kind) = (alert.scid.0, alert.peer, alert.kind);
-                        tracing::warn!(scid, %peer, ?kind, ?sources, "possible attack");
-                        self.events.publish(|| EventKind::Attack(Box::new(alert)));
+                    if let Some(incident) = self.detector.record_event(&event) {
+                        self.publish_incident(&incident);
                     }
                     self.history.append(*event);
                 }
@@ -59,6 +54,14 @@ impl Driver {
                 }
             }
         }
+    }
+
+    pub(super) fn publish_incident(&mut self, incident: &Incident) {
+        let Some(alert) = self.describe_incident(incident) else { return };
+        let sources: Vec<_> = alert.sources.iter().map(|source| source.peer.to_string()).collect();
+        let (scid, peer, kind) = (alert.scid.0, alert.peer, serde_json::json!(alert.kind));
+        tracing::warn!(scid, %peer, kind = kind.as_str(), ?sources, "possible attack");
+        self.events.publish(|| EventKind::Attack(Box::new(alert)));
     }
 
     /// Returns a receiver of the final state of `payment`, unless it is already resolved.

@@ -27,12 +27,21 @@ impl Driver {
                 scids: Vec::new(),
                 incoming_htlc_count: 0,
                 outgoing_htlc_count: 0,
+                incoming_pending_msat: Msat::ZERO,
+                outgoing_pending_msat: Msat::ZERO,
                 limits: self.switch.peer_limits().get(&node_id).copied().unwrap_or_default(),
                 reputation: Default::default(),
             });
             peer.scids.push(channel.scid);
             peer.incoming_htlc_count += channel.incoming_htlc_count;
             peer.outgoing_htlc_count += channel.outgoing_htlc_count;
+            for htlc in self.switch.list_channel_htlcs(channel.scid).filter(|htlc| htlc.state == HtlcState::Pending) {
+                if htlc.is_incoming {
+                    peer.incoming_pending_msat += htlc.amount_msat;
+                } else {
+                    peer.outgoing_pending_msat += htlc.amount_msat;
+                }
+            }
         }
         for peer in peers.values_mut() {
             peer.reputation = self.switch.admission().describe_peer(peer.scids.iter().map(|scid| scid.0), self.now.0);

@@ -15,6 +15,8 @@ use crate::{config::HistoryConfig, frame::encode_frame};
 
 /// The events that share one `write` call.
 const FRAME_EVENT_COUNT: usize = 64;
+/// Retention deletes whole segments, so a small `max_size_mib` needs small segments.
+const EVENT_COUNT_PER_RETAINED_MIB: usize = 2048;
 const DAY_MS: u64 = 86_400_000;
 
 /// The end of the history at some moment.
@@ -47,7 +49,7 @@ impl HistoryWriter {
     pub fn open(directory: &Path, config: HistoryConfig) -> io::Result<Self> {
         crate::files::create_private_directory(directory)?;
         let mut writer = Self {
-            segment_event_count: 16_384,
+            segment_event_count: EVENT_COUNT_PER_RETAINED_MIB * config.max_size_mib.clamp(1, 8) as usize,
             directory: directory.to_owned(),
             config,
             segment: None,

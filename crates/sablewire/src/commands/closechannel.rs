@@ -3,11 +3,7 @@ use std::time::Duration;
 use sablewire_client::types::ChannelState;
 use sablewire_proto::Scid;
 
-use crate::{
-    failure::CommandResult,
-    operator::{CHANNEL_COLUMNS, NodeConnection},
-    output::OutputFormat,
-};
+use crate::{failure::CommandResult, operator::NodeConnection, output::OutputFormat};
 
 /// Starts to close a channel. A cooperative close completes once no HTLC is pending.
 #[derive(clap::Args)]
@@ -36,5 +32,5 @@ pub fn run(arguments: Arguments) -> CommandResult {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     })?;
-    arguments.format.print_row(&channel, CHANNEL_COLUMNS)
+    arguments.format.print_channel(channel)
 }

@@ -16,7 +16,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     channels.retain(|channel| channel.state == ChannelState::Closed);
     let columns = &[
         ("SCID", "/scid"),
-        ("PEER", "/peer_alias"),
+        ("PEER", "/peer_alias|/peer"),
         ("REASON", "/close_reason"),
         ("CAPACITY_MSAT", "/capacity_msat"),
         ("LOCAL_PAYOUT_MSAT", "/local_balance_msat"),

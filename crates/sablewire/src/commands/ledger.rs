@@ -19,7 +19,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The ledger's TOML configuration
-    #[arg(long, value_name = "FILE", global = true, default_value = "ledger.toml")]
+    #[arg(long, short = 'c', value_name = "FILE", global = true, default_value = "ledger.toml")]
     config: PathBuf,
     #[command(subcommand)]
     query: Option<Query>,

@@ -36,16 +36,20 @@ pub fn run(arguments: Arguments) -> CommandResult {
         max_outgoing_htlc_count: arguments.max_outgoing_htlc_count,
         max_outgoing_msat: arguments.max_outgoing_msat,
     };
-    let limits = arguments.node.call_api(async |client| {
-        client.set_peer_limits(&resolve_peer(&client, &arguments.peer).await?, &limits).await
+    let (node_id, limits) = arguments.node.call_api(async |client| {
+        let node_id = resolve_peer(&client, &arguments.peer).await?;
+        client.set_peer_limits(&node_id, &limits).await.map(|limits| (node_id, limits))
     })?;
+    let mut row = serde_json::json!(limits);
+    row["node_id"] = node_id.to_string().into();
     let columns = &[
+        ("PEER", "/node_id"),
         ("MAX_INCOMING_HTLC_COUNT", "/max_incoming_htlc_count"),
         ("MAX_INCOMING_MSAT", "/max_incoming_msat"),
         ("MAX_OUTGOING_HTLC_COUNT", "/max_outgoing_htlc_count"),
         ("MAX_OUTGOING_MSAT", "/max_outgoing_msat"),
     ];
-    arguments.format.print_row(&limits, columns)
+    arguments.format.print_row(&row, columns)
 }
 
 async fn resolve_peer(client: &Client, name: &str) -> Result<NodeId, ClientError> {

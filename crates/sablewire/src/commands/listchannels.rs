@@ -1,10 +1,6 @@
 use sablewire_client::types::ChannelState;
 
-use crate::{
-    failure::CommandResult,
-    operator::{CHANNEL_COLUMNS, NodeConnection},
-    output::OutputFormat,
-};
+use crate::{failure::CommandResult, operator::NodeConnection, output::OutputFormat};
 
 /// Lists the channels that are open or closing.
 #[derive(clap::Args)]
@@ -18,5 +14,5 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let mut channels = arguments.node.call_api(async |client| client.list_channels().await)?;
     channels.retain(|channel| channel.state != ChannelState::Closed);
-    arguments.format.print_table(&channels, CHANNEL_COLUMNS)
+    arguments.format.print_channels(&channels)
 }

@@ -1,11 +1,7 @@
 use sablewire_client::types::OpenChannelRequest;
 use sablewire_proto::{Msat, NodeId};
 
-use crate::{
-    failure::CommandResult,
-    operator::{CHANNEL_COLUMNS, NodeConnection},
-    output::OutputFormat,
-};
+use crate::{failure::CommandResult, operator::NodeConnection, output::OutputFormat};
 
 /// Opens a channel with funds from the node's ledger account.
 #[derive(clap::Args)]
@@ -26,5 +22,5 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let Arguments { peer, capacity_msat, push_msat, .. } = arguments;
     let request = OpenChannelRequest { peer, capacity_msat, push_msat };
     let channel = arguments.node.call_api(async |client| client.open_channel(&request).await)?;
-    arguments.format.print_row(&channel, CHANNEL_COLUMNS)
+    arguments.format.print_channel(channel)
 }

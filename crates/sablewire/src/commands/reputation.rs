@@ -1,6 +1,6 @@
 use crate::{failure::CommandResult, operator::NodeConnection, output::OutputFormat};
 
-/// Shows each peer's standing, and the fees, penalties and pending risk behind it, in msat after decay.
+/// Shows each peer's pending HTLCs, its standing, and the fees, penalties and pending risk behind it, in msat after decay.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -14,6 +14,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let columns = &[
         ("ALIAS", "/alias"),
         ("GOOD_STANDING", "/reputation/is_in_good_standing"),
+        ("HTLCS_IN", "/incoming_htlc_count"),
+        ("IN_MSAT", "/incoming_pending_msat"),
+        ("HTLCS_OUT", "/outgoing_htlc_count"),
+        ("OUT_MSAT", "/outgoing_pending_msat"),
         ("IN_FEES", "/reputation/incoming_fees_msat"),
         ("IN_PENALTY", "/reputation/incoming_penalty_msat"),
         ("IN_RISK", "/reputation/incoming_risk_msat"),

@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let channels = arguments.node.call_api(async |client| client.update_policy(&update).await)?;
     let columns = &[
         ("SCID", "/scid"),
-        ("PEER", "/peer_alias"),
+        ("PEER", "/peer_alias|/peer"),
         ("BASE_FEE_MSAT", "/policy/base_fee_msat"),
         ("FEE_RATE_PPM", "/policy/fee_rate_ppm"),
         ("UPFRONT_FEE_PPM", "/policy/upfront_fee_ppm"),

@@ -41,6 +41,7 @@ fn configuration_errors_name_the_key() {
     assert_eq!(NodeConfig::parse(&windows_text).unwrap(), NodeConfig::parse(&text).unwrap());
     for (original, replacement, expected_message) in [
         ("# fee_rate_ppm = 100", "fee_rate_ppm = -1", "switch.default_policy.fee_rate_ppm: TOML parse error at line"),
+        ("# max_size_mib = 2048", "max_size_mib = 0", "history.max_size_mib 0"),
         ("# max_age_days", "max_days", "unknown field `max_days`"),
         ("# max_htlc_count = 483", "max_htlc_count = 500", "switch.default_policy: max_htlc_count 500"),
         ("127.0.0.1:9736", "0.0.0.0:9736", "api.tls is required"),

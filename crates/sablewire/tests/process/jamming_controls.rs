@@ -31,7 +31,11 @@ fn operator_finds_a_jamming_peer_limits_it_and_exports_the_income() {
         json!([alice_id, 25, 1])
     );
     let explanation = bob.run_command(&["explain"]);
-    assert!(explanation.contains("peer_limit_reached") && explanation.contains("at least 2 HTLCs"), "{explanation}");
+    assert!(
+        explanation.contains("peer_limit_reached") && explanation.contains("max_incoming_htlc_count 1 "),
+        "{explanation}"
+    );
+    assert!(explanation.contains("max_incoming_htlc_count of at least 2, set"), "{explanation}");
     let metrics = bob.send_request(&bob.read_token(Scope::ReadOnly), "GET", "/metrics", "").1;
     assert!(metrics.contains("\nsablewire_refused_forward_total 25\n") && !metrics.contains("=1+1"), "{metrics}");
     for command in ["alerts", "listpeers", "listchannels"] {
@@ -115,4 +119,24 @@ fn reputation_and_bucket_usage_follow_the_traffic() {
     assert!((1..=fee_msat).contains(&get_incoming_fees("alice")) && get_incoming_fees("carol") == 0, "{peers}");
     let channel = &network.bob.get("/v1/admission")["channels"][1];
     assert_eq!(channel["buckets"]["general"], json!({"htlc_count": 1, "amount_msat": 7000}));
+}
+
+#[test]
+fn slow_jam_without_refusals_raises_an_alert_that_names_the_peer() {
+    let network = Network::start();
+    let (bob, alice_id) = (&network.bob, network.alice.node_id.to_string());
+    bob.run_command(&["updatechanpolicy", "--max-htlc-count", "10"]);
+    (0..3).for_each(|_| drop(network.start_held_payment(7000)));
+    wait_until("bob raises an alert", || bob.get("/v1/alerts") != json!([]));
+    let alert = &bob.get("/v1/alerts")[0];
+    let source = &alert["sources"][0];
+    assert_eq!(
+        json!([alert["kind"], alert["scid"], alert["refused_count"], source["peer"], source["pending_htlc_count"]]),
+        json!(["slots_held", network.scids[1], 0, alice_id, 3])
+    );
+    assert!(bob.process.as_ref().unwrap().read_log().contains("slots_held"));
+    assert!(bob.run_command(&["reputation"]).contains(" 21000 "));
+    assert!(bob.run_command(&["limitpeer", "alice"]).contains(&alice_id));
+    assert_command_fails(&network.carol.directory, &["limitpeer", &alice_id], 2, "has no open channel");
+    assert_command_fails(&bob.directory, &["ledger", "id", "-c", "missing.toml"], 2, "missing.toml");
 }

@@ -128,3 +128,34 @@ fn failed_write_stops_the_node_before_it_answers() {
     assert_eq!(process.child.wait().unwrap().code(), Some(3));
     assert!(process.read_log().contains("cannot append to the WAL"));
 }
+
+#[test]
+fn restored_receiver_marks_stale_balances_and_invoices() {
+    let mut network = Network::start();
+    let invoice = network.carol.post("/v1/invoices", json!({"amount_msat": 10_000}));
+    let request = json!({"invoice": invoice["invoice"]});
+    network.carol.run_command(&["backup", "carol.backup"]);
+    assert_eq!(network.alice.post("/v1/payments", request.clone())["status"], "settled");
+    network.wait_until_drained();
+    // Carol's signature on a later update proves the loss.
+    let refund = network.bob.post("/v1/invoices", json!({"amount_msat": 1000}));
+    assert_eq!(network.carol.post("/v1/payments", json!({"invoice": refund["invoice"]}))["status"], "settled");
+    network.wait_until_drained();
+
+    (network.bob.process, network.carol.process) = (None, None);
+    fs::remove_dir_all(network.carol.directory.join("data")).unwrap();
+    network.carol.run_command(&["restore", "carol.backup"]);
+    network.carol.restart();
+    assert_eq!(network.carol.get("/v1/getinfo")["unconfirmed_channel_count"], 1);
+    assert!(network.carol.run_command(&["listchannels"]).contains("unconfirmed"));
+
+    network.bob.restart();
+    network.wait_for_channels();
+    let channel = &network.carol.get("/v1/channels")[0];
+    assert_eq!(
+        json!([channel["is_confirmed"], channel["local_balance_msat"]]),
+        json!([true, CAPACITY_MSAT / 2 + 9000])
+    );
+    assert_eq!(network.carol.get("/v1/invoices")["items"][0]["status"], "outcome_unknown");
+    assert_eq!(network.bob.post("/v1/payments", request)["status"], "failed");
+}

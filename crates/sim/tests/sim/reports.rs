@@ -1,6 +1,6 @@
 //! What senders and receivers report after a force-close or a data loss.
 
-use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill};
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, StaleDisk};
 use sablewire_sim::LEDGER;
 use sablewire_switch::api::{
     HoldAction::{Fail, Settle},
@@ -45,4 +45,38 @@ fn payment_after_a_repaired_data_loss_has_a_known_outcome() {
     assert_promises(&mut world);
     assert!(world.find_switch(A).unwrap().get_info().has_lost_data);
     assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
+}
+
+#[test]
+fn data_loss_disables_only_the_unresolved_invoices_of_the_backup() {
+    let mut world = start_line();
+    let paid_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let held_hash = send_payment(&mut world, &[A, B], Settle, 2000);
+    world.run_for(1000);
+    world.back_up_disk(B);
+    pay_invoice(&mut world, &[A, B], &paid_invoice, None);
+    world.run_for(3000);
+    send_payment(&mut world, &[B, A], Settle, 0);
+    world.run_for(1000);
+
+    world.inject_fault(A, Kill, 2000);
+    world.inject_fault(B, StaleDisk, 0);
+    world.run_for(1000);
+    assert!(!world.find_switch(B).unwrap().find_channel(AB).unwrap().is_confirmed);
+    let new_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.run_for(5000);
+    world.inject_fault(B, Kill, 0);
+    world.run_for(5000);
+    for invoice in [&paid_invoice, &new_invoice] {
+        pay_invoice(&mut world, &[C, B], invoice, None);
+    }
+    assert_promises(&mut world);
+
+    let switch = world.find_switch(B).unwrap();
+    assert_eq!(switch.get_info().unconfirmed_channel_count, 0);
+    for payment_hash in [paid_invoice.payment_hash, held_hash] {
+        assert_eq!(switch.find_invoice(&payment_hash).unwrap().status, InvoiceStatus::OutcomeUnknown);
+    }
+    assert_eq!(get_status(&world, C, paid_invoice.payment_hash), PaymentStatus::Failed);
+    assert_eq!(get_status(&world, C, new_invoice.payment_hash), PaymentStatus::Settled);
 }

@@ -57,6 +57,9 @@ impl Experiment {
         }
         measurement
             .add_figure("Ledger faults", faults.iter().filter(|fault| fault.target == FaultTarget::Ledger).count());
+        let unobserved_count =
+            measurement.output.recoveries.iter().filter(|recovery| recovery.channels_active_ms.is_none()).count();
+        measurement.add_figure("Channels still inactive after 5 s or at the node's next fault", unobserved_count);
         measurement.add_figure("Outages longer than an expiry delta of the node", long_outage_count);
         measurement
             .add_figure("Unknown results", measurement.list_rows().filter(|(_, result)| result.is_unknown()).count());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sablewire_client::{
     ClientError,
-    types::{ErrorCode, InvoiceBatchRequest},
+    types::{ErrorCode, InvoiceBatchRequest, InvoiceRequest},
 };
 use sablewire_proto::invoice::Invoice;
 use sablewire_scenario::{NodeIndex, Scenario};
@@ -21,6 +21,8 @@ const BATCH_WINDOW_MS: u64 = 4000;
 const MAX_BATCH_LENGTH: usize = 128;
 /// Coprime to `BATCH_WINDOW_MS`, so that the receivers' windows start at different times.
 const WINDOW_STAGGER_MS: u64 = 1543;
+/// A sender stores each paid invoice until it expires, so this bounds its memory and disk under a steady load.
+const INVOICE_EXPIRY_MS: u64 = 60_000;
 pub const RECEIVER_DOWN_REASON: &str = "receiver_down";
 
 /// The invoices in the order of their rows, or the rows' `failure_reason`.
@@ -62,8 +64,23 @@ pub fn plan_batches(scenario: &Scenario, row_indices: impl Iterator<Item = usize
     batches.into_iter().map(Arc::new).collect()
 }
 
+/// Each invoice outlasts its hold and the longest fault, after which the sender may start another attempt.
+fn build_invoice_requests(scenario: &Scenario, row_indices: &[usize]) -> Vec<InvoiceRequest> {
+    let max_fault_ms = scenario.faults.iter().map(|fault| fault.duration_ms).max().unwrap_or(0);
+    let build_request = |&row_index: &usize| {
+        let payment = &scenario.payments[row_index];
+        let mut request = payment.build_invoice_request();
+        // Earlier rows keep their long expiry, because their batch may be created at any time before time 0.
+        if payment.time_ms > LEAD_TIME_MS + BATCH_WINDOW_MS {
+            request.expiry_ms = Some(INVOICE_EXPIRY_MS.saturating_add(payment.hold_ms).saturating_add(max_fault_ms));
+        }
+        request
+    };
+    row_indices.iter().map(build_request).collect()
+}
+
 pub async fn create_local_invoices(scenario: &Scenario, receiver: &LocalNode, row_indices: &[usize]) -> InvoiceResult {
-    let requests = row_indices.iter().map(|&row_index| scenario.payments[row_index].build_invoice_request()).collect();
+    let requests = build_invoice_requests(scenario, row_indices);
     let batch = InvoiceBatchRequest { requests, omit_text: true };
     match async { receiver.get_pipeline().await?.create_invoices(batch).await }.await {
         Ok(invoices) => Ok(invoices.into_iter().map(|invoice| invoice.fields).collect()),
@@ -111,9 +128,19 @@ impl LoadGenerator {
 
 #[cfg(test)]
 mod tests {
-    use sablewire_scenario::Payment;
+    use sablewire_scenario::{Fault, FaultAction, FaultTarget, Payment};
 
     use super::*;
+
+    #[test]
+    fn invoice_expiry_covers_holds_and_faults_and_does_not_grow_with_time() {
+        let payments = [0, 10_000, 900_000].map(|time_ms| Payment { time_ms, hold_ms: 7, ..Payment::default() });
+        let fault = Fault { time_ms: 0, action: FaultAction::Kill, target: FaultTarget::Ledger, duration_ms: 500 };
+        let scenario = Scenario { payments: payments.into(), faults: vec![fault], ..Scenario::default() };
+        let requests = build_invoice_requests(&scenario, &[0, 1, 2]);
+        let expiries_ms: Vec<_> = requests.iter().filter_map(|request| request.expiry_ms).collect();
+        assert_eq!(expiries_ms, [3_600_000, 60_507, 60_507]);
+    }
 
     #[test]
     fn plan_batches_covers_each_row_once_and_ahead_of_its_time() {
