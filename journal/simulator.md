@@ -35,6 +35,8 @@ The first 3,000 schedules had no violation under crashes and outages alone. Ever
 | A whole amount was booked as upfront fees, 2 of 12,000 | The first reconciliation assumed that registering for the next hop succeeds | Debit the expected payout only on a timely registration |
 | The same, 1 of 20,000 | A crash forgot a relayed fulfill, and the settle reached only the ledger | Keep failed forwards until the payout too |
 | Found by reading: after one data loss, every later restart made failing payments `outcome_unknown` | The condition used a flag that is never cleared | Limit it to payments from before the loss |
+| A proof was sent that the checker had not seen stored, 7 of 100,000 | In one batch, a `Shutdown` made the node sign a proof, and an `Ack` of `u64::MAX` removed it from the retransmission queue before it was committed. The proof was in the WAL, but the checker reads that queue | An acknowledgement, release or fulfill covers only committed proofs |
+| Found by reading: the forward history missed upfront fees | Only a downstream failure logged a failed forward, and not an unpaid removal, an expiry on a closing channel or the failure of a deferred forward | Log it wherever a forward ends unpaid. The checker now sums the events |
 
 Sending the peer's final proof from the ledger was considered instead of reconciling the surplus. It does not settle the
 question either: a proof shows that an HTLC is gone, but not whether it was settled or expired. One case remains where
@@ -49,6 +51,9 @@ registered the same hash. The node books it as upfront fees, and the checker exp
 - It flagged honest nodes that gained money when a cheater registered a leaked preimage. With a cheater present, only a
   loss is now a violation.
 - It flagged a restored backup for containing an undelivered proof under a reused sequence, and a cheater for its own forgery.
+- It noticed that a cheater's switch had adopted its forged proof only if that skipped a sequence. In 2 of 100,000 schedules
+  the sequence was equal, so the next update was added to the wrong proof. A cheater's update is now recorded only if its
+  whole header follows from the recorded proof. Every update of an honest node still must.
 
 ## Planted bugs
 

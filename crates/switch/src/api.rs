@@ -333,7 +333,7 @@ impl ForwardError {
 #[serde(rename_all = "snake_case")]
 pub enum ForwardStatus {
     Settled,
-    /// Failed or expired downstream.
+    /// Failed downstream, expired, or removed unpaid by the upstream peer.
     Failed,
     /// Refused by this node.
     LocalFailed,

@@ -134,9 +134,7 @@ impl Switch {
     fn fail_forward(&mut self, key: HtlcKey, cause: FailureCause) {
         let Some(incoming) = self.state.get_incoming(key).filter(|incoming| incoming.is_pending()) else { return };
         let (secret, is_late) = (incoming.secret, self.tick() >= incoming.htlc.lock.expiry);
-        self.state.totals.failed_forward_count += 1;
         self.state.totals.late_failure_count += u64::from(is_late);
-        self.log_forward(key, ForwardStatus::Failed, |_| {});
         match (cause, secret) {
             (FailureCause::Released(packet), Some(secret)) => self.fail_incoming(key, packet.add_layer(&secret)),
             _ => self.fail_incoming_with_code(key, FailureCode::Expired),
@@ -154,6 +152,7 @@ impl Switch {
     /// Fails a pending incoming HTLC. One whose preimage is known is never failed.
     pub(crate) fn fail_incoming(&mut self, key: HtlcKey, packet: FailurePacket) {
         if self.state.get_incoming(key).is_some_and(|incoming| incoming.is_pending()) {
+            self.log_failed_forward(key);
             self.state.update_incoming(key, |incoming| incoming.state = IncomingState::Failed(packet));
             self.resume_incoming(key);
         }
@@ -162,6 +161,7 @@ impl Switch {
     /// Drops an incoming HTLC that has left the proof, or whose result on a closing channel is final.
     pub(crate) fn remove_incoming(&mut self, key: HtlcKey) {
         self.cancel_registration(key);
+        self.log_failed_forward(key);
         let Some(incoming) = self.state.replace_incoming(key, None) else { return };
         self.state.totals.incoming_removed_count += 1;
         // An HTLC that was restored from the peer has an unchecked expiry, so its deadlines may never be reached.
@@ -317,6 +317,19 @@ impl Switch {
             };
             self.log_event(Event::SettlementObserved(grant.clone(), settlement));
         }
+    }
+
+    /// Counts and logs the forwarded or deferred HTLC `key` as failed, unless it is already paid or failed.
+    fn log_failed_forward(&mut self, key: HtlcKey) {
+        let Some(incoming) = self.state.get_incoming(key) else { return };
+        let outgoing_scid = match &incoming.role {
+            _ if matches!(incoming.state, IncomingState::Owed(_) | IncomingState::Failed(_)) => return,
+            Role::Forward(outgoing_key) => outgoing_key.scid,
+            Role::Unmatched { offer: Some(offer) } => offer.scid,
+            Role::Unmatched { offer: None } | Role::Receive { .. } | Role::Refused => return,
+        };
+        self.state.totals.failed_forward_count += 1;
+        self.log_forward(key, ForwardStatus::Failed, |event| event.outgoing_scid = Some(outgoing_scid));
     }
 
     /// Adds a finished forward to the history. `complete` sets the fields that depend on `status`.

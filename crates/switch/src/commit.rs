@@ -147,7 +147,9 @@ impl Switch {
     }
 
     fn build_update(&mut self, scid: Scid) -> Option<Update> {
+        let wal_record_count = self.state.totals.wal_record_count;
         let link = self.state.link_mut(scid);
+        link.commit_boundary = Some(link.get_commit_boundary(wal_record_count));
         let (mut removals, mut statements) = (Vec::with_capacity(link.staged.removals.len()), Vec::new());
         // A payer can settle before its add is forwarded. The removal of a staged add belongs in the following update.
         let first_staged_id = link.channel.outgoing.proof.header.body.next_htlc_id;

@@ -80,6 +80,14 @@ pub(crate) enum Session {
     Active { retransmitted_sequence: u64 },
 }
 
+/// The last outgoing proof that the peer can have received while the node has written `wal_record_count` records.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommitBoundary {
+    pub wal_record_count: u64,
+    pub sequence: u64,
+    pub next_htlc_id: HtlcId,
+}
+
 /// Changes that the next proof or release will contain.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Staged {
@@ -127,6 +135,8 @@ pub(crate) struct Link {
     /// The end of the peer's last disconnection or timeout.
     #[borsh(skip)]
     pub responsive_since: Timestamp,
+    #[borsh(skip)]
+    pub commit_boundary: Option<CommitBoundary>,
 }
 
 impl Usage {
@@ -174,11 +184,22 @@ impl Link {
             is_confirmed: false,
             has_peer_shut_down: false,
             responsive_since: Timestamp(0),
+            commit_boundary: None,
         }
     }
 
     pub fn peer(&self) -> NodeId {
         self.info.record.nodes[self.info.side.opposite().index()]
+    }
+
+    pub fn get_commit_boundary(&self, wal_record_count: u64) -> CommitBoundary {
+        let header = &self.channel.outgoing.proof.header.body;
+        let boundary = self.commit_boundary.filter(|boundary| boundary.wal_record_count == wal_record_count);
+        boundary.unwrap_or(CommitBoundary {
+            wal_record_count,
+            sequence: header.sequence,
+            next_htlc_id: header.next_htlc_id,
+        })
     }
 
     pub fn peer_policy(&self) -> ChannelPolicy {

@@ -80,9 +80,7 @@ impl Switch {
                     sequence: link.channel.incoming.proof.header.body.sequence,
                 });
             }
-            (_, PeerMessage::Ack { sequence, .. }) => {
-                self.apply_acknowledgement(scid, |channel| channel.acknowledge_sequence(sequence))
-            }
+            (_, PeerMessage::Ack { sequence, .. }) => self.acknowledge_sequence(scid, sequence),
             (_, PeerMessage::Shutdown { .. }) => self.start_shutdown(scid, false),
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(agreement),
         }
@@ -130,7 +128,8 @@ impl Switch {
             .get_outgoing(key)
             .is_some_and(|outgoing| outgoing.htlc.lock.payment_hash == preimage.compute_hash())
         {
-            if self.state.link(key.scid).is_active() {
+            let link = self.state.link(key.scid);
+            if link.is_active() && key.id < link.get_commit_boundary(self.state.totals.wal_record_count).next_htlc_id {
                 self.apply_acknowledgement(key.scid, |channel| channel.acknowledge_add(key.id));
             }
             // An add that is only staged has not reached the peer, so a fulfill for it is a guess.
@@ -153,7 +152,7 @@ impl Switch {
         }
         let mut released_ids = release.body.htlc_ids.clone();
         released_ids.retain(|id| !channel.outgoing.release.body.contains(*id));
-        self.apply_acknowledgement(scid, |channel| channel.acknowledge_sequence(release.body.sequence));
+        self.acknowledge_sequence(scid, release.body.sequence);
         self.log_event(Event::ReleaseReceived(release));
         let mut failures: foldhash::HashMap<_, _> = failures.into_iter().collect();
         for id in released_ids {
@@ -177,6 +176,12 @@ impl Switch {
         let peer = self.state.link(scid).peer();
         self.handle_peer_disconnected(peer);
         self.outbox.push_immediate(Output::Disconnect { peer, reason: format!("channel {scid}: {reason}") });
+    }
+
+    /// Acknowledges the updates through `sequence`, except those that are uncommitted and therefore unsent.
+    fn acknowledge_sequence(&mut self, scid: Scid, sequence: u64) {
+        let boundary = self.state.link(scid).get_commit_boundary(self.state.totals.wal_record_count);
+        self.apply_acknowledgement(scid, |channel| channel.acknowledge_sequence(sequence.min(boundary.sequence)));
     }
 
     /// Applies an acknowledgement, and restarts the peer's timeout if it made progress.

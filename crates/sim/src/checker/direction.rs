@@ -6,8 +6,8 @@ use sablewire_proto::{
     HtlcId, MAX_SLOT_COUNT, Msat, Scid, Side,
     graph::ChannelPolicy,
     onion::{HopPayload, OnionPacket},
-    proof::{DirectionEvidence, Htlc, Proof, ProofHeader},
-    wire::{RemovalKind, Update},
+    proof::{DirectionEvidence, Htlc, Proof, ProofHeader, hash_htlcs},
+    wire::{ProofDelta, RemovalKind, Update},
 };
 use sablewire_scenario::{Channel, NodeIndex};
 
@@ -95,6 +95,22 @@ impl Direction {
         }
         self.pending_indices =
             (0..self.htlcs.len()).filter(|index| self.htlcs[*index].removal_sequence.is_none()).collect();
+    }
+
+    /// Returns whether `delta` is based on the last recorded proof.
+    pub fn is_extended_by(&self, delta: &ProofDelta) -> bool {
+        let (previous, header) = (self.proofs[self.proofs.len() - 1].0, delta.header.body);
+        let settles = delta.removals.iter().filter(|removal| matches!(removal.kind, RemovalKind::Settled(_)));
+        let amounts = settles.map(|removal| self.htlcs[removal.id.0 as usize].htlc.amount);
+        let pending_htlcs = self.pending_indices.iter().map(|index| self.htlcs[*index].htlc);
+        let kept_htlcs = pending_htlcs.filter(|htlc| delta.removals.iter().all(|removal| removal.id != htlc.id));
+        let htlcs: Vec<_> = kept_htlcs.chain(delta.adds.iter().map(|add| add.htlc)).collect();
+        header.sequence == previous.sequence + 1
+            && header.htlc_set_hash == hash_htlcs(&htlcs)
+            && header.next_htlc_id.0 == previous.next_htlc_id.0 + delta.adds.len() as u64
+            && delta.removals.iter().all(|removal| self.pending_indices.contains(&(removal.id.0 as usize)))
+            && header.transferred
+                == previous.transferred + amounts.chain(delta.adds.iter().map(|add| add.upfront_fee)).sum()
     }
 
     /// Appends the payer's next update, and checks that its header adds up.

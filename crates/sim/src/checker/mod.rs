@@ -24,7 +24,7 @@ use std::{
 
 use sablewire_proto::{HtlcId, Scid, Side, Tick};
 use sablewire_scenario::{NodeIndex, Topology};
-use sablewire_switch::Switch;
+use sablewire_switch::{Output, Switch, api::ForwardEvent};
 
 use self::direction::{Direction, HtlcRecord, OnionId};
 use crate::World;
@@ -47,6 +47,8 @@ struct NodeRecord {
     outgoing_directions: Vec<DirectionId>,
     is_cheater: bool,
     has_lost_data: bool,
+    /// By index, because a restart repeats the events since the last snapshot.
+    forward_events: BTreeMap<u64, ForwardEvent>,
 }
 
 #[derive(Default)]
@@ -76,6 +78,15 @@ impl Checker {
 
     pub fn update_digest(&mut self, time_us: u64, record: &[u8]) {
         self.digest = foldhash::quality::FixedState::default().hash_one((self.digest, time_us, record));
+    }
+
+    /// Records the forward events of a commit. If its write fails, later events replace them under the same indices.
+    pub fn record_forward_events(&mut self, node: NodeIndex, outputs: &[Output]) {
+        for output in outputs {
+            if let Output::Forward(event) = output {
+                self.nodes[node as usize].forward_events.insert(event.index, (**event).clone());
+            }
+        }
     }
 
     pub fn record_data_loss(&mut self, node: NodeIndex) {

@@ -6,7 +6,7 @@ use sablewire_proto::{Msat, PaymentHash, Side, ledger::ChannelRecord};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 use sablewire_switch::{
     Switch,
-    api::{ChannelState, InvoiceStatus, PaymentStatus},
+    api::{ChannelState, ForwardStatus, InvoiceStatus, PaymentStatus},
 };
 
 use super::{CheckResult, Checker, Direction, HtlcRecord};
@@ -48,7 +48,10 @@ impl Checker {
         self.check_circuits(world)?;
         self.check_reported_results(world)?;
         let intact_nodes = world.list_nodes().filter(|node| self.is_honest(*node) && !self.has_lost_data(*node));
-        intact_nodes.into_iter().try_for_each(|node| self.check_funds(world, node))
+        intact_nodes.into_iter().try_for_each(|node| {
+            self.check_funds(world, node)?;
+            self.check_forward_events(world, node)
+        })
     }
 
     fn list_htlcs(&self) -> impl Iterator<Item = (&Direction, &HtlcRecord)> {
@@ -178,6 +181,46 @@ impl Checker {
                 "node {node} changed {view:?} to {current:?}"
             );
         }
+        Ok(())
+    }
+
+    /// Compares the forward events of `node` with its totals and with the HTLCs that asked it to forward.
+    fn check_forward_events(&self, world: &World, node: NodeIndex) -> CheckResult {
+        let switch = get_switch(world, node);
+        let totals = switch.totals();
+        let events =
+            self.nodes[node as usize].forward_events.range(..switch.next_forward_index()).map(|(_, event)| event);
+        let counts = [ForwardStatus::Settled, ForwardStatus::Failed, ForwardStatus::LocalFailed]
+            .map(|status| events.clone().filter(|event| event.status == status).count() as u64);
+        let success_fee: Msat = events.clone().map(|event| event.success_fee_msat).sum();
+        // After a close, the total also counts an amount that the node received and could no longer pay downstream.
+        let may_keep_amounts =
+            self.permits_unearned_funds() || self.has_long_outage || !self.requested_closes.is_empty();
+        ensure!(
+            counts == [totals.settled_forward_count, totals.failed_forward_count, totals.refused_forward_count]
+                && success_fee <= totals.success_fee_earned_msat
+                && (success_fee == totals.success_fee_earned_msat || may_keep_amounts),
+            "forward history",
+            "node {node} logged {counts:?} events with {success_fee} msat of success fees, but reports {totals:?}"
+        );
+        if self.permits_unearned_funds() {
+            return Ok(());
+        }
+        let forwarded_htlcs = self.list_htlcs().filter(|(direction, record)| {
+            direction.payee == node
+                && record.next_onion_id.is_some()
+                && record.add_sequence <= direction.received_sequence
+        });
+        let received_fee: Msat = forwarded_htlcs.map(|(_, record)| record.upfront_fee).sum();
+        let sent_htlcs = self.list_htlcs().filter(|(direction, _)| direction.payer == node);
+        let passed_fee =
+            sent_htlcs.map(|(_, record)| record.upfront_fee).sum::<Msat>().saturating_sub(totals.upfront_fee_paid_msat);
+        let logged_fee: Msat = events.map(|event| event.upfront_fee_msat).sum();
+        ensure!(
+            logged_fee + passed_fee == received_fee,
+            "forward history",
+            "node {node} logged {logged_fee} msat of upfront fees, but received {received_fee} and passed on {passed_fee}"
+        );
         Ok(())
     }
 

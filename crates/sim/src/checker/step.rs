@@ -52,8 +52,8 @@ impl Checker {
         let may_diverge = was_diverged || (has_lost_data && self.requested_closes.contains(&channel.scid));
         for update in updates.range(known_count..) {
             let (direction, header) = (self.get_direction_mut(direction_id), update.delta.header.body);
-            // A cheater's switch skips a sequence when it adopts a forged proof.
-            if !is_honest && header.sequence != direction.get_sequence() + 1 {
+            // A cheater's switch leaves the recorded history when it adopts a forged proof of a later or equal sequence.
+            if !is_honest && !direction.is_extended_by(&update.delta) {
                 break;
             }
             if may_diverge && header.sequence <= direction.received_sequence {

@@ -162,6 +162,8 @@ impl World {
                 if wal.should_snapshot() { wal.write_snapshot(&switch.encode_snapshot()) } else { Ok(()) }
             });
             if let Err(error) = write_result {
+                // A snapshot may have become durable, after which a restart would not repeat these events.
+                self.checker.iter_mut().for_each(|checker| checker.record_forward_events(node, &commit.outputs));
                 self.handle_store_error(node, &error);
                 return None;
             }
@@ -198,6 +200,7 @@ impl World {
     }
 
     fn dispatch_outputs(&mut self, node: NodeIndex, outputs: Vec<Output>, delay_us: u64) {
+        self.checker.iter_mut().for_each(|checker| checker.record_forward_events(node, &outputs));
         for output in outputs {
             if !matches!(output, Output::Message { .. } | Output::Ledger(_)) {
                 self.trace_event(format_args!("{node} reports {output:?}"));

@@ -16,6 +16,22 @@ fn fault_schedules_violate_no_promise() {
     assert!(counts.iter().all(|count| *count >= 100), "{coverage:?}");
 }
 
+fn assert_no_violation(seeds: &[u64]) {
+    let violations: Vec<_> =
+        seeds.iter().filter_map(|seed| Some((seed, run_schedule(*seed, false).violation?))).collect();
+    assert_eq!(violations, []);
+}
+
+#[test]
+fn acknowledgement_of_an_uncommitted_proof_is_ignored() {
+    assert_no_violation(&[1522, 4467, 40794, 52122, 55123, 57672, 62586]);
+}
+
+#[test]
+fn cheater_may_adopt_its_forged_proof_of_equal_sequence() {
+    assert_no_violation(&[1131, 70776]);
+}
+
 #[test]
 fn seed_replays_exactly() {
     for seed in 1000..1020 {
