@@ -2,14 +2,14 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::PolicyKind;
-use sablewire_scenario::{FaultTarget, Scenario, files::values::parse_variant};
+use sablewire_scenario::{FaultTarget, Scenario};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct NetworkOptions {
     /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280.
-    #[arg(long, value_name = "NAME", default_value = "headroom", value_parser = parse_variant::<PolicyKind>)]
+    #[arg(long, value_name = "NAME", default_value = "headroom")]
     pub policy: PolicyKind,
     /// 1, 3 or 5. The default is 1, or 3 if a fault replaces the ledger's disk.
     #[arg(long, value_name = "COUNT")]

@@ -4,10 +4,7 @@ use std::{path::PathBuf, time::Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use sablewire_admission::{AdmissionConfig, PolicyKind};
-use sablewire_scenario::{
-    Scenario,
-    files::{create_directory, values::parse_variant},
-};
+use sablewire_scenario::{Scenario, files::create_directory};
 
 use crate::failure::{CommandResult, Failure};
 
@@ -20,7 +17,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
     /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280
-    #[arg(long, value_name = "NAME", default_value = "headroom", value_parser = parse_variant::<PolicyKind>)]
+    #[arg(long, value_name = "NAME", default_value = "headroom")]
     policy: PolicyKind,
 }
 
