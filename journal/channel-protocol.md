@@ -50,3 +50,17 @@ Logging inputs and running the logic again at recovery makes the result depend o
 version. Logging one event type per state change needs a replay branch for each. Instead, channel changes are events,
 because a proof can have thousands of HTLCs, and everything else is written as the entry's new value. The only way to
 mutate an entry marks it as changed, so a change cannot be left out of the record.
+
+## Settles lost with a disk
+
+Two of the first three runs of `experiment random-faults` (1,000 faults each) had payments that the sender saw settled and the
+receiver never got. In the cases that we traced, a node on the route lost its disk with a settle unsent, and the payee's
+registration did not reach the ledger before the expiry; in one run the ledger was isolated for just that time.
+
+- At 25 ms per tick, 120 ticks are 3 s. The payee waited 2.1 s for the settle, so a ledger outage of 0.9 s was enough. The
+  default expiry is now at least 6 s, which leaves 2.7 s.
+- A settle that arrived for a restored HTLC before every channel was confirmed was dropped, because pairing waits for that.
+  It is now kept until the pairing.
+
+Six runs after both changes were clean, including the two seeds that had failed. A lost disk together with a longer ledger
+outage can still split a payment. Closing that gap needs peers to remember recent settles for each other.

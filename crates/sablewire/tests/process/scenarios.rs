@@ -33,6 +33,18 @@ fn a_generated_jam_defeats_the_control_and_the_audit_sets_the_exit_status() {
 }
 
 #[test]
+fn run_and_simulate_accept_every_policy_name() {
+    let directory = tempfile::tempdir().unwrap();
+    for command in ["run", "simulate"] {
+        for policy in ["headroom", "none", "upfront-only", "bolt-1071", "bolt-1280"] {
+            // An error about the scenario shows that the arguments were accepted.
+            let arguments = [command, "missing", "--output-directory", "output", "--policy", policy];
+            assert_command_fails(directory.path(), &arguments, 2, "scenario.toml");
+        }
+    }
+}
+
+#[test]
 fn the_hub_benchmark_forwards_without_failures() {
     let directory = tempfile::tempdir().unwrap();
     let status = fs::read_to_string("/proc/self/status").unwrap();

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Writes target/sablewire-VERSION-ARCH.tar.gz, which unpacks into a prefix such as /usr/local, and prints its path.
+# Usage: scripts/package.sh [BINARY]. Without BINARY it builds the release binary.
+set -euo pipefail
+binary=${1:+$(realpath "$1")}
+cd "$(dirname "$0")/.."
+if [ -z "$binary" ]; then
+    cargo build --release --locked
+    binary=target/release/sablewire
+fi
+
+prefix=$(mktemp -d)
+trap 'rm -rf "$prefix"' EXIT
+install -D "$binary" "$prefix/bin/sablewire"
+mkdir -p target "$prefix"/share/{doc/sablewire,bash-completion/completions}
+"$binary" completions bash > "$prefix/share/bash-completion/completions/sablewire"
+cp -r README.md docs examples "$prefix/share/doc/sablewire"
+archive=target/$("$binary" --version | tr ' ' -)-$(uname -m).tar.gz
+tar -C "$prefix" --owner=0 --group=0 -czf "$archive" bin share
+realpath "$archive"
