@@ -37,11 +37,18 @@ The first 3,000 schedules had no violation under crashes and outages alone. Ever
 | Found by reading: after one data loss, every later restart made failing payments `outcome_unknown` | The condition used a flag that is never cleared | Limit it to payments from before the loss |
 | A proof was sent that the checker had not seen stored, 7 of 100,000 | In one batch, a `Shutdown` made the node sign a proof, and an `Ack` of `u64::MAX` removed it from the retransmission queue before it was committed. The proof was in the WAL, but the checker reads that queue | An acknowledgement, release or fulfill covers only committed proofs |
 | Found by reading: the forward history missed upfront fees | Only a downstream failure logged a failed forward, and not an unpaid removal, an expiry on a closing channel or the failure of a deferred forward | Log it wherever a forward ends unpaid. The checker now sums the events |
+| A restored forwarder released an HTLC whose successor it had paid, seed 37793 | The registration was late for the outgoing HTLC and timely for the incoming one. The node had settled, lost that, and then acted on the expiry statement alone | Claim the incoming HTLC. Wait until its channel is confirmed, because the lost period may hold a release instead |
+| An honest peer reported an unjustified removal, seed 44349 | A registry query was pending while a rebuild assigned its HTLC id to another HTLC, which then received the statement | Compare the lock of each answer and receipt |
+| An honest peer reported a proof after the close agreement, seed 102771 | A node lost its `Shutdown` and added an HTLC, while the peer relied on that `Shutdown` | A `Shutdown` counts for one connection, and precedes the `Reestablish` after an agreement |
+| Success fees exceeded the forward history, 5 seeds | A restored sender paid an invoice again, found the hash registered, and settled an HTLC that the payee had refused | Log a settled event without an outgoing channel |
+| An invoice was `cancelled` but paid, seed 152886 | The surplus was the sum of two HTLCs, and largest-first attribution chose a third | Search the subsets of the 10 largest for the smallest remainder |
 
 Sending the peer's final proof from the ledger was considered instead of reconciling the surplus. It does not settle the
 question either: a proof shows that an HTLC is gone, but not whether it was settled or expired. One case remains where
 the total is right and its category is not: a close pays an HTLC whose add never arrived, because another payment
 registered the same hash. The node books it as upfront fees, and the checker expects exactly that.
+Seed 36784 still fails on a variant: such a surplus also covers a failed forward, so the node books that part as a success
+fee. The payout alone cannot distinguish the two. The HTLC list of the peer's final proof could.
 
 ## Mistakes in the checker
 
@@ -54,6 +61,11 @@ registered the same hash. The node books it as upfront fees, and the checker exp
 - It noticed that a cheater's switch had adopted its forged proof only if that skipped a sequence. In 2 of 100,000 schedules
   the sequence was equal, so the next update was added to the wrong proof. A cheater's update is now recorded only if its
   whole header follows from the recorded proof. Every update of an honest node still must.
+- It assumed that a restored backup's undelivered proof replaces the lost proof of that sequence. The lost one can still be
+  in transit and reach the payee (seeds 10986, 118809, 119803). The checker now keeps both, and follows the one that the
+  payee stores.
+- It exempted every proof of a diverged disk until the rebuild, and none afterwards, although a `Reestablish` from the cycle
+  of the rebuild shows the earlier proof (seed 192752). It now accepts exactly the proofs that it saw on that disk.
 
 ## Planted bugs
 

@@ -89,7 +89,13 @@ impl Switch {
                 self.settle_outgoing(outgoing_key, preimage);
             }
             // The payer missed the release, and another payment with the same hash was registered.
-            Role::Refused => self.state.totals.success_fee_earned_msat += amount,
+            Role::Refused => {
+                self.state.totals.success_fee_earned_msat += amount;
+                self.state.totals.settled_forward_count += 1;
+                self.log_forward(key, ForwardStatus::Settled, |event| {
+                    (event.success_fee_msat, event.upfront_fee_msat) = (amount, Msat::ZERO);
+                });
+            }
             Role::Unmatched { .. } if self.has_unconfirmed_links() => {
                 self.unmatched_settles.push((incoming.htlc, preimage))
             }

@@ -82,7 +82,8 @@ impl Switch {
     }
 
     pub(crate) fn start_shutdown(&mut self, scid: Scid, is_initiator: bool) {
-        if !is_initiator {
+        // A `Shutdown` that precedes the `Reestablish` also precedes the peer's retransmitted adds.
+        if !is_initiator && self.state.link(scid).is_active() {
             self.state.link_mut(scid).has_peer_shut_down = true;
         }
         if self.state.link(scid).is_open() {

@@ -7,6 +7,26 @@ use sablewire_proto::{Msat, Scid, ledger::ChannelStatus, wire::RemovalKind};
 
 use crate::{Switch, htlc::HtlcKey};
 
+/// The number of largest HTLCs of which every subset is compared with a surplus.
+const MAX_SEARCHED_HTLC_COUNT: usize = 10;
+
+/// Returns which of the descending `amounts` leave the smallest remainder of `surplus`, and that remainder.
+fn select_settled_amounts(amounts: &[Msat], surplus: Msat) -> (Vec<bool>, Msat) {
+    let select_greedily = |excluded_mask: u32| {
+        let (mut selection, mut remainder) = (vec![false; amounts.len()], surplus);
+        for (index, &amount) in amounts.iter().enumerate() {
+            let is_excluded = index < MAX_SEARCHED_HTLC_COUNT && excluded_mask & (1 << index) != 0;
+            if !is_excluded && amount <= remainder {
+                selection[index] = true;
+                remainder -= amount;
+            }
+        }
+        (selection, remainder)
+    };
+    let masks = 0..1 << amounts.len().min(MAX_SEARCHED_HTLC_COUNT);
+    masks.map(select_greedily).min_by_key(|(_, remainder)| *remainder).expect("the range contains mask 0")
+}
+
 impl Switch {
     /// Signs the settles that are decided, and starts to track the expected payout.
     pub(crate) fn sign_final_proof(&mut self, scid: Scid) {
@@ -44,7 +64,7 @@ impl Switch {
     }
 
     /// Once every HTLC of a closed channel is decided, attributes the part of the payout that exceeds the expected
-    /// one: first to the remaining incoming HTLCs that it covers, largest first, and the rest to upfront fees.
+    /// one: first to the remaining incoming HTLCs whose sum is closest to it, and the rest to upfront fees.
     pub(crate) fn reconcile_payout(&mut self, scid: Scid) {
         let link = self.state.link(scid);
         let (ChannelStatus::Closed { payouts, .. }, Some(expected_payout)) =
@@ -64,12 +84,13 @@ impl Switch {
         }
         // After a data loss, the surplus belongs to the lost history.
         let payout = if link.info.may_be_stale { expected_payout } else { payouts[link.info.side.index()] };
-        let mut surplus = payout.saturating_sub(expected_payout);
+        let surplus = payout.saturating_sub(expected_payout);
         self.state.link_info_mut(scid).expected_payout = None;
         candidates.sort_by_key(|(amount, ..)| std::cmp::Reverse(*amount));
-        for (amount, key, preimage) in candidates {
-            if let Some(remainder) = surplus.checked_sub(amount) {
-                surplus = remainder;
+        let amounts: Vec<_> = candidates.iter().map(|(amount, ..)| *amount).collect();
+        let (selection, remainder) = select_settled_amounts(&amounts, surplus);
+        for ((amount, key, preimage), is_settled) in candidates.into_iter().zip(selection) {
+            if is_settled {
                 match preimage {
                     Some(preimage) => self.credit_incoming(key, preimage),
                     None => self.state.totals.success_fee_earned_msat += amount,
@@ -77,6 +98,6 @@ impl Switch {
             }
             self.remove_incoming(key);
         }
-        self.state.totals.upfront_fee_earned_msat += surplus;
+        self.state.totals.upfront_fee_earned_msat += remainder;
     }
 }

@@ -68,6 +68,7 @@ impl Switch {
                 self.state.link_mut(scid).session = Session::Reestablishing { has_retransmitted: true };
                 self.send_reestablish(scid);
             }
+            (_, PeerMessage::Shutdown { .. }) => self.start_shutdown(scid, false),
             (Session::Reestablishing { .. }, _) | (_, PeerMessage::Reestablish(_)) => {}
             (Session::Active { retransmitted_sequence }, PeerMessage::Update(update)) => {
                 let is_retransmitted = update.delta.header.body.sequence <= retransmitted_sequence;
@@ -81,7 +82,6 @@ impl Switch {
                 });
             }
             (_, PeerMessage::Ack { sequence, .. }) => self.acknowledge_sequence(scid, sequence),
-            (_, PeerMessage::Shutdown { .. }) => self.start_shutdown(scid, false),
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(agreement),
         }
     }

@@ -50,12 +50,18 @@ impl Switch {
         self.cancel_ping(scid);
         let link = self.state.link_mut(scid);
         link.session = Session::Inactive;
+        // The peer repeats its `Shutdown` in the next session, unless a stale disk has lost it.
+        link.has_peer_shut_down = false;
         link.staged.removals.clear();
         link.staged.failed_ids.clear();
     }
 
     pub(crate) fn send_reestablish(&mut self, scid: Scid) {
         let link = self.state.link(scid);
+        // A peer with a stale disk must learn of the close before the `Reestablish` lets it add an HTLC.
+        if self.has_agreed_to_close(scid) {
+            self.outbox.push_durable(Output::Message { peer: link.peer(), message: PeerMessage::Shutdown { scid } });
+        }
         let message = PeerMessage::Reestablish(Box::new(Reestablish {
             scid,
             evidence: link.channel.sign_evidence(&*self.keyring, &self.identity.network_id),

@@ -121,6 +121,9 @@ impl Switch {
     pub(crate) fn handle_registrations(&mut self, subjects: Vec<Subject>, registrations: Vec<Registration>) {
         let registrations = Registrations::new(registrations);
         for subject in subjects {
+            if self.find_undecided_key(subject).is_none() {
+                continue;
+            }
             match registrations.find_timely(&subject.lock) {
                 Some(preimage) => self.apply_timely_registration(subject.deadline, preimage),
                 None => {
@@ -176,6 +179,11 @@ impl Switch {
         }
     }
 
+    /// Compares the lock too, because a rebuild during the request can assign the key to another HTLC.
+    fn find_undecided_key(&self, subject: Subject) -> Option<HtlcKey> {
+        self.find_undecided_lock(subject.deadline).filter(|(_, lock)| *lock == subject.lock).map(|(key, _)| key)
+    }
+
     /// Returns the queries of a lost connection to the queue.
     pub(crate) fn requeue_queries(&mut self) {
         let subjects = std::mem::take(&mut self.ledger.queries).into_values().flat_map(|query| query.subjects);
@@ -187,8 +195,8 @@ impl Switch {
         self.ledger.clock.observe_tick(answer.tick, query.sent_at, self.now);
         let registrations = Registrations::new(answer.registrations);
         let statement = answer.statement.map(std::sync::Arc::new);
-        for Subject { deadline, lock } in query.subjects {
-            let Some((key, _)) = self.find_undecided_lock(deadline) else { continue };
+        for subject @ Subject { deadline, lock } in query.subjects {
+            let Some(key) = self.find_undecided_key(subject) else { continue };
             let statement = statement.as_ref().filter(|statement| statement.body.locks.contains(&lock));
             match (registrations.find_timely(&lock), deadline, statement) {
                 (Some(preimage), _, _) => self.apply_timely_registration(deadline, preimage),
@@ -198,7 +206,7 @@ impl Switch {
                         outgoing.holds_slot
                     });
                     self.state.totals.expired_htlc_count += u64::from(holds_slot == Some(true));
-                    self.fail_outgoing(key, FailureCause::Expired);
+                    self.expire_outgoing(key, &registrations);
                 }
                 (None, _, Some(_)) => self.expire_incoming(key),
                 (None, _, None) => {
@@ -208,6 +216,25 @@ impl Switch {
                     }
                 }
             }
+        }
+    }
+
+    /// A registration can be late for the outgoing HTLC `key` and timely for its incoming one. A stale disk may then have
+    /// lost the settle of `key`, so the incoming HTLC is claimed instead of failed.
+    fn expire_outgoing(&mut self, key: HtlcKey, registrations: &Registrations) {
+        if let Some(outgoing) = self.state.get_outgoing(key).filter(|outgoing| !outgoing.is_fresh)
+            && let Source::Forward(incoming_key) = outgoing.source
+            && let Some(incoming) = self.state.get_incoming(incoming_key).filter(|incoming| incoming.is_pending())
+            && registrations.find_timely(&incoming.htlc.lock).is_some()
+        {
+            // An unconfirmed channel may have lost a release. Its reestablishment repeats the query.
+            if self.state.link(incoming_key.scid).is_confirmed {
+                self.query_before_failing(incoming_key);
+            }
+            self.free_slot(key, false);
+            self.schedule_removal(key);
+        } else {
+            self.fail_outgoing(key, FailureCause::Expired);
         }
     }
 

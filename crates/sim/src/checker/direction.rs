@@ -21,7 +21,7 @@ fn get_onion_id(packet: &OnionPacket) -> OnionId {
     std::array::from_fn(|index| packet.0[size_of::<sablewire_proto::OnionKey>() + index])
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct HtlcRecord {
     pub htlc: Htlc,
     pub upfront_fee: Msat,
@@ -36,6 +36,12 @@ pub struct HtlcRecord {
     pub is_fulfilled: bool,
     /// The payee has stored a release.
     pub is_released: bool,
+}
+
+/// A history that the payer lost with its disk. Its last updates may still be in transit to the payee.
+struct LostHistory {
+    proofs: Vec<(ProofHeader, Msat)>,
+    htlcs: Vec<HtlcRecord>,
 }
 
 pub struct Direction {
@@ -53,6 +59,9 @@ pub struct Direction {
     pub received_sequence: u64,
     /// The payer's restored disk holds a proof that is not part of this history.
     pub is_diverged: bool,
+    /// The proofs outside this history that were seen on the payer's disk since its last data loss.
+    pub diverged_headers: Vec<ProofHeader>,
+    lost_histories: Vec<LostHistory>,
     /// What the ledger has accepted in a force-close.
     pub submitted_evidence: Vec<DirectionEvidence>,
 }
@@ -70,6 +79,8 @@ impl Direction {
             pending_indices: BTreeSet::new(),
             received_sequence: 0,
             is_diverged: false,
+            diverged_headers: Vec::new(),
+            lost_histories: Vec::new(),
             submitted_evidence: Vec::new(),
         }
     }
@@ -86,6 +97,36 @@ impl Direction {
         self.htlcs.get_mut(id.0 as usize)
     }
 
+    /// Truncates the history to `sequence`, and keeps a copy for [`Self::select_received_history`].
+    pub fn fork_history(&mut self, sequence: u64) {
+        self.lost_histories.push(LostHistory { proofs: self.proofs.clone(), htlcs: self.htlcs.clone() });
+        self.truncate_history(sequence);
+    }
+
+    /// Returns to a lost history if it contains both `header`, which the payee has stored, and the payee's previous proof.
+    pub fn select_received_history(&mut self, header: &ProofHeader) {
+        if self.contains_header(header) || header.sequence <= self.received_sequence {
+            return;
+        }
+        let received_index = self.received_sequence as usize;
+        let Some(index) = self.lost_histories.iter().rposition(|history| {
+            history.proofs.get(header.sequence as usize).is_some_and(|(stored, _)| stored == header)
+                && history.proofs.get(received_index) == self.proofs.get(received_index)
+        }) else {
+            return;
+        };
+        let history = self.lost_histories.remove(index);
+        self.is_diverged = true;
+        self.diverged_headers.extend(self.proofs[received_index + 1..].iter().map(|(stored, _)| *stored));
+        self.fork_history(self.received_sequence);
+        self.proofs = history.proofs;
+        let received_htlcs = std::mem::replace(&mut self.htlcs, history.htlcs);
+        for (record, received) in self.htlcs.iter_mut().zip(received_htlcs) {
+            (record.is_fulfilled, record.is_released) = (received.is_fulfilled, received.is_released);
+        }
+        self.index_pending_htlcs();
+    }
+
     /// Forgets the proofs after `sequence`, which were lost with the payer's disk before they reached the payee.
     pub fn truncate_history(&mut self, sequence: u64) {
         self.proofs.truncate(sequence as usize + 1);
@@ -93,6 +134,10 @@ impl Direction {
         for record in self.htlcs.iter_mut().filter(|record| record.removal_sequence > Some(sequence)) {
             (record.removal_sequence, record.is_paid) = (None, false);
         }
+        self.index_pending_htlcs();
+    }
+
+    fn index_pending_htlcs(&mut self) {
         self.pending_indices =
             (0..self.htlcs.len()).filter(|index| self.htlcs[*index].removal_sequence.is_none()).collect();
     }

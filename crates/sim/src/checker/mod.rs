@@ -91,7 +91,10 @@ impl Checker {
 
     pub fn record_data_loss(&mut self, node: NodeIndex) {
         self.nodes[node as usize].has_lost_data = true;
-        self.directions.values_mut().for_each(|direction| direction.is_diverged |= direction.payer == node);
+        for direction in self.directions.values_mut().filter(|direction| direction.payer == node) {
+            direction.is_diverged = true;
+            direction.diverged_headers.clear();
+        }
     }
 
     fn is_honest(&self, node: NodeIndex) -> bool {

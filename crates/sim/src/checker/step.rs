@@ -58,6 +58,8 @@ impl Checker {
             }
             if may_diverge && header.sequence <= direction.received_sequence {
                 direction.is_diverged = true;
+                direction.diverged_headers =
+                    updates.range(known_count..).map(|update| update.delta.header.body).collect();
                 break;
             }
             if header.sequence <= direction.get_sequence() {
@@ -66,7 +68,7 @@ impl Checker {
                     "one proof per sequence",
                     "node {node} signed a second {header:?}"
                 );
-                direction.truncate_history(header.sequence - 1);
+                direction.fork_history(header.sequence - 1);
             }
             direction.append_update(world, update)?;
             for id in update.delta.adds.iter().map(|add| add.htlc.id) {
@@ -97,6 +99,7 @@ impl Checker {
             "durability",
             "node {node} went from incoming proof {previous_sequence} to {sequence} on channel {scid}"
         );
+        direction.select_received_history(&channel.incoming.proof.header.body);
         direction.received_sequence = sequence.max(previous_sequence);
         for &id in &channel.incoming.release.body.htlc_ids {
             let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
@@ -188,7 +191,7 @@ impl Checker {
     fn check_header_is_stored(&self, header: &ProofHeader) -> CheckResult {
         let direction = &self.directions[&(header.scid, header.payer)];
         ensure!(
-            direction.is_diverged || direction.contains_header(header),
+            direction.contains_header(header) || direction.diverged_headers.contains(header),
             "durable before sent",
             "node {} has not stored {header:?}",
             direction.payer

@@ -33,6 +33,41 @@ fn cheater_may_adopt_its_forged_proof_of_equal_sequence() {
 }
 
 #[test]
+fn restored_forwarder_claims_a_registration_that_is_timely_only_upstream() {
+    assert_no_violation(&[37793]);
+}
+
+#[test]
+fn registry_answer_is_ignored_for_a_reused_htlc_id() {
+    assert_no_violation(&[44349]);
+}
+
+#[test]
+fn peer_that_lost_its_shutdown_causes_no_violation() {
+    assert_no_violation(&[102771]);
+}
+
+#[test]
+fn update_in_transit_supersedes_a_forked_backup() {
+    assert_no_violation(&[10986, 118809, 119803]);
+}
+
+#[test]
+fn reestablish_may_show_a_forked_proof_in_the_cycle_of_its_rebuild() {
+    assert_no_violation(&[192752]);
+}
+
+#[test]
+fn settle_of_a_refused_htlc_is_logged() {
+    assert_no_violation(&[81408, 106998, 112895, 144566, 157709]);
+}
+
+#[test]
+fn payout_surplus_is_attributed_to_the_closest_sum_of_htlcs() {
+    assert_no_violation(&[152886]);
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 1000..1020 {
         assert_eq!(run_schedule(seed, false), run_schedule(seed, false));
