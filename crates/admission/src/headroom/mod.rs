@@ -95,8 +95,13 @@ impl Admission {
             (1.0 - OUTGOING_CHANNEL_WEIGHT) * pair_fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
         // No pair covers more than the whole revenue, so the bound only keeps the number finite.
         let collateral_msat = price.collateral.min(2.0) * revenue_msat;
-        let locked_fraction = collateral_msat / reputation_msat;
-        let passed_price = Price { collateral: locked_fraction / DELEGATED_SHARE, ..price };
+        let idle_collateral_msat = price.idle_collateral.min(2.0) * revenue_msat;
+        let delegated_msat = DELEGATED_SHARE * reputation_msat;
+        let passed_price = Price {
+            collateral: collateral_msat / delegated_msat,
+            idle_collateral: idle_collateral_msat / delegated_msat,
+            ..price
+        };
 
         let cost = price.allowance * pricing::compute_expiry_factor(request);
         let allowance = compute_allowance(&outgoing_score, decay);
@@ -106,6 +111,11 @@ impl Admission {
             let passed_price = Price { allowance: price.allowance * (allowance / free_allowance), ..passed_price };
             return Ok((Charge::Allowance { cost: cost as f32 }, passed_price));
         }
+        // A pair with no pending HTLC may cover one at the discounted price, by locking all of its reputation.
+        let is_discounted =
+            is_endorsed && exposure.sum_usage().htlc_count == 0 && idle_collateral_msat <= reputation_msat;
+        let collateral_msat = if is_discounted { collateral_msat.min(reputation_msat) } else { collateral_msat };
+        let locked_fraction = collateral_msat / reputation_msat;
         Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
         if !is_endorsed {
             let limit_msat = UNENDORSED_SHARE * reputation_msat;
@@ -124,7 +134,14 @@ impl Admission {
         let compute_factor = |margin: f64, locked_share: f64| (margin / (1.0 - locked_share).max(0.0)).max(1.0);
         let allowance = price.allowance.max(MIN_UNSPONSORED_PRICE) * compute_factor(ALLOWANCE_MARGIN, locked_share);
         let collateral_factor = compute_factor(1.0 - DELEGATED_SHARE, locked_share - locked_fraction);
-        Ok((charge, Price { allowance, collateral: passed_price.collateral * collateral_factor }))
+        Ok((
+            charge,
+            Price {
+                allowance,
+                collateral: passed_price.collateral * collateral_factor,
+                idle_collateral: passed_price.idle_collateral * collateral_factor,
+            },
+        ))
     }
 
     pub(crate) fn resolve_headroom(&mut self, grant: &Grant, pair: Pair, resolution: &Resolution, decay: Decay) {

@@ -96,3 +96,44 @@ fn small_receiver_keeps_its_allowance_beside_a_prepaid_sink() {
     line.fill_route(&SINK_ROUTE, &Request { remaining_ticks: 2000, ..build_request() });
     line.add_htlc(&VICTIM_ROUTE, &build_request()).unwrap();
 }
+
+#[test]
+fn large_payment_passes_a_pending_swap_within_the_total_limit() {
+    for (swap_percent, is_admitted) in [(15, true), (25, false)] {
+        let mut line = Line::new(PolicyKind::Headroom);
+        let swap = Request {
+            amount_msat: LIMIT_MSAT * swap_percent / 100,
+            is_endorsed: false,
+            remaining_ticks: 2000,
+            ..build_request()
+        };
+        line.add_htlc(&SINK_ROUTE, &swap).unwrap();
+        let payment = Request { amount_msat: LIMIT_MSAT / 2, ..build_request() };
+        assert_eq!(line.add_htlc(&VICTIM_ROUTE, &payment).is_ok(), is_admitted);
+    }
+}
+
+#[test]
+fn freed_general_slot_is_reused_once_without_a_price() {
+    let mut line = Line::new(PolicyKind::Headroom);
+    line.settle_payments(&VICTIM_ROUTE, 100);
+    let request = Request { slot_limit: 30, ..build_request() };
+    let pending = [(); 16].map(|()| line.add_htlc(&VICTIM_ROUTE, &request).unwrap());
+    line.resolve_htlc(&pending[0], 10, true);
+    let unendorsed = Request { is_endorsed: false, ..request.clone() };
+    assert_eq!(line.0[0].evaluate(&unendorsed).unwrap().bucket, Bucket::Congestion);
+    let buckets = [(); 2].map(|()| line.add_htlc(&VICTIM_ROUTE, &request).unwrap()[0].bucket);
+    assert_eq!(buckets, [Bucket::General, Bucket::Protected]);
+}
+
+#[test]
+fn idle_pair_with_history_covers_one_slot_of_a_small_channel() {
+    let mut line = Line::new(PolicyKind::Headroom);
+    let (victim_route, sink_route) = ([1, TARGET, 4], [9, TARGET, 5]);
+    line.settle_payments(&victim_route, 30);
+    line.settle_payments(&sink_route, 1000);
+    let request = Request { slot_limit: 30, ..build_request() };
+    line.fill_route(&sink_route, &request);
+    assert_eq!(line.add_htlc(&[1, TARGET, 6], &request).unwrap_err().rule, Rule::Collateral);
+    assert_eq!(line.fill_route(&victim_route, &request).len(), 1);
+}
