@@ -47,8 +47,9 @@ Sending the peer's final proof from the ledger was considered instead of reconci
 question either: a proof shows that an HTLC is gone, but not whether it was settled or expired. One case remains where
 the total is right and its category is not: a close pays an HTLC whose add never arrived, because another payment
 registered the same hash. The node books it as upfront fees, and the checker expects exactly that.
-Seed 36784 still fails on a variant: such a surplus also covers a failed forward, so the node books that part as a success
-fee. The payout alone cannot distinguish the two. The HTLC list of the peer's final proof could.
+Seed 36784 failed on a variant: such a surplus also covered a failed forward, so the node booked that part as a success
+fee. It now does so only if no more than plausible upfront fees remain. That is a better guess and no proof: an exact
+answer needs the ledger to report the peer's final proof.
 
 ## Mistakes in the checker
 

@@ -9,6 +9,9 @@ use crate::{Switch, htlc::HtlcKey};
 
 /// The number of largest HTLCs of which every subset is compared with a surplus.
 const MAX_SEARCHED_HTLC_COUNT: usize = 10;
+/// The upfront fees of unseen adds are assumed to be within this part of a surplus, plus the base amount.
+const MAX_UPFRONT_SHARE_DIVISOR: u64 = 100;
+const MAX_UPFRONT_BASE_MSAT: u64 = 1000;
 
 /// Returns which of the descending `amounts` leave the smallest remainder of `surplus`, and that remainder.
 fn select_settled_amounts(amounts: &[Msat], surplus: Msat) -> (Vec<bool>, Msat) {
@@ -88,7 +91,18 @@ impl Switch {
         self.state.link_info_mut(scid).expected_payout = None;
         candidates.sort_by_key(|(amount, ..)| std::cmp::Reverse(*amount));
         let amounts: Vec<_> = candidates.iter().map(|(amount, ..)| *amount).collect();
-        let (selection, remainder) = select_settled_amounts(&amounts, surplus);
+        let (mut selection, mut remainder) = select_settled_amounts(&amounts, surplus);
+        // A settle of a failed HTLC is rare, so it is assumed only if it explains the surplus. Otherwise the ledger paid
+        // an add that never arrived.
+        if remainder.0 > surplus.0 / MAX_UPFRONT_SHARE_DIVISOR + MAX_UPFRONT_BASE_MSAT {
+            let lapsed_amounts: Vec<Msat> =
+                candidates.iter().map(|(amount, _, preimage)| preimage.map_or(Msat::ZERO, |_| *amount)).collect();
+            (selection, remainder) = select_settled_amounts(&lapsed_amounts, surplus);
+            selection
+                .iter_mut()
+                .zip(&candidates)
+                .for_each(|(is_settled, (.., preimage))| *is_settled &= preimage.is_some());
+        }
         for ((amount, key, preimage), is_settled) in candidates.into_iter().zip(selection) {
             if is_settled {
                 match preimage {

@@ -64,7 +64,7 @@ fn settle_of_a_refused_htlc_is_logged() {
 
 #[test]
 fn payout_surplus_is_attributed_to_the_closest_sum_of_htlcs() {
-    assert_no_violation(&[152886]);
+    assert_no_violation(&[36784, 152886]);
 }
 
 #[test]
