@@ -123,6 +123,7 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
         clock_start: std::time::Instant::now(),
         tick_ms: options.tick_ms,
         is_stopping: false.into(),
+        start_signal: Default::default(),
         settled_count: 0.into(),
         failed_count: 0.into(),
     });
@@ -148,6 +149,9 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
 }
 
 async fn sample_hub(hub: &LocalNode, load: &Load, options: &HubOptions) -> Result<HubResult> {
+    let deadline = Instant::now() + RESPONSE_TIMEOUT;
+    hub.wait_until(|info| info.active_channel_count == usize::from(options.peers), POLL_INTERVAL, deadline).await?;
+    load.start_signal.set(())?;
     sleep(Duration::from_millis(options.warmup_ms)).await;
     let first = take_sample(hub, load).await?;
     sleep(Duration::from_millis(options.duration_ms)).await;

@@ -41,6 +41,8 @@ pub struct Load {
     pub clock_start: Instant,
     pub tick_ms: u64,
     pub is_stopping: AtomicBool,
+    /// Set once every channel is active, because the hub refuses a payment to a peer that is still connecting.
+    pub start_signal: tokio::sync::SetOnce<()>,
     pub settled_count: AtomicU64,
     pub failed_count: AtomicU64,
 }
@@ -84,6 +86,9 @@ pub async fn run_peer(
         }
         // The fulfills do not wait for new onions.
         peer.writer.try_flush()?;
+        if peer.is_established {
+            load.start_signal.wait().await;
+        }
         while peer.is_established && peer.enqueue_update()? {}
     }
 }
