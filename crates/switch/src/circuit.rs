@@ -74,7 +74,9 @@ impl Switch {
             }
             Role::Forward(outgoing_key) => {
                 let outgoing_amount = self.state.get_outgoing(outgoing_key).map(|outgoing| outgoing.htlc.amount);
-                let fee = amount - outgoing_amount.unwrap_or_default();
+                // After a data loss the outgoing HTLC may have been paid before it was paired, and the fee is unknown.
+                let fee =
+                    amount - outgoing_amount.unwrap_or(if self.state.has_lost_data { amount } else { Msat::ZERO });
                 self.state.totals.success_fee_earned_msat += fee;
                 self.state.totals.settled_forward_count += 1;
                 self.log_forward(key, ForwardStatus::Settled, |event| {

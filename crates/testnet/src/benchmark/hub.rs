@@ -150,7 +150,7 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
 
 async fn sample_hub(hub: &LocalNode, load: &Load, options: &HubOptions) -> Result<HubResult> {
     let deadline = Instant::now() + RESPONSE_TIMEOUT;
-    hub.wait_until(|info| info.active_channel_count == usize::from(options.peers), POLL_INTERVAL, deadline).await?;
+    hub.wait_until(|info| info.active_channel_count == info.channel_count, POLL_INTERVAL, deadline).await?;
     load.start_signal.set(())?;
     sleep(Duration::from_millis(options.warmup_ms)).await;
     let first = take_sample(hub, load).await?;
