@@ -29,3 +29,10 @@ Every audit was clean. The cost is that 1.6% of the payments were refused at 2,0
 
 A fixed window was rejected on paper, because no one value suits a wallet and a hub. Payments with a hold or a given route do
 not count, so that a receiver that announces a hold cannot shrink the window.
+
+## Still open
+
+A second run, with seed 31, held 3,031/s at an offered 4,556/s but fell to 1,829/s at 6,062/s, 60% of the peak, with a median
+latency of 8 s. Its audit was clean. A guess that we have not tested: the window opens without a limit and learns only from
+settled payments, so a sudden doubling builds a backlog before any sender reacts, and the limit then lapses after 4 s without
+a sample. The age of the payments in flight would be an earlier signal.

@@ -8,3 +8,14 @@ How many machines carry it with every promise held?
 
 Estimate before the run: 95,000 hops/s at 800 µs are 76 cores, plus the network. At most 10,000 writes/s per disk, for low
 latency, means 15 machines. So 16 to 24 machines of 8 cores.
+
+## Answer
+
+| machines of 8 cores | scenario | honest success | p99 under attack | busy |
+| ---: | --- | ---: | ---: | --- |
+| 20 | full rate, 22 s, 400-tick jams | 99.9% | 942 ms | 71 to 84% |
+| 28 | the whole mission | 99.9% | 137 ms | 54 to 67% on three sampled machines |
+
+Both held every promise, but only the second meets the 250 ms condition. We tried no size in between. The estimate was low
+because the virtual network between the machines ran in user space and took about 1.3 of each machine's 8 cores, which the
+figure for CPU per hop does not include.

@@ -66,6 +66,8 @@ impl Switch {
     pub(crate) fn credit_incoming(&mut self, key: HtlcKey, preimage: Preimage) {
         let Some(incoming) = self.state.get_incoming(key) else { return };
         let (amount, is_failed) = (incoming.htlc.amount, matches!(incoming.state, IncomingState::Failed(_)));
+        // An amount that is not passed on is income, unless a lost disk may hide its invoice or its paid successor.
+        let unforwarded_fee = if self.state.has_lost_data { Msat::ZERO } else { amount };
         match incoming.role {
             _ if matches!(incoming.state, IncomingState::Owed(_)) => return,
             Role::Receive { invoice_index } => {
@@ -74,9 +76,7 @@ impl Switch {
             }
             Role::Forward(outgoing_key) => {
                 let outgoing_amount = self.state.get_outgoing(outgoing_key).map(|outgoing| outgoing.htlc.amount);
-                // After a data loss the outgoing HTLC may have been paid before it was paired, and the fee is unknown.
-                let fee =
-                    amount - outgoing_amount.unwrap_or(if self.state.has_lost_data { amount } else { Msat::ZERO });
+                let fee = outgoing_amount.map_or(unforwarded_fee, |outgoing_amount| amount - outgoing_amount);
                 self.state.totals.success_fee_earned_msat += fee;
                 self.state.totals.settled_forward_count += 1;
                 self.log_forward(key, ForwardStatus::Settled, |event| {
@@ -92,10 +92,10 @@ impl Switch {
             }
             // The payer missed the release, and another payment with the same hash was registered.
             Role::Refused => {
-                self.state.totals.success_fee_earned_msat += amount;
+                self.state.totals.success_fee_earned_msat += unforwarded_fee;
                 self.state.totals.settled_forward_count += 1;
                 self.log_forward(key, ForwardStatus::Settled, |event| {
-                    (event.success_fee_msat, event.upfront_fee_msat) = (amount, Msat::ZERO);
+                    (event.success_fee_msat, event.upfront_fee_msat) = (unforwarded_fee, Msat::ZERO);
                 });
             }
             Role::Unmatched { .. } if self.has_unconfirmed_links() => {
