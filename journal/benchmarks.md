@@ -32,3 +32,9 @@ Above the dust limit, every LDK commitment carries a signature for each pending 
 more, not less. The default amount is below that limit, which is LDK's best case although such HTLCs cannot be claimed on
 chain. On the busy 2-core machine, 10 s runs with 200 or 400 payments in flight per peer sometimes ended between two
 batches and settled nothing. A run has to be long enough for ten batches, and no rate from that machine is usable.
+
+## The start of the hub's load
+
+Each peer began to pay as soon as its own channel was reestablished, so the hub could refuse a payment to a peer that was still
+connecting. The test that expects no failed payment failed in two of two full test runs. The load now starts once every
+channel is active; the test is unchanged and passed in the next two.

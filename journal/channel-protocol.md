@@ -71,7 +71,8 @@ Two later runs (seeds 31 and 44) each had one restored node whose balance was be
 reported fees: 38.8 of 41.1 million msat, and 473.5 of 473.9 million. So the report was too high, not the balance too low. A
 settle for an HTLC without an outgoing one was booked as a fee in full. That is right for a node with all its records, but a
 restored node may have lost the invoice or already paid the successor. It now books nothing. We found this by reading the
-code and have no deterministic test for it; our first fix covered only one of the two paths.
+code and have no deterministic test for it; our first fix covered only one of the two paths. Eight runs after the second
+were clean, three of them on those seeds. Real runs do not repeat exactly, so that is weak evidence.
 
 An idea for simulator seed 2013529, not built: the onion is not signed, so a restored node could retransmit an undelivered add
 with an invalid onion while its incoming channel is unconfirmed. That would also fail some payments after an ordinary restart.
