@@ -1,13 +1,6 @@
 //! A node's connection to whichever replica is the leader.
 
-use std::{
-    future::poll_fn,
-    io,
-    pin::Pin,
-    sync::{Arc, OnceLock},
-    task::Poll,
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use sablewire_proto::{
     NodeId,
@@ -15,14 +8,13 @@ use sablewire_proto::{
     ledger::{Heartbeat, LedgerEvent, LedgerRequest},
 };
 use sablewire_transport::{Connection, Transport, TransportError};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use crate::protocol::{MAX_RESPONSE_BYTES, SessionRequest};
+use crate::{
+    leader_search::LeaderSearch,
+    protocol::{MAX_RESPONSE_BYTES, SessionRequest},
+};
 
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
-pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
-/// The delay between the first attempts on consecutive replicas.
-const REPLICA_STAGGER: Duration = Duration::from_millis(50);
 /// Bounds the time until the next attempt on an unresponsive replica.
 const REPLICA_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The response timeout doubles after each expiry, so that a graph snapshot also arrives over a slow link.
@@ -39,13 +31,14 @@ pub enum ClientEvent {
 }
 
 enum ClientState {
-    Connecting(Pin<Box<dyn Future<Output = Session> + Send>>),
+    Connecting,
+    /// A new leader has accepted the client, which has yet to report that.
+    Accepted(Box<Connection>),
     Connected(Box<Session>),
 }
 
 struct Session {
     connection: Connection,
-    address_index: usize,
     /// The heartbeats and registry queries that are not answered yet.
     outstanding_count: usize,
     response_deadline: Instant,
@@ -53,8 +46,7 @@ struct Session {
 
 /// A reconnecting client without a task of its own: it makes progress while [`Self::receive_event`] is polled.
 pub struct LedgerClient {
-    transport: Transport,
-    addresses: Arc<[String]>,
+    search: LeaderSearch,
     response_timeout: Duration,
     state: ClientState,
 }
@@ -62,10 +54,8 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// `addresses` holds the `host:port` of each replica.
     pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
-        let transport = create_transport(keyring, network_id, &addresses);
-        let addresses: Arc<[String]> = addresses.into();
-        let state = ClientState::Connecting(Box::pin(find_leader(transport.clone(), addresses.clone(), 0)));
-        Self { transport, addresses, response_timeout: MIN_RESPONSE_TIMEOUT, state }
+        let search = LeaderSearch::new(create_transport(keyring, network_id, &addresses), addresses);
+        Self { search, response_timeout: MIN_RESPONSE_TIMEOUT, state: ClientState::Connecting }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -87,33 +77,33 @@ impl LedgerClient {
         let _ = session.connection.writer.try_flush();
     }
 
-    /// Closes the connection without an event. The next call of [`Self::receive_event`] starts to reconnect.
+    /// Closes every connection without an event. The next call of [`Self::receive_event`] starts to reconnect.
     pub fn disconnect(&mut self) {
-        let first_index = match &self.state {
-            ClientState::Connected(session) => session.address_index + 1,
-            ClientState::Connecting(_) => 0,
-        };
-        let attempt = find_leader(self.transport.clone(), self.addresses.clone(), first_index);
-        self.state = ClientState::Connecting(Box::pin(async {
-            sleep(MIN_RETRY_INTERVAL).await;
-            attempt.await
-        }));
+        self.search.restart_attempts();
+        self.state = ClientState::Connecting;
     }
 
     /// Returns the next event. Cancel-safe.
     pub async fn receive_event(&mut self) -> ClientEvent {
-        let session = match &mut self.state {
-            ClientState::Connecting(attempt) => {
-                self.state = ClientState::Connected(Box::new(attempt.await));
-                return ClientEvent::Connected;
-            }
-            ClientState::Connected(session) => session,
+        let ClientState::Connected(session) = &mut self.state else {
+            let connection = match std::mem::replace(&mut self.state, ClientState::Connecting) {
+                ClientState::Accepted(connection) => *connection,
+                _ => self.search.wait_for_leader().await,
+            };
+            let session = Session { connection, outstanding_count: 0, response_deadline: Instant::now() };
+            self.state = ClientState::Connected(Box::new(session));
+            return ClientEvent::Connected;
         };
         let Connection { reader, writer, .. } = &mut session.connection;
         let result = tokio::select! {
             biased;
             Err(error) = writer.flush() => Err(error),
             result = reader.receive_value() => result,
+            connection = self.search.wait_for_leader() => {
+                tracing::info!("the ledger has a new leader");
+                self.state = ClientState::Accepted(Box::new(connection));
+                return ClientEvent::Disconnected;
+            }
             () = sleep_until(session.response_deadline), if session.outstanding_count > 0 => {
                 self.response_timeout = MAX_RESPONSE_TIMEOUT.min(2 * self.response_timeout);
                 Err(create_timeout_error())
@@ -131,8 +121,9 @@ impl LedgerClient {
                 ClientEvent::Event(event)
             }
             Err(error) => {
-                tracing::warn!(address = self.addresses[session.address_index], %error, "lost the ledger connection");
-                self.disconnect();
+                tracing::warn!(%error, "lost the ledger connection");
+                self.search.forget_leader();
+                self.state = ClientState::Connecting;
                 ClientEvent::Disconnected
             }
         }
@@ -158,53 +149,5 @@ pub(crate) async fn open_session(
 ) -> Result<Connection, TransportError> {
     let mut connection = transport.connect(address, transport.network_id).await?;
     connection.writer.send_value(&request).await?;
-    Ok(connection)
-}
-
-/// Tries the addresses concurrently, starting at `first_index`, so that an unresponsive replica does not delay the others.
-async fn find_leader(transport: Transport, addresses: Arc<[String]>, first_index: usize) -> Session {
-    // The node id supplies the jitter that spreads the reconnections of many nodes.
-    let jitter_factor = 0.5 + f64::from(transport.keyring.node_id().0[0]) / 512.0;
-    let first_errors = vec![OnceLock::<String>::new(); addresses.len()];
-    let (transport, addresses, first_errors) = (&transport, &addresses, &first_errors);
-    let mut attempts = Vec::new();
-    for offset in 0..addresses.len() {
-        let address_index = (first_index + offset) % addresses.len();
-        attempts.push(Box::pin(async move {
-            sleep(REPLICA_STAGGER * offset as u32).await;
-            let (address, mut retry_interval) = (&addresses[address_index], MIN_RETRY_INTERVAL);
-            loop {
-                let error = match open_node_session(transport, address).await {
-                    Ok(connection) => {
-                        return Session {
-                            connection,
-                            address_index,
-                            outstanding_count: 0,
-                            response_deadline: Instant::now(),
-                        };
-                    }
-                    Err(error) => format!("{address}: {error}"),
-                };
-                if first_errors[address_index].set(error).is_ok()
-                    && let Some(errors) =
-                        first_errors.iter().map(|error| error.get().cloned()).collect::<Option<Vec<_>>>()
-                {
-                    tracing::warn!(errors = errors.join("; "), "cannot reach the ledger; retrying");
-                }
-                sleep(retry_interval.mul_f64(jitter_factor)).await;
-                retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
-            }
-        }));
-    }
-    poll_fn(|context| {
-        attempts.iter_mut().map(|attempt| attempt.as_mut().poll(context)).find(Poll::is_ready).unwrap_or(Poll::Pending)
-    })
-    .await
-}
-
-/// Only a leader accepts the session.
-async fn open_node_session(transport: &Transport, address: &str) -> Result<Connection, TransportError> {
-    let mut connection = open_session(transport, address, SessionRequest::Node).await?;
-    timeout(transport.handshake_timeout, connection.reader.receive()).await.map_err(|_| create_timeout_error())??;
     Ok(connection)
 }

@@ -3,6 +3,7 @@
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use sablewire_proto::ledger::{Genesis, GenesisAccount, LedgerParameters, LedgerState};
@@ -37,7 +38,7 @@ pub struct ReplicationConfig {
     pub replica_addresses: Vec<String>,
     /// This replica's index in `replica_addresses`.
     pub replica_index: usize,
-    /// A failed leader is replaced after about twice this time.
+    /// A leader that is silent for this long is replaced. A disk sync plus a round trip must fit in it.
     #[serde(default = "ReplicationConfig::default_election_timeout_ms")]
     pub election_timeout_ms: u32,
     /// Starts without comparing logs with every other replica. This restores service while one of them is
@@ -93,6 +94,10 @@ impl LedgerConfig {
         self.replication.as_ref().map_or(1, |replication| replication.replica_addresses.len() as u64)
     }
 
+    pub(crate) fn election_timeout(&self) -> Option<Duration> {
+        self.replication.as_ref().map(|replication| Duration::from_millis(replication.election_timeout_ms.into()))
+    }
+
     pub(crate) fn build_genesis_state(&self) -> Result<LedgerState, LedgerError> {
         let mut genesis = Genesis::default();
         if let Some(path) = &self.genesis_file {
@@ -113,7 +118,7 @@ impl ReplicationConfig {
     }
 
     fn default_election_timeout_ms() -> u32 {
-        1000
+        300
     }
 
     fn validate(&self) -> Result<(), String> {

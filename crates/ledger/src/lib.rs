@@ -9,6 +9,7 @@ mod client;
 mod config;
 mod consensus;
 mod key_file;
+mod leader_search;
 mod protocol;
 mod server;
 

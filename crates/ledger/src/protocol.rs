@@ -13,10 +13,13 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// A client's first message.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SessionRequest {
-    /// Answered by an empty message, after which requests and events follow.
+    /// Answered once the replica is the leader, by its index as a `u64`, after which requests and events follow.
     Node,
     /// Answered by one `Result<T, String>`, after which the connection closes.
     Admin(AdminRequest),
+    /// Like `Node`, from a client that has a session with replica `leader_index`. That replica never answers, so a
+    /// client that reaches it at two addresses does not keep replacing its own session.
+    Standby { leader_index: u64 },
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

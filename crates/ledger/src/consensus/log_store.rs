@@ -106,8 +106,14 @@ struct DurableImage {
 }
 
 impl DurableImage {
+    /// Omits the entries that the snapshot covers. The WAL grows to a multiple of its last image before it is compacted
+    /// again, so storing them would make each generation larger than the previous one.
     fn write_image(&mut self) -> anyhow::Result<()> {
-        Ok(self.wal.write_snapshot(&encode_postcard(&(FORMAT_VERSION, &self.image)))?)
+        let later_entries = self.image.entries.split_off(&self.image.snapshot.meta.last_log_id.next_index());
+        let mut covered_entries = std::mem::replace(&mut self.image.entries, later_entries);
+        let bytes = encode_postcard(&(FORMAT_VERSION, &self.image));
+        self.image.entries.append(&mut covered_entries);
+        Ok(self.wal.write_snapshot(&bytes)?)
     }
 }
 
@@ -254,5 +260,40 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     async fn purge(&mut self, log_id: LogId) -> StorageResult<()> {
         self.lock().image.purge_entries(log_id.index + 1);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::{CommittedLeaderId, EntryPayload};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn compaction_bounds_a_log_of_full_blocks_and_keeps_later_entries() {
+        let (directory, network_id) = (tempfile::tempdir().unwrap(), NodeId([1; 32]));
+        let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
+        let mut store = LogStore::open(&config, network_id).unwrap();
+        let create_log_id = |index| LogId::new(CommittedLeaderId::new(1, 0), index);
+        let (mut index, mut disk_sizes) = (0, Vec::new());
+        for _ in 0..4 {
+            while !store.should_snapshot() {
+                index += 1;
+                let entry = Entry { log_id: create_log_id(index), payload: EntryPayload::Normal(vec![0; 8000].into()) };
+                store.write_record(Record::Append(vec![entry])).unwrap();
+            }
+            let meta = SnapshotMeta { last_log_id: Some(create_log_id(index - 1)), ..SnapshotMeta::default() };
+            store.write_snapshot(StoredSnapshot { meta, ..store.get_snapshot() }).unwrap();
+            assert_eq!(store.try_get_log_entries(index - 128..).await.unwrap().len(), 129);
+            store.purge(create_log_id(index - 128)).await.unwrap();
+            disk_sizes.push(store.lock().wal.get_disk_usage());
+        }
+        // Both files have reached their size after the second generation.
+        assert!(disk_sizes[3] <= disk_sizes[1] * 5 / 4, "disk_sizes {disk_sizes:?}");
+
+        drop(store);
+        let state = LogStore::open(&config, network_id).unwrap().get_log_state().await.unwrap();
+        let expected = [index - 1, index].map(|index| Some(create_log_id(index)));
+        assert_eq!([state.last_purged_log_id, state.last_log_id], expected);
     }
 }

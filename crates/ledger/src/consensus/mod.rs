@@ -1,5 +1,6 @@
 //! Ordering and durability of blocks through Raft. An unreplicated ledger is a cluster of one.
 
+mod election;
 mod log_store;
 mod network;
 mod recovery;
@@ -11,6 +12,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub(crate) use election::ElectionTimer;
 pub(crate) use log_store::LogStore;
 pub(crate) use network::{ReplicaNetwork, ReplicaServer};
 use openraft::{EmptyNode, SnapshotPolicy};
@@ -35,12 +37,13 @@ type Vote = openraft::Vote<u64>;
 type SnapshotMeta = openraft::SnapshotMeta<u64, EmptyNode>;
 type StorageResult<T> = Result<T, openraft::StorageError<u64>>;
 
-/// Catches up with the other replicas and then joins the cluster.
+/// Catches up with the other replicas and then joins the cluster. An unreplicated ledger has no `timer`.
 pub(crate) async fn start_raft(
     config: &LedgerConfig,
     store: LogStore,
     service: SharedService,
     network: ReplicaNetwork,
+    timer: Option<Arc<ElectionTimer>>,
 ) -> Result<Raft, LedgerError> {
     let mut raft_config = openraft::Config {
         // The sequencer triggers a snapshot when the WAL asks for one.
@@ -50,13 +53,16 @@ pub(crate) async fn start_raft(
         snapshot_max_chunk_size: 1 << 20,
         install_snapshot_timeout: network::RPC_TIMEOUT.as_millis() as u64,
         heartbeat_interval: 100,
-        enable_heartbeat: config.replication.is_some(),
+        enable_heartbeat: false,
+        enable_elect: timer.is_none(),
         ..openraft::Config::default()
     };
     if let Some(replication) = &config.replication {
         let timeout_ms = u64::from(replication.election_timeout_ms);
-        raft_config.heartbeat_interval = timeout_ms / 4;
-        raft_config.election_timeout_min = timeout_ms / 2;
+        // With its timers off, `openraft` uses `heartbeat_interval` as the timeout of an append, `election_timeout_min`
+        // as that of a vote, and `election_timeout_max` as the leader's lease. It requires them to increase strictly.
+        raft_config.heartbeat_interval = timeout_ms - 2;
+        raft_config.election_timeout_min = timeout_ms - 1;
         raft_config.election_timeout_max = timeout_ms;
         if !replication.trust_local_disk || store.get_status().last_log_id.is_none() {
             recovery::catch_up(&store, &network).await?;
@@ -64,10 +70,14 @@ pub(crate) async fn start_raft(
     }
     let start = async {
         let state_machine = StateMachine::restore(store.clone(), service)?;
+        let peers = network.clients().cloned().collect();
         let raft =
             Raft::new(config.replica_index(), Arc::new(raft_config.validate()?), network, store, state_machine).await?;
         if !raft.is_initialized().await? {
             raft.initialize((0..config.replica_count()).collect::<BTreeSet<_>>()).await?;
+        }
+        if let Some(timer) = timer {
+            tokio::spawn(timer.run(raft.clone(), peers));
         }
         anyhow::Ok(raft)
     };

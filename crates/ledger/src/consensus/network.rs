@@ -1,6 +1,6 @@
 //! Remote procedure calls between replicas, which authenticate each other with the ledger's key.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use openraft::{
@@ -19,7 +19,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{LogStore, RaftCell, TypeConfig, encode_postcard};
+use super::{ElectionTimer, LogStore, RaftCell, TypeConfig, election::Candidacy, encode_postcard};
 use crate::LedgerConfig;
 
 pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +39,7 @@ pub(super) enum ReplicaRequest {
     Vote(VoteRequest<u64>),
     AppendEntries(AppendEntriesRequest<TypeConfig>),
     InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
+    PreVote(Candidacy),
 }
 
 struct Call {
@@ -167,26 +168,46 @@ pub(crate) struct ReplicaServer {
     pub replica_index: u64,
     pub store: LogStore,
     pub raft: RaftCell,
+    pub timer: Arc<ElectionTimer>,
 }
 
 impl ReplicaServer {
     pub async fn serve_connection(self, mut connection: Connection) -> anyhow::Result<()> {
         ensure!(connection.remote_id == self.network_id, "node {} is not a replica", connection.remote_id);
-        let get_raft = || self.raft.get().context("this replica has not caught up yet");
         loop {
             let message = timeout(IDLE_TIMEOUT, connection.reader.receive()).await??;
             let (target, request): (u64, ReplicaRequest) = postcard::from_bytes(message)?;
             ensure!(target == self.replica_index, "a call for replica {target} reached replica {}", self.replica_index);
-            let response = match request {
-                ReplicaRequest::GetStatus => encode_postcard(&self.store.get_status()),
-                ReplicaRequest::GetImage => encode_postcard(&self.store.get_image()),
-                ReplicaRequest::Vote(request) => encode_postcard(&get_raft()?.vote(request).await),
-                ReplicaRequest::AppendEntries(request) => encode_postcard(&get_raft()?.append_entries(request).await),
-                ReplicaRequest::InstallSnapshot(request) => {
-                    encode_postcard(&get_raft()?.install_snapshot(request).await)
-                }
-            };
+            let response = self.execute_request(request).await?;
             timeout(IMAGE_TIMEOUT, connection.writer.send(&response)).await??;
         }
+    }
+
+    async fn execute_request(&self, request: ReplicaRequest) -> anyhow::Result<Vec<u8>> {
+        let get_raft = || self.raft.get().context("this replica has not caught up yet");
+        let (response, is_contact) = match request {
+            ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
+            ReplicaRequest::GetImage => (encode_postcard(&self.store.get_image()), false),
+            ReplicaRequest::PreVote(candidacy) => {
+                (encode_postcard(&(self.raft.get().is_some() && self.timer.supports_candidacy(candidacy))), false)
+            }
+            ReplicaRequest::Vote(request) => {
+                let result = get_raft()?.vote(request).await;
+                (encode_postcard(&result), result.is_ok_and(|response| response.vote_granted))
+            }
+            ReplicaRequest::AppendEntries(request) => {
+                let result = get_raft()?.append_entries(request).await;
+                (encode_postcard(&result), !matches!(result, Err(_) | Ok(AppendEntriesResponse::HigherVote(_))))
+            }
+            ReplicaRequest::InstallSnapshot(request) => {
+                let vote = request.vote;
+                let result = get_raft()?.install_snapshot(request).await;
+                (encode_postcard(&result), result.is_ok_and(|response| response.vote == vote))
+            }
+        };
+        if is_contact {
+            self.timer.record_contact();
+        }
+        Ok(response)
     }
 }

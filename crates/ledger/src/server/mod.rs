@@ -6,13 +6,12 @@
 mod schedule;
 mod sequencer;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::{
     net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64},
-    },
+    sync::{Arc, atomic::AtomicU64},
     thread::{self, JoinHandle},
 };
 
@@ -24,10 +23,13 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
-use self::{sequencer::Sequencer, session::Frontend};
+use self::{
+    sequencer::Sequencer,
+    session::{Frontend, Timeouts},
+};
 use crate::{
     LedgerConfig, LedgerError,
-    consensus::{LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
+    consensus::{ElectionTimer, LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
     load_or_create_keys,
     protocol::MAX_RESPONSE_BYTES,
 };
@@ -37,10 +39,22 @@ const MAX_REPLICA_CONNECTION_COUNT: usize = 256;
 
 /// What the sequencer and the frontend know of each other. No answer depends on these values.
 struct SharedHints {
-    is_leader: AtomicBool,
+    replica_index: u64,
+    is_leader: watch::Sender<bool>,
     graph_version: AtomicU64,
     /// Every client socket, from before its handshake.
     connections: Arc<ConnectionTable>,
+}
+
+impl SharedHints {
+    fn new(config: &LedgerConfig) -> Arc<Self> {
+        Arc::new(Self {
+            replica_index: config.replica_index(),
+            is_leader: watch::Sender::new(false),
+            graph_version: AtomicU64::new(0),
+            connections: ConnectionTable::new(config.max_connections),
+        })
+    }
 }
 
 /// A running replica. Dropping it stops its threads without any final write, as a crash would.
@@ -74,14 +88,10 @@ impl LedgerServer {
             threads: Vec::new(),
         };
         let (input_sender, input_receiver) = mpsc::channel(MAX_QUEUED_INPUT_COUNT);
-        let hints = Arc::new(SharedHints {
-            is_leader: AtomicBool::new(false),
-            graph_version: AtomicU64::new(0),
-            connections: ConnectionTable::new(config.max_connections),
-        });
+        let hints = SharedHints::new(&config);
 
         let transport = Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES);
-        let frontend = Arc::new(Frontend::new(transport, input_sender, hints.clone()));
+        let frontend = Arc::new(Frontend::new(transport, input_sender, hints.clone(), Timeouts::DEFAULT));
         let connections = hints.connections.clone();
         server.spawn_thread("frontend", failure_sender.clone(), async move {
             let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
@@ -94,19 +104,22 @@ impl LedgerServer {
         server.spawn_thread("consensus", failure_sender, async move {
             let transport = Transport::new(keyring.clone(), network_id, MAX_RESPONSE_BYTES);
             let network = ReplicaNetwork::spawn(&config, &transport);
-            if let Some(listener) = replica_listener {
+            let create_timer = |timeout| ElectionTimer::new(config.replica_index(), timeout, store.clone());
+            let timer = config.election_timeout().map(create_timer);
+            if let Some((listener, timer)) = replica_listener.zip(timer.clone()) {
                 let listener = TcpListener::from_std(listener).context("cannot register the listener")?;
                 let handler = ReplicaServer {
                     network_id,
                     replica_index: config.replica_index(),
                     store: store.clone(),
                     raft: raft_cell.clone(),
+                    timer,
                 };
                 let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
                 tokio::spawn(ConnectionTable::new(MAX_REPLICA_CONNECTION_COUNT).accept_connections(listener, serve));
             }
             let service = SharedService::new(keyring);
-            let raft = start_raft(&config, store.clone(), service.clone(), network).await?;
+            let raft = start_raft(&config, store.clone(), service.clone(), network, timer).await?;
             raft_cell.get_or_init(|| raft.clone());
             Ok(Sequencer::new(&config, raft, store, service, hints).run(input_receiver).await?)
         })?;

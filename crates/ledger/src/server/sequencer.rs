@@ -12,7 +12,7 @@ use borsh::BorshSerialize;
 use openraft::error::{CheckIsLeaderError, RaftError};
 use sablewire_proto::{
     NodeId, encode,
-    ledger::{Block, ConnectionId, LedgerRequest},
+    ledger::{Block, ConnectionId, LedgerRequest, LedgerService},
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -30,6 +30,10 @@ use crate::{
 const MAX_BATCH_INPUT_COUNT: usize = 256;
 /// A few stuck handshakes do not hold the clock.
 const MIN_HANDSHAKE_BACKLOG: usize = 16;
+/// Raft shares this thread, so a batch of slow requests yields this often to let heartbeats out.
+const MAX_BLOCKING_TIME: Duration = Duration::from_millis(10);
+/// In election timeouts. Clients move to a successor by themselves, so a slow quorum need not disconnect them early.
+const QUORUM_TIMEOUT_FACTOR: u32 = 5;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Input {
@@ -58,9 +62,8 @@ pub(super) struct Sequencer {
     store: LogStore,
     service: SharedService,
     hints: Arc<SharedHints>,
-    replica_index: u64,
     tick_interval: Duration,
-    /// How long the leader waits for a quorum before it disconnects its clients, so that they find its successor.
+    /// How long the leader waits for a quorum before it disconnects its clients.
     quorum_timeout: Duration,
     event_senders: HashMap<ConnectionId, mpsc::Sender<Vec<u8>>>,
 }
@@ -73,16 +76,13 @@ impl Sequencer {
         service: SharedService,
         hints: Arc<SharedHints>,
     ) -> Self {
-        let election_timeout_ms = config.replication.as_ref().map(|replication| replication.election_timeout_ms);
         Self {
             raft,
             store,
             service,
             hints,
-            replica_index: config.replica_index(),
             tick_interval: Duration::from_millis(config.parameters.tick_ms),
-            quorum_timeout: election_timeout_ms
-                .map_or(Duration::MAX, |timeout_ms| Duration::from_millis(timeout_ms.into()) * 3 / 2),
+            quorum_timeout: config.election_timeout().map_or(Duration::MAX, |timeout| timeout * QUORUM_TIMEOUT_FACTOR),
             event_senders: HashMap::new(),
         }
     }
@@ -92,7 +92,7 @@ impl Sequencer {
         loop {
             if self.raft.with_raft_state(|state| state.server_state.is_leader()).await? {
                 let Err(error) = self.serve_as_leader(&mut input_receiver).await;
-                if self.hints.is_leader.swap(false, Ordering::Relaxed) {
+                if self.hints.is_leader.send_replace(false) {
                     tracing::warn!(%error, "lost the quorum or the leadership; disconnecting all clients");
                 }
                 self.event_senders.clear();
@@ -109,7 +109,7 @@ impl Sequencer {
         self.confirm_leadership().await?;
         // A restarted leader keeps its term but not its commit index, which this empty block establishes again.
         self.commit_block(&Block::default()).await?;
-        self.hints.is_leader.store(true, Ordering::Relaxed);
+        self.hints.is_leader.send_replace(true);
         tracing::info!(tick = self.service.lock().state().tick().0, "serving as the leader");
 
         let mut schedule = TickSchedule::resume(self.tick_interval, Instant::now());
@@ -131,8 +131,13 @@ impl Sequencer {
                 input_count = input_receiver.recv_many(&mut inputs, MAX_BATCH_INPUT_COUNT) => {
                     ensure!(input_count > 0, "the frontend has stopped");
                     self.confirm_leadership().await?;
+                    let mut yielded_at = Instant::now();
                     for input in inputs.drain(..) {
                         self.handle_input(input, &mut schedule).await?;
+                        if yielded_at.elapsed() > MAX_BLOCKING_TIME {
+                            tokio::task::yield_now().await;
+                            yielded_at = Instant::now();
+                        }
                     }
                 }
             }
@@ -186,8 +191,8 @@ impl Sequencer {
     async fn handle_input(&mut self, input: Input, schedule: &mut TickSchedule) -> anyhow::Result<()> {
         match input {
             Input::Open { connection_id, node_id, event_sender, is_funded_sender } => {
-                // The empty message accepts the session.
-                if event_sender.try_send(Vec::new()).is_ok() {
+                // This message accepts the session.
+                if event_sender.try_send(encode(&self.hints.replica_index)).is_ok() {
                     self.event_senders.insert(connection_id, event_sender);
                     self.service.lock().open_connection(connection_id, node_id);
                     let _ = is_funded_sender.send(self.service.lock().state().is_funded(&node_id));
@@ -227,7 +232,7 @@ impl Sequencer {
                 tick: state.tick(),
                 is_ticking: state.is_ticking(),
                 parameters: *state.parameters(),
-                leader_index: self.replica_index,
+                leader_index: self.hints.replica_index,
                 connection_count: service.connection_count() as u64,
                 channel_count: state.channels().len() as u64,
                 registration_count: state.registrations().len() as u64,
@@ -242,14 +247,20 @@ impl Sequencer {
         }
     }
 
-    /// A connection whose queue is full is closed, because it must not continue after a missed event.
     fn dispatch_events(&mut self) {
-        let mut service = self.service.lock();
-        while let Some((connection_id, event)) = service.poll_event() {
-            if self.event_senders.get(&connection_id).is_some_and(|sender| sender.try_send(encode(&event)).is_err()) {
-                self.event_senders.remove(&connection_id);
-                service.close_connection(connection_id);
-            }
+        dispatch_events(&mut self.service.lock(), &mut self.event_senders);
+    }
+}
+
+/// A connection whose queue is full is closed, because it must not continue after a missed event.
+pub(super) fn dispatch_events(
+    service: &mut LedgerService,
+    event_senders: &mut HashMap<ConnectionId, mpsc::Sender<Vec<u8>>>,
+) {
+    while let Some((connection_id, event)) = service.poll_event() {
+        if event_senders.get(&connection_id).is_some_and(|sender| sender.try_send(encode(&event)).is_err()) {
+            event_senders.remove(&connection_id);
+            service.close_connection(connection_id);
         }
     }
 }

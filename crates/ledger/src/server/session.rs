@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use sablewire_proto::{
     NodeId, encode,
     ledger::{ConnectionId, LedgerRequest},
@@ -23,21 +23,35 @@ use tokio::{
 use super::{SharedHints, sequencer::Input};
 use crate::protocol::{AdminRequest, SessionRequest};
 
-const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
+pub(super) const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
 /// A connection has one batch of requests at the sequencer at a time, which gives each an equal turn.
-const MAX_BATCH_REQUEST_COUNT: usize = 32;
+pub(super) const MAX_BATCH_REQUEST_COUNT: usize = 32;
 /// The connections that may have a graph snapshot, or more than `MAX_SMALL_UPDATE_COUNT` updates, in memory at once.
 const MAX_GRAPH_DOWNLOAD_COUNT: usize = 32;
 /// A separate limit for identities without a balance or a channel, which cost nothing to create.
 const MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT: usize = 4;
 const MAX_SMALL_UPDATE_COUNT: u64 = 256;
-const SESSION_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_SESSION_REQUEST_BYTES: usize = 64;
+
+#[derive(Clone, Copy)]
+pub(super) struct Timeouts {
+    pub session_request: Duration,
+    pub write: Duration,
+    pub idle: Duration,
+}
+
+impl Timeouts {
+    pub const DEFAULT: Self = Self {
+        session_request: Duration::from_secs(10),
+        write: Duration::from_secs(60),
+        idle: Duration::from_secs(600),
+    };
+}
 
 pub(super) struct Frontend {
     hints: Arc<SharedHints>,
     transport: Transport,
+    timeouts: Timeouts,
     input_sender: mpsc::Sender<Input>,
     funded_download_permits: Semaphore,
     unfunded_download_permits: Semaphore,
@@ -45,10 +59,16 @@ pub(super) struct Frontend {
 }
 
 impl Frontend {
-    pub fn new(transport: Transport, input_sender: mpsc::Sender<Input>, hints: Arc<SharedHints>) -> Self {
+    pub fn new(
+        transport: Transport,
+        input_sender: mpsc::Sender<Input>,
+        hints: Arc<SharedHints>,
+        timeouts: Timeouts,
+    ) -> Self {
         Self {
             hints,
             transport,
+            timeouts,
             input_sender,
             funded_download_permits: Semaphore::new(MAX_GRAPH_DOWNLOAD_COUNT),
             unfunded_download_permits: Semaphore::new(MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT),
@@ -57,9 +77,6 @@ impl Frontend {
     }
 
     pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, mut slot: ConnectionSlot) -> anyhow::Result<()> {
-        if !self.hints.is_leader.load(Ordering::Relaxed) {
-            return Ok(());
-        }
         let (connection, request) = slot.run_until_evicted(self.accept_session(stream)).await?;
         if let SessionRequest::Admin(request) = request {
             if connection.remote_id == self.transport.network_id {
@@ -74,15 +91,28 @@ impl Frontend {
         result
     }
 
+    /// Holds a node's request until this replica is the leader.
     async fn accept_session(&self, stream: TcpStream) -> anyhow::Result<(Connection, SessionRequest)> {
         let mut connection = self.transport.accept(stream).await?;
-        let request = timeout(SESSION_REQUEST_TIMEOUT, connection.reader.receive_value()).await??;
+        connection.reader.set_max_message_bytes(MAX_SESSION_REQUEST_BYTES);
+        let request = timeout(self.timeouts.session_request, connection.reader.receive_value()).await??;
+        let mut is_leader = self.hints.is_leader.subscribe();
+        ensure!(*is_leader.borrow() || !matches!(request, SessionRequest::Admin(_)), "this replica is not the leader");
+        let is_duplicate =
+            matches!(request, SessionRequest::Standby { leader_index } if leader_index == self.hints.replica_index);
+        let wait_for_leadership = async { is_leader.wait_for(|is_leader| *is_leader && !is_duplicate).await.map(drop) };
+        tokio::select! {
+            biased;
+            _ = connection.reader.receive() => bail!("the client ended its standby connection"),
+            result = timeout(self.timeouts.idle, wait_for_leadership) => result??,
+        }
+        connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
         Ok((connection, request))
     }
 
     async fn serve_admin(&self, mut connection: Connection, request: AdminRequest) -> anyhow::Result<()> {
         let response = self.execute_admin_request(connection.remote_id, request).await?;
-        Ok(timeout(WRITE_TIMEOUT, connection.writer.send(&response)).await??)
+        Ok(timeout(self.timeouts.write, connection.writer.send(&response)).await??)
     }
 
     async fn execute_admin_request(&self, remote_id: NodeId, request: AdminRequest) -> anyhow::Result<Vec<u8>> {
@@ -114,7 +144,7 @@ impl Frontend {
             let mut download_permit = None;
             tokio::select! {
                 event = event_receiver.recv() => writer.enqueue(&event.context("the sequencer closed the session")?),
-                requests = timeout(IDLE_TIMEOUT, receive_batch(&mut reader)) => {
+                requests = timeout(self.timeouts.idle, receive_batch(&mut reader)) => {
                     let requests = requests??;
                     if requests.last().is_some_and(|request| self.is_graph_download(request)) {
                         download_permit = Some(download_permits.acquire().await?);
@@ -127,7 +157,7 @@ impl Frontend {
             while let Ok(event) = event_receiver.try_recv() {
                 writer.enqueue(&event);
             }
-            timeout(WRITE_TIMEOUT, writer.flush()).await??;
+            timeout(self.timeouts.write, writer.flush()).await??;
             drop(download_permit);
         }
     }

@@ -149,6 +149,31 @@ async fn isolated_leader_answers_no_heartbeat() {
     assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
 }
 
+/// The tick is long and the client sends nothing, so neither the old leader nor a timeout ends the session.
+#[tokio::test]
+async fn idle_client_moves_from_a_silent_leader_to_its_successor() {
+    let cluster = Cluster::start_with_config(3, |config| config.parameters.tick_ms = 600_000);
+    let mut client = create_client(&cluster.configs);
+    cluster.wait_for_leader().await;
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
+    cluster.isolated_index.send_replace(Some(cluster.wait_for_leader().await));
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
+}
+
+/// The election timeout is longer than the default, so that a loaded machine causes no election of its own.
+#[tokio::test]
+async fn returning_follower_does_not_depose_the_leader() {
+    let cluster =
+        Cluster::start_with_config(3, |config| config.replication.as_mut().unwrap().election_timeout_ms = 3000);
+    let (leader, mut client) = (cluster.wait_for_leader().await, create_client(&cluster.configs));
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
+    for (isolated_index, duration) in [(Some((leader + 1) % 3), 2 * OBSERVATION_TIME), (None, OBSERVATION_TIME)] {
+        cluster.isolated_index.send_replace(isolated_index);
+        assert_eq!(timeout(duration, client.receive_event()).await.ok(), None);
+    }
+}
+
 #[tokio::test]
 async fn isolated_leader_catches_up_from_a_snapshot() {
     let mut cluster = Cluster::start(3);

@@ -131,3 +131,16 @@ async fn client_tries_the_next_replica_while_the_first_is_unresponsive() {
         }
     }
 }
+
+#[tokio::test]
+async fn client_with_two_addresses_of_one_replica_keeps_one_session() {
+    let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
+    let config = create_config(directory.path(), address);
+    let _server = LedgerServer::start(config.clone()).unwrap();
+    let mut client = create_client(&[config.clone(), config]);
+    wait_until(async || {
+        timeout(Duration::from_secs(2), client.receive_event()).await.is_err() && client.is_connected()
+    })
+    .await;
+    assert_eq!(open_channel(&mut client, 1).await, Scid(1));
+}

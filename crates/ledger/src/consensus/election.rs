@@ -1,0 +1,101 @@
+//! Heartbeats, and elections with a pre-vote. They replace the timers of `openraft`, which still decides every vote,
+//! so nothing here affects safety. See journal/ledger-replication.md.
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use openraft::error::Fatal;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    LogId, LogStore, Raft,
+    network::{ReplicaClient, ReplicaRequest},
+};
+
+const HEARTBEATS_PER_TIMEOUT: u32 = 6;
+
+/// Orders replicas by their fitness to lead. The index breaks ties, so that two replicas never support each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Candidacy {
+    last_log_id: Option<LogId>,
+    replica_index: u64,
+}
+
+pub(crate) struct ElectionTimer {
+    replica_index: u64,
+    timeout: Duration,
+    store: LogStore,
+    /// When this replica last was the leader, heard from one, or granted a vote.
+    last_contact: Mutex<Instant>,
+}
+
+impl ElectionTimer {
+    pub fn new(replica_index: u64, timeout: Duration, store: LogStore) -> Arc<Self> {
+        Arc::new(Self { replica_index, timeout, store, last_contact: Mutex::new(Instant::now()) })
+    }
+
+    pub(super) fn record_contact(&self) {
+        *self.last_contact.lock().unwrap() = Instant::now();
+    }
+
+    /// Answers a pre-vote, which changes no state. A replica that returns from an outage thus cannot depose a leader.
+    pub(super) fn supports_candidacy(&self, candidacy: Candidacy) -> bool {
+        self.has_expired() && candidacy > self.get_candidacy()
+    }
+
+    fn has_expired(&self) -> bool {
+        self.last_contact.lock().unwrap().elapsed() > self.timeout
+    }
+
+    fn get_candidacy(&self) -> Candidacy {
+        Candidacy { last_log_id: self.store.get_status().last_log_id, replica_index: self.replica_index }
+    }
+
+    /// Returns once `raft` has stopped.
+    pub(super) async fn run(self: Arc<Self>, raft: Raft, peers: Vec<ReplicaClient>) -> Result<Infallible, Fatal<u64>> {
+        loop {
+            if raft.with_raft_state(|state| state.server_state.is_leader()).await? {
+                self.record_contact();
+                raft.trigger().heartbeat().await?;
+            } else if self.has_expired()
+                && timeout(self.timeout, self.collect_pre_votes(&peers)).await == Ok(true)
+                && self.has_expired()
+            {
+                raft.trigger().elect().await?;
+                // An election that neither side wins is repeated after a random time.
+                let retry_delay = self.timeout.mul_f64(rand::random_range(0.5..1.0));
+                let _ = raft.wait(Some(retry_delay)).current_leader(self.replica_index, "election").await;
+                continue;
+            }
+            sleep(self.timeout / HEARTBEATS_PER_TIMEOUT).await;
+        }
+    }
+
+    /// Returns true once a majority supports this replica, and false if a leader makes contact first.
+    async fn collect_pre_votes(self: &Arc<Self>, peers: &[ReplicaClient]) -> bool {
+        let mut requests: JoinSet<_> = peers.iter().map(|peer| self.clone().request_pre_vote(peer.clone())).collect();
+        for _ in 0..peers.len() / 2 {
+            if !matches!(requests.join_next().await, Some(Ok(true))) {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn request_pre_vote(self: Arc<Self>, peer: ReplicaClient) -> bool {
+        while self.has_expired() {
+            if peer.call(ReplicaRequest::PreVote(self.get_candidacy())).await.unwrap_or(false) {
+                return true;
+            }
+            sleep(self.timeout / HEARTBEATS_PER_TIMEOUT).await;
+        }
+        false
+    }
+}

@@ -1,0 +1,141 @@
+//! Finds the leader, and each of its successors.
+//!
+//! A client keeps an authenticated standby connection to every replica except the one that serves it. A replica accepts
+//! those sessions when it becomes the leader, so a client needs neither a timeout nor a handshake to leave a failed one.
+
+use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
+
+use sablewire_transport::{Connection, Transport, TransportError};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::{
+    client::{create_timeout_error, open_session},
+    protocol::SessionRequest,
+};
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// Added to `MAX_RETRY_INTERVAL` while another replica serves the client.
+const STANDBY_RETRY_DELAY: Duration = Duration::from_millis(700);
+/// Replaces a standby connection whose replica has disappeared without closing it.
+const STANDBY_RENEWAL_INTERVAL: Duration = Duration::from_secs(300);
+
+/// Yields an accepted session and the index of its replica.
+type Attempt = Pin<Box<dyn Future<Output = (Connection, u64)> + Send>>;
+
+pub(crate) struct LeaderSearch {
+    transport: Transport,
+    addresses: Vec<String>,
+    /// By address. `None` for that of the current leader.
+    attempts: Vec<Option<Attempt>>,
+    leader_index: watch::Sender<Option<u64>>,
+}
+
+impl LeaderSearch {
+    pub fn new(transport: Transport, addresses: Vec<String>) -> Self {
+        let attempts = addresses.iter().map(|_| None).collect();
+        let mut search = Self { transport, addresses, attempts, leader_index: watch::Sender::new(None) };
+        search.start_missing_attempts(Duration::ZERO);
+        search
+    }
+
+    /// Returns a session with a leader other than the current one, which it replaces. Cancel-safe.
+    pub async fn wait_for_leader(&mut self) -> Connection {
+        let (address_index, (connection, leader_index)) = poll_fn(|context| {
+            for (address_index, attempt) in self.attempts.iter_mut().enumerate() {
+                if let Some(Poll::Ready(session)) = attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
+                    return Poll::Ready((address_index, session));
+                }
+            }
+            Poll::Pending
+        })
+        .await;
+        self.start_missing_attempts(MIN_RETRY_INTERVAL);
+        self.attempts[address_index] = None;
+        self.leader_index.send_replace(Some(leader_index));
+        connection
+    }
+
+    /// Reports that the current session has ended.
+    pub fn forget_leader(&mut self) {
+        self.leader_index.send_replace(None);
+        self.start_missing_attempts(MIN_RETRY_INTERVAL);
+    }
+
+    /// Like [`Self::forget_leader`], and also replaces the standby connections.
+    pub fn restart_attempts(&mut self) {
+        self.attempts.fill_with(|| None);
+        self.forget_leader();
+    }
+
+    fn start_missing_attempts(&mut self, delay: Duration) {
+        for (attempt, address) in self.attempts.iter_mut().zip(&self.addresses).filter(|(attempt, _)| attempt.is_none())
+        {
+            let dialer = Dialer {
+                transport: self.transport.clone(),
+                address: address.clone(),
+                leader_index: self.leader_index.subscribe(),
+            };
+            *attempt = Some(Box::pin(dialer.retry_until_accepted(delay)));
+        }
+    }
+}
+
+struct Dialer {
+    transport: Transport,
+    address: String,
+    leader_index: watch::Receiver<Option<u64>>,
+}
+
+impl Dialer {
+    async fn retry_until_accepted(mut self, delay: Duration) -> (Connection, u64) {
+        sleep(delay).await;
+        let (mut retry_interval, mut has_warned) = (MIN_RETRY_INTERVAL, false);
+        loop {
+            let retry_time = Instant::now() + self.apply_jitter(retry_interval);
+            match self.request_session().await {
+                Ok(session) => return session,
+                Err(error) if self.leader_index.borrow().is_none() && !has_warned => {
+                    tracing::warn!(address = self.address, %error, "cannot reach the ledger at this address; retrying");
+                    has_warned = true;
+                }
+                Err(_) => {}
+            }
+            sleep_until(retry_time).await;
+            if retry_interval == MAX_RETRY_INTERVAL {
+                self.wait_while_served(STANDBY_RETRY_DELAY).await;
+            }
+            retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
+        }
+    }
+
+    async fn request_session(&mut self) -> Result<(Connection, u64), TransportError> {
+        let leader_index = *self.leader_index.borrow();
+        let request =
+            leader_index.map_or(SessionRequest::Node, |leader_index| SessionRequest::Standby { leader_index });
+        let mut connection = open_session(&self.transport, &self.address, request).await?;
+        let expiry = async {
+            self.wait_while_served(STANDBY_RENEWAL_INTERVAL).await;
+            sleep(self.transport.handshake_timeout).await;
+        };
+        let replica_index = tokio::select! {
+            biased;
+            replica_index = connection.reader.receive_value() => replica_index?,
+            () = expiry => return Err(create_timeout_error()),
+        };
+        Ok((connection, replica_index))
+    }
+
+    /// Returns once the client has no session, or after at most `duration`.
+    async fn wait_while_served(&mut self, duration: Duration) {
+        let _ = timeout(self.apply_jitter(duration), self.leader_index.wait_for(Option::is_none)).await;
+    }
+
+    /// The node id supplies the jitter that spreads the reconnections of many nodes.
+    fn apply_jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(0.5 + f64::from(self.transport.keyring.node_id().0[0]) / 512.0)
+    }
+}

@@ -1,0 +1,139 @@
+//! The frontend's limits, with the test in the role of the sequencer.
+
+use std::{collections::HashMap, time::Duration};
+
+use sablewire_proto::{
+    crypto::Keys,
+    ledger::{ConnectionId, LedgerRequest, LedgerService, LedgerState},
+};
+use sablewire_transport::Connection;
+use tokio::time::timeout;
+
+use super::{
+    sequencer::{Input, dispatch_events},
+    session::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_EVENT_COUNT, Timeouts},
+    *,
+};
+use crate::protocol::SessionRequest;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const SHORT_TIMEOUT: Duration = Duration::from_millis(50);
+/// Longer than `TIMEOUT`, so that only the limit under test can close a connection.
+const LONG_TIMEOUT: Duration = Duration::from_secs(600);
+const LONG_TIMEOUTS: Timeouts = Timeouts { session_request: LONG_TIMEOUT, write: LONG_TIMEOUT, idle: LONG_TIMEOUT };
+const QUERY: LedgerRequest = LedgerRequest::QueryRegistry { request_id: 1, locks: Vec::new() };
+
+struct Harness {
+    client: Connection,
+    hints: Arc<SharedHints>,
+    inputs: mpsc::Receiver<Input>,
+}
+
+impl Harness {
+    async fn connect(timeouts: Timeouts) -> Self {
+        let keyring = Arc::new(Keys::from_seed(&[1; 32]));
+        let transport = Transport::new(keyring.clone(), keyring.node_id(), MAX_MESSAGE_BYTES);
+        let (hints, (input_sender, inputs)) =
+            (SharedHints::new(&LedgerConfig::default()), mpsc::channel(MAX_QUEUED_INPUT_COUNT));
+        let frontend = Arc::new(Frontend::new(transport.clone(), input_sender, hints.clone(), timeouts));
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let serve = move |stream, slot| frontend.clone().serve_connection(stream, slot);
+        tokio::spawn(hints.connections.clone().accept_connections(listener, serve));
+        Self { client: transport.connect(address, keyring.node_id()).await.unwrap(), hints, inputs }
+    }
+
+    async fn receive_input(&mut self) -> Input {
+        timeout(TIMEOUT, self.inputs.recv()).await.expect("the frontend sends an input").unwrap()
+    }
+
+    async fn open_session(&mut self) -> mpsc::Sender<Vec<u8>> {
+        self.hints.is_leader.send_replace(true);
+        self.client.writer.send_value(&SessionRequest::Node).await.unwrap();
+        let Input::Open { event_sender, is_funded_sender, .. } = self.receive_input().await else {
+            panic!("expected Input::Open")
+        };
+        is_funded_sender.send(true).unwrap();
+        event_sender
+    }
+
+    async fn assert_closed(&mut self) {
+        assert!(timeout(TIMEOUT, self.client.reader.receive()).await.expect("the connection closes").is_err());
+    }
+}
+
+#[tokio::test]
+async fn missing_session_request_closes_the_connection() {
+    Harness::connect(Timeouts { session_request: SHORT_TIMEOUT, ..LONG_TIMEOUTS }).await.assert_closed().await;
+}
+
+#[tokio::test]
+async fn idle_session_and_idle_standby_connection_are_closed() {
+    let timeouts = Timeouts { idle: SHORT_TIMEOUT, ..LONG_TIMEOUTS };
+    let mut harness = Harness::connect(timeouts).await;
+    let _event_sender = harness.open_session().await;
+    assert!(matches!(harness.receive_input().await, Input::Close(_)));
+
+    let mut harness = Harness::connect(timeouts).await;
+    harness.client.writer.send_value(&SessionRequest::Node).await.unwrap();
+    harness.assert_closed().await;
+    assert!(harness.inputs.is_empty(), "a follower opens no session");
+}
+
+#[tokio::test]
+async fn blocked_write_closes_the_session() {
+    let mut harness = Harness::connect(Timeouts { write: SHORT_TIMEOUT, ..LONG_TIMEOUTS }).await;
+    let event_sender = harness.open_session().await;
+    event_sender.try_send(vec![0; 32 << 20]).unwrap();
+    assert!(matches!(harness.receive_input().await, Input::Close(_)));
+}
+
+#[tokio::test]
+async fn only_a_request_above_the_size_limit_closes_the_session() {
+    let lock = sablewire_proto::proof::HashLock {
+        payment_hash: sablewire_proto::PaymentHash([0; 32]),
+        expiry: sablewire_proto::Tick(0),
+    };
+    let max_lock_count =
+        (MAX_MESSAGE_BYTES - borsh::object_length(&QUERY).unwrap()) / borsh::object_length(&lock).unwrap();
+    for (lock_count, expected_close) in [(max_lock_count, false), (max_lock_count + 1, true)] {
+        let mut harness = Harness::connect(LONG_TIMEOUTS).await;
+        let _event_sender = harness.open_session().await;
+        let request = LedgerRequest::QueryRegistry { request_id: 1, locks: vec![lock; lock_count] };
+        let _ = harness.client.writer.send_value(&request).await;
+        assert_eq!(matches!(harness.receive_input().await, Input::Close(_)), expected_close);
+    }
+}
+
+#[tokio::test]
+async fn connection_has_one_bounded_batch_at_the_sequencer() {
+    let mut harness = Harness::connect(LONG_TIMEOUTS).await;
+    let _event_sender = harness.open_session().await;
+    (0..=MAX_BATCH_REQUEST_COUNT).for_each(|_| harness.client.writer.enqueue_value(&QUERY));
+    harness.client.writer.flush().await.unwrap();
+    for expected_count in [MAX_BATCH_REQUEST_COUNT, 1] {
+        let Input::Requests { requests, done_sender, .. } = harness.receive_input().await else {
+            panic!("expected Input::Requests")
+        };
+        assert_eq!(requests.len(), expected_count);
+        assert!(timeout(SHORT_TIMEOUT, harness.inputs.recv()).await.is_err());
+        done_sender.send(()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn event_beyond_the_queue_limit_closes_the_session() {
+    let mut harness = Harness::connect(LONG_TIMEOUTS).await;
+    let (connection_id, keyring) = (ConnectionId(0), Arc::new(Keys::from_seed(&[1; 32])));
+    let mut event_senders = HashMap::from([(connection_id, harness.open_session().await)]);
+    let mut service = LedgerService::new(LedgerState::default(), keyring.clone());
+    service.open_connection(connection_id, keyring.node_id());
+    // The loop never yields, so the session's task drains nothing.
+    for _ in 0..=MAX_QUEUED_EVENT_COUNT {
+        assert_eq!(service.connection_count(), 1);
+        service.handle_request(connection_id, QUERY);
+        dispatch_events(&mut service, &mut event_senders);
+    }
+    assert_eq!(service.connection_count(), 0);
+    assert!(matches!(harness.receive_input().await, Input::Close(_)));
+}
