@@ -75,6 +75,7 @@ function renderSummary(info, admission) {
     createBadge("neutral", `policy ${admission.policy}`),
     admission.is_observe_only && createBadge("warning", `observe only: ${admission.observed_refusal_count} unenforced`),
     info.is_draining && createBadge("warning", "draining"),
+    info.unconfirmed_channel_count > 0 && createBadge("warning", "unconfirmed channels: figures may be stale"),
     info.has_lost_data && createBadge("warning", "rebuilt after data loss"),
   ];
   getElement("badges").replaceChildren(...badges.filter(Boolean));

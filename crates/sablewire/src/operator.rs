@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use sablewire_client::{
     Client, ClientError,
-    types::{ChannelState, ChannelView, ErrorCode, ForwardQuery, ForwardStatus, PageQuery, TimeRange},
+    types::{ChannelState, ChannelView, ErrorCode, ForwardQuery, ForwardStatus, NodeInfo, PageQuery, TimeRange},
 };
 use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_path};
 use sablewire_proto::{Scid, Timestamp, crypto::Seed};
@@ -96,6 +96,34 @@ impl NodeConnection {
         runtime.block_on(requests(client)).map_err(|error| classify_error(error.into()))
     }
 
+    /// Like [`Self::call_api`], and first warns on stderr if the node's channels may be stale.
+    pub fn query_state<T, E: Into<anyhow::Error>>(
+        &self,
+        requests: impl AsyncFnOnce(Client) -> Result<T, E>,
+    ) -> CommandResult<T> {
+        self.query_with_warnings(warn_about_state, requests)
+    }
+
+    /// Like [`Self::query_state`], and also warns if the node has lost part of its history.
+    pub fn query_history<T, E: Into<anyhow::Error>>(
+        &self,
+        requests: impl AsyncFnOnce(Client) -> Result<T, E>,
+    ) -> CommandResult<T> {
+        self.query_with_warnings(warn_about_history, requests)
+    }
+
+    /// Checks before `requests`: a node could catch up between a stale answer and a later check.
+    fn query_with_warnings<T, E: Into<anyhow::Error>>(
+        &self,
+        print_warnings: fn(&NodeInfo),
+        requests: impl AsyncFnOnce(Client) -> Result<T, E>,
+    ) -> CommandResult<T> {
+        self.call_api(async |client| -> anyhow::Result<T> {
+            print_warnings(&client.get_info().await?);
+            requests(client).await.map_err(Into::into)
+        })
+    }
+
     fn create_client(&self) -> anyhow::Result<Client> {
         if let (Some(address), Some(token_file)) = (&self.api_address, &self.token_file) {
             return build_client(address, token_file, self.certificate_file.as_deref());
@@ -109,6 +137,28 @@ impl NodeConnection {
             self.token_file.clone().unwrap_or_else(|| get_token_path(&config.data_directory, Scope::Admin));
         let certificate_file = self.certificate_file.clone().or(config.api.tls.map(|tls| tls.certificate_file));
         build_client(&address.to_string(), &token_file, certificate_file.as_deref())
+    }
+}
+
+fn warn_about_state(info: &NodeInfo) {
+    if !info.is_synced {
+        eprintln!(
+            "warning: the node has no recent ledger heartbeat, so channels may be missing and figures may be stale"
+        );
+    }
+    if info.unconfirmed_channel_count > 0 {
+        let NodeInfo { unconfirmed_channel_count, channel_count, .. } = info;
+        eprintln!(
+            "warning: {unconfirmed_channel_count} of {channel_count} channels are unconfirmed, so figures may be stale \
+             until their peers answer"
+        );
+    }
+}
+
+pub fn warn_about_history(info: &NodeInfo) {
+    warn_about_state(info);
+    if info.has_lost_data {
+        eprintln!("warning: the node has lost data; totals, forwards, payments and invoices omit the lost period");
     }
 }
 

@@ -199,6 +199,8 @@ pub struct HtlcView {
     pub expiry_tick: Tick,
     /// The other channel of a forwarded HTLC.
     pub linked_scid: Option<Scid>,
+    /// That of its channel. If false, the HTLC may have been resolved.
+    pub is_confirmed: bool,
 }
 
 /// Lifetime totals. They survive restarts.

@@ -223,8 +223,11 @@ impl Link {
         matches!(self.info.record.status, ChannelStatus::Closed { .. })
     }
 
+    /// A stale disk can lack updates that the peer retransmits only after the reestablishment.
     pub fn is_balance_confirmed(&self) -> bool {
-        self.is_confirmed || self.is_closed()
+        let awaits_updates = matches!(self.session, Session::Active { retransmitted_sequence }
+            if self.channel.incoming.proof.header.body.sequence < retransmitted_sequence);
+        (self.is_confirmed && !awaits_updates) || self.is_closed()
     }
 
     pub fn close_reason(&self) -> Option<CloseReason> {

@@ -23,7 +23,7 @@ impl Switch {
             is_draining: self.is_draining,
             has_lost_data: self.state.has_lost_data,
             channel_count: links.clone().filter(|link| !link.is_closed()).count(),
-            active_channel_count: links.clone().filter(|link| link.is_usable(self.now)).count(),
+            active_channel_count: links.clone().filter(|link| self.is_reported_active(link)).count(),
             unconfirmed_channel_count: links.clone().filter(|link| !link.is_balance_confirmed()).count(),
             pending_htlc_count: links.map(|link| link.incoming.len() + link.outgoing.len()).sum(),
             pending_payment_count: self.payment_queue.pending_count,
@@ -114,6 +114,10 @@ impl Switch {
         self.state.links.values().filter_map(|link| find_holders(link)).collect()
     }
 
+    fn is_reported_active(&self, link: &Link) -> bool {
+        link.is_usable(self.now) && link.is_balance_confirmed()
+    }
+
     fn describe_link(&self, link: &Link) -> ChannelView {
         let (channel, side) = (&link.channel, link.info.side);
         let balances = [channel.local_balance(), channel.remote_balance(), channel.in_flight()];
@@ -129,7 +133,7 @@ impl Switch {
             peer: link.peer(),
             peer_alias: self.find_node(&link.peer()).map(|node| node.alias).unwrap_or_default(),
             state,
-            is_active: link.is_usable(self.now),
+            is_active: self.is_reported_active(link),
             is_confirmed: link.is_balance_confirmed(),
             capacity_msat: channel.capacity(),
             local_balance_msat,
@@ -156,5 +160,6 @@ fn describe_htlc(link: &Link, htlc: &Htlc, is_incoming: bool, state: HtlcState, 
         payment_hash: htlc.lock.payment_hash,
         expiry_tick: htlc.lock.expiry,
         linked_scid,
+        is_confirmed: link.is_balance_confirmed(),
     }
 }

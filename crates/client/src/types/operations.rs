@@ -12,6 +12,8 @@ pub struct PeerView {
     pub alias: String,
     pub address: String,
     pub is_connected: bool,
+    /// All its channels are confirmed. Otherwise the HTLC counts and amounts may be stale.
+    pub is_confirmed: bool,
     /// The channels that are not closed.
     pub scids: Vec<Scid>,
     /// HTLCs that hold a slot.

@@ -28,7 +28,6 @@ fn write_node_metrics(text: &mut String, info: &NodeInfo) {
         write_family(text, &format!("{}{suffix}", name.trim_end_matches("_count")), [(String::new(), value)]);
     }
     for (name, value) in [
-        ("tick", info.tick.0),
         ("is_synced", info.is_synced.into()),
         ("is_draining", info.is_draining.into()),
         ("has_lost_data", info.has_lost_data.into()),
@@ -37,10 +36,15 @@ fn write_node_metrics(text: &mut String, info: &NodeInfo) {
         ("unconfirmed_channels", info.unconfirmed_channel_count as u64),
         ("pending_htlcs", info.pending_htlc_count as u64),
         ("pending_payments", info.pending_payment_count as u64),
+    ] {
+        write_family(text, name, [(String::new(), value)]);
+    }
+    for (name, value) in [
+        ("tick", info.tick.0),
         ("ledger_balance_msat", info.account.balance_msat.0),
         ("ledger_fee_paid_msat", info.account.fee_paid_msat.0),
     ] {
-        write_family(text, name, [(String::new(), value)]);
+        write_family(text, name, info.is_synced.then(|| (String::new(), value)));
     }
 }
 

@@ -24,6 +24,7 @@ impl Driver {
                 alias: channel.peer_alias,
                 address: self.switch.find_node(&node_id).map(|node| node.address).unwrap_or_default(),
                 is_connected: self.peers.get_connection(&node_id).is_some(),
+                is_confirmed: true,
                 scids: Vec::new(),
                 incoming_htlc_count: 0,
                 outgoing_htlc_count: 0,
@@ -32,6 +33,7 @@ impl Driver {
                 limits: self.switch.peer_limits().get(&node_id).copied().unwrap_or_default(),
                 reputation: Default::default(),
             });
+            peer.is_confirmed &= channel.is_confirmed;
             peer.scids.push(channel.scid);
             peer.incoming_htlc_count += channel.incoming_htlc_count;
             peer.outgoing_htlc_count += channel.outgoing_htlc_count;

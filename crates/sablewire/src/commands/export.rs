@@ -14,7 +14,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    arguments.node.call_api(async |client| {
+    arguments.node.query_history(async |client| {
         let mut download = client.export_forwards(&arguments.filter.to_query()).await?;
         while let Some(chunk) = download.read_chunk().await? {
             write_stdout(&chunk)?;

@@ -22,7 +22,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let report = arguments.node.call_api(async |client| client.get_fee_report(&arguments.time.to_range()).await)?;
+    let report =
+        arguments.node.query_history(async |client| client.get_fee_report(&arguments.time.to_range()).await)?;
     if !report.is_complete {
         eprintln!("warning: part of the range is older than the retained history, and is not reported exactly");
     }

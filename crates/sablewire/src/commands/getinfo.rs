@@ -1,4 +1,8 @@
-use crate::{failure::CommandResult, operator::NodeConnection, output::OutputFormat};
+use crate::{
+    failure::CommandResult,
+    operator::{NodeConnection, warn_about_history},
+    output::OutputFormat,
+};
 
 /// Shows the node's identity, state, ledger balance and lifetime totals.
 #[derive(clap::Args)]
@@ -11,5 +15,13 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let info = arguments.node.call_api(async |client| client.get_info().await)?;
-    arguments.format.print_fields(&info)
+    warn_about_history(&info);
+    if info.is_synced || arguments.format.json {
+        return arguments.format.print_fields(&info);
+    }
+    let mut fields = serde_json::to_value(&info)?;
+    for name in ["tick", "account"] {
+        fields[name] = "unknown".into();
+    }
+    arguments.format.print_fields(&fields)
 }

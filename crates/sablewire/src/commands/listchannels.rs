@@ -12,7 +12,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let mut channels = arguments.node.call_api(async |client| client.list_channels().await)?;
+    let mut channels = arguments.node.query_state(async |client| client.list_channels().await)?;
     channels.retain(|channel| channel.state != ChannelState::Closed);
     arguments.format.print_channels(&channels)
 }

@@ -25,7 +25,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let PageOptions { start_index, limit } = arguments.page;
     let query = ForwardQuery { start_index, limit, reverse: !arguments.oldest_first, ..arguments.filter.to_query() };
-    let page = arguments.node.call_api(async |client| client.list_forwards(&query).await)?;
+    let page = arguments.node.query_history(async |client| client.list_forwards(&query).await)?;
     let columns = &[
         ("INDEX", "/index"),
         ("RESOLVED_AT_MS", "/resolved_at_ms"),

@@ -15,7 +15,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let mut htlcs = arguments.node.call_api(async |client| client.list_htlcs().await)?;
+    let mut htlcs = arguments.node.query_state(async |client| client.list_htlcs().await)?;
     htlcs.retain(|htlc| arguments.scid.is_none_or(|scid| htlc.scid == scid));
     let columns = &[
         ("SCID", "/scid"),

@@ -17,7 +17,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let PageOptions { start_index, limit } = arguments.page;
-    let page = arguments.node.call_api(async |client| client.list_payments(start_index.unwrap_or(0), limit).await)?;
+    let page =
+        arguments.node.query_history(async |client| client.list_payments(start_index.unwrap_or(0), limit).await)?;
     let columns = &[
         ("INDEX", "/index"),
         ("STATUS", "/status"),

@@ -10,7 +10,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let peers = arguments.node.call_api(async |client| client.list_peers().await)?;
+    let peers = arguments.node.query_state(async |client| client.list_peers().await)?;
     let columns = &[
         ("ALIAS", "/alias"),
         ("CONNECTED", "/is_connected"),

@@ -21,7 +21,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let key = &arguments.idempotency_key;
-    let payment = arguments.node.call_api(async |client| {
+    let payment = arguments.node.query_history(async |client| {
         if arguments.wait { client.wait_for_payment(key).await } else { client.find_payment(key).await }
     })?;
     let payment = payment.with_context(|| format!("no payment has idempotency_key {key:?}"));

@@ -28,5 +28,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         )));
     }
     verify_backup(&arguments.backup_file, &config, &seed).map_err(Failure::InvalidInput)?;
-    arguments.format.print_fields(&restore_backup(&arguments.backup_file, &config, &seed)?)
+    let summary = restore_backup(&arguments.backup_file, &config, &seed)?;
+    eprintln!("warning: these figures are from the time of the backup; start the node to obtain the current ones");
+    arguments.format.print_fields(&summary)
 }

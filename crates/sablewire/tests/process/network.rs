@@ -174,7 +174,7 @@ pub struct Network {
     pub bob: Node,
     pub carol: Node,
     pub scids: Vec<u64>,
-    _ledger: Process,
+    pub ledger: Process,
     pub directory: TempDir,
 }
 
@@ -222,7 +222,7 @@ impl Network {
         };
         let scids = nodes.windows(2).map(open_channel).collect();
         let [alice, bob, carol] = nodes;
-        let network = Self { alice, bob, carol, scids, _ledger: ledger, directory };
+        let network = Self { alice, bob, carol, scids, ledger, directory };
         network.wait_for_channels();
         network
     }
@@ -235,7 +235,7 @@ impl Network {
         nodes.iter_mut().for_each(Node::restart);
         let [alice, bob, carol] = nodes;
         let scids = bob.get("/v1/channels").as_array().unwrap().iter().map(|view| get_integer(view, "/scid")).collect();
-        let network = Self { alice, bob, carol, scids, _ledger: ledger, directory };
+        let network = Self { alice, bob, carol, scids, ledger, directory };
         network.wait_for_channels();
         network
     }

@@ -3,6 +3,7 @@
 use std::{fs, process::Command};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use sablewire_node::Scope;
 use serde_json::json;
 
 use crate::network::*;
@@ -158,4 +159,50 @@ fn restored_receiver_marks_stale_balances_and_invoices() {
     );
     assert_eq!(network.carol.get("/v1/invoices")["items"][0]["status"], "outcome_unknown");
     assert_eq!(network.bob.post("/v1/payments", request)["status"], "failed");
+}
+
+#[test]
+fn restored_node_presents_no_stale_figure_as_certain() {
+    const COMMANDS: &str = "getinfo listchannels closedchannels listhtlcs listpeers reputation feereport export \
+                            listforwards listinvoices listpayments";
+    let assert_warnings = |node: &Node, expected: bool| {
+        for command in COMMANDS.split(' ') {
+            let output = create_command(&node.directory, &[command]).output().unwrap();
+            let stderr = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() && stderr.contains("may be stale") == expected, "{command}: {stderr}");
+        }
+    };
+    let mut network = Network::start();
+    let payment_hash = network.start_held_payment(10_000);
+    network.carol.run_command(&["backup", "carol.backup"]);
+    network.settle_held_payment(&payment_hash);
+    network.wait_until_drained();
+
+    let (carol, ledger_id) = (&mut network.carol, Pid::from_child(&network.ledger.child));
+    carol.process = None;
+    fs::remove_dir_all(carol.directory.join("data")).unwrap();
+    carol.run_command(&["restore", "carol.backup"]);
+    // Bob retransmits the settle only after carol's delayed `Reestablish`, long after his own has arrived.
+    carol.edit_config(|config| config.testing.link_delay_ms = 1000);
+    kill_process(ledger_id, Signal::STOP).unwrap();
+    carol.restart();
+    assert_warnings(carol, true);
+    let has_account_metric = || {
+        let (_, metrics) = carol.send_request(&carol.read_token(Scope::ReadOnly), "GET", "/metrics", "");
+        metrics.contains("\nsablewire_ledger_balance_msat ")
+    };
+    assert!(!has_account_metric() && !carol.run_command(&["getinfo"]).contains("account.balance_msat"));
+    for path in ["/v1/channels", "/v1/htlcs", "/v1/peers"] {
+        assert_eq!(carol.get(path)[0]["is_confirmed"], false, "{path}");
+    }
+
+    kill_process(ledger_id, Signal::CONT).unwrap();
+    let mut channel = json!(null);
+    wait_until("the channel is confirmed or active", || {
+        channel = carol.get("/v1/channels")[0].take();
+        channel["is_confirmed"] == true || channel["is_active"] == true
+    });
+    assert_eq!(channel["local_balance_msat"], CAPACITY_MSAT / 2 + 10_000);
+    assert_warnings(carol, false);
+    assert!(has_account_metric() && carol.run_command(&["getinfo"]).contains("account.balance_msat"));
 }
