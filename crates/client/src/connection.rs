@@ -7,10 +7,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use http_body_util::BodyExt;
+use bytes::Bytes;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::{
     Method, Request,
-    body::Incoming,
+    body::{Body, Incoming},
     client::conn::http1::{self, SendRequest},
     header,
 };
@@ -35,6 +36,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Below the server's idle timeout, so that no request races with the server's close.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_IDLE_CONNECTION_COUNT: usize = 2;
+/// The largest response that is not streamed. A list of a million HTLCs takes a quarter of it.
+const MAX_RESPONSE_BYTES: usize = 1 << 30;
 
 pub(crate) struct ConnectionPool {
     address: String,
@@ -59,7 +62,7 @@ impl ConnectionPool {
         body: OutgoingBody,
     ) -> Result<T, ClientError> {
         let (connection, response_body) = self.send_request(method, path, body).await?;
-        let bytes = response_body.collect().await?.to_bytes();
+        let bytes = collect_body(response_body, MAX_RESPONSE_BYTES).await?;
         self.release_connection(connection);
         Ok(serde_json::from_slice(&bytes)?)
     }
@@ -95,7 +98,7 @@ impl ConnectionPool {
         if response.status().is_success() {
             return Ok((connection, response.into_body()));
         }
-        let bytes = response.into_body().collect().await?.to_bytes();
+        let bytes = collect_body(response.into_body(), MAX_RESPONSE_BYTES).await?;
         Err(ClientError::Api(serde_json::from_slice(&bytes)?))
     }
 
@@ -126,6 +129,19 @@ impl ConnectionPool {
     }
 }
 
+async fn collect_body(
+    body: impl Body<Error: std::error::Error + Send + Sync + 'static>,
+    max_bytes: usize,
+) -> Result<Bytes, ClientError> {
+    match Limited::new(body, max_bytes).collect().await {
+        Ok(body) => Ok(body.to_bytes()),
+        Err(error) if error.is::<LengthLimitError>() => {
+            Err(ClientError::Interrupted(format!("its length exceeds the limit of {max_bytes} bytes")))
+        }
+        Err(error) => Err(ClientError::Interrupted(error.to_string())),
+    }
+}
+
 async fn start_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
 ) -> io::Result<SendRequest<OutgoingBody>> {
@@ -152,4 +168,16 @@ pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConne
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, and neither has the peer protocol")]
 pub fn create_tls_provider() -> Arc<CryptoProvider> {
     ring::default_provider().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn oversized_response_is_an_error_with_an_unknown_outcome() {
+        let create_body = || OutgoingBody::Complete(Some(Bytes::from_static(b"1234")));
+        assert_eq!(collect_body(create_body(), 4).await.unwrap(), "1234");
+        assert!(collect_body(create_body(), 3).await.unwrap_err().may_have_executed());
+    }
 }

@@ -155,19 +155,20 @@ impl Network {
 #[cfg(test)]
 mod tests {
     use sablewire_proto::{
-        Scid,
+        HtlcId, Preimage, Scid,
         crypto::{Keyring, Keys},
     };
 
     use super::*;
+    use crate::limits::MAX_INPUT_COUNT;
 
-    #[tokio::test]
-    async fn socket_is_not_read_while_the_peer_has_its_share_of_the_input_queue() {
+    /// Returns the remote end of a connection whose messages go to `inputs`.
+    async fn connect_peer(inputs: mpsc::Sender<Input>) -> Connection {
         let keyring = Arc::new(Keys::from_seed(&[1; 32]));
-        let (node_id, (inputs, mut input_receiver)) = (keyring.node_id(), mpsc::channel(2 * MAX_QUEUED_READ_COUNT));
+        let node_id = keyring.node_id();
         let transport = Transport::new(keyring.clone(), node_id, MAX_MESSAGE_BYTES);
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (mut peer_end, mut node_end) =
+        let (peer_end, mut node_end) =
             tokio::join!(async { transport.connect(listener.local_addr().unwrap(), node_id).await.unwrap() }, async {
                 transport.accept(listener.accept().await.unwrap().0).await.unwrap()
             },);
@@ -180,7 +181,37 @@ mod tests {
             is_isolated: false.into(),
         };
         tokio::spawn(async move { network.receive_messages(&mut node_end.reader, node_id, 0).await });
+        peer_end
+    }
 
+    #[tokio::test]
+    async fn full_input_queue_blocks_the_sender_and_loses_no_message() {
+        let (inputs, mut input_receiver) = mpsc::channel(MAX_INPUT_COUNT);
+        while inputs.try_send(Input::DialEnded { peer: NodeId([0; 32]) }).is_ok() {}
+        let (mut peer_end, mut sent_count) = (connect_peer(inputs).await, 0);
+        // The node stops reading, so the socket fills.
+        while time::timeout(Duration::from_millis(200), peer_end.writer.flush()).await.is_ok() {
+            assert!(sent_count < 1 << 20, "the node keeps reading");
+            for id in (sent_count..sent_count + 1000).map(HtlcId) {
+                peer_end.writer.enqueue_value(&PeerMessage::Fulfill { scid: Scid(1), id, preimage: Preimage([0; 32]) });
+            }
+            sent_count += 1000;
+            tokio::task::yield_now().await;
+        }
+        tokio::spawn(async move { peer_end.writer.flush().await });
+        let mut received_count = 0;
+        while let Some(input) = input_receiver.recv().await {
+            if let Input::PeerMessages { messages, .. } = input {
+                received_count += messages.len() as u64;
+            }
+        }
+        assert_eq!(received_count, sent_count);
+    }
+
+    #[tokio::test]
+    async fn socket_is_not_read_while_the_peer_has_its_share_of_the_input_queue() {
+        let (inputs, mut input_receiver) = mpsc::channel(2 * MAX_QUEUED_READ_COUNT);
+        let mut peer_end = connect_peer(inputs).await;
         let (ping, mut queued_inputs) = (PeerMessage::Ping { scid: Scid(1) }, Vec::new());
         for _ in 0..MAX_QUEUED_READ_COUNT {
             peer_end.writer.send_value(&ping).await.unwrap();

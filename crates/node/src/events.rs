@@ -57,3 +57,23 @@ impl EventPublisher {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reader_that_falls_behind_the_limit_gets_a_gap() {
+        let mut publisher = EventPublisher::default();
+        let buffer = publisher.subscribe(Timestamp(1));
+        let cursor = buffer.borrow().last_cursor();
+        let create_warning = |index: usize| EventKind::Warning { message: index.to_string() };
+        (0..MAX_EVENT_COUNT).for_each(|index| publisher.publish(|| create_warning(index)));
+        assert_eq!(buffer.borrow().get_event_after(cursor).unwrap().kind, create_warning(0));
+
+        publisher.publish(|| create_warning(MAX_EVENT_COUNT));
+        let gap = buffer.borrow().get_event_after(cursor).unwrap();
+        assert_eq!(gap.kind, EventKind::Gap {});
+        assert_eq!(buffer.borrow().get_event_after(gap.cursor).unwrap().kind, create_warning(1));
+    }
+}

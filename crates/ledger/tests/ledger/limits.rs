@@ -1,6 +1,10 @@
-//! Clients without funds cannot exclude a funded node.
+//! The limits on connections, downloads, queries and response times.
 
-use sablewire_proto::graph::GraphNode;
+use sablewire_proto::{
+    PaymentHash,
+    graph::GraphNode,
+    proof::{HashLock, MAX_STATEMENT_LOCK_COUNT},
+};
 use sablewire_transport::{Connection, Transport};
 use tokio::{io::AsyncReadExt, net::TcpStream};
 
@@ -89,4 +93,32 @@ async fn stalled_downloads_of_unfunded_identities_do_not_block_a_funded_node() {
     let mut funded = open_node_session(NODE_SEED, address).await;
     // A stalled download holds its permit for the write timeout of 60 s.
     timeout(Duration::from_secs(30), download_graph(&mut funded)).await.expect("the funded node gets a permit");
+}
+
+#[tokio::test]
+async fn registry_query_ignores_the_locks_beyond_its_limit() {
+    let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
+    let _server = start_server(create_config(directory.path(), address)).await;
+    let mut session = open_node_session(NODE_SEED, address).await;
+    let locks = vec![HashLock { payment_hash: PaymentHash([0; 32]), expiry: Tick(0) }; MAX_STATEMENT_LOCK_COUNT + 1];
+    session.writer.send_value(&LedgerRequest::QueryRegistry { request_id: 1, locks }).await.unwrap();
+    let Ok(LedgerEvent::Registry(answer)) = session.reader.receive_value().await else { panic!("expected an answer") };
+    assert_eq!(answer.statement.unwrap().body.locks.len(), MAX_STATEMENT_LOCK_COUNT);
+}
+
+#[tokio::test]
+async fn client_leaves_a_ledger_that_does_not_answer() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = vec![listener.local_addr().unwrap().to_string()];
+    let mut client = LedgerClient::new(create_keys(NODE_SEED), get_network_id(), addresses);
+    let accept_session = async {
+        let transport = Transport::new(create_keys(LEDGER_SEED), get_network_id(), 1024);
+        let mut connection = transport.accept(listener.accept().await.unwrap().0).await.unwrap();
+        connection.writer.send_value(&0_u64).await.unwrap();
+        connection
+    };
+    let (_connection, event) = tokio::join!(accept_session, receive_event(&mut client));
+    assert_eq!(event, ClientEvent::Connected);
+    client.send_request(&GRAPH_REQUEST);
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
 }

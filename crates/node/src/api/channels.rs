@@ -1,11 +1,13 @@
 //! Handlers for peers, channels and their policies.
 
+use std::sync::Arc;
+
 use sablewire_client::types::*;
 use sablewire_proto::{NodeId, Scid, ledger::Receipt};
 use sablewire_switch::{Switch, validate_policy};
 
 use super::{Api, ApiResult, request::reject_argument};
-use crate::driver::DriverHandle;
+use crate::{driver::DriverHandle, limits::MAX_PENDING_OPEN_COUNT};
 
 fn get_channel(switch: &Switch, scid: Scid) -> ApiResult<ChannelView> {
     let create_error = || ApiError::new(ErrorCode::NotFound, format!("this node has no channel with scid {scid}"));
@@ -49,11 +51,21 @@ impl Api {
     }
 
     pub(super) async fn open_channel(&self, request: OpenChannelRequest) -> ApiResult<ChannelView> {
-        let call = self.driver.call(move |driver| {
-            let nonce = driver.switch.open_channel(request.peer, request.capacity_msat, request.push_msat)?;
-            Ok(driver.watch_receipt(nonce))
+        let permit = Arc::clone(&self.open_permits).try_acquire_owned().map_err(|_| {
+            let message = format!("{MAX_PENDING_OPEN_COUNT} requests to open a channel already await the ledger");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        let handle = self.driver.clone();
+        // The transaction stays pending if the client disconnects, so a task holds the permit.
+        let submission = tokio::spawn(async move {
+            let _permit = permit;
+            let call = handle.call(move |driver| {
+                let nonce = driver.switch.open_channel(request.peer, request.capacity_msat, request.push_msat)?;
+                Ok(driver.watch_receipt(nonce))
+            });
+            DriverHandle::receive_reply(call.await?).await
         });
-        match DriverHandle::receive_reply(call.await?).await? {
+        match submission.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))?? {
             Receipt::ChannelOpened(scid) => self.driver.call(move |driver| get_channel(&driver.switch, scid)).await,
             Receipt::Rejected(reason) => {
                 Err(ApiError::new(ErrorCode::Conflict, format!("the ledger rejected the channel: {reason}")))

@@ -64,11 +64,23 @@ impl Api {
         query: impl Fn(HistoryReader) -> io::Result<T> + Send + 'static,
     ) -> ApiResult<T> {
         self.driver.read_committed_state(|_| ()).await?;
+        self.run_history_query(query).await
+    }
+
+    pub(super) async fn run_history_query<T: Send + 'static>(
+        &self,
+        query: impl Fn(HistoryReader) -> io::Result<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = Arc::clone(&self.history_permits).acquire_owned().await.map_err(convert_internal_error)?;
         let directory = self.history_directory.clone();
-        let task = task::spawn_blocking(move || match query(HistoryReader::open(&directory)?) {
-            // Retention deleted a segment during the query.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => query(HistoryReader::open(&directory)?),
-            result => result,
+        let task = task::spawn_blocking(move || {
+            // The task outlives a client that disconnects.
+            let _permit = permit;
+            match query(HistoryReader::open(&directory)?) {
+                // Retention deleted a segment during the query.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => query(HistoryReader::open(&directory)?),
+                result => result,
+            }
         });
         task.await.map_err(convert_internal_error)?.map_err(convert_internal_error)
     }

@@ -13,7 +13,7 @@ mod router;
 #[cfg(test)]
 mod tests;
 
-use std::{convert::Infallible, path::PathBuf, sync::Arc};
+use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use hyper::{server::conn::http1, service::service_fn};
@@ -57,6 +57,9 @@ pub struct Api {
     is_fault_injection_enabled: bool,
     pipeline_permits: Arc<Semaphore>,
     download_permits: Arc<Semaphore>,
+    history_permits: Arc<Semaphore>,
+    open_permits: Arc<Semaphore>,
+    read_timeout: Duration,
 }
 
 impl Api {
@@ -78,6 +81,9 @@ impl Api {
             is_fault_injection_enabled: config.testing.enable_fault_injection,
             pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
+            history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
+            open_permits: Arc::new(Semaphore::new(MAX_PENDING_OPEN_COUNT)),
+            read_timeout: API_READ_TIMEOUT,
         })
     }
 
@@ -87,7 +93,8 @@ impl Api {
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
         match self.tls.clone() {
             Some(tls) => {
-                let handshake = slot.run_until_evicted(async { timeout(API_READ_TIMEOUT, tls.accept(stream)).await? });
+                let handshake = timeout(self.read_timeout, tls.accept(stream));
+                let handshake = slot.run_until_evicted(async { handshake.await? });
                 Box::pin(self.serve_http(handshake.await?, &slot)).await
             }
             None => self.serve_http(stream, &slot).await,
@@ -99,13 +106,14 @@ impl Api {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         slot: &ConnectionSlot,
     ) -> anyhow::Result<()> {
+        let read_timeout = self.read_timeout;
         let service = service_fn(move |request| {
             let api = Arc::clone(&self);
             Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request, slot).await) })
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(API_READ_TIMEOUT)
+            .header_read_timeout(read_timeout)
             .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(2 * MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);

@@ -7,8 +7,8 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use sablewire_client::types::{ApiError, ErrorCode, MAX_PAGE_LIMIT};
 use serde::de::DeserializeOwned;
 
-use super::ApiResult;
-use crate::limits::{API_READ_TIMEOUT, MAX_BODY_BYTES};
+use super::{Api, ApiResult};
+use crate::limits::MAX_BODY_BYTES;
 
 pub type Request = hyper::Request<hyper::body::Incoming>;
 
@@ -33,19 +33,23 @@ pub fn validate_page_limit(limit: usize) -> ApiResult<()> {
     }
 }
 
-pub async fn read_body(request: Request) -> ApiResult<Bytes> {
-    match tokio::time::timeout(API_READ_TIMEOUT, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => {
-            Err(ApiError::new(ErrorCode::PayloadTooLarge, format!("the request body exceeds {MAX_BODY_BYTES} bytes")))
+impl Api {
+    pub(super) async fn read_body(&self, request: Request) -> ApiResult<Bytes> {
+        match tokio::time::timeout(self.read_timeout, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await
+        {
+            Ok(Ok(body)) => Ok(body.to_bytes()),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(ApiError::new(
+                ErrorCode::PayloadTooLarge,
+                format!("the request body exceeds {MAX_BODY_BYTES} bytes"),
+            )),
+            Ok(Err(error)) => Err(reject_argument(format!("cannot read the request body: {error}"))),
+            Err(_) => Err(reject_argument(format!("the request body did not arrive within {:?}", self.read_timeout))),
         }
-        Ok(Err(error)) => Err(reject_argument(format!("cannot read the request body: {error}"))),
-        Err(_) => Err(reject_argument(format!("the request body did not arrive within {API_READ_TIMEOUT:?}"))),
     }
-}
 
-pub async fn read_json<T: DeserializeOwned>(request: Request) -> ApiResult<T> {
-    parse_json(&read_body(request).await?)
+    pub(super) async fn read_json<T: DeserializeOwned>(&self, request: Request) -> ApiResult<T> {
+        parse_json(&self.read_body(request).await?)
+    }
 }
 
 /// Reads an empty body as `{}`.

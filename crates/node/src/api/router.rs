@@ -8,7 +8,7 @@ use sablewire_transport::ConnectionSlot;
 
 use super::{
     Api, ApiResult,
-    request::{Request, parse_path_segment, parse_query, read_body, read_json},
+    request::{Request, parse_path_segment, parse_query},
     response::{Response, build_error_response, build_json_response, build_text_response},
 };
 use crate::Scope;
@@ -71,37 +71,43 @@ impl Api {
             ("GET", ["v1", "getinfo"]) => build_json_response(self.get_info().await?),
             ("GET", ["v1", "events"]) => self.stream_events(parse_query(&request)?).await?,
             ("GET", ["v1", "backup"]) => self.download_backup().await?,
-            ("POST", ["v1", "drain"]) => build_json_response(self.set_draining(read_json(request).await?).await?),
+            ("POST", ["v1", "drain"]) => build_json_response(self.set_draining(self.read_json(request).await?).await?),
             ("POST", ["v1", "stop"]) => build_json_response(self.stop_node().await?),
             ("POST", ["v1", "faults", "isolation"]) => {
-                build_json_response(self.set_isolated(read_json(request).await?).await?)
+                build_json_response(self.set_isolated(self.read_json(request).await?).await?)
             }
             ("GET", ["metrics"]) => self.render_metrics().await?,
 
             ("GET", ["v1", "peers"]) => build_json_response(self.list_peers().await?),
             ("POST", ["v1", "peers", node_id, "limits"]) => {
                 let node_id = parse_path_segment("node_id", node_id)?;
-                build_json_response(self.set_peer_limits(node_id, read_json(request).await?).await?)
+                build_json_response(self.set_peer_limits(node_id, self.read_json(request).await?).await?)
             }
             ("GET", ["v1", "channels"]) => build_json_response(self.list_channels().await?),
-            ("POST", ["v1", "channels"]) => build_json_response(self.open_channel(read_json(request).await?).await?),
+            ("POST", ["v1", "channels"]) => {
+                build_json_response(self.open_channel(self.read_json(request).await?).await?)
+            }
             ("POST", ["v1", "channels", scid, "close"]) => {
                 let scid = parse_path_segment("scid", scid)?;
-                build_json_response(self.close_channel(scid, read_json(request).await?).await?)
+                build_json_response(self.close_channel(scid, self.read_json(request).await?).await?)
             }
-            ("POST", ["v1", "chanpolicy"]) => build_json_response(self.update_policy(read_json(request).await?).await?),
+            ("POST", ["v1", "chanpolicy"]) => {
+                build_json_response(self.update_policy(self.read_json(request).await?).await?)
+            }
             ("GET", ["v1", "htlcs"]) => build_json_response(self.list_htlcs().await?),
             ("GET", ["v1", "admission"]) => build_json_response(self.get_admission().await?),
             ("GET", ["v1", "alerts"]) => build_json_response(self.list_alerts().await?),
 
             ("GET", ["v1", "invoices"]) => build_json_response(self.list_invoices(parse_query(&request)?).await?),
-            ("POST", ["v1", "invoices"]) => build_json_response(self.create_invoice(read_json(request).await?).await?),
+            ("POST", ["v1", "invoices"]) => {
+                build_json_response(self.create_invoice(self.read_json(request).await?).await?)
+            }
             ("POST", ["v1", "invoices", "batch"]) => {
-                build_json_response(self.enqueue_invoices(read_json(request).await?).await?.await?)
+                build_json_response(self.enqueue_invoices(self.read_json(request).await?).await?.await?)
             }
             ("GET", ["v1", "invoices", hash]) => build_json_response(self.get_invoice(parse_hash(hash)?).await?),
             ("POST", ["v1", "invoices", hash, "settle"]) => {
-                build_json_response(self.settle_invoice(parse_hash(hash)?, read_json(request).await?).await?)
+                build_json_response(self.settle_invoice(parse_hash(hash)?, self.read_json(request).await?).await?)
             }
             ("POST", ["v1", "invoices", hash, "cancel"]) => {
                 build_json_response(self.cancel_invoice(parse_hash(hash)?).await?)
@@ -111,7 +117,7 @@ impl Api {
             ("GET", ["v1", "payments"]) => build_json_response(self.list_payments(parse_query(&request)?).await?),
             ("POST", ["v1", "payments"]) => {
                 let query = parse_query(&request)?;
-                build_json_response(self.send_payment(&read_body(request).await?, query).await?)
+                build_json_response(self.send_payment(&self.read_body(request).await?, query).await?)
             }
             ("GET", ["v1", "payments", key]) => {
                 let key = parse_path_segment("idempotency_key", key)?;

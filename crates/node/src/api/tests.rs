@@ -1,26 +1,26 @@
-//! The limits on outstanding work, against a driver that never answers.
+//! The timeouts and the limits on outstanding work, against a driver that never answers.
 
 use std::path::Path;
 
 use sablewire_client::types::{ErrorCode, PipelineCommand, PipelineRequest};
+use sablewire_transport::{ConnectionTable, bind_listener};
 use serde_json::json;
-use tokio::sync::mpsc;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+};
 
 use super::*;
+use crate::config::LedgerEndpoint;
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 fn create_api(directory: &Path, driver: DriverHandle) -> Api {
-    let seed = [1; 32];
-    Api {
-        driver,
-        keyring: Arc::new(Keys::from_seed(&seed)),
-        network_id: NodeId([2; 32]),
-        tokens: TokenVerifier::issue_tokens(&seed, 0, directory).unwrap(),
-        tls: None,
-        history_directory: directory.to_owned(),
-        is_fault_injection_enabled: false,
-        pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
-        download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
-    }
+    let (seed, ledger) = ([1; 32], LedgerEndpoint { network_id: NodeId([2; 32]), addresses: Vec::new() });
+    let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
+    config.data_directory = directory.to_owned();
+    std::fs::create_dir_all(crate::get_history_directory(directory)).unwrap();
+    Api::new(&config, &seed, Arc::new(Keys::from_seed(&seed)), None, driver).unwrap()
 }
 
 fn encode_invoice_command(invoice_count: usize) -> Vec<u8> {
@@ -41,7 +41,7 @@ async fn pipeline_refuses_items_beyond_the_limit_and_waits_for_the_call_queue() 
     assert_eq!(enqueue_single().await.err().map(|error| error.code), Some(ErrorCode::Unavailable));
 
     outstanding.pop();
-    assert!(timeout(std::time::Duration::from_millis(20), enqueue_single()).await.is_err(), "the call queue is full");
+    assert!(timeout(Duration::from_millis(20), enqueue_single()).await.is_err(), "the call queue is full");
     call_receiver.recv().await;
     assert!(enqueue_single().await.is_ok());
 }
@@ -58,4 +58,67 @@ async fn download_beyond_the_limit_is_refused_until_a_client_disconnects() {
     responses.pop();
     drop(timeout(API_READ_TIMEOUT, api.download_permits.acquire()).await.expect("the aborted download ends"));
     assert!(start_download().is_ok());
+}
+
+/// Starts `request` and drops it, as a client that disconnects does.
+async fn abandon_request<T>(request: impl Future<Output = T>) {
+    tokio::select! { biased; _ = request => panic!("the request has finished"), () = tokio::task::yield_now() => {} }
+}
+
+#[tokio::test]
+async fn abandoned_history_queries_count_until_they_finish() {
+    let directory = tempfile::tempdir().unwrap();
+    let api = create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 });
+    let mut finish_senders = Vec::new();
+    for _ in 0..MAX_HISTORY_QUERY_COUNT {
+        let (finish_sender, finish_receiver) = std::sync::mpsc::channel::<()>();
+        abandon_request(api.run_history_query(move |_| Ok(finish_receiver.recv()))).await;
+        finish_senders.push(finish_sender);
+    }
+    assert!(timeout(SHORT_TIMEOUT, api.run_history_query(|_| Ok(()))).await.is_err());
+    finish_senders.pop();
+    api.run_history_query(|_| Ok(())).await.unwrap();
+}
+
+#[tokio::test]
+async fn abandoned_requests_to_open_a_channel_count_against_the_limit() {
+    let (directory, (calls, _call_receiver)) = (tempfile::tempdir().unwrap(), mpsc::channel(MAX_CALL_COUNT));
+    let api = create_api(directory.path(), DriverHandle { calls });
+    let request = json!({"peer": NodeId([3; 32]), "capacity_msat": 1});
+    let open_channel = || api.open_channel(serde_json::from_value(request.clone()).unwrap());
+    for _ in 0..MAX_PENDING_OPEN_COUNT {
+        abandon_request(open_channel()).await;
+    }
+    let result = timeout(API_READ_TIMEOUT, open_channel()).await.expect("the request is refused at once");
+    assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn read_timeout_ends_each_stage_of_a_request() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sablewire/tests/fixtures/tls");
+    let tls_config = TlsConfig { certificate_file: fixtures.join("test.crt"), key_file: fixtures.join("test.key") };
+    let head =
+        format!("HTTP/1.1\r\nAuthorization: Bearer {}\r\n", crate::derive_token(&[1; 32], crate::Scope::Admin, 0));
+    for (stage, uses_tls, request, expected_text) in [
+        ("TLS handshake", true, String::new(), ""),
+        ("headers", false, format!("GET /v1/getinfo {head}"), ""),
+        ("body", false, format!("POST /v1/invoices {head}Content-Length: 9\r\n\r\n{{"), "did not arrive within"),
+        ("idle after a response", false, format!("GET /dashboard.css {head}\r\n"), "200 OK"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let api = Arc::new(Api {
+            read_timeout: SHORT_TIMEOUT,
+            tls: uses_tls.then(|| load_tls_acceptor(&tls_config).unwrap()),
+            ..create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 })
+        });
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let (started_at, mut response) = (std::time::Instant::now(), String::new());
+        let serve = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
+        tokio::spawn(ConnectionTable::new(1).accept_connections(listener, serve));
+        // Shorter than hyper's own default of 30 s.
+        timeout(Duration::from_secs(25), stream.read_to_string(&mut response)).await.expect(stage).unwrap();
+        assert!(started_at.elapsed() >= SHORT_TIMEOUT && response.contains(expected_text), "{stage}: {response}");
+    }
 }
