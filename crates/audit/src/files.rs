@@ -41,7 +41,7 @@ const REVENUE_SAMPLES: Schema = ("revenue_samples.csv", "time_ms,node,success_fe
 const SLOT_SAMPLES: Schema = ("slot_samples.csv", "time_ms,scid,node,outgoing_htlc_count");
 const RESOURCE_SAMPLES: Schema = (
     "resource_samples.csv",
-    "time_ms,node_cpu_ms,ledger_cpu_ms,launcher_cpu_ms,node_memory_bytes,max_node_memory_bytes,disk_bytes",
+    "time_ms,node_cpu_ms,ledger_cpu_ms,launcher_cpu_ms,node_memory_bytes,max_node_memory_bytes,disk_bytes,history_bytes",
 );
 
 /// Writes the records, with a copy of the scenario, so that `directory` alone suffices for an audit.
@@ -232,6 +232,7 @@ fn read_samples(directory: &Path, aliases: &AliasIndex) -> Result<Samples, FileE
             node_memory_bytes: row.parse_optional("node_memory_bytes", parse_integer)?,
             max_node_memory_bytes: row.parse_optional("max_node_memory_bytes", parse_integer)?,
             disk_bytes: row.parse_optional("disk_bytes", parse_integer)?,
+            history_bytes: row.parse_optional("history_bytes", parse_integer)?,
         })
     })?;
     Ok(Samples { revenue, slots, resources })

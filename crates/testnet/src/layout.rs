@@ -50,6 +50,14 @@ impl Layout {
         Ok(Self { host_index: 0, nodes, replicas, _loopback_block: block })
     }
 
+    pub fn count_max_nodes_per_host(&self) -> usize {
+        let mut node_counts = foldhash::HashMap::<usize, usize>::default();
+        for location in &self.nodes {
+            *node_counts.entry(location.host_index).or_default() += 1;
+        }
+        node_counts.into_values().max().unwrap_or(0)
+    }
+
     pub fn is_local(&self, location: &Location) -> bool {
         location.host_index == self.host_index
     }

@@ -20,6 +20,7 @@ mod progress;
 mod provision;
 mod proxy;
 mod records;
+mod routes;
 mod run;
 mod runtime;
 mod sampling;

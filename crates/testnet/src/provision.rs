@@ -18,7 +18,7 @@ use crate::{
     NetworkOptions,
     directory::{NetworkDirectory, write_private_file},
     layout::Layout,
-    network::{Daemon, LocalNode, Network, Node},
+    network::{Daemon, LocalNode, Network, Node, RESPONSE_TIMEOUT},
     options::apply_settings,
     proxy::LedgerProxy,
     sizing::{NodeSize, compute_node_sizes, count_cores},
@@ -102,11 +102,13 @@ pub fn provision_network(
 
     let Provisioner { plan, ledger_proxy, .. } = provisioner;
     let direct_addresses = layout.replicas.iter().map(|location| location.public.address.clone()).collect();
+    let mut ledger = AdminClient::new(ledger_keys, network_id, direct_addresses);
+    ledger.timeout = RESPONSE_TIMEOUT;
     Ok(Network {
         nodes,
         node_ids: plan.node_ids,
         replicas,
-        ledger: AdminClient::new(ledger_keys, network_id, direct_addresses),
+        ledger,
         ledger_endpoint,
         ledger_parameters,
         ledger_proxy,

@@ -63,6 +63,21 @@ pub struct RunOutput {
     pub(crate) recoveries: Vec<Recovery>,
 }
 
+impl RunOutput {
+    /// Audits `records`, and writes them and the reports.
+    pub(crate) fn write_reports(
+        scenario: &Scenario,
+        records: RunRecords,
+        recoveries: Vec<Recovery>,
+        output_directory: &Path,
+    ) -> Result<Self> {
+        let start_time = Instant::now();
+        let report = write_output_directory(output_directory, scenario, &records)?;
+        let report_path = output_directory.join("report.html");
+        Ok(Self { records, report, report_path, audit_time: start_time.elapsed(), recoveries })
+    }
+}
+
 async fn read_invoices(node: &LocalNode) -> Result<()> {
     let mut next_index = Some(0);
     while let Some(start_index) = next_index {
@@ -130,7 +145,6 @@ impl HostRecords {
 
 /// Combines the records of every host of one run, audits them, and writes `output_directory`.
 pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_directory: &Path) -> Result<RunOutput> {
-    let start_time = Instant::now();
     hosts.sort_by_key(|host| host.host_index);
     let first_host = hosts.first().context("no host's records were given")?;
     let host_count = first_host.host_count;
@@ -183,19 +197,13 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
         ledger,
         samples,
     };
-    let report = write_output_directory(output_directory, scenario, &records)?;
-    let recovery_rows = recoveries.iter().map(|recovery| {
+    let output = RunOutput::write_reports(scenario, records, recoveries, output_directory)?;
+    let recovery_rows = output.recoveries.iter().map(|recovery| {
         let alias = escape_formula(scenario.topology.get_alias(recovery.node));
         (recovery.time_ms, alias, recovery.action, recovery.api_ready_ms, recovery.channels_active_ms)
     });
     write_table(&output_directory.join("recoveries.csv"), &RECOVERY_COLUMNS, recovery_rows)?;
-    Ok(RunOutput {
-        records,
-        report,
-        report_path: output_directory.join("report.html"),
-        audit_time: start_time.elapsed(),
-        recoveries,
-    })
+    Ok(output)
 }
 
 /// Adds the samples with equal `time_ms`, and drops a time that some host did not sample.
@@ -212,6 +220,7 @@ fn sum_resource_samples(samples: &[ResourceSample], host_count: usize) -> Vec<Re
         node_memory_bytes: samples.iter().map(|sample| sample.node_memory_bytes).sum(),
         max_node_memory_bytes: samples.iter().filter_map(|sample| sample.max_node_memory_bytes).max(),
         disk_bytes: samples.iter().map(|sample| sample.disk_bytes).sum(),
+        history_bytes: samples.iter().map(|sample| sample.history_bytes).sum(),
     };
     samples_by_time.into_iter().filter(|(_, samples)| samples.len() == host_count).map(sum_samples).collect()
 }

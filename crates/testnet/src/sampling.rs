@@ -7,6 +7,7 @@ use std::{
 };
 
 use sablewire_audit::{ResourceSample, Samples};
+use sablewire_node::get_history_directory;
 use sablewire_proto::Scid;
 use sablewire_scenario::{NodeIndex, Scenario};
 use tokio::{task::JoinSet, time::timeout};
@@ -52,7 +53,8 @@ impl Sampler {
 
     /// Never returns. All hosts sample at the same values of `time_ms`, so that their samples can be added.
     pub async fn sample_periodically(self: Arc<Self>, clock: ScenarioClock) {
-        let interval_ms = 1000 * self.network.nodes.len().div_ceil(PROCESSES_PER_INTERVAL_SECOND).max(1) as u64;
+        let process_count = self.network.layout.count_max_nodes_per_host();
+        let interval_ms = 1000 * process_count.div_ceil(PROCESSES_PER_INTERVAL_SECOND).max(1) as u64;
         let mut time_ms = 0;
         loop {
             let later_phase_ends = self.phase_ends_ms.iter().copied().filter(|&end_ms| end_ms > time_ms);
@@ -102,6 +104,8 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
         sample.node_memory_bytes = Some(sizes.iter().sum());
         sample.max_node_memory_bytes = sizes.into_iter().max();
         sample.disk_bytes = Some(measure_disk_bytes(&network.directory.path));
+        let measure_history = |daemon: &Daemon| measure_disk_bytes(&get_history_directory(&daemon.data_directory));
+        sample.history_bytes = Some(list_nodes().map(measure_history).sum());
     }
     sample
 }

@@ -53,6 +53,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
         node_memory_bytes: Some(900),
         max_node_memory_bytes: Some(500),
         disk_bytes: Some(4096),
+        history_bytes: Some(1024),
     };
     let records = RunRecords {
         run: RunInfo {

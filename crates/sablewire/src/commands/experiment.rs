@@ -4,7 +4,7 @@ use sablewire_report::format_table;
 use sablewire_testnet::Experiment;
 
 use super::run::{print_output, run_launcher};
-use crate::failure::CommandResult;
+use crate::failure::{CommandResult, Failure};
 
 /// Runs a repeatable measurement on real processes and prints its figures.
 #[derive(clap::Args)]
@@ -14,8 +14,15 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let measurement = run_launcher(arguments.experiment.execute())?;
+    let Some(measurement) = run_launcher(arguments.experiment.execute())? else {
+        println!("Wrote the scenario to {}", arguments.experiment.output_directory.display());
+        return Ok(());
+    };
     let audit_result = print_output(&measurement.output);
     print!("\n{}", format_table(&measurement.figures, 2));
-    audit_result
+    audit_result?;
+    match &measurement.failed_verdicts[..] {
+        [] => Ok(()),
+        labels => Err(Failure::Incomplete(anyhow::anyhow!("the experiment did not show: {}", labels.join("; ")))),
+    }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod compatibility;
+mod experiments;
 mod jamming_controls;
 mod launcher;
 mod limits;

@@ -6,7 +6,7 @@ use sablewire_report::Report;
 
 use crate::network::{assert_command_fails, run_command};
 
-fn split_arguments(command_line: &str) -> Vec<&str> {
+pub fn split_arguments(command_line: &str) -> Vec<&str> {
     command_line.split_whitespace().collect()
 }
 

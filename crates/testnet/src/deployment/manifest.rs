@@ -140,9 +140,13 @@ impl Manifest {
                 replicas.push(Location { host_index, public, internal });
             }
         }
-        let block = LoopbackBlock::reserve(topology.node_count())?;
-        for (node, host_index) in self.assign_nodes(topology)?.into_iter().enumerate() {
-            let internal = block.get_address(node).into();
+        let assignment = self.assign_nodes(topology)?;
+        let count_nodes = |host_index| assignment.iter().filter(|&&index| index == host_index).count();
+        let block = LoopbackBlock::reserve((0..self.hosts.len()).map(count_nodes).max().unwrap_or(0))?;
+        let mut node_counts = vec![0; self.hosts.len()];
+        for host_index in assignment {
+            let internal = block.get_address(node_counts[host_index]).into();
+            node_counts[host_index] += 1;
             nodes.push(Location { host_index, public: allocate_endpoint(host_index)?, internal });
         }
         Ok(Layout { host_index: local_host_index, nodes, replicas, _loopback_block: block })
@@ -176,6 +180,22 @@ mod tests {
         assert_eq!([0, 1, 2].map(count_nodes), [1, 2, 6]);
         assert_eq!(layout.replicas[0].public.address, "a:10001");
         assert_eq!(layout.nodes[4].public.address, "a:10003");
+    }
+
+    #[test]
+    fn loopback_addresses_limit_each_host_and_not_the_network() {
+        let create_channel = |index: u32| Channel {
+            scid: Scid(index.into()),
+            capacity_msat: Msat(1),
+            nodes: [2 * index, 2 * index + 1],
+            policies: Default::default(),
+        };
+        let aliases = (0..70_000).map(|node| format!("n{node}")).collect();
+        let topology = Topology { aliases, channels: (0..35_000).map(create_channel).collect() };
+        let layout = Manifest::parse("host = [{name='a'}, {name='b'}]").unwrap().build_layout(&topology, 1).unwrap();
+        let local_nodes = layout.nodes.iter().filter(|node| layout.is_local(node));
+        let addresses: HashSet<_> = local_nodes.map(|node| node.internal.listen_address).collect();
+        assert_eq!([addresses.len(), layout.count_max_nodes_per_host()], [35_000; 2]);
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! Repeatable measurements on real processes. Each builds its scenario, runs it, and derives figures from the records.
 
+mod hub_failure;
 mod performance;
 mod resilience;
+mod steady_load;
 
 use std::{ops::Range, path::PathBuf, sync::Arc};
 
@@ -23,11 +25,11 @@ pub enum ExperimentKind {
     MassClose,
     /// A node with 483 pending HTLCs on each of COUNT (20) channels is killed three times.
     Restart,
-    /// Memory and disk over time under constant load.
+    /// Whether memory and disk level off under constant load.
     SteadyLoad,
     /// Launch time, memory and CPU of a network without payments.
     Idle,
-    /// The node with the most channels is killed during the attack.
+    /// The node that forwards the most payments is killed during the attack.
     HubFailure,
     /// Round trips per hop with a round trip of 50 ms per link.
     LinkLatency,
@@ -55,6 +57,12 @@ pub struct Experiment {
     pub count: Option<u32>,
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u32,
+    /// Only write the scenario of `hub-failure` to the output directory, for a run on several machines.
+    #[arg(long, conflicts_with = "NetworkOptions")]
+    pub export_scenario: bool,
+    /// Only compute the figures of `hub-failure`, from the output directory of `run` or `merge`.
+    #[arg(long, conflicts_with_all = ["export_scenario", "nodes", "rate", "duration_ms", "seed", "NetworkOptions"])]
+    pub from_records: bool,
     #[command(flatten)]
     pub options: NetworkOptions,
 }
@@ -65,12 +73,27 @@ pub struct Measurement {
     pub output: RunOutput,
     /// Each is a label and a value.
     pub figures: Vec<Vec<String>>,
+    /// The labels of the conditions that were not met.
+    pub failed_verdicts: Vec<String>,
 }
 
 type ExperimentResult<T = Measurement> = Result<T, TestnetError>;
 
 impl Experiment {
-    pub async fn execute(&self) -> ExperimentResult {
+    /// Returns `None` with `export_scenario`.
+    pub async fn execute(&self) -> ExperimentResult<Option<Measurement>> {
+        if (self.export_scenario || self.from_records) && !matches!(self.kind, ExperimentKind::HubFailure) {
+            let error = anyhow::anyhow!("--export-scenario and --from-records apply only to hub-failure");
+            return Err(TestnetError::InvalidInput(error));
+        }
+        if self.export_scenario {
+            self.create_run(self.build_hub_failure_scenario()?).scenario.write(&self.output_directory)?;
+            return Ok(None);
+        }
+        self.take_measurement().await.map(Some)
+    }
+
+    async fn take_measurement(&self) -> ExperimentResult {
         match self.kind {
             ExperimentKind::RandomFaults => self.measure_random_faults().await,
             ExperimentKind::MassExpiry => self.measure_mass_expiry().await,
@@ -109,8 +132,19 @@ impl Experiment {
 }
 
 impl Measurement {
+    fn new(scenario: Arc<Scenario>, output: RunOutput) -> Self {
+        Self { scenario, output, figures: Vec::new(), failed_verdicts: Vec::new() }
+    }
+
     async fn execute_run(run: Run) -> ExperimentResult {
-        Ok(Self { scenario: Arc::clone(&run.scenario), output: run.execute().await?, figures: Vec::new() })
+        Ok(Self::new(Arc::clone(&run.scenario), run.execute().await?))
+    }
+
+    fn add_verdict(&mut self, label: impl ToString, is_met: bool, value: String) {
+        if !is_met {
+            self.failed_verdicts.push(label.to_string());
+        }
+        self.add_figure(label, format!("{}: {value}", if is_met { "yes" } else { "NO" }));
     }
 
     fn add_figure(&mut self, label: impl ToString, value: impl ToString) {

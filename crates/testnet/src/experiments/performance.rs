@@ -1,19 +1,15 @@
 //! Experiments on resource use, latency and overload.
 
-use sablewire_scenario::{Fault, FaultAction, FaultTarget, NodeIndex, PhaseName, Topology, generate::Preset};
+use sablewire_scenario::{PhaseName, generate::Preset};
 
 use super::{
     Experiment, ExperimentResult, Measurement, compute_finish_ms, format_distribution, format_mebibytes, format_rows,
 };
 
 const LINK_ROUND_TRIP_MS: u64 = 50;
-const HUB_OUTAGE_MS: u64 = 5000;
 const RATE_STEP_FACTOR: f64 = 1.5;
 /// The network is saturated once its goodput is below this share of the offered rate.
 const SATURATION_SHARE: f64 = 0.85;
-/// Retention limits that a run of minutes reaches. The defaults take days.
-const RETENTION_SETTINGS: [&str; 2] = ["switch.history_limit=1000", "history.max_size_mib=1"];
-const STEADY_LOAD_FIGURE_COUNT: usize = 12;
 
 impl Experiment {
     pub(super) async fn measure_idle(&self) -> ExperimentResult {
@@ -46,66 +42,6 @@ impl Experiment {
         measurement
             .add_figure("Private memory per node, maximum", format_mebibytes(last.max_node_memory_bytes.unwrap_or(0)));
         measurement.add_figure("Disk", format_mebibytes(last.disk_bytes.unwrap_or(0)));
-        Ok(measurement)
-    }
-
-    pub(super) async fn measure_steady_load(&self) -> ExperimentResult {
-        let mut run = self.create_run(self.build_scenario(Preset::Peacetime, 40, |parameters| {
-            // Uniform popularity lets every node reach its retention limits.
-            (parameters.honest_rate, parameters.zipf_exponent, parameters.warmup_ms) = (1000.0, 0.0, 0);
-            (parameters.target_count, parameters.baseline_ms) = (0, self.duration_ms.unwrap_or(300_000));
-        })?);
-        run.options.node_settings.splice(0..0, RETENTION_SETTINGS.map(String::from));
-        let mut measurement = Measurement::execute_run(run).await?;
-        let samples: Vec<_> = (measurement.output.records.samples.resources.iter())
-            .filter_map(|sample| Some((sample.time_ms, sample.node_memory_bytes?, sample.disk_bytes?)))
-            .collect();
-        for &(time_ms, memory_bytes, disk_bytes) in
-            samples.iter().step_by(samples.len().div_ceil(STEADY_LOAD_FIGURE_COUNT))
-        {
-            let usage = format!("memory {}, disk {}", format_mebibytes(memory_bytes), format_mebibytes(disk_bytes));
-            measurement.add_figure(format!("All nodes at {} s", time_ms / 1000), usage);
-        }
-        Ok(measurement)
-    }
-
-    pub(super) async fn measure_hub_failure(&self) -> ExperimentResult {
-        let mut scenario = self.build_scenario(Preset::Mission, 5000, |parameters| {
-            (parameters.outage_count, parameters.attack_ms) = (0, self.duration_ms.unwrap_or(20_000));
-            parameters.slow_jam_ticks = parameters.slow_jam_ticks.min(parameters.attack_ms / parameters.tick_ms);
-        })?;
-        let channel_counts = count_node_channels(&scenario.topology);
-        let hub = (0..channel_counts.len()).max_by_key(|&node| channel_counts[node]).expect("a topology has nodes");
-        let components = scenario.topology.label_components(|channel| !channel.nodes.contains(&(hub as NodeIndex)));
-        let attack_ms = scenario.find_phase_range(PhaseName::Attack).expect("its duration is not 0");
-        let kill_ms = attack_ms.start.midpoint(attack_ms.end);
-        let target = FaultTarget::Node(hub as NodeIndex);
-        scenario.faults =
-            vec![Fault { time_ms: kill_ms, action: FaultAction::Kill, target, duration_ms: HUB_OUTAGE_MS }];
-        let mut measurement = Measurement::execute_run(self.create_run(scenario)).await?;
-
-        let nodes = &measurement.output.records.nodes;
-        let busier_count = nodes
-            .iter()
-            .filter(|node| node.totals.settled_forward_count > nodes[hub].totals.settled_forward_count)
-            .count();
-        measurement.add_figure(
-            "Killed hub",
-            format!("{} channels, rank {} by settled forwards", channel_counts[hub], busier_count + 1),
-        );
-        let return_ms = kill_ms + HUB_OUTAGE_MS;
-        for (period, range_ms) in [
-            ("before the kill", attack_ms.start..kill_ms - 500),
-            ("in the last 500 ms before it", kill_ms - 500..kill_ms),
-            ("in the first second of the outage", kill_ms..kill_ms + 1000),
-            ("in the whole outage", kill_ms..return_ms),
-            ("after the return", return_ms..u64::MAX),
-        ] {
-            let rows = measurement.list_honest_rows(range_ms);
-            let rows = rows
-                .filter(|(payment, _)| components[payment.sender as usize] == components[payment.receiver as usize]);
-            measurement.add_figure(format!("Payments that can avoid it, {period}"), format_rows(rows));
-        }
         Ok(measurement)
     }
 
@@ -159,12 +95,4 @@ impl Experiment {
         measurement.add_figure(format!("Offered {rate:.0}/s"), format!("goodput {goodput:.0}/s; {rows}"));
         Ok((measurement, goodput))
     }
-}
-
-fn count_node_channels(topology: &Topology) -> Vec<usize> {
-    let mut channel_counts = vec![0; topology.node_count()];
-    for node in topology.channels.iter().flat_map(|channel| channel.nodes) {
-        channel_counts[node as usize] += 1;
-    }
-    channel_counts
 }

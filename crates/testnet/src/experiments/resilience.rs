@@ -59,6 +59,9 @@ impl Experiment {
             .add_figure("Ledger faults", faults.iter().filter(|fault| fault.target == FaultTarget::Ledger).count());
         let unobserved_count =
             measurement.output.recoveries.iter().filter(|recovery| recovery.channels_active_ms.is_none()).count();
+        let times_ms = measurement.output.recoveries.iter().filter_map(|recovery| recovery.channels_active_ms);
+        let late_count = times_ms.filter(|time_ms| *time_ms > 1000).count();
+        measurement.add_figure("Channels active only after more than 1 s", late_count);
         measurement.add_figure("Channels still inactive after 5 s or at the node's next fault", unobserved_count);
         measurement.add_figure("Outages longer than an expiry delta of the node", long_outage_count);
         measurement
