@@ -52,16 +52,14 @@ pub(crate) async fn start_raft(
         max_payload_entries: 16,
         snapshot_max_chunk_size: 1 << 20,
         install_snapshot_timeout: network::RPC_TIMEOUT.as_millis() as u64,
-        heartbeat_interval: 100,
+        heartbeat_interval: 50,
         enable_heartbeat: false,
         enable_elect: timer.is_none(),
         ..openraft::Config::default()
     };
     if let Some(replication) = &config.replication {
         let timeout_ms = u64::from(replication.election_timeout_ms);
-        // With its timers off, `openraft` uses `heartbeat_interval` as the timeout of an append, `election_timeout_min`
-        // as that of a vote, and `election_timeout_max` as the leader's lease. It requires them to increase strictly.
-        raft_config.heartbeat_interval = timeout_ms - 2;
+        // With its timers off, `openraft` uses the minimum as the timeout of a vote, and the maximum as the leader's lease.
         raft_config.election_timeout_min = timeout_ms - 1;
         raft_config.election_timeout_max = timeout_ms;
         if !replication.trust_local_disk || store.get_status().last_log_id.is_none() {
@@ -71,8 +69,13 @@ pub(crate) async fn start_raft(
     let start = async {
         let state_machine = StateMachine::restore(store.clone(), service)?;
         let peers = network.clients().cloned().collect();
-        let raft =
-            Raft::new(config.replica_index(), Arc::new(raft_config.validate()?), network, store, state_machine).await?;
+        let mut raft_config = raft_config.validate()?;
+        if timer.is_some() {
+            // Now only the timeout of an append. If it were below the election timeout, as `validate` requires for the
+            // sake of the timers, a slower quorum would commit nothing at all.
+            raft_config.heartbeat_interval = network::RPC_TIMEOUT.as_millis() as u64;
+        }
+        let raft = Raft::new(config.replica_index(), Arc::new(raft_config), network, store, state_machine).await?;
         if !raft.is_initialized().await? {
             raft.initialize((0..config.replica_count()).collect::<BTreeSet<_>>()).await?;
         }

@@ -28,6 +28,9 @@ const IMAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUEUED_CALL_COUNT: usize = 64;
+/// A confirmation of leadership skips a replica with this many queued calls. Confirmations arrive at the rate of the
+/// fastest quorum, and would otherwise keep a slower replica from receiving entries.
+const MAX_CONFIRMATION_BACKLOG: usize = 2;
 
 type RpcResult<T, E = Infallible> = Result<T, RPCError<u64, EmptyNode, RaftError<u64, E>>>;
 
@@ -53,6 +56,8 @@ struct Call {
 pub(crate) struct ReplicaClient {
     pub(super) replica_index: u64,
     call_sender: mpsc::Sender<Call>,
+    /// `openraft` creates a client for each confirmation of leadership, and keeps one for replication.
+    has_appended: bool,
 }
 
 /// The clients for all other replicas.
@@ -65,7 +70,7 @@ impl ReplicaNetwork {
         for (replica_index, address) in (0..).zip(addresses).filter(|(index, _)| *index != config.replica_index()) {
             let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
             tokio::spawn(execute_calls(transport.clone(), address.clone(), call_receiver));
-            clients.insert(replica_index, ReplicaClient { replica_index, call_sender });
+            clients.insert(replica_index, ReplicaClient { replica_index, call_sender, has_appended: false });
         }
         Self(clients)
     }
@@ -141,6 +146,10 @@ impl RaftNetwork<TypeConfig> for ReplicaClient {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<AppendEntriesResponse<u64>> {
+        let may_be_confirmation = !std::mem::replace(&mut self.has_appended, true) && request.entries.is_empty();
+        if may_be_confirmation && MAX_QUEUED_CALL_COUNT - self.call_sender.capacity() >= MAX_CONFIRMATION_BACKLOG {
+            return Err(Unreachable::new(&AnyError::error("the replica has a backlog of calls")).into());
+        }
         self.call_raft(ReplicaRequest::AppendEntries(request)).await
     }
 
@@ -209,5 +218,28 @@ impl ReplicaServer {
             self.timer.record_contact();
         }
         Ok(response)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn backlog_refuses_confirmations_but_not_replication() {
+        let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
+        let mut client = ReplicaClient { replica_index: 1, call_sender, has_appended: false };
+        let is_queued = async |client: &mut ReplicaClient| {
+            let (vote, prev_log_id, entries, leader_commit) = Default::default();
+            let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
+            timeout(Duration::from_millis(1), client.append_entries(request, RPCOption::new(RPC_TIMEOUT)))
+                .await
+                .is_err()
+        };
+        for _ in 0..MAX_CONFIRMATION_BACKLOG {
+            assert!(is_queued(&mut client.clone()).await);
+        }
+        assert_eq!([is_queued(&mut client).await, is_queued(&mut client).await], [false, true]);
+        assert_eq!(call_receiver.len(), MAX_CONFIRMATION_BACKLOG + 1);
     }
 }
