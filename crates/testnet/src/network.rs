@@ -59,7 +59,7 @@ pub struct LocalNode {
     pub admin_token: String,
     pub client: Client,
     /// Set if the node drops finished invoices during the run, so that the audit must read them in time.
-    pub invoice_poll_interval: Option<Duration>,
+    pub drops_invoices: bool,
     pub invoice_statuses: Mutex<foldhash::HashMap<PaymentHash, InvoiceStatus>>,
     pipeline: Mutex<Option<Pipeline>>,
 }
@@ -92,7 +92,7 @@ impl LocalNode {
             daemon,
             client: Client::new(api_address, &admin_token),
             admin_token,
-            invoice_poll_interval: None,
+            drops_invoices: false,
             invoice_statuses: Mutex::default(),
             pipeline: Mutex::default(),
         }

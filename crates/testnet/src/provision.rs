@@ -91,10 +91,7 @@ pub fn provision_network(
             let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
             max_stall_ticks = config.switch.max_stall_ticks;
             let mut local_node = provisioner.write_node(node, &config)?;
-            if size.row_count > config.switch.history_limit {
-                let retention_ms = duration_ms * config.switch.history_limit as u64 / size.row_count as u64;
-                local_node.invoice_poll_interval = Some(Duration::from_millis(retention_ms / 4));
-            }
+            local_node.drops_invoices = size.row_count > config.switch.history_limit;
             local = Some(Arc::new(local_node));
         }
         nodes.push(Node { host_index: location.host_index, availability: Default::default(), local });

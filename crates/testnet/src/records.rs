@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     fs::{self, File},
     io::{BufWriter, Write},
     path::{Path, PathBuf},
@@ -12,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use sablewire_audit::{ChannelEnd, LedgerRecord, NodeRecord, ResourceSample, RunInfo, RunRecords, Samples};
-use sablewire_client::types::{ChannelView, InvoiceStatus, MAX_PAGE_LIMIT, NodeInfo};
+use sablewire_client::types::{ChannelView, EventKind, InvoiceStatus, MAX_PAGE_LIMIT, NodeInfo};
 use sablewire_proto::PaymentHash;
 use sablewire_report::{Report, write_output_directory};
 use sablewire_scenario::{
@@ -27,6 +28,7 @@ use crate::{
     network::{LocalNode, Network},
 };
 
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const HOST_FILE_NAME: &str = "host.json";
 const RECOVERY_COLUMNS: [&str; 5] = ["time_ms", "node", "action", "api_ready_ms", "channels_active_ms"];
 
@@ -91,12 +93,24 @@ async fn read_invoices(node: &LocalNode) -> Result<()> {
     Ok(())
 }
 
-/// Reads the invoices of a node with a short history before it drops them. Returns at once for any other node.
-pub(crate) async fn poll_invoices(node: Arc<LocalNode>) {
-    while let Some(interval) = node.invoice_poll_interval {
-        tokio::time::sleep(interval).await;
-        // A node that is down drops nothing.
-        let _ = read_invoices(&node).await;
+/// Follows the invoices of a node that drops them during the run. Polling would miss one that is dropped as it settles.
+pub(crate) async fn watch_invoices(node: Arc<LocalNode>) {
+    loop {
+        let Err(_) = read_invoice_events(&node).await;
+        tokio::time::sleep(RECONNECT_INTERVAL).await;
+    }
+}
+
+async fn read_invoice_events(node: &LocalNode) -> Result<Infallible> {
+    let mut events = node.client.stream_events(None).await?;
+    loop {
+        match events.read_event().await?.kind {
+            EventKind::Subscribed {} | EventKind::Gap {} => read_invoices(node).await?,
+            EventKind::Invoice(view) => {
+                node.invoice_statuses.lock().await.insert(view.invoice.payment_hash, view.status);
+            }
+            _ => {}
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{
     network::Network,
     progress::create_progress_bar,
     provision::provision_network,
-    records::{merge_hosts, poll_invoices, read_ledger, read_nodes, remove_reports},
+    records::{merge_hosts, read_ledger, read_nodes, remove_reports, watch_invoices},
     sampling::Sampler,
     sizing::count_cores,
     usage::measure_disk_bytes,
@@ -112,8 +112,8 @@ impl Run {
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(Arc::clone(&generator).start_rows(invoice_schedule, clock));
         background_tasks.spawn(Arc::clone(&sampler).sample_periodically(clock));
-        for node in network.list_local_nodes() {
-            background_tasks.spawn(poll_invoices(Arc::clone(node)));
+        for node in network.list_local_nodes().filter(|node| node.drops_invoices) {
+            background_tasks.spawn(watch_invoices(Arc::clone(node)));
         }
         let drain_timeout = self.drain_timeout.unwrap_or_else(|| compute_drain_timeout(scenario, network));
         let last_event_ms =

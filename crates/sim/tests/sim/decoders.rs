@@ -21,6 +21,11 @@ const PAYMENT_HASH: PaymentHash = PaymentHash([7; 32]);
 
 /// Runs `check` on `case_count` mutations of `original` and returns how many changed inputs it accepted.
 fn count_accepted_mutations(original: &[u8], case_count: u64, check: fn(&[u8]) -> bool) -> usize {
+    // Without valid inputs to start from, a fuzzer never passes a checksum.
+    if let Some(directory) = std::env::var_os("SABLEWIRE_FUZZ_SEEDS").map(std::path::PathBuf::from) {
+        std::fs::create_dir_all(&directory).unwrap();
+        std::fs::write(directory.join(blake3::hash(original).to_string()), original).unwrap();
+    }
     let is_accepted = |seed: &u64| {
         let mut rng = ChaCha8Rng::seed_from_u64(*seed);
         let mut bytes = original.to_vec();
