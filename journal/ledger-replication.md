@@ -46,3 +46,32 @@ passed before the last clients connected. The handshakes of a burst advance toge
 concurrency would finish some sooner, but would let idle sockets occupy the limit; it was not tried.
 
 The clients in both runs were `cargo run -p sablewire-ledger --example connections`, against 40,000 channels.
+
+## Failover within a second
+
+A restarted node needs a heartbeat before it uses a channel. With three replicas under random faults that took up to 4.3 s.
+
+| cause | change |
+| --- | --- |
+| `openraft` waits for the lease, then the election timeout, then its next timer tick: 1.5 to 2.4 s with our settings. Lowering them also lowers the timeout of an append, which is its heartbeat interval | Its timers are off, and ours trigger heartbeats and elections. The timeout is 300 ms |
+| A candidate with the shorter log costs a further round | Replicas support only a candidate with a greater (log, index) |
+| Without a pre-vote, a follower that returns from a pause or an isolation deposes the leader | A pre-vote |
+| A client left a silent leader only after its next heartbeat and a 4 s timeout, while the successor's ticks ran | Standby connections |
+
+We first designed a client that dials the other replicas when an answer is 250 ms late. It needed probes for submitted
+transactions, whose receipts can take minutes, and did nothing for idle clients. Standby connections cost an idle socket per node
+on each follower, and also move the handshakes out of the failover.
+
+| on 2 shared cores | before, release build | after, unoptimized build |
+| --- | --- | --- |
+| 16 nodes, 9 replica faults, with node restarts during each: the restarts that met an election | 1,265 to 2,170 ms | 369 to 555 ms, two runs |
+| `random-faults --nodes 40 --count 90 --duration-ms 20000 --rate 40 --ledger-replicas 3`, maximum | 2,189 ms | 513 ms |
+| The same without the attack rows | 1,969 ms | 176 ms |
+
+A fault costs time only if it hits the leader, and which replica leads differs between runs, so the first row is the fair one.
+
+An earlier run of the second row was far worse: 15 returns above 1 s, and 4 more not seen within 5 s or before the next fault. Builds
+were saturating the machine, and an API took up to 1.6 s to answer, but the log also showed one block in 5.6 s. We had left the
+append timeout just below the election timeout, and a quorum that is slower than that commits nothing. Confirmations of leadership
+could also fill the queue to a slow replica. Appends now have 5 s, and confirmations skip a backlog. We did not reproduce that
+load afterwards. A vote must still return within the election timeout.
