@@ -4,7 +4,6 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -81,7 +80,6 @@ pub fn provision_network(
         addresses.push(provisioner.route_to_replica(&location.public.address, [replica_index; 2])?);
     }
     let ledger_endpoint = LedgerEndpoint { network_id, addresses };
-    let duration_ms = scenario.compute_duration_ms();
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
     for ((size, location), node) in
         compute_node_sizes(scenario, &layout, count_cores()).iter().zip(&layout.nodes).zip(0..)
