@@ -14,6 +14,7 @@ use crate::{
     htlc::HtlcKey,
     ledger::Submission,
     link::{CloseProgress, Link},
+    payout::list_recent_updates,
     timers::{Deadline, Timer},
 };
 
@@ -89,6 +90,7 @@ impl Switch {
         if self.state.link(scid).is_open() {
             self.state.link_info_mut(scid).close = CloseProgress::Shutdown { is_initiator };
             // The peer relies on every add preceding the `Shutdown`.
+            self.resume_retransmission(scid);
             self.send_updates(scid);
             self.send_message(PeerMessage::Shutdown { scid });
         }
@@ -218,7 +220,8 @@ impl Switch {
             && let Some(reason) = link.close_reason()
         {
             let evidence = Box::new(link.channel.sign_evidence(&*self.keyring, &self.identity.network_id));
-            self.submit_operation(Operation::ForceClose { scid, reason, evidence }, Vec::new());
+            let recent_updates = list_recent_updates(&link.channel);
+            self.submit_operation(Operation::ForceClose { scid, reason, evidence, recent_updates }, Vec::new());
         }
     }
 }

@@ -140,7 +140,9 @@ impl Switch {
                 self.remove_outgoing(HtlcKey { scid, id: removal.id });
             }
             self.state.totals.signed_proof_count += 1;
-            self.send_message(PeerMessage::Update(Box::new(update.clone())));
+            if self.state.link(scid).retransmission_deadline.is_none() {
+ self.send_message(PeerMessage::Update(Box::new(update.clone())));
+}
             self.log_event(Event::UpdateSent(update));
             self.await_acknowledgement(scid);
         }

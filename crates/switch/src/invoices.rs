@@ -223,10 +223,15 @@ impl Switch {
         }
     }
 
-    /// Disables the open invoices that came from a stale disk, because they may have been paid in the lost period.
-    pub(crate) fn mark_stored_invoices_unknown(&mut self) {
+    /// Disables the open invoices of a stale disk that may have been paid in the lost period: those of at most
+    /// `max_paid_amount`, and those of `pending_htlcs`.
+    pub(crate) fn mark_stored_invoices_unknown(&mut self, max_paid_amount: Msat, pending_htlcs: &[Htlc]) {
+        let pending_hashes: foldhash::HashSet<_> = pending_htlcs.iter().map(|htlc| htlc.lock.payment_hash).collect();
         let stored = self.list_invoices(0).take_while(|view| view.index < self.first_new_invoice_index);
-        let open = stored.filter(|view| view.status == InvoiceStatus::Open);
+        let open = stored.filter(|InvoiceView { status, invoice, .. }| {
+            *status == InvoiceStatus::Open
+                && (invoice.amount_msat <= max_paid_amount || pending_hashes.contains(&invoice.payment_hash))
+        });
         for index in open.map(|view| view.index).collect::<Vec<_>>() {
             self.resolve_invoice(index, InvoiceStatus::OutcomeUnknown);
         }

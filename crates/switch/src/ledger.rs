@@ -122,6 +122,7 @@ impl Switch {
             LedgerEvent::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat),
             LedgerEvent::Receipt { nonce, receipt } => self.handle_receipt(nonce, receipt),
             LedgerEvent::Registry(answer) => self.handle_registry_answer(answer),
+            LedgerEvent::FinalState(answer) => self.handle_final_state(answer),
             LedgerEvent::GraphSnapshot(snapshot) => {
                 self.ledger.graph_version = snapshot.version;
                 self.router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
@@ -237,6 +238,7 @@ impl Switch {
         }
         self.publish_policy(scid);
         self.submit_evidence(scid);
+        self.request_final_state(scid);
         self.start_session(scid);
     }
 

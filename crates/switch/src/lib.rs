@@ -29,6 +29,7 @@ mod payout;
 mod peer;
 mod reestablish;
 mod registry;
+mod retransmit;
 mod route;
 mod send_window;
 mod settings;

@@ -7,7 +7,7 @@ use sablewire_proto::{
     HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Side, Tick, Timestamp,
     channel::Channel,
     graph::ChannelPolicy,
-    ledger::{ChannelRecord, ChannelStatus, CloseReason},
+    ledger::{ChannelRecord, ChannelStatus, CloseReason, FinalStateAnswer},
     wire::{Add, AddRouting, RemovalKind},
 };
 
@@ -137,6 +137,11 @@ pub(crate) struct Link {
     pub responsive_since: Timestamp,
     #[borsh(skip)]
     pub commit_boundary: Option<CommitBoundary>,
+    /// Set while the updates of this session wait for other channels to be confirmed.
+    #[borsh(skip)]
+    pub retransmission_deadline: Option<Timestamp>,
+    #[borsh(skip)]
+    pub peer_final_state: Option<Box<FinalStateAnswer>>,
 }
 
 impl Usage {
@@ -185,6 +190,8 @@ impl Link {
             has_peer_shut_down: false,
             responsive_since: Timestamp(0),
             commit_boundary: None,
+            retransmission_deadline: None,
+            peer_final_state: None,
         }
     }
 

@@ -2,32 +2,29 @@
 //!
 //! The ledger values each side's last proof, whether or not the other side received it. So this node's last proof must
 //! contain every settle that it has reported, and the peer's may contain settles and upfront fees that it never saw.
+//! Each side therefore lists its unacknowledged updates with its evidence, and reads the other's list from the ledger.
 
-use sablewire_proto::{Msat, Scid, ledger::ChannelStatus, wire::RemovalKind};
+use sablewire_proto::{
+    MAX_PROOF_HTLC_COUNT, Msat, Scid,
+    channel::Channel,
+    ledger::{ChannelStatus, FinalStateAnswer, LedgerRequest, RecentUpdates, SettledHtlc},
+    wire::RemovalKind,
+    Tick,
+};
 
-use crate::{Switch, htlc::HtlcKey};
+use crate::{Output, Switch, htlc::{HtlcKey, Source}, timers::Deadline};
 
-/// The number of largest HTLCs of which every subset is compared with a surplus.
-const MAX_SEARCHED_HTLC_COUNT: usize = 10;
-/// The upfront fees of unseen adds are assumed to be within this part of a surplus, plus the base amount.
-const MAX_UPFRONT_SHARE_DIVISOR: u64 = 100;
-const MAX_UPFRONT_BASE_MSAT: u64 = 1000;
-
-/// Returns which of the descending `amounts` leave the smallest remainder of `surplus`, and that remainder.
-fn select_settled_amounts(amounts: &[Msat], surplus: Msat) -> (Vec<bool>, Msat) {
-    let select_greedily = |excluded_mask: u32| {
-        let (mut selection, mut remainder) = (vec![false; amounts.len()], surplus);
-        for (index, &amount) in amounts.iter().enumerate() {
-            let is_excluded = index < MAX_SEARCHED_HTLC_COUNT && excluded_mask & (1 << index) != 0;
-            if !is_excluded && amount <= remainder {
-                selection[index] = true;
-                remainder -= amount;
-            }
-        }
-        (selection, remainder)
-    };
-    let masks = 0..1 << amounts.len().min(MAX_SEARCHED_HTLC_COUNT);
-    masks.map(select_greedily).min_by_key(|(_, remainder)| *remainder).expect("the range contains mask 0")
+pub(crate) fn list_recent_updates(channel: &Channel) -> RecentUpdates {
+    let deltas = channel.unacknowledged_updates().iter().rev().map(|update| &update.delta);
+    let settles = deltas.clone().flat_map(|delta| &delta.removals).filter_map(|removal| match removal.kind {
+        RemovalKind::Settled(preimage) => Some(SettledHtlc { id: removal.id, preimage }),
+        RemovalKind::Released | RemovalKind::Expired => None,
+    });
+    let upfront_fees = deltas.flat_map(|delta| &delta.adds).map(|add| (add.htlc.id, add.upfront_fee));
+    RecentUpdates {
+        settles: settles.take(MAX_PROOF_HTLC_COUNT).collect(),
+        upfront_fees: upfront_fees.take(MAX_PROOF_HTLC_COUNT).collect(),
+    }
 }
 
 impl Switch {
@@ -66,52 +63,75 @@ impl Switch {
         }
     }
 
-    /// Once every HTLC of a closed channel is decided, attributes the part of the payout that exceeds the expected
-    /// one: first to the remaining incoming HTLCs whose sum is closest to it, and the rest to upfront fees.
+    /// Asks for the peer's final state if it has one and a report depends on it.
+    pub(crate) fn request_final_state(&mut self, scid: Scid) {
+        let link = self.state.link(scid);
+        let side = link.info.side.opposite();
+        let is_available = match link.info.record.status {
+            ChannelStatus::Open => false,
+            ChannelStatus::Closing { has_submitted, .. } => has_submitted[side.index()],
+            ChannelStatus::Closed { .. } => true,
+        };
+        if is_available && (link.info.expected_payout.is_some() || !link.outgoing.is_empty()) {
+            self.outbox.push_immediate(Output::Ledger(LedgerRequest::QueryFinalState { scid, side }));
+        }
+    }
+
+    pub(crate) fn handle_final_state(&mut self, answer: FinalStateAnswer) {
+        let scid = answer.scid;
+        let link = self.state.link_mut(scid);
+        link.peer_final_state = Some(Box::new(answer));
+        for (&id, _) in link.outgoing.iter().filter(|(_, outgoing)| matches!(outgoing.source, Source::Payment { .. })) {
+            self.timers.by_tick.insert((Tick(0), Deadline::QueryOutgoing(HtlcKey { scid, id })));
+        }
+        self.request_reconciliation(scid);
+    }
+
+    /// Returns whether the peer's evidence releases an outgoing HTLC, or `None` if that is not known yet.
+    pub(crate) fn is_released_on_ledger(&self, key: HtlcKey) -> Option<bool> {
+        let answer = self.state.link(key.scid).peer_final_state.as_ref()?;
+        let is_released = answer.state.released_ids.contains(&key.id);
+        (answer.is_closed || !is_released).then_some(is_released)
+    }
+
+    /// Once every HTLC of a closed channel is decided, books the part of the payout that exceeds the expected one. The
+    /// peer's list of updates is believed only as far as that surplus pays for it.
     pub(crate) fn reconcile_payout(&mut self, scid: Scid) {
         let link = self.state.link(scid);
-        let (ChannelStatus::Closed { payouts, .. }, Some(expected_payout)) =
-            (link.info.record.status, link.info.expected_payout)
+        let (ChannelStatus::Closed { payouts, .. }, Some(expected_payout), Some(answer)) =
+            (link.info.record.status, link.info.expected_payout, &link.peer_final_state)
         else {
             return;
         };
-        let mut candidates = Vec::new();
-        for (id, incoming) in &link.incoming {
-            if !incoming.depends_on_settle() {
-                return;
-            }
-            candidates.push((incoming.htlc.amount, HtlcKey { scid, id: *id }, incoming.preimage()));
-        }
-        if !link.outgoing.values().all(|outgoing| link.is_unclaimable(outgoing)) {
+        if !answer.is_closed
+            || !link.incoming.values().all(|incoming| incoming.depends_on_settle())
+            || !link.outgoing.values().all(|outgoing| link.is_unclaimable(outgoing))
+        {
             return;
         }
         // After a data loss, the surplus belongs to the lost history.
         let payout = if link.info.may_be_stale { expected_payout } else { payouts[link.info.side.index()] };
-        let surplus = payout.saturating_sub(expected_payout);
+        let mut surplus = payout.saturating_sub(expected_payout);
+        let first_unseen_id = link.channel.incoming.proof.header.body.next_htlc_id;
+        let RecentUpdates { settles, upfront_fees } = answer.state.recent_updates.clone();
         self.state.link_info_mut(scid).expected_payout = None;
-        candidates.sort_by_key(|(amount, ..)| std::cmp::Reverse(*amount));
-        let amounts: Vec<_> = candidates.iter().map(|(amount, ..)| *amount).collect();
-        let (mut selection, mut remainder) = select_settled_amounts(&amounts, surplus);
-        // A settle of a failed HTLC is rare, so it is assumed only if it explains the surplus. Otherwise the ledger paid
-        // an add that never arrived.
-        if remainder.0 > surplus.0 / MAX_UPFRONT_SHARE_DIVISOR + MAX_UPFRONT_BASE_MSAT {
-            let lapsed_amounts: Vec<Msat> =
-                candidates.iter().map(|(amount, _, preimage)| preimage.map_or(Msat::ZERO, |_| *amount)).collect();
-            (selection, remainder) = select_settled_amounts(&lapsed_amounts, surplus);
-            selection
-                .iter_mut()
-                .zip(&candidates)
-                .for_each(|(is_settled, (.., preimage))| *is_settled &= preimage.is_some());
-        }
-        for ((amount, key, preimage), is_settled) in candidates.into_iter().zip(selection) {
-            if is_settled {
-                match preimage {
-                    Some(preimage) => self.credit_incoming(key, preimage),
-                    None => self.state.totals.success_fee_earned_msat += amount,
-                }
+
+        for SettledHtlc { id, preimage } in settles {
+            let key = HtlcKey { scid, id };
+            if let Some(incoming) = self.state.get_incoming(key)
+                && incoming.htlc.lock.payment_hash == preimage.compute_hash()
+                && let Some(remainder) = surplus.checked_sub(incoming.htlc.amount)
+            {
+                surplus = remainder;
+                self.credit_incoming(key, preimage);
+                self.remove_incoming(key);
             }
-            self.remove_incoming(key);
         }
-        self.state.totals.upfront_fee_earned_msat += remainder;
+        self.state.list_incoming_keys(scid).into_iter().for_each(|key| self.remove_incoming(key));
+        let unseen_fees = upfront_fees.into_iter().filter(|(id, _)| *id >= first_unseen_id);
+        let upfront_fee = unseen_fees.fold(Msat::ZERO, |sum, (_, fee)| sum.saturating_add(fee)).min(surplus);
+        self.state.totals.upfront_fee_earned_msat += upfront_fee;
+        // The rest was received and not passed on, such as an unseen add whose hash another payment registered.
+        self.state.totals.success_fee_earned_msat += surplus - upfront_fee;
     }
 }

@@ -1,7 +1,7 @@
 //! The start of a channel's session on a new connection: retransmission, and rebuilding after a stale disk.
 
 use sablewire_proto::{
-    Msat, Scid,
+    MAX_AMOUNT, Msat, Scid,
     channel::Channel,
     onion::FailurePacket,
     proof::{DirectionEvidence, Proof, Release},
@@ -49,7 +49,7 @@ impl Switch {
     pub(crate) fn end_session(&mut self, scid: Scid) {
         self.cancel_ping(scid);
         let link = self.state.link_mut(scid);
-        link.session = Session::Inactive;
+        (link.session, link.retransmission_deadline) = (Session::Inactive, None);
         // The peer repeats its `Shutdown` in the next session, unless a stale disk has lost it.
         link.has_peer_shut_down = false;
         link.staged.removals.clear();
@@ -90,9 +90,7 @@ impl Switch {
         let has_peer_lost_data = get_sequence(outgoing) < link.channel.acknowledged_sequence();
         if !has_peer_lost_data {
             link.channel.acknowledge_sequence(get_sequence(outgoing));
-            for update in link.channel.unacknowledged_updates().clone() {
-                self.send_message(PeerMessage::Update(Box::new(update)));
-            }
+            self.start_retransmission(scid);
         }
         self.await_acknowledgement(scid);
         let release = &self.state.link(scid).channel.incoming.release.body;
@@ -169,12 +167,13 @@ impl Switch {
 
     fn rebuild_channel(&mut self, channel: Channel) {
         let scid = channel.scid;
+        let max_paid_amount = compute_max_paid_amount(&self.state.link(scid).channel, &channel);
         self.log_event(Event::ChannelRebuilt(Box::new(channel.clone())));
         self.outbox.push_durable(Output::Alert(Alert::DataLoss { scid }));
         self.state.link_info_mut(scid).rebuilt_at = Some(self.tick());
         // A disk cannot become stale while the node runs, so a peer's later claim does not affect the invoices.
         if !self.state.link(scid).is_confirmed {
-            self.mark_stored_invoices_unknown();
+            self.mark_stored_invoices_unknown(max_paid_amount, &channel.incoming.proof.htlcs);
         }
         let unconfirmed = self.state.links.values().filter(|link| !link.is_confirmed && !link.info.may_be_stale);
         for other_scid in unconfirmed.map(|link| link.channel.scid).collect::<Vec<_>>() {
@@ -218,6 +217,15 @@ impl Switch {
             }
         }
     }
+}
+
+/// Returns the largest invoice that a rebuild from `current` to `rebuilt` gives reason to doubt. Without this node's own
+/// signature as proof of the loss, that is what the peer has paid, so that a false claim cannot disable invoices for free.
+fn compute_max_paid_amount(current: &Channel, rebuilt: &Channel) -> Msat {
+    if rebuilt.outgoing.proof != current.outgoing.proof || rebuilt.incoming.release != current.incoming.release {
+        return MAX_AMOUNT;
+    }
+    rebuilt.incoming.proof.header.body.transferred - current.incoming.proof.header.body.transferred
 }
 
 /// Returns whether some series of updates can lead from `previous` to `proof`.

@@ -254,8 +254,18 @@ impl Switch {
             self.credit_incoming(key, preimage);
             return self.resume_incoming(key);
         }
+        let (source, is_frozen) =
+            (self.state.get_outgoing(key).map(|outgoing| outgoing.source), self.state.link(key.scid).is_frozen());
+        // A release that reached only the ledger means that the sender is not charged.
+        if let (Some(Source::Payment { .. }), true) = (source, is_frozen) {
+            let Some(is_released) = self.is_released_on_ledger(key) else { return };
+            if is_released {
+                self.fail_outgoing(key, FailureCause::Expired);
+                return drop(self.remove_outgoing(key));
+            }
+        }
         self.free_slot(key, true);
-        match self.state.get_outgoing(key).map(|outgoing| outgoing.source) {
+        match source {
             // The incoming expiry is later, so the registration is timely for it too.
             Some(Source::Forward(incoming_key)) => {
                 self.apply_timely_registration(Deadline::QueryIncoming(incoming_key), preimage)
@@ -263,7 +273,7 @@ impl Switch {
             Some(Source::Payment { payment_index }) => self.settle_payment(payment_index, preimage),
             _ => {}
         }
-        if self.state.link(key.scid).is_frozen() {
+        if is_frozen {
             self.debit_payout(key);
         } else {
             self.settle_outgoing(key, preimage);

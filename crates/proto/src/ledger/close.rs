@@ -1,7 +1,7 @@
 //! The end of a channel: the evidence of a dispute, the wait for its HTLCs, and the payout.
 
 use super::{
-    ChannelStatus, CloseReason, LedgerState,
+    ChannelStatus, CloseReason, FinalStateAnswer, LedgerState, RecentUpdates,
     payout::{compute_payouts, find_claimable_htlcs},
 };
 use crate::{
@@ -20,6 +20,7 @@ impl LedgerState {
         scid: Scid,
         reason: CloseReason,
         evidence: &ChannelEvidence,
+        recent_updates: &RecentUpdates,
     ) {
         let dispute_end = self.tick.saturating_add(self.parameters.dispute_window_ticks);
         let (channel, side) = self.get_checked_channel(author, scid);
@@ -36,7 +37,22 @@ impl LedgerState {
         let create_initial =
             || Box::new([(); 2].map(|()| Side::BOTH.map(|payer| DirectionEvidence::initial(scid, payer))));
         let stored = &mut self.disputes.entry(scid).or_insert_with(create_initial)[side.index()];
+        let get_sequence = |evidence: &ChannelEvidence| evidence[side.index()].proof.header.body.sequence;
+        let final_state = self.final_states.entry((scid, side)).or_default();
+        if get_sequence(evidence) > get_sequence(stored) {
+            final_state.recent_updates = recent_updates.clone();
+        }
         *stored = merge_evidence(stored, evidence);
+        final_state.released_ids = stored[side.opposite().index()].release.body.htlc_ids.clone();
+    }
+
+    pub(super) fn answer_final_state_query(&self, scid: Scid, side: Side) -> FinalStateAnswer {
+        let status = self.channels.get(&scid).map(|channel| channel.status);
+        FinalStateAnswer {
+            scid,
+            is_closed: matches!(status, Some(ChannelStatus::Closed { .. })),
+            state: self.final_states.get(&(scid, side)).cloned().unwrap_or_default(),
+        }
     }
 
     /// Pays out a closing channel and returns its scid, or schedules another attempt while an HTLC is unresolved.

@@ -23,10 +23,11 @@ const SHARE_DIVISORS: [u64; 3] = [2, 4, 4];
 pub(super) fn compute_weight(operation: &Operation) -> u64 {
     match operation {
         Operation::RegisterPreimages(claims) => 4 + claims.len() as u64,
-        Operation::ForceClose { evidence, .. } => {
+        Operation::ForceClose { evidence, recent_updates, .. } => {
             let counts =
                 evidence.iter().map(|direction| direction.proof.htlcs.len() + direction.release.body.htlc_ids.len());
-            16 + counts.sum::<usize>() as u64 / 16
+            let update_count = recent_updates.settles.len() + recent_updates.upfront_fees.len();
+            16 + (counts.sum::<usize>() + update_count) as u64 / 16
         }
         _ => 4,
     }

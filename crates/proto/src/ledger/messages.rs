@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Msat, NodeId, Preimage, Scid, Side, Signature, Tick, Timestamp,
+    HtlcId, Msat, NodeId, Preimage, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
     graph::{ChannelPolicy, GraphNode, GraphSnapshot, GraphUpdate},
     proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Signed},
@@ -94,6 +94,29 @@ pub struct Registration {
     pub tick: Tick,
 }
 
+/// An HTLC that a proof has moved into `transferred`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SettledHtlc {
+    pub id: HtlcId,
+    pub preimage: Preimage,
+}
+
+/// What one side's evidence in a dispute may contain that the other side has not received.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalState {
+    pub recent_updates: RecentUpdates,
+    /// The ids in the side's own release.
+    pub released_ids: Vec<HtlcId>,
+}
+
+/// The newest entries of a payer's unacknowledged updates, at most `MAX_PROOF_HTLC_COUNT` of each kind. They explain a
+/// payout to the payee. The ledger does not verify them, and they do not affect the payout.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RecentUpdates {
+    pub settles: Vec<SettledHtlc>,
+    pub upfront_fees: Vec<(HtlcId, Msat)>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
     AnnounceNode(GraphNode),
@@ -118,6 +141,7 @@ pub enum Operation {
         scid: Scid,
         reason: CloseReason,
         evidence: Box<ChannelEvidence>,
+        recent_updates: RecentUpdates,
     },
     RegisterPreimages(Vec<Claim>),
 }
@@ -155,6 +179,8 @@ pub enum LedgerRequest {
     Submit(Box<Signed<Transaction>>),
     /// Answered by [`LedgerEvent::Registry`]. At most `MAX_STATEMENT_LOCK_COUNT` locks.
     QueryRegistry { request_id: u64, locks: Vec<HashLock> },
+    /// Answered by [`LedgerEvent::FinalState`].
+    QueryFinalState { scid: Scid, side: Side },
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -182,6 +208,15 @@ pub struct RegistryAnswer {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalStateAnswer {
+    pub scid: Scid,
+    /// Until the channel is closed, a further submission can change `state`.
+    pub is_closed: bool,
+    /// Empty if the side has submitted no evidence.
+    pub state: FinalState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerEvent {
     Channels(Vec<ChannelRecord>),
     Heartbeat(Heartbeat),
@@ -190,6 +225,7 @@ pub enum LedgerEvent {
         receipt: Receipt,
     },
     Registry(RegistryAnswer),
+    FinalState(FinalStateAnswer),
     /// Sent when the requested `graph_version` is older than the retained updates. A genesis graph has version 1.
     GraphSnapshot(GraphSnapshot),
     GraphUpdates {

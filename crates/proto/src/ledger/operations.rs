@@ -7,7 +7,7 @@ use super::{
     Receipt, Registration, Transaction, close::merge_evidence,
 };
 use crate::{
-    MAX_AMOUNT, Msat, NodeId, PaymentHash, Scid, Side, Tick,
+    MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, PaymentHash, Scid, Side, Tick,
     graph::{GraphNode, GraphUpdate, MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
 };
 
@@ -137,7 +137,11 @@ impl LedgerState {
                 }
                 Ok((!matches!(channel.status, ChannelStatus::Closed { .. })).then_some(base_fee))
             }
-            Operation::ForceClose { scid, evidence, .. } => {
+            Operation::ForceClose { scid, evidence, recent_updates, .. } => {
+                let entry_count = recent_updates.settles.len().max(recent_updates.upfront_fees.len());
+                if entry_count > MAX_PROOF_HTLC_COUNT {
+                    return Err(format!("recent_updates has {entry_count} entries, and the limit is {MAX_PROOF_HTLC_COUNT}"));
+                }
                 let (channel, side) = self.find_own_channel(author, *scid)?;
                 match channel.status {
                     ChannelStatus::Open => Ok(Some(base_fee + base_fee)),
@@ -248,8 +252,8 @@ impl LedgerState {
                 self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts);
                 Some(agreement.scid)
             }
-            Operation::ForceClose { scid, reason, evidence } => {
-                self.record_evidence(&author, *scid, *reason, evidence);
+            Operation::ForceClose { scid, reason, evidence, recent_updates } => {
+                self.record_evidence(&author, *scid, *reason, evidence, recent_updates);
                 Some(*scid)
             }
             Operation::RegisterPreimages(claims) => {

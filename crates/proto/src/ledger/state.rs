@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Account, ChannelRecord, ChannelStatus, LedgerEvent, LedgerParameters, Registration, Transaction};
+use super::{Account, ChannelRecord, ChannelStatus, FinalState, LedgerEvent, LedgerParameters, Registration, Transaction};
 use crate::{
-    Msat, NodeId, PaymentHash, Scid, Tick,
+    Msat, NodeId, PaymentHash, Scid, Side, Tick,
     graph::{GraphChannel, GraphNode, GraphSnapshot, GraphUpdate},
     proof::{ChannelEvidence, HashLock},
 };
@@ -113,6 +113,8 @@ pub struct LedgerState {
     pub(super) last_assigned_scid: Scid,
     /// The evidence for each closing channel, indexed by the submitter's side.
     pub(super) disputes: BTreeMap<Scid, Box<[ChannelEvidence; 2]>>,
+    /// By channel and submitter. Retained as long as the channel's record.
+    pub(super) final_states: BTreeMap<(Scid, Side), FinalState>,
     /// The tick at which each closing channel is next considered for its payout.
     pub(super) payout_schedule: BTreeSet<(Tick, Scid)>,
     pub(super) registry: BTreeMap<PaymentHash, Registration>,

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rand::{Rng, seq::IndexedRandom};
 use sablewire_proto::{
-    MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage, Scid, Side, Tick, Timestamp,
+    HtlcId, MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage, Scid, Side, Tick, Timestamp,
     channel::Channel,
     crypto::Signable,
     invoice::Invoice,
-    ledger::{Claim, CloseReason, LedgerEvent, LedgerRequest, Operation, Transaction},
+    ledger::{Claim, CloseReason, LedgerEvent, LedgerRequest, Operation, RecentUpdates, SettledHtlc, Transaction},
     onion::OnionPacket,
     proof::{ChannelEvidence, DirectionEvidence, Htlc, Signed},
     wire::{PeerMessage, Removal, RemovalKind, Update},
@@ -107,7 +107,15 @@ pub fn submit_operation(world: &mut World, node: NodeIndex, operation: Operation
 
 pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelEvidence) {
     let (scid, reason) = (evidence[0].proof.header.body.scid, CloseReason::OperatorRequest);
-    submit_operation(world, node, Operation::ForceClose { scid, reason, evidence: Box::new(evidence) });
+    // The cheater claims to have settled each HTLC whose preimage is public, and to have paid the largest upfront fee.
+    let htlcs = evidence.iter().flat_map(|direction| &direction.proof.htlcs);
+    let settles = htlcs.filter_map(|htlc| {
+        let registration = world.get_ledger_state().get_registration(&htlc.lock.payment_hash)?;
+        Some(SettledHtlc { id: htlc.id, preimage: registration.preimage })
+    });
+    let upfront_fees = vec![(HtlcId(u64::MAX), Msat(u64::MAX)); 2];
+    let recent_updates = RecentUpdates { settles: settles.collect(), upfront_fees };
+    submit_operation(world, node, Operation::ForceClose { scid, reason, evidence: Box::new(evidence), recent_updates });
 }
 
 pub fn register_preimages(world: &mut World, node: NodeIndex, preimages: impl IntoIterator<Item = Preimage>) {

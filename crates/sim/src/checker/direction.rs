@@ -17,7 +17,7 @@ use crate::World;
 /// An onion's MAC, which is unique to one hop of one attempt.
 pub type OnionId = [u8; 16];
 
-fn get_onion_id(packet: &OnionPacket) -> OnionId {
+pub fn get_onion_id(packet: &OnionPacket) -> OnionId {
     std::array::from_fn(|index| packet.0[size_of::<sablewire_proto::OnionKey>() + index])
 }
 
@@ -28,6 +28,8 @@ pub struct HtlcRecord {
     pub onion_id: OnionId,
     /// `None` at the last hop.
     pub next_onion_id: Option<OnionId>,
+    /// The last transmission before the payee stored the add had another onion.
+    pub has_invalid_onion: bool,
     pub added_at_ms: u64,
     pub add_sequence: u64,
     pub removal_sequence: Option<u64>,
@@ -91,6 +93,15 @@ impl Direction {
 
     pub fn contains_header(&self, header: &ProofHeader) -> bool {
         self.proofs.get(header.sequence as usize).is_some_and(|(stored, _)| stored == header)
+    }
+
+    /// Compares the onions of an undelivered update too: after a data loss, another attempt can have the same header.
+    pub fn contains_update(&self, update: &Update) -> bool {
+        let header = &update.delta.header.body;
+        let mut adds = update.delta.adds.iter().zip(&update.routing);
+        self.contains_header(header)
+            && (header.sequence <= self.received_sequence
+                || adds.all(|(add, routing)| self.htlcs[add.htlc.id.0 as usize].onion_id == get_onion_id(&routing.onion)))
     }
 
     pub fn find_htlc_mut(&mut self, id: HtlcId) -> Option<&mut HtlcRecord> {
@@ -184,6 +195,7 @@ impl Direction {
                 upfront_fee: add.upfront_fee,
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: forwarded.map(|peeled| get_onion_id(&peeled.next_packet)),
+                has_invalid_onion: false,
                 added_at_ms: world.now_ms(),
                 add_sequence: header.sequence,
                 removal_sequence: None,

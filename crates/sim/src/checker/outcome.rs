@@ -208,7 +208,7 @@ impl Checker {
         }
         let forwarded_htlcs = self.list_htlcs().filter(|(direction, record)| {
             direction.payee == node
-                && record.next_onion_id.is_some()
+                && (record.next_onion_id.is_some() || record.has_invalid_onion)
                 && record.add_sequence <= direction.received_sequence
         });
         let received_fee: Msat = forwarded_htlcs.map(|(_, record)| record.upfront_fee).sum();
@@ -245,14 +245,7 @@ impl Checker {
             let records = directions.iter().flat_map(|(scid, side)| &self.directions[&(*scid, get_side(*side))].htlcs);
             records.map(|record| record.upfront_fee).sum()
         };
-        // A close can pay an HTLC whose add never arrived, if another payment registered its hash. The node sees only a
-        // surplus, which it cannot tell from upfront fees.
-        let unseen_htlcs = self.list_htlcs().filter(|(direction, record)| {
-            direction.payee == node && record.is_paid && record.add_sequence > direction.received_sequence
-        });
-        let unseen_amount: Msat = unseen_htlcs.map(|(_, record)| record.htlc.amount).sum();
-        let (received_fees, sent_fees) =
-            (sum_upfront_fees(Side::opposite) + unseen_amount, sum_upfront_fees(|side| side));
+        let (received_fees, sent_fees) = (sum_upfront_fees(Side::opposite), sum_upfront_fees(|side| side));
         ensure!(
             totals.upfront_fee_earned_msat + sent_fees == totals.upfront_fee_paid_msat + received_fees,
             "upfront fees",

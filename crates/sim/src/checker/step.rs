@@ -5,12 +5,12 @@ use sablewire_proto::{
     channel::Channel,
     ledger::{Block, CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
-    wire::PeerMessage,
+    wire::{PeerMessage, Update},
 };
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Alert;
 
-use super::{CheckResult, Checker};
+use super::{CheckResult, Checker, direction::get_onion_id};
 use crate::{Envelope, LEDGER, Payload, World};
 
 /// A node is held to a deadline only if its connections were stable this long before the add, so that its sessions had
@@ -40,13 +40,15 @@ impl Checker {
         let (has_lost_data, is_honest) = (self.has_lost_data(node), self.is_honest(node));
         let direction = &self.directions[&direction_id];
         let sequence = direction.get_sequence();
+        // A cheater's switch goes back when it adopts a proof that the cheater forged. Any recorded proof must not.
+        let is_forged = !is_honest && !direction.contains_header(header);
         ensure!(
-            has_lost_data || header.sequence >= sequence,
+            has_lost_data || is_forged || header.sequence >= sequence,
             "durability",
             "node {node} went from proof {sequence} to {header:?}"
         );
         let updates = channel.unacknowledged_updates();
-        let known_count = updates.partition_point(|update| direction.contains_header(&update.delta.header.body));
+        let known_count = updates.partition_point(|update| direction.contains_update(update));
         // A stale node that must answer a close cannot know that its final proof reuses a sequence.
         let was_diverged = std::mem::take(&mut self.get_direction_mut(direction_id).is_diverged);
         let may_diverge = was_diverged || (has_lost_data && self.requested_closes.contains(&channel.scid));
@@ -151,7 +153,10 @@ impl Checker {
             {
                 Ok(())
             }
-            Payload::Peer(PeerMessage::Update(update)) => self.check_header_is_stored(&update.delta.header.body),
+            Payload::Peer(PeerMessage::Update(update)) => {
+                self.record_sent_onions(update);
+                self.check_header_is_stored(&update.delta.header.body)
+            }
             Payload::Peer(PeerMessage::Release { release, .. }) => self.check_release_is_stored(&release.body),
             Payload::Peer(PeerMessage::Reestablish(message)) => {
                 self.check_evidence_is_stored(source, &message.evidence)
@@ -174,6 +179,17 @@ impl Checker {
                 _ => Ok(()),
             },
             _ => Ok(()),
+        }
+    }
+
+    fn record_sent_onions(&mut self, update: &Update) {
+        let header = &update.delta.header.body;
+        let direction = self.get_direction_mut((header.scid, header.payer));
+        if header.sequence > direction.received_sequence && direction.contains_header(header) {
+            for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
+                let record = &mut direction.htlcs[add.htlc.id.0 as usize];
+                record.has_invalid_onion = record.onion_id != get_onion_id(&routing.onion);
+            }
         }
     }
 

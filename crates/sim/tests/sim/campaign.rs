@@ -28,8 +28,8 @@ fn acknowledgement_of_an_uncommitted_proof_is_ignored() {
 }
 
 #[test]
-fn cheater_may_adopt_its_forged_proof_of_equal_sequence() {
-    assert_no_violation(&[1131, 70776]);
+fn cheater_may_adopt_its_forged_proof_of_any_sequence() {
+    assert_no_violation(&[1131, 70776, 1191907, 2082193]);
 }
 
 #[test]
@@ -63,8 +63,18 @@ fn settle_of_a_refused_htlc_is_logged() {
 }
 
 #[test]
-fn payout_surplus_is_attributed_to_the_closest_sum_of_htlcs() {
-    assert_no_violation(&[36784, 152886]);
+fn payout_surplus_is_attributed_to_the_unseen_updates() {
+    assert_no_violation(&[36784, 152886, 1010579, 2111655]);
+}
+
+#[test]
+fn another_attempt_may_have_the_header_of_a_lost_update() {
+    assert_no_violation(&[2141343]);
+}
+
+#[test]
+fn backup_does_not_revive_an_add_whose_incoming_htlc_was_failed() {
+    assert_no_violation(&[2013529]);
 }
 
 #[test]
