@@ -10,8 +10,9 @@ use sablewire_proto::{
 use crate::{
     Output, Switch,
     api::{ForwardError, ForwardEvent, ForwardStatus, InvoiceStatus},
-    htlc::{HtlcKey, IncomingState, OutgoingHtlc, Role, Source},
+    htlc::{HtlcKey, IncomingHtlc, IncomingState, OutgoingHtlc, Role, Source},
     timers::Deadline,
+    unmatched::UnmatchedSettle,
     wal::Event,
 };
 
@@ -98,10 +99,13 @@ impl Switch {
                     (event.success_fee_msat, event.upfront_fee_msat) = (unforwarded_fee, Msat::ZERO);
                 });
             }
-            Role::Unmatched { .. } if self.has_unconfirmed_links() => {
-                self.unmatched_settles.push((incoming.htlc, preimage))
+            Role::Unmatched { .. } => {
+                let mut event = self.build_forward_event(key, incoming, ForwardStatus::Settled);
+                if is_failed {
+                    event.upfront_fee_msat = Msat::ZERO;
+                }
+                self.credit_unmatched(UnmatchedSettle { htlc: incoming.htlc, preimage, event });
             }
-            Role::Unmatched { .. } => {}
         }
         self.state.update_incoming(key, |incoming| incoming.state = IncomingState::Owed(preimage));
     }
@@ -332,12 +336,13 @@ impl Switch {
         let Some(incoming) = self.state.get_incoming(key) else { return };
         let outgoing_scid = match &incoming.role {
             _ if matches!(incoming.state, IncomingState::Owed(_) | IncomingState::Failed(_)) => return,
-            Role::Forward(outgoing_key) => outgoing_key.scid,
-            Role::Unmatched { offer: Some(offer) } => offer.scid,
+            Role::Forward(outgoing_key) => Some(outgoing_key.scid),
+            Role::Unmatched { offer: Some(offer) } => Some(offer.scid),
+            Role::Unmatched { offer: None } if incoming.upfront_fee > Msat::ZERO => None,
             Role::Unmatched { offer: None } | Role::Receive { .. } | Role::Refused => return,
         };
         self.state.totals.failed_forward_count += 1;
-        self.log_forward(key, ForwardStatus::Failed, |event| event.outgoing_scid = Some(outgoing_scid));
+        self.log_forward(key, ForwardStatus::Failed, |event| event.outgoing_scid = outgoing_scid);
     }
 
     /// Adds a finished forward to the history. `complete` sets the fields that depend on `status`.
@@ -348,9 +353,15 @@ impl Switch {
         complete: impl FnOnce(&mut ForwardEvent),
     ) {
         let Some(incoming) = self.state.get_incoming(key) else { return };
+        let mut event = self.build_forward_event(key, incoming, status);
+        complete(&mut event);
+        self.log_event(Event::ForwardFinished(event));
+    }
+
+    fn build_forward_event(&self, key: HtlcKey, incoming: &IncomingHtlc, status: ForwardStatus) -> Box<ForwardEvent> {
         let outgoing_key = if let Role::Forward(outgoing_key) = incoming.role { Some(outgoing_key) } else { None };
         let grant = outgoing_key.and_then(|key| self.state.get_outgoing(key)?.grant.as_ref());
-        let mut event = Box::new(ForwardEvent {
+        Box::new(ForwardEvent {
             index: self.state.next_forward_index,
             status,
             received_at_ms: incoming.received_at,
@@ -363,8 +374,6 @@ impl Switch {
             is_endorsed: incoming.is_endorsed,
             bucket: grant.map(|grant| grant.bucket),
             refusal: grant.and_then(|grant| grant.observed_refusal()).map(ForwardError::Admission),
-        });
-        complete(&mut event);
-        self.log_event(Event::ForwardFinished(event));
+        })
     }
 }

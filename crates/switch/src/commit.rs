@@ -141,8 +141,8 @@ impl Switch {
             }
             self.state.totals.signed_proof_count += 1;
             if self.state.link(scid).retransmission_deadline.is_none() {
- self.send_message(PeerMessage::Update(Box::new(update.clone())));
-}
+                self.send_message(PeerMessage::Update(Box::new(update.clone())));
+            }
             self.log_event(Event::UpdateSent(update));
             self.await_acknowledgement(scid);
         }

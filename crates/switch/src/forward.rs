@@ -46,6 +46,9 @@ impl Switch {
         self.state.replace_incoming(key, Some(incoming));
         self.state.totals.incoming_add_count += 1;
         self.state.totals.upfront_fee_earned_msat += add.upfront_fee;
+        if onion.is_none() && is_retransmitted && (self.state.has_lost_data || self.has_unconfirmed_links()) {
+            return self.defer_forward(key, None);
+        }
         let Some(onion) = onion else { return self.refuse_forward(key, None, ForwardError::InvalidOnion) };
         // A close waits at most `MAX_EXPIRY_TICKS` for an HTLC, so a later registration would not be paid.
         if add.htlc.lock.expiry.ticks_since(self.tick()) > MAX_EXPIRY_TICKS
@@ -68,7 +71,7 @@ impl Switch {
                     routing: AddRouting { onion: onion.next_packet, ..routing },
                 };
                 if is_retransmitted && self.may_have_sent(&offer) {
-                    self.defer_forward(key, offer);
+                    self.defer_forward(key, Some(offer));
                 } else {
                     self.forward_htlc(key, offer);
                 }

@@ -47,10 +47,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use sablewire_admission::{Admission, Reputation};
 use sablewire_proto::{
-    NodeId, Preimage, Scid, Timestamp,
+    NodeId, Scid, Timestamp,
     crypto::Keyring,
     ledger::{CloseReason, LedgerRequest, Receipt},
-    proof::Htlc,
     wire::PeerMessage,
 };
 use sablewire_routing::{Graph, Router};
@@ -141,8 +140,6 @@ pub struct Switch {
     outbox: Outbox,
     payment_queue: PaymentQueue,
     unmatched_htlcs: BTreeSet<HtlcKey>,
-    /// Unmatched incoming HTLCs that were settled before every channel was confirmed.
-    unmatched_settles: Vec<(Htlc, Preimage)>,
     /// Invoices with a lower index were read from the disk.
     first_new_invoice_index: u64,
 }
@@ -167,7 +164,6 @@ impl Switch {
             outbox: Outbox::default(),
             payment_queue: PaymentQueue::default(),
             unmatched_htlcs: BTreeSet::new(),
-            unmatched_settles: Vec::new(),
             first_new_invoice_index: 0,
             identity,
             config,

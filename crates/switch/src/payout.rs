@@ -5,14 +5,17 @@
 //! Each side therefore lists its unacknowledged updates with its evidence, and reads the other's list from the ledger.
 
 use sablewire_proto::{
-    MAX_PROOF_HTLC_COUNT, Msat, Scid,
+    MAX_PROOF_HTLC_COUNT, Msat, Scid, Tick,
     channel::Channel,
     ledger::{ChannelStatus, FinalStateAnswer, LedgerRequest, RecentUpdates, SettledHtlc},
     wire::RemovalKind,
-    Tick,
 };
 
-use crate::{Output, Switch, htlc::{HtlcKey, Source}, timers::Deadline};
+use crate::{
+    Output, Switch,
+    htlc::{HtlcKey, Source},
+    timers::Deadline,
+};
 
 pub(crate) fn list_recent_updates(channel: &Channel) -> RecentUpdates {
     let deltas = channel.unacknowledged_updates().iter().rev().map(|update| &update.delta);

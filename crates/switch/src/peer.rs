@@ -202,7 +202,7 @@ impl Switch {
     pub(crate) fn await_acknowledgement(&mut self, scid: Scid) {
         let link = self.state.link_mut(scid);
         let has_adds = || link.channel.unacknowledged_updates().iter().rev().any(|update| !update.routing.is_empty());
-        if link.liveness == Liveness::Idle && link.is_active() && has_adds() {
+        if link.liveness == Liveness::Idle && link.is_active() && link.retransmission_deadline.is_none() && has_adds() {
             let ping_at = self.now.add_ms(self.config.peer_timeout_ms / 4);
             link.liveness = Liveness::Waiting { ping_at };
             self.timers.by_time.insert((ping_at, Timer::Ping(scid)));

@@ -2,7 +2,7 @@
 
 use sablewire_proto::{
     MAX_AMOUNT, Msat, Scid,
-    channel::Channel,
+    channel::{Channel, Ordering},
     onion::FailurePacket,
     proof::{DirectionEvidence, Proof, Release},
     wire::{PeerMessage, Reestablish},
@@ -115,7 +115,10 @@ impl Switch {
             .map(|update| &update.delta.header.body)
             .any(|header| header.sequence == shown_header.sequence && header != shown_header);
         let has_newer_proof = is_superseded || get_sequence(outgoing) > get_sequence(&current.outgoing);
-        let has_newer_release = is_release_newer(&incoming.release.body, &current.incoming.release.body);
+        let is_forgotten =
+            |&id| current.incoming.proof.find_htlc(id).is_some() && !current.incoming.release.body.contains(id);
+        let has_newer_release = is_release_newer(&incoming.release.body, &current.incoming.release.body)
+            || incoming.release.body.htlc_ids.iter().any(is_forgotten);
         let is_loss_proven = has_newer_proof || has_newer_release;
         if !is_loss_proven && message.acknowledged_sequence <= get_sequence(&current.incoming) {
             return Ok(None);
@@ -142,7 +145,12 @@ impl Switch {
             }
             channel.incoming.proof = incoming.proof.clone();
         }
-        if channel == *current
+        let is_unchanged = channel == *current;
+        // Without the peer's release, a failed HTLC would be paid once another attempt has registered its hash.
+        if channel.validate_outgoing_release(&outgoing.release.body) == Ok(Ordering::Next) {
+            channel.apply_outgoing_release(outgoing.release.clone());
+        }
+        if is_unchanged
             || channel.incoming.release.body.sequence > get_sequence(&channel.incoming)
             || !channel.is_funded(&channel.outgoing.proof, &channel.incoming.proof)
         {
@@ -200,9 +208,9 @@ impl Switch {
             let key = HtlcKey { scid, id: htlc.id };
             if self.state.get_outgoing(key).is_none() {
                 self.state.replace_outgoing(key, Some(OutgoingHtlc::new(htlc, Source::Unmatched, None, self.now)));
-                if channel.outgoing.release.body.contains(key.id) {
-                    self.fail_outgoing(key, FailureCause::Released(FailurePacket::unauthenticated()));
-                }
+            }
+            if channel.outgoing.release.body.contains(key.id) {
+                self.fail_outgoing(key, FailureCause::Released(FailurePacket::unauthenticated()));
             }
         }
         for htlc in channel.incoming.proof.htlcs {

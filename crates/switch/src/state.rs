@@ -12,6 +12,7 @@ use crate::{
     invoices::InvoiceEntry,
     link::{Link, LinkInfo, Usage},
     payments::Payment,
+    unmatched::UnmatchedSettle,
 };
 
 /// An onion's outgoing expiry, after which a replay is refused anyway, and its replay tag.
@@ -31,6 +32,7 @@ pub(crate) struct State {
     pub has_lost_data: bool,
     /// Payments with a lower index began before the last data loss was noticed.
     pub first_intact_payment_index: u64,
+    pub unmatched_settles: Vec<UnmatchedSettle>,
     #[borsh(skip)]
     pub changes: Changes,
 }

@@ -2,23 +2,34 @@
 //!
 //! A node cannot tell a restart from a restored backup until its peers answer. So it neither forwards nor fails an add
 //! that was signed before the connection began while the outgoing channel is unconfirmed. After a proven loss it pairs
-//! the restored HTLCs by payment hash, and asks the registry before it fails one that has no partner.
+//! the restored HTLCs by payment hash and terms, and asks the registry before it fails one that has no partner.
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, MAX_EXPIRY_TICKS, Scid, Tick,
+    HtlcId, MAX_EXPIRY_TICKS, Preimage, Scid, Tick,
     onion::FailureCode,
     proof::{HashLock, Htlc},
 };
 
 use crate::{
     Switch,
+    api::ForwardEvent,
     circuit::FailureCause,
     htlc::{HtlcKey, IncomingHtlc, Offer, Role, Source},
     link::Link,
     timers::Deadline,
+    wal::Event,
 };
+
+/// An unmatched incoming HTLC that was paid before every channel was confirmed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct UnmatchedSettle {
+    pub htlc: Htlc,
+    pub preimage: Preimage,
+    pub event: Box<ForwardEvent>,
+}
 
 fn may_hide_htlcs(link: &Link) -> bool {
     !link.is_confirmed && !link.is_closed()
@@ -28,16 +39,6 @@ fn may_hide_htlcs(link: &Link) -> bool {
 fn compute_safe_tick(htlc: &Htlc, offer: Option<&Offer>) -> Tick {
     let last_tick = Tick(htlc.lock.expiry.0.saturating_sub(1));
     offer.map_or(last_tick, |offer| offer.lock.expiry.min(last_tick))
-}
-
-/// Returns the candidates that can continue `htlc`, latest expiry first.
-fn list_partners(
-    candidates: &BTreeMap<(HashLock, HtlcKey), Htlc>,
-    htlc: &Htlc,
-) -> impl Iterator<Item = (HashLock, HtlcKey)> {
-    let first_key = HtlcKey { scid: Scid(0), id: HtlcId(0) };
-    let earlier = candidates.range((HashLock { expiry: Tick(0), ..htlc.lock }, first_key)..(htlc.lock, first_key));
-    earlier.rev().filter(|(_, outgoing)| outgoing.amount <= htlc.amount).map(|(candidate, _)| *candidate)
 }
 
 impl Switch {
@@ -82,8 +83,9 @@ impl Switch {
         })
     }
 
-    pub(crate) fn defer_forward(&mut self, key: HtlcKey, offer: Offer) {
-        self.state.update_incoming(key, |incoming| incoming.role = Role::Unmatched { offer: Some(Box::new(offer)) });
+    /// Without an `offer`, the onion is invalid now, but it may have been valid in a transmission that was lost.
+    pub(crate) fn defer_forward(&mut self, key: HtlcKey, offer: Option<Offer>) {
+        self.state.update_incoming(key, |incoming| incoming.role = Role::Unmatched { offer: offer.map(Box::new) });
         self.unmatched_htlcs.insert(key);
         self.match_htlc(key, &mut self.index_unmatched_outgoing());
     }
@@ -94,21 +96,55 @@ impl Switch {
         for key in self.unmatched_htlcs.clone() {
             self.match_htlc(key, &mut candidates);
         }
-        if !self.has_unconfirmed_links() {
-            for (htlc, preimage) in std::mem::take(&mut self.unmatched_settles) {
-                // A released HTLC may belong to an earlier attempt.
-                let partner = list_partners(&candidates, &htlc)
-                    .find(|(_, key)| !self.state.link(key.scid).channel.outgoing.release.body.contains(key.id));
+        if !self.state.unmatched_settles.is_empty() && !self.has_unconfirmed_links() {
+            let settles = self.state.unmatched_settles.clone();
+            self.log_event(Event::UnmatchedSettlesCleared);
+            for settle @ UnmatchedSettle { htlc, preimage, .. } in settles {
+                let partner = self.list_partners(&candidates, &htlc).next();
                 if let Some(candidate @ (_, key)) = partner {
                     candidates.remove(&candidate);
                     self.free_slot(key, true);
                     self.settle_outgoing(key, preimage);
+                } else {
+                    self.credit_unmatched(settle);
                 }
             }
         }
         for (_, key) in candidates.into_keys() {
             self.schedule_removal(key);
         }
+    }
+
+    /// Keeps `settle` while its successor may be hidden. After that it is income, unless a lost disk may hide its use.
+    pub(crate) fn credit_unmatched(&mut self, settle: UnmatchedSettle) {
+        if self.has_unconfirmed_links() {
+            self.log_event(Event::UnmatchedSettleAdded(settle));
+        } else if !self.state.has_lost_data {
+            let UnmatchedSettle { htlc, mut event, .. } = settle;
+            (event.index, event.success_fee_msat) = (self.state.next_forward_index, htlc.amount);
+            event.resolved_at_ms = self.now;
+            self.state.totals.success_fee_earned_msat += htlc.amount;
+            self.state.totals.settled_forward_count += 1;
+            self.log_event(Event::ForwardFinished(event));
+        }
+    }
+
+    /// Returns the candidates that differ from `htlc` by exactly this node's fee and expiry delta, and are not released.
+    /// Any other with the same hash may belong to another attempt, or to another pass of a looped route.
+    fn list_partners(
+        &self,
+        candidates: &BTreeMap<(HashLock, HtlcKey), Htlc>,
+        htlc: &Htlc,
+    ) -> impl Iterator<Item = (HashLock, HtlcKey)> {
+        let first_key = HtlcKey { scid: Scid(0), id: HtlcId(0) };
+        let earlier = candidates.range((HashLock { expiry: Tick(0), ..htlc.lock }, first_key)..(htlc.lock, first_key));
+        let partners = earlier.filter(|((lock, key), outgoing)| {
+            let Link { info, channel, .. } = self.state.link(key.scid);
+            htlc.lock.expiry.ticks_since(lock.expiry) == u64::from(info.policy.cltv_expiry_delta.max(1))
+                && htlc.amount == outgoing.amount.saturating_add(info.policy.compute_success_fee(outgoing.amount))
+                && !channel.outgoing.release.body.contains(key.id)
+        });
+        partners.map(|(candidate, _)| *candidate)
     }
 
     fn index_unmatched_outgoing(&self) -> BTreeMap<(HashLock, HtlcKey), Htlc> {
@@ -125,9 +161,8 @@ impl Switch {
             self.unmatched_htlcs.remove(&key);
             return;
         };
-        // On a route that passes this node twice, the partner is the one with the next lower expiry. Without the onion,
-        // that one is known only once no channel hides its HTLCs.
-        let partner = list_partners(candidates, htlc).find(|(lock, outgoing_key)| match offer {
+        // Without the onion, the partner is known only once no channel hides its HTLCs.
+        let partner = self.list_partners(candidates, htlc).find(|(lock, outgoing_key)| match offer {
             Some(offer) => (offer.scid, offer.lock) == (outgoing_key.scid, *lock),
             None => !self.has_unconfirmed_links(),
         });

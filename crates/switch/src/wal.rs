@@ -23,6 +23,7 @@ use crate::{
     link::{LinkInfo, Usage},
     payments::Payment,
     state::{Changes, ReplayKey, State},
+    unmatched::UnmatchedSettle,
 };
 
 /// The first field of every record and snapshot.
@@ -51,6 +52,8 @@ pub(crate) enum Event<'a> {
     SettlementObserved(Grant, Settlement),
     ForwardFinished(Box<ForwardEvent>),
     PeerLimitsSet(NodeId, PeerLimits),
+    UnmatchedSettleAdded(UnmatchedSettle),
+    UnmatchedSettlesCleared,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -186,6 +189,8 @@ impl Switch {
                 state.next_forward_index = forward.index + 1;
                 self.outbox.push_notification(Output::Forward(forward));
             }
+            Event::UnmatchedSettleAdded(settle) => state.unmatched_settles.push(settle),
+            Event::UnmatchedSettlesCleared => state.unmatched_settles.clear(),
             Event::PeerLimitsSet(peer, limits) => {
                 state.peer_limits.insert(peer, limits);
                 state.peer_limits.retain(|_, limits| *limits != PeerLimits::default());

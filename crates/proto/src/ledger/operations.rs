@@ -140,7 +140,9 @@ impl LedgerState {
             Operation::ForceClose { scid, evidence, recent_updates, .. } => {
                 let entry_count = recent_updates.settles.len().max(recent_updates.upfront_fees.len());
                 if entry_count > MAX_PROOF_HTLC_COUNT {
-                    return Err(format!("recent_updates has {entry_count} entries, and the limit is {MAX_PROOF_HTLC_COUNT}"));
+                    return Err(format!(
+                        "recent_updates has {entry_count} entries, and the limit is {MAX_PROOF_HTLC_COUNT}"
+                    ));
                 }
                 let (channel, side) = self.find_own_channel(author, *scid)?;
                 match channel.status {

@@ -101,7 +101,9 @@ impl LedgerService {
                 Err(receipt) => LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt },
             },
             LedgerRequest::QueryRegistry { request_id, locks } => self.answer_registry_query(request_id, locks),
-            LedgerRequest::QueryFinalState { scid, side } => LedgerEvent::FinalState(self.state.answer_final_state_query(scid, side)),
+            LedgerRequest::QueryFinalState { scid, side } => {
+                LedgerEvent::FinalState(self.state.answer_final_state_query(scid, side))
+            }
         };
         self.events.push_back((connection_id, event));
     }

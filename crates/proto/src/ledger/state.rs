@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Account, ChannelRecord, ChannelStatus, FinalState, LedgerEvent, LedgerParameters, Registration, Transaction};
+use super::{
+    Account, ChannelRecord, ChannelStatus, FinalState, LedgerEvent, LedgerParameters, Registration, Transaction,
+};
 use crate::{
     Msat, NodeId, PaymentHash, Scid, Side, Tick,
     graph::{GraphChannel, GraphNode, GraphSnapshot, GraphUpdate},

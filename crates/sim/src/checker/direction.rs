@@ -28,8 +28,8 @@ pub struct HtlcRecord {
     pub onion_id: OnionId,
     /// `None` at the last hop.
     pub next_onion_id: Option<OnionId>,
-    /// The last transmission before the payee stored the add had another onion.
-    pub has_invalid_onion: bool,
+    /// The onion of the last transmission before the payee stored the add.
+    pub sent_onion_id: OnionId,
     pub added_at_ms: u64,
     pub add_sequence: u64,
     pub removal_sequence: Option<u64>,
@@ -101,7 +101,8 @@ impl Direction {
         let mut adds = update.delta.adds.iter().zip(&update.routing);
         self.contains_header(header)
             && (header.sequence <= self.received_sequence
-                || adds.all(|(add, routing)| self.htlcs[add.htlc.id.0 as usize].onion_id == get_onion_id(&routing.onion)))
+                || adds
+                    .all(|(add, routing)| self.htlcs[add.htlc.id.0 as usize].onion_id == get_onion_id(&routing.onion)))
     }
 
     pub fn find_htlc_mut(&mut self, id: HtlcId) -> Option<&mut HtlcRecord> {
@@ -195,7 +196,7 @@ impl Direction {
                 upfront_fee: add.upfront_fee,
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: forwarded.map(|peeled| get_onion_id(&peeled.next_packet)),
-                has_invalid_onion: false,
+                sent_onion_id: get_onion_id(&routing.onion),
                 added_at_ms: world.now_ms(),
                 add_sequence: header.sequence,
                 removal_sequence: None,

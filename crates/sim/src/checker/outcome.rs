@@ -76,6 +76,11 @@ impl Checker {
             let direction = self.get_direction_mut((scid, side));
             let copies = direction.submitted_evidence.clone();
             let submitted_sequence = copies.iter().map(|copy| copy.proof.header.body.sequence).max();
+            // Of two proofs with one sequence, which a data loss can cause, the ledger keeps the first.
+            let mut headers = copies.iter().map(|copy| &copy.proof.header.body);
+            if let Some(header) = headers.find(|header| Some(header.sequence) == submitted_sequence) {
+                direction.select_received_history(header);
+            }
             direction.truncate_history(submitted_sequence.unwrap_or(direction.received_sequence));
             for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
                 let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));
@@ -208,7 +213,7 @@ impl Checker {
         }
         let forwarded_htlcs = self.list_htlcs().filter(|(direction, record)| {
             direction.payee == node
-                && (record.next_onion_id.is_some() || record.has_invalid_onion)
+                && (record.next_onion_id.is_some() || record.sent_onion_id != record.onion_id)
                 && record.add_sequence <= direction.received_sequence
         });
         let received_fee: Msat = forwarded_htlcs.map(|(_, record)| record.upfront_fee).sum();

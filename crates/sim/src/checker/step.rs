@@ -5,7 +5,7 @@ use sablewire_proto::{
     channel::Channel,
     ledger::{Block, CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
-    wire::{PeerMessage, Update},
+    wire::PeerMessage,
 };
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Alert;
@@ -107,7 +107,12 @@ impl Checker {
             let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
             let Some(record) = record.filter(|record| !record.is_released) else { continue };
             record.is_released = true;
-            let next_onion_id = record.next_onion_id.filter(|_| !record.is_paid);
+            let (onion_id, next_onion_id) = (record.onion_id, record.next_onion_id.filter(|_| !record.is_paid));
+            // The successor is backed if a cheater put the same onion into another HTLC, which is not released.
+            let mut others = self.directions[&direction_id].htlcs.iter();
+            if others.any(|other| other.sent_onion_id == onion_id && other.onion_id != onion_id && !other.is_released) {
+                continue;
+            }
             for (outgoing, successor) in self.find_htlcs(next_onion_id) {
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
@@ -153,10 +158,7 @@ impl Checker {
             {
                 Ok(())
             }
-            Payload::Peer(PeerMessage::Update(update)) => {
-                self.record_sent_onions(update);
-                self.check_header_is_stored(&update.delta.header.body)
-            }
+            Payload::Peer(PeerMessage::Update(update)) => self.check_header_is_stored(&update.delta.header.body),
             Payload::Peer(PeerMessage::Release { release, .. }) => self.check_release_is_stored(&release.body),
             Payload::Peer(PeerMessage::Reestablish(message)) => {
                 self.check_evidence_is_stored(source, &message.evidence)
@@ -182,13 +184,14 @@ impl Checker {
         }
     }
 
-    fn record_sent_onions(&mut self, update: &Update) {
+    /// Called after a cheater has changed the message.
+    pub fn record_sent_onions(&mut self, envelope: &Envelope) {
+        let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload else { return };
         let header = &update.delta.header.body;
         let direction = self.get_direction_mut((header.scid, header.payer));
         if header.sequence > direction.received_sequence && direction.contains_header(header) {
             for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
-                let record = &mut direction.htlcs[add.htlc.id.0 as usize];
-                record.has_invalid_onion = record.onion_id != get_onion_id(&routing.onion);
+                direction.htlcs[add.htlc.id.0 as usize].sent_onion_id = get_onion_id(&routing.onion);
             }
         }
     }

@@ -80,6 +80,9 @@ impl World {
                 return;
             }
         }
+        if let Some(checker) = &mut self.checker {
+            checker.record_sent_onions(&envelope);
+        }
         self.transmit_envelope(envelope, delay_us);
     }
 

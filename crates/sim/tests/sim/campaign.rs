@@ -78,6 +78,41 @@ fn backup_does_not_revive_an_add_whose_incoming_htlc_was_failed() {
 }
 
 #[test]
+fn settle_of_a_deferred_forward_is_booked() {
+    assert_no_violation(&[3396107, 3583626, 3726221, 3955868]);
+}
+
+#[test]
+fn delivered_release_supersedes_a_forked_backup() {
+    assert_no_violation(&[3463239]);
+}
+
+#[test]
+fn rebuild_adopts_the_release_of_the_peer() {
+    assert_no_violation(&[3499571, 3870949, 4263817]);
+}
+
+#[test]
+fn restored_htlc_is_not_paired_with_another_attempt_or_pass() {
+    assert_no_violation(&[3204031, 4088288, 4289591, 4412878]);
+}
+
+#[test]
+fn ping_does_not_precede_a_delayed_retransmission() {
+    assert_no_violation(&[3347994]);
+}
+
+#[test]
+fn ledger_keeps_the_first_of_two_final_proofs() {
+    assert_no_violation(&[3717592, 3880713, 4444630]);
+}
+
+#[test]
+fn copied_onion_may_be_forwarded_instead_of_the_original() {
+    assert_no_violation(&[4372711]);
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 1000..1020 {
         assert_eq!(run_schedule(seed, false), run_schedule(seed, false));

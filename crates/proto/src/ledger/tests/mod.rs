@@ -53,7 +53,12 @@ fn create_initial_evidence(scid: Scid) -> ChannelEvidence {
 
 fn create_force_close(evidence: ChannelEvidence) -> Operation {
     let scid = evidence[0].proof.header.body.scid;
-    Operation::ForceClose { scid, reason: CloseReason::OperatorRequest, evidence: Box::new(evidence), recent_updates: Default::default() }
+    Operation::ForceClose {
+        scid,
+        reason: CloseReason::OperatorRequest,
+        evidence: Box::new(evidence),
+        recent_updates: Default::default(),
+    }
 }
 
 impl Harness {
