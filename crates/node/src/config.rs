@@ -34,6 +34,11 @@ pub struct NodeConfig {
     /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. The default
     /// follows the channel count at startup.
     pub worker_threads: Option<usize>,
+    /// A busy node handles its input at most once in this interval, which saves CPU time and writes. It is 0 by default
+    /// because it adds up to twice the interval to each payment. Set it where many nodes share a machine, as
+    /// `sablewire run` does. See journal/batching.md.
+    #[serde(default)]
+    pub batch_interval_ms: u8,
     pub ledger: LedgerEndpoint,
     #[serde(default)]
     pub api: ApiConfig,
@@ -128,6 +133,7 @@ impl NodeConfig {
             data_directory: default_data_directory(),
             graph_file: None,
             worker_threads: None,
+            batch_interval_ms: 0,
             ledger,
             api: ApiConfig::default(),
             switch: SwitchConfig::default(),

@@ -27,7 +27,7 @@ use crate::{
     clock::Clock,
     config::{LogConfig, LogFormat, LogLevel, NodeConfig},
     connection::Network,
-    driver::{Driver, DriverHandle},
+    driver::{Driver, DriverHandle, Pacer, ResumeTime},
     history::HistoryWriter,
     limits::*,
     seed::read_seed_file,
@@ -68,7 +68,11 @@ impl Daemon {
         let descriptor_limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit })?;
 
-        let driver_runtime = build_runtime(&mut runtime::Builder::new_current_thread())?;
+        let resume_time = ResumeTime::default();
+        let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
+        let driver_runtime = build_runtime(
+            runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
+        )?;
         let mut clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let environment = create_environment(&config, keyring.clone(), graph);
@@ -103,7 +107,7 @@ impl Daemon {
             is_isolated: false.into(),
         });
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
-        let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger));
+        let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger, pacer));
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
         workers.spawn(ConnectionTable::new(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);

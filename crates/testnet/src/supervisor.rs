@@ -48,6 +48,16 @@ pub fn raise_descriptor_limit(required_count: u64) -> Result<()> {
     Ok(())
 }
 
+/// Applies to the processes that this thread starts, whose keys are public test keys. With their code at the same
+/// addresses, they share the processor's branch predictions: see journal/cpu-per-hop.md. A container may refuse it.
+fn disable_address_randomization() {
+    // SAFETY: `personality` takes no pointer, and this flag affects only later calls of `execve`.
+    #[allow(unsafe_code)]
+    unsafe {
+        libc::personality(libc::ADDR_NO_RANDOMIZE as _);
+    }
+}
+
 type SpawnRequest = (Command, oneshot::Sender<io::Result<Child>>);
 
 /// Spawns every child from one thread, because the parent death signal fires when the spawning thread ends.
@@ -61,6 +71,7 @@ impl Supervisor {
     pub fn new(executable: PathBuf) -> Result<Self> {
         let (requests, mut receiver) = mpsc::channel::<SpawnRequest>(SPAWN_QUEUE_LENGTH);
         thread::Builder::new().name("supervisor".into()).spawn(move || {
+            disable_address_randomization();
             while let Some((mut command, response)) = receiver.blocking_recv() {
                 if let Err(Ok(mut child)) = response.send(command.spawn()) {
                     let _ = child.kill().and_then(|()| child.wait());

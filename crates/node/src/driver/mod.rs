@@ -3,6 +3,7 @@
 mod handle;
 mod load;
 mod outputs;
+mod pacing;
 mod peers;
 mod views;
 
@@ -11,6 +12,7 @@ use std::{mem, sync::Arc};
 use anyhow::Context;
 use foldhash::HashMap;
 pub use handle::{Call, DriverHandle};
+pub use pacing::{Pacer, ResumeTime};
 use sablewire_client::types::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
 use sablewire_proto::{
@@ -68,6 +70,7 @@ pub struct Driver {
     peers: PeerTable,
     ledger: LedgerClient,
     load: LoadEstimator,
+    pacer: Pacer,
     detector: AttackDetector,
     events: EventPublisher,
     /// The last state that the event stream has reported for each channel.
@@ -90,6 +93,7 @@ impl Driver {
         mut clock: Clock,
         network: Arc<Network>,
         ledger: LedgerClient,
+        pacer: Pacer,
     ) -> Self {
         Self {
             switch,
@@ -102,6 +106,7 @@ impl Driver {
             peers: PeerTable::new(),
             ledger,
             load: LoadEstimator::default(),
+            pacer,
             detector: AttackDetector::default(),
             events: EventPublisher::default(),
             published_states: HashMap::default(),
@@ -146,19 +151,27 @@ impl Driver {
                 Some(call) = calls.recv() => first_call = Some(call),
                 result = self.clock.wait_for_deadline() => result?,
             }
+            if self.pacer.is_active() {
+                // A pipeline yields once before it enqueues its commands, which belong in this batch too.
+                task::yield_now().await;
+                task::yield_now().await;
+            }
         }
     }
 
     fn handle_batch(&mut self, inputs: Vec<Input>, calls: impl Iterator<Item = Call>) {
         self.now = self.clock.read_time();
         self.switch.set_time(self.now);
+        let start_time = Instant::now();
         let queue_delay = inputs.iter().find_map(|input| match input {
-            Input::PeerMessages { queued_at, .. } => Some(queued_at.elapsed()),
+            Input::PeerMessages { queued_at, .. } => Some(start_time - *queued_at),
             _ => None,
         });
         self.switch.set_load(self.load.estimate_load(self.now, queue_delay.unwrap_or_default(), inputs.len()));
+        let input_count = inputs.len();
         inputs.into_iter().for_each(|input| self.handle_input(input));
-        calls.for_each(|call| call(self));
+        let call_count = calls.map(|call| call(self)).count();
+        self.pacer.record_cycle(start_time.into_std(), input_count + call_count);
         if mem::take(&mut self.has_topology_changed) {
             self.update_peer_table();
             self.publish_channel_changes();
@@ -171,7 +184,7 @@ impl Driver {
         let commit = self.switch.commit(!self.replies.is_empty());
         let mut snapshot = None;
         if let Some(record) = commit.record {
-            if has_immediate_outputs {
+            if has_immediate_outputs && !self.pacer.is_active() {
                 // Connection tasks on this thread relay the fulfills before the write blocks it.
                 task::yield_now().await;
             }
