@@ -13,6 +13,8 @@ use crate::{Output, Switch, htlc::HtlcKey, wal::Event};
 const MAX_COMMIT_DELAY_MS: u64 = 500;
 /// The staged removals of one channel at which they stop waiting for an add.
 const MAX_DELAYED_REMOVAL_COUNT: usize = 256;
+/// A link is quiet if it has signed at most one update with adds in this many settle delays.
+const QUIET_DELAY_COUNT: u64 = 4;
 
 #[derive(Debug, Default)]
 pub struct Commit {
@@ -31,6 +33,8 @@ pub(crate) struct Outbox {
     urgent_links: BTreeSet<Scid>,
     /// Links with staged removals, by deadline.
     delayed_links: BTreeSet<(Timestamp, Scid)>,
+    /// Those of `delayed_links` that are unlikely to have an add before their deadline.
+    quiet_links: Vec<Scid>,
 }
 
 impl Outbox {
@@ -79,11 +83,12 @@ impl Switch {
         self.run_timers();
         self.attempt_ready_payments();
 
-        // A write that happens anyway also takes the removals that have waited most of their delay.
+        // A write that happens anyway also takes the removals that have waited most of their delay, or expect no add.
         let is_writing = self.outbox.is_commit_required || !self.outbox.urgent_links.is_empty();
         if is_writing || self.outbox.poll_timeout().is_some_and(|deadline| deadline <= self.now) {
             let limit = (self.now.add_ms(self.config.settle_delay_ms / 2), Scid(u64::MAX));
             self.outbox.urgent_links.extend(self.outbox.delayed_links.range(..=limit).map(|(_, scid)| *scid));
+            self.outbox.urgent_links.extend(self.outbox.quiet_links.drain(..));
         }
         while let Some(scid) = self.outbox.urgent_links.pop_first() {
             self.send_updates(scid);
@@ -121,6 +126,11 @@ impl Switch {
         staged.removals.insert(key.id, kind);
         if staged.removals.len() >= MAX_DELAYED_REMOVAL_COUNT {
             self.outbox.request_flush(key.scid);
+        }
+        if staged.removal_deadline.is_none()
+            && self.now.ms_since(staged.add_times[0]) > QUIET_DELAY_COUNT * self.config.settle_delay_ms
+        {
+            self.outbox.quiet_links.push(key.scid);
         }
         if staged.removal_deadline.is_none_or(|previous| deadline < previous) {
             if let Some(previous) = staged.removal_deadline.replace(deadline) {
@@ -170,6 +180,9 @@ impl Switch {
         if removals.is_empty() && link.staged.adds.is_empty() {
             return None;
         }
+        if !link.staged.adds.is_empty() {
+ link.staged.add_times = [link.staged.add_times[1], self.now];
+}
         link.staged.added_amount = Msat::ZERO;
         let delta = link.channel.build_delta(removals, take(&mut link.staged.adds));
         Some(Update { delta, routing: take(&mut link.staged.routing), statements })

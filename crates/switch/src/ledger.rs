@@ -201,6 +201,9 @@ impl Switch {
             Some(link) if link.info.record == record => {}
             Some(link) => {
                 let is_freezing = !link.is_frozen() && record.status != ChannelStatus::Open;
+                if is_freezing {
+ self.detect_forgotten_close(scid, record.status);
+}
                 if let (true, ChannelStatus::Closing { reason, .. }) = (is_freezing, record.status) {
                     self.force_close(scid, reason);
                 }
@@ -232,6 +235,7 @@ impl Switch {
                     peak_usage: Default::default(),
                 });
                 self.register_link(scid);
+                self.detect_forgotten_close(scid, self.state.link(scid).info.record.status);
                 // The graph has the peer's address.
                 self.request_heartbeat();
             }

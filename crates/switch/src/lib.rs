@@ -108,7 +108,7 @@ pub enum Output {
 /// An event that needs the operator's attention.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alert {
-    #[error("the peer of channel {scid} showed that this node's disk is stale; the channel was rebuilt from the peer")]
+    #[error("channel {scid} shows that this node's disk is stale; the channel was rebuilt from its peer or the ledger")]
     DataLoss { scid: Scid },
     #[error("the peer of channel {scid} violated the protocol: {description}")]
     ProtocolViolation { scid: Scid, description: String },

@@ -98,6 +98,8 @@ pub(crate) struct Staged {
     pub removals: BTreeMap<HtlcId, RemovalKind>,
     pub removal_deadline: Option<Timestamp>,
     pub failed_ids: Vec<HtlcId>,
+    /// When the last two updates with adds were signed, the older first.
+    pub add_times: [Timestamp; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

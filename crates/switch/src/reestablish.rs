@@ -3,6 +3,7 @@
 use sablewire_proto::{
     MAX_AMOUNT, Msat, Scid,
     channel::{Channel, Ordering},
+    ledger::{ChannelStatus, CloseReason},
     onion::FailurePacket,
     proof::{DirectionEvidence, Proof, Release},
     wire::{PeerMessage, Reestablish},
@@ -13,7 +14,7 @@ use crate::{
     api::InvoiceStatus,
     circuit::FailureCause,
     htlc::{HtlcKey, IncomingHtlc, IncomingState, OutgoingHtlc, Role, Source},
-    link::Session,
+    link::{CloseProgress, Session},
     wal::Event,
 };
 
@@ -173,9 +174,22 @@ impl Switch {
         proof.header.body.transferred >= link.channel.incoming.proof.header.body.transferred.saturating_add(exposure)
     }
 
-    fn rebuild_channel(&mut self, channel: Channel) {
+    /// A close that needed this node's signature, and of which its disk knows nothing, proves a data loss too.
+    pub(crate) fn detect_forgotten_close(&mut self, scid: Scid, status: ChannelStatus) {
+        let link = self.state.link(scid);
+        let is_forgotten = match (status, link.info.close) {
+            (ChannelStatus::Open, _) | (_, CloseProgress::Forced(_) | CloseProgress::Agreed { .. }) => false,
+            (ChannelStatus::Closing { initiator, reason, .. } | ChannelStatus::Closed { initiator, reason, .. }, _) => {
+                initiator == link.info.side || reason == CloseReason::Cooperative
+            }
+        };
+        if is_forgotten {
+            self.record_data_loss(&link.channel.clone(), MAX_AMOUNT);
+        }
+    }
+
+    fn record_data_loss(&mut self, channel: &Channel, max_paid_amount: Msat) {
         let scid = channel.scid;
-        let max_paid_amount = compute_max_paid_amount(&self.state.link(scid).channel, &channel);
         self.log_event(Event::ChannelRebuilt(Box::new(channel.clone())));
         self.outbox.push_durable(Output::Alert(Alert::DataLoss { scid }));
         self.state.link_info_mut(scid).rebuilt_at = Some(self.tick());
@@ -187,7 +201,11 @@ impl Switch {
         for other_scid in unconfirmed.map(|link| link.channel.scid).collect::<Vec<_>>() {
             self.state.link_info_mut(other_scid).may_be_stale = true;
         }
+    }
 
+    fn rebuild_channel(&mut self, channel: Channel) {
+        let scid = channel.scid;
+        self.record_data_loss(&channel, compute_max_paid_amount(&self.state.link(scid).channel, &channel));
         for key in self.state.list_outgoing_keys(scid) {
             if channel.outgoing.proof.find_htlc(key.id) != self.state.get_outgoing(key).map(|outgoing| &outgoing.htlc) {
                 self.forget_outgoing(key);

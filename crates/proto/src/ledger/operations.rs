@@ -137,7 +137,10 @@ impl LedgerState {
                 }
                 Ok((!matches!(channel.status, ChannelStatus::Closed { .. })).then_some(base_fee))
             }
-            Operation::ForceClose { scid, evidence, recent_updates, .. } => {
+            Operation::ForceClose { scid, reason, evidence, recent_updates } => {
+                if *reason == CloseReason::Cooperative {
+                    return Err(format!("the force-close of channel {scid} cannot have the reason cooperative"));
+                }
                 let entry_count = recent_updates.settles.len().max(recent_updates.upfront_fees.len());
                 if entry_count > MAX_PROOF_HTLC_COUNT {
                     return Err(format!(

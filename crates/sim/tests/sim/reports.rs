@@ -80,3 +80,17 @@ fn data_loss_disables_only_the_unresolved_invoices_of_the_backup() {
     assert_eq!(get_status(&world, C, paid_invoice.payment_hash), PaymentStatus::Failed);
     assert_eq!(get_status(&world, C, new_invoice.payment_hash), PaymentStatus::Settled);
 }
+
+#[test]
+fn cooperative_close_in_the_lost_period_makes_a_pending_payment_unknown() {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 1000);
+    world.back_up_disk(A);
+    world.close_channel(B, AB, false);
+    world.run_for(5000);
+    assert!(is_closed(&world, AB));
+    world.inject_fault(A, StaleDisk, 0);
+    assert_promises(&mut world);
+    assert!(world.find_switch(A).unwrap().get_info().has_lost_data);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Pending);
+}
