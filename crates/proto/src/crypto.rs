@@ -1,5 +1,7 @@
 //! A participant's keys and the public-key operations on them.
 
+use std::{collections::HashMap, sync::Mutex};
+
 use aws_lc_rs::{
     agreement,
     signature::{Ed25519KeyPair, KeyPair},
@@ -7,12 +9,15 @@ use aws_lc_rs::{
 use borsh::BorshSerialize;
 use ed25519_dalek::{Verifier, VerifyingKey};
 
-use crate::{NodeId, OnionKey, Signature, encode};
+use crate::{NodeId, OnionKey, PaymentHash, PaymentSecret, Signature, encode};
 
 /// The secret from which all keys of a node or a ledger are derived.
 pub type Seed = [u8; 32];
 /// The output of a Diffie-Hellman exchange.
 pub type SharedSecret = [u8; 32];
+
+/// Beyond this many signers, the cache of decompressed keys starts again.
+const MAX_CACHED_KEY_COUNT: usize = 4096;
 
 /// The public-key operations of one participant. The daemons use [`Keys`]; the simulator substitutes a cheaper model.
 pub trait Keyring: Send + Sync {
@@ -26,6 +31,10 @@ pub trait Keyring: Send + Sync {
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)>;
     /// Returns the secret that `ephemeral_key` shares with this participant's onion key.
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret>;
+    /// Returns the key that `encapsulate` would, without the cost of the exchange.
+    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey;
+    /// Returns the secret of this participant's invoice for `payment_hash`.
+    fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret;
 }
 
 /// A value that is signed. The signature covers `DOMAIN` and the network id, so it is valid for nothing else.
@@ -46,6 +55,8 @@ pub struct Keys {
     signing_key: Ed25519KeyPair,
     onion_secret: agreement::PrivateKey,
     onion_key: OnionKey,
+    invoice_key: [u8; 32],
+    verifying_keys: Mutex<HashMap<NodeId, VerifyingKey>>,
 }
 
 impl Keys {
@@ -53,7 +64,22 @@ impl Keys {
         let signing_seed = blake3::derive_key("sablewire 1 identity key", seed);
         let signing_key = Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("any 32 bytes are an Ed25519 seed");
         let (onion_secret, onion_key) = derive_x25519_pair(&blake3::derive_key("sablewire 1 onion key", seed));
-        Self { signing_key, onion_secret, onion_key }
+        let invoice_key = blake3::derive_key("sablewire 1 invoice key", seed);
+        Self { signing_key, onion_secret, onion_key, invoice_key, verifying_keys: Mutex::default() }
+    }
+
+    fn load_verifying_key(&self, signer: &NodeId) -> Option<VerifyingKey> {
+        let mut keys = self.verifying_keys.lock().expect("no thread panics while it holds the cache");
+        if let Some(key) = keys.get(signer) {
+            return Some(*key);
+        }
+        // Anyone can sign for a key of small order.
+        let key = VerifyingKey::from_bytes(&signer.0).ok().filter(|key| !key.is_weak())?;
+        if keys.len() == MAX_CACHED_KEY_COUNT {
+            keys.clear();
+        }
+        keys.insert(*signer, key);
+        Some(key)
     }
 }
 
@@ -72,8 +98,7 @@ impl Keyring for Keys {
 
     fn verify(&self, signer: &NodeId, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        // Anyone can sign for a key of small order.
-        VerifyingKey::from_bytes(&signer.0).is_ok_and(|key| !key.is_weak() && key.verify(message, &signature).is_ok())
+        self.load_verifying_key(signer).is_some_and(|key| key.verify(message, &signature).is_ok())
     }
 
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
@@ -83,6 +108,15 @@ impl Keyring for Keys {
 
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {
         compute_shared_secret(&self.onion_secret, ephemeral_key)
+    }
+
+    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
+        derive_x25519_pair(entropy).1
+    }
+
+    fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
+        let hash = blake3::keyed_hash(&self.invoice_key, &payment_hash.0);
+        PaymentSecret(*hash.as_bytes().first_chunk().expect("a hash is longer than a PaymentSecret"))
     }
 }
 

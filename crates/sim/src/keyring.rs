@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use sablewire_proto::{
-    NodeId, OnionKey, Signature,
+    NodeId, OnionKey, PaymentHash, PaymentSecret, Signature,
     crypto::{Keyring, Seed, SharedSecret},
 };
 
@@ -49,6 +49,14 @@ impl Keyring for HashKeyring {
 
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
         Some((OnionKey(*entropy), compute_shared_secret(&OnionKey(*entropy), remote_key)))
+    }
+
+    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
+        OnionKey(*entropy)
+    }
+
+    fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
+        PaymentSecret(std::array::from_fn(|index| self.0.0[index] ^ payment_hash.0[index]))
     }
 
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {

@@ -181,8 +181,8 @@ impl Switch {
             return None;
         }
         if !link.staged.adds.is_empty() {
- link.staged.add_times = [link.staged.add_times[1], self.now];
-}
+            link.staged.add_times = [link.staged.add_times[1], self.now];
+        }
         link.staged.added_amount = Msat::ZERO;
         let delta = link.channel.build_delta(removals, take(&mut link.staged.adds));
         Some(Update { delta, routing: take(&mut link.staged.routing), statements })

@@ -77,7 +77,7 @@ impl Switch {
         let invoice = Invoice {
             receiver: self.node_id,
             payment_hash,
-            payment_secret: PaymentSecret(self.rng.random()),
+            payment_secret: self.keyring.derive_payment_secret(&payment_hash),
             amount_msat,
             expires_at_ms: now.add_ms(expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
             hold_ms: hold.duration_ms,

@@ -202,8 +202,8 @@ impl Switch {
             Some(link) => {
                 let is_freezing = !link.is_frozen() && record.status != ChannelStatus::Open;
                 if is_freezing {
- self.detect_forgotten_close(scid, record.status);
-}
+                    self.detect_forgotten_close(scid, record.status);
+                }
                 if let (true, ChannelStatus::Closing { reason, .. }) = (is_freezing, record.status) {
                     self.force_close(scid, reason);
                 }

@@ -3,7 +3,7 @@
 use sablewire_proto::{
     MAX_AMOUNT, Msat, Scid,
     channel::{Channel, Ordering},
-    ledger::{ChannelStatus, CloseReason},
+    ledger::ChannelStatus,
     onion::FailurePacket,
     proof::{DirectionEvidence, Proof, Release},
     wire::{PeerMessage, Reestablish},
@@ -174,16 +174,13 @@ impl Switch {
         proof.header.body.transferred >= link.channel.incoming.proof.header.body.transferred.saturating_add(exposure)
     }
 
-    /// A close that needed this node's signature, and of which its disk knows nothing, proves a data loss too.
+    /// A close that has this node's signature, and of which its disk knows nothing, proves a data loss too.
     pub(crate) fn detect_forgotten_close(&mut self, scid: Scid, status: ChannelStatus) {
         let link = self.state.link(scid);
-        let is_forgotten = match (status, link.info.close) {
-            (ChannelStatus::Open, _) | (_, CloseProgress::Forced(_) | CloseProgress::Agreed { .. }) => false,
-            (ChannelStatus::Closing { initiator, reason, .. } | ChannelStatus::Closed { initiator, reason, .. }, _) => {
-                initiator == link.info.side || reason == CloseReason::Cooperative
-            }
-        };
-        if is_forgotten {
+        if let ChannelStatus::Closing { has_submitted, .. } | ChannelStatus::Closed { has_submitted, .. } = status
+            && has_submitted[link.info.side.index()]
+            && !matches!(link.info.close, CloseProgress::Forced(_) | CloseProgress::Agreed { .. })
+        {
             self.record_data_loss(&link.channel.clone(), MAX_AMOUNT);
         }
     }

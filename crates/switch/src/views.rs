@@ -22,7 +22,10 @@ impl Switch {
             is_synced: self.ledger.is_fresh(self.now),
             is_draining: self.is_draining,
             has_lost_data: self.state.has_lost_data,
-            channel_count: links.clone().filter(|link| !link.is_closed() || link.info.expected_payout.is_some()).count(),
+            channel_count: links
+                .clone()
+                .filter(|link| !link.is_closed() || link.info.expected_payout.is_some())
+                .count(),
             active_channel_count: links.clone().filter(|link| self.is_reported_active(link)).count(),
             unconfirmed_channel_count: links.clone().filter(|link| !link.is_balance_confirmed()).count(),
             pending_htlc_count: links.map(|link| link.incoming.len() + link.outgoing.len()).sum(),

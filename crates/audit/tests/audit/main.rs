@@ -73,6 +73,7 @@ fn force_close_first_channel(records: &mut RunRecords) {
             reason: CloseReason::SettleOverdue,
             tick: Tick(9),
             payouts,
+            has_submitted: [true; 2],
         },
     });
 }

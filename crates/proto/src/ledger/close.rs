@@ -80,7 +80,9 @@ impl LedgerState {
 
     pub(super) fn close_channel(&mut self, scid: Scid, initiator: Side, reason: CloseReason, payouts: [Msat; 2]) {
         let channel = self.channels.get_mut(&scid).expect("the caller found the channel");
-        channel.status = ChannelStatus::Closed { initiator, reason, tick: self.tick, payouts };
+        let has_submitted =
+            if let ChannelStatus::Closing { has_submitted, .. } = channel.status { has_submitted } else { [true; 2] };
+        channel.status = ChannelStatus::Closed { initiator, reason, tick: self.tick, payouts, has_submitted };
         for (node_id, payout) in channel.nodes.into_iter().zip(payouts) {
             let account = self.accounts.entry(node_id).or_default();
             account.credit_limit -= channel.capacity();

@@ -68,6 +68,8 @@ pub enum ChannelStatus {
         reason: CloseReason,
         tick: Tick,
         payouts: [Msat; 2],
+        /// Which sides signed the agreement or submitted evidence.
+        has_submitted: [bool; 2],
     },
 }
 

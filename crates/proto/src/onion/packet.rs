@@ -1,5 +1,8 @@
 //! The forward packet. It has Sphinx's layout, but each layer carries the next hop's own ephemeral key instead of
 //! blinding one key, so that peeling takes one scalar multiplication instead of two.
+//!
+//! The receiver's layer needs none: it is keyed by the invoice's secret, which the receiver derives from the payment hash.
+//! It still carries a valid ephemeral key, so that the previous hop cannot recognize it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -66,10 +69,15 @@ impl OnionPacket {
         assert!((1..=MAX_HOP_COUNT).contains(&hops.len()), "hop count {} is out of range", hops.len());
         let mut random_stream = blake3::Hasher::new_keyed(entropy).finalize_xof();
         let mut layers = Vec::with_capacity(hops.len());
-        for (hop_index, (onion_key, _)) in hops.iter().enumerate() {
+        for (hop_index, (onion_key, payload)) in hops.iter().enumerate() {
             let mut key_entropy = [0; 32];
             random_stream.fill(&mut key_entropy);
-            let (ephemeral_key, shared_secret) = keyring.encapsulate(&key_entropy, onion_key).ok_or(hop_index)?;
+            let (ephemeral_key, shared_secret) = match payload {
+                HopPayload::Forward { .. } => keyring.encapsulate(&key_entropy, onion_key).ok_or(hop_index)?,
+                HopPayload::Receive { payment_secret, .. } => {
+                    (keyring.derive_ephemeral_key(&key_entropy), pad_payment_secret(payment_secret))
+                }
+            };
             let secret = derive_hop_secret(&shared_secret, &ephemeral_key, payment_hash);
             layers.push((ephemeral_key, secret, secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[])));
         }
@@ -103,10 +111,12 @@ impl OnionPacket {
         let (header, body) = self.0.split_at(HEADER_BYTES);
         let (ephemeral_key, mac) = header.split_first_chunk()?;
         let ephemeral_key = OnionKey(*ephemeral_key);
-        let secret = derive_hop_secret(&keyring.decapsulate(&ephemeral_key)?, &ephemeral_key, payment_hash);
-        if !is_mac_equal(mac, &secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body)) {
-            return None;
-        }
+        let authenticate_packet = |shared_secret: SharedSecret| {
+            let secret = derive_hop_secret(&shared_secret, &ephemeral_key, payment_hash);
+            is_mac_equal(mac, &secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body)).then_some(secret)
+        };
+        let secret = authenticate_packet(pad_payment_secret(&keyring.derive_payment_secret(payment_hash)))
+            .or_else(|| authenticate_packet(keyring.decapsulate(&ephemeral_key)?))?;
         let mut plaintext = secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[]);
         apply_key_stream(&mut plaintext, body);
         let (payload, next_packet) = plaintext.split_last_chunk()?;
@@ -116,6 +126,10 @@ impl OnionPacket {
             next_packet: Self(Box::new(*next_packet)),
         })
     }
+}
+
+fn pad_payment_secret(payment_secret: &PaymentSecret) -> SharedSecret {
+    std::array::from_fn(|index| payment_secret.0.get(index).copied().unwrap_or(0))
 }
 
 /// Binds the secret to the exact key bytes and the payment hash, so that a change to either invalidates the MAC.

@@ -57,7 +57,11 @@ fn build_route(rng: &mut ChaCha8Rng, hop_count: usize) -> Route {
     let build_payload = |hop_number| {
         let (amount, expiry) = (Msat(rng.random()), Tick(rng.random()));
         if hop_number == hop_count {
-            HopPayload::Receive { amount, expiry, payment_secret: PaymentSecret(rng.random()) }
+            HopPayload::Receive {
+                amount,
+                expiry,
+                payment_secret: keys[keys.len() - 1].derive_payment_secret(&PAYMENT_HASH),
+            }
         } else {
             HopPayload::Forward { scid: Scid(rng.random()), amount, expiry, upfront_fee: Msat(rng.random()) }
         }

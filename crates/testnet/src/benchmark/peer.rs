@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::Headroom;
 use sablewire_node::Generation;
 use sablewire_proto::{
-    HtlcId, Msat, NodeId, OnionKey, PaymentSecret, Preimage, Scid, Side, Signature, Tick,
+    HtlcId, Msat, NodeId, OnionKey, PaymentHash, PaymentSecret, Preimage, Scid, Side, Signature, Tick,
     channel::{Channel, Ordering},
     crypto::{Keyring, Keys, SharedSecret},
     graph::{ChannelPolicy, GraphNode},
@@ -93,8 +93,9 @@ pub async fn run_peer(
     }
 }
 
-fn derive_preimage(payment_secret: &PaymentSecret) -> Preimage {
-    Preimage(blake3::hash(&payment_secret.0).into())
+/// The peers have no invoices, so the last onion layer carries `seed` in place of a channel id.
+fn derive_preimage(seed: u64) -> Preimage {
+    Preimage(blake3::hash(&seed.to_le_bytes()).into())
 }
 
 impl Peer<'_> {
@@ -139,8 +140,8 @@ impl Peer<'_> {
         self.channel.apply_incoming_delta(&update.delta);
         for (Add { htlc, .. }, routing) in update.delta.adds.iter().zip(&update.routing) {
             match routing.onion.peel(keyring, &htlc.lock.payment_hash).map(|peeled| peeled.payload) {
-                Some(HopPayload::Receive { amount, payment_secret, .. }) if amount == htlc.amount => {
-                    let preimage = derive_preimage(&payment_secret);
+                Some(HopPayload::Forward { scid: Scid(seed), amount, .. }) if amount == htlc.amount => {
+                    let preimage = derive_preimage(seed);
                     self.writer.enqueue_value(&PeerMessage::Fulfill { scid, id: htlc.id, preimage });
                 }
                 payload => bail!("the hub forwarded {htlc:?} with payload {payload:?}"),
@@ -174,12 +175,12 @@ impl Peer<'_> {
 
     fn build_payment(&self, id: HtlcId) -> Result<(Add, AddRouting)> {
         let Load { hub, hub_policy: policy, clock_start, tick_ms, .. } = self.load;
-        let (amount, payment_secret) = (self.load.amount, PaymentSecret(rand::random()));
-        let payment_hash = derive_preimage(&payment_secret).compute_hash();
+        let (amount, seed) = (self.load.amount, rand::random());
+        let payment_hash = derive_preimage(seed).compute_hash();
         let expiry = Tick(clock_start.elapsed().as_millis() as u64 / tick_ms + FINAL_EXPIRY_TICKS);
         let hops = [
             (hub.onion_key, HopPayload::Forward { scid: self.receiver_scid, amount, expiry, upfront_fee: Msat::ZERO }),
-            (PEER_ONION_KEY, HopPayload::Receive { amount, expiry, payment_secret }),
+            (PEER_ONION_KEY, HopPayload::Forward { scid: Scid(seed), amount, expiry, upfront_fee: Msat::ZERO }),
         ];
         let built = OnionPacket::build(&*self.keyring, &rand::random(), &payment_hash, &hops);
         let (onion, _) = built.ok().context("the hub's onion key is invalid")?;
@@ -215,6 +216,14 @@ impl Keyring for PeerKeyring {
         } else {
             self.0.encapsulate(entropy, remote_key)
         }
+    }
+
+    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
+        OnionKey(*entropy)
+    }
+
+    fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
+        self.0.derive_payment_secret(payment_hash)
     }
 
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {

@@ -1,7 +1,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use sablewire_proto::{
-    NodeId, OnionKey, Signature,
+    NodeId, OnionKey, PaymentHash, PaymentSecret, Signature,
     crypto::{Keyring, Keys, SharedSecret},
 };
 use sablewire_transport::{Connection, Transport, TransportError, bind_listener};
@@ -153,6 +153,14 @@ impl Keyring for MismatchedKeyring {
     fn encapsulate(&self, _: &[u8; 32], _: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
         None
     }
+    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
+        OnionKey(*entropy)
+    }
+
+    fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
+        self.keys.derive_payment_secret(payment_hash)
+    }
+
     fn decapsulate(&self, _: &OnionKey) -> Option<SharedSecret> {
         None
     }
