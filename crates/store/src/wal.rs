@@ -19,7 +19,7 @@ pub struct WalOptions {
     pub min_record_count: u64,
     /// Overrides `min_record_count` once the records occupy this many bytes. Bounds the recovery time.
     pub max_log_bytes: usize,
-    /// A file grows by this many zeroed bytes or by a quarter, whichever is more.
+    /// Beyond `min_log_bytes`, a file grows by this many zeroed bytes or by a quarter, whichever is more.
     pub min_growth_bytes: usize,
 }
 
@@ -149,6 +149,7 @@ impl<S: Storage> Wal<S> {
         // recognizes an interrupted initialization by the file's length.
         if self.next_offset + frame_length > *segment_length && self.next_id.index != SNAPSHOT_INDEX {
             let growth_bytes = (*segment_length / 4).min(MAX_GROWTH_BYTES).max(self.options.min_growth_bytes);
+            let growth_bytes = growth_bytes + self.options.min_log_bytes.saturating_sub(self.next_offset);
             write_length += growth_bytes.next_multiple_of(alignment);
         }
         *segment_length = (*segment_length).max(self.next_offset + write_length);

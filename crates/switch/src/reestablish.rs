@@ -73,10 +73,15 @@ impl Switch {
 
     pub(crate) fn handle_reestablish(&mut self, message: Reestablish) {
         let scid = message.scid;
+        let shown_sequence = get_sequence(&self.state.link(scid).channel.outgoing);
         match self.plan_rebuild(&message) {
             Ok(None) => {}
             Ok(Some(channel)) => self.rebuild_channel(channel),
             Err(reason) => return self.disconnect_peer(scid, reason.into()),
+        }
+        // The peer would wait for the updates that this node has shown and now withdrawn.
+        if get_sequence(&self.state.link(scid).channel.outgoing) < shown_sequence {
+            return self.disconnect_peer(scid, format!("proof {shown_sequence} of the restored disk was superseded"));
         }
         if self.state.link(scid).info.may_be_stale {
             self.state.link_info_mut(scid).may_be_stale = false;

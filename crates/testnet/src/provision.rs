@@ -89,6 +89,7 @@ pub fn provision_network(
             let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
             max_stall_ticks = config.switch.max_stall_ticks;
             let mut local_node = provisioner.write_node(node, &config)?;
+            local_node.daemon.process.nice_increment = size.nice_increment;
             local_node.drops_invoices = size.row_count > config.switch.history_limit;
             local = Some(Arc::new(local_node));
         }
@@ -151,6 +152,7 @@ impl Provisioner<'_> {
         config.announced_address = Some(location.public.address.clone());
         config.graph_file = Some(self.directory.path.join(GRAPH_FILE_NAME));
         config.worker_threads = Some(size.worker_threads);
+        config.batch_interval_ms = size.batch_interval_ms;
         config.api.listen_address = location.internal.listen_address;
         config.history.max_size_mib = size.history_size_mib;
         config.switch.admission.policy = self.plan.node_policies[node as usize];

@@ -1,5 +1,7 @@
 //! Divides a machine's cores and disk among its nodes, as an operator would size a node for its traffic.
 
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
 use sablewire_scenario::Scenario;
 
 use crate::layout::Layout;
@@ -15,10 +17,23 @@ const DEGREE_EXPONENT: f64 = 1.5;
 const HUB_CORE_DEMAND: f64 = 0.4;
 /// With fewer cores, handing work to another thread only adds wake-ups.
 const MIN_CORE_COUNT_FOR_WORKERS: usize = 4;
+/// The load, in forwards per second, on each core or on the disk that justifies one millisecond of batching.
+const CORE_LOAD_PER_BATCH_MS: f64 = 100.0;
+const DISK_LOAD_PER_BATCH_MS: f64 = 1500.0;
+/// A shorter interval saves little. A longer one would take a payment of six hops too close to 250 ms.
+const BATCH_INTERVALS_MS: RangeInclusive<f64> = 5.0..=15.0;
+/// The cores that a thread of the load generator needs on a saturated machine. It runs without a nice value.
+const LOAD_GENERATOR_CORE_DEMAND: f64 = 0.5;
+/// Each step of the nice value divides a thread's scheduling weight by this factor.
+const WEIGHT_PER_NICE_STEP: f64 = 1.25;
+const MAX_NICE_INCREMENT: f64 = 12.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NodeSize {
     pub worker_threads: usize,
+    pub batch_interval_ms: u8,
+    /// On a busy machine, it gives each node a share of the cores in proportion to its traffic.
+    pub nice_increment: i32,
     pub history_size_mib: u32,
     /// The rows that the node sends or receives.
     pub row_count: usize,
@@ -54,11 +69,19 @@ pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usiz
         *load = if layout.is_local(location) { *load + forward_count } else { 0.0 };
     }
     let total_load: f64 = loads.iter().sum();
+    let batch_interval_ms = choose_batch_interval_ms(total_load * compute_peak_share(scenario), core_count);
     let compute_size = |(load, row_count): (f64, usize)| {
         let share = load / total_load;
         let core_demand = share * core_count as f64;
         let is_hub = core_count >= MIN_CORE_COUNT_FOR_WORKERS && core_demand >= HUB_CORE_DEMAND;
+        let nice_increment = (LOAD_GENERATOR_CORE_DEMAND / core_demand).log(WEIGHT_PER_NICE_STEP);
         NodeSize {
+            batch_interval_ms,
+            nice_increment: if batch_interval_ms > 0 {
+                nice_increment.clamp(0.0, MAX_NICE_INCREMENT) as i32
+            } else {
+                0
+            },
             worker_threads: if is_hub { ((2.0 * core_demand).ceil() as usize).clamp(2, core_count / 2) } else { 0 },
             history_size_mib: ((share * HISTORY_BUDGET_MIB) as u32).max(1),
             row_count,
@@ -67,12 +90,32 @@ pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usiz
     loads.into_iter().zip(row_counts).map(compute_size).collect()
 }
 
+/// Returns the share of the rows that starts in the busiest second.
+fn compute_peak_share(scenario: &Scenario) -> f64 {
+    let mut row_counts = BTreeMap::<u64, usize>::new();
+    scenario.payments.iter().for_each(|payment| *row_counts.entry(payment.time_ms / 1000).or_default() += 1);
+    row_counts.into_values().max().map_or(0.0, |count| count as f64 / scenario.payments.len() as f64)
+}
+
+fn choose_batch_interval_ms(load_per_second: f64, core_count: usize) -> u8 {
+    let interval_ms = load_per_second / (CORE_LOAD_PER_BATCH_MS * core_count as f64).min(DISK_LOAD_PER_BATCH_MS);
+    if interval_ms < *BATCH_INTERVALS_MS.start() { 0 } else { interval_ms.min(*BATCH_INTERVALS_MS.end()) as u8 }
+}
+
 #[cfg(test)]
 mod tests {
     use sablewire_proto::{Msat, Scid};
     use sablewire_scenario::Channel;
 
     use super::*;
+
+    #[test]
+    fn only_a_busy_machine_batches() {
+        for (load_per_second, core_count, expected) in [(900.0, 2, 0), (2000.0, 2, 10), (2000.0, 32, 0), (1e6, 32, 15)]
+        {
+            assert_eq!(choose_batch_interval_ms(load_per_second, core_count), expected);
+        }
+    }
 
     #[test]
     fn only_a_hub_on_a_large_machine_gets_worker_threads() {

@@ -83,7 +83,7 @@ impl Supervisor {
 
     /// Defines a process without starting it. Its standard output and error are appended to `log_path`.
     pub fn define_process(&self, name: String, arguments: Vec<OsString>, log_path: PathBuf) -> Process {
-        Process { supervisor: self.clone(), name, arguments, log_path, state: Mutex::default() }
+        Process { supervisor: self.clone(), name, arguments, log_path, nice_increment: 0, state: Mutex::default() }
     }
 }
 
@@ -101,6 +101,8 @@ pub struct Process {
     name: String,
     arguments: Vec<OsString>,
     log_path: PathBuf,
+    /// Added to the launcher's own nice value at each start.
+    pub nice_increment: i32,
     state: Mutex<ProcessState>,
 }
 
@@ -132,8 +134,9 @@ impl Process {
         let (response, receiver) = oneshot::channel();
         permit.send((command, response));
         let child = receiver.await?.with_context(|| format!("cannot start {}", self.name))?;
-        self.lock_state().child = Some(child);
-        Ok(())
+        let pid = Pid::from_child(self.lock_state().child.insert(child));
+        process::setpriority_process(Some(pid), process::getpriority_process(None)? + self.nice_increment)
+            .with_context(|| format!("cannot set the nice value of {}", self.name))
     }
 
     /// Does nothing if the process is not running.

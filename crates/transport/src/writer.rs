@@ -34,6 +34,7 @@ impl MessageWriter {
     /// Encodes `value` directly into the queue as one message.
     pub fn enqueue_value(&mut self, value: &impl BorshSerialize) {
         let offset = self.plaintext.len();
+        self.plaintext.reserve(MESSAGE_HEADER_BYTES + borsh::object_length(value).expect("counting bytes cannot fail"));
         self.plaintext.extend_from_slice(&[0; MESSAGE_HEADER_BYTES]);
         value.serialize(&mut self.plaintext).expect("serialization into a Vec cannot fail");
         let (header, message) = self.plaintext[offset..].split_at_mut(MESSAGE_HEADER_BYTES);

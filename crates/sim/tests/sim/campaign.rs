@@ -113,6 +113,11 @@ fn copied_onion_may_be_forwarded_instead_of_the_original() {
 }
 
 #[test]
+fn peer_does_not_wait_for_a_superseded_proof() {
+    assert_no_violation(&[6008996]);
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 1000..1020 {
         assert_eq!(run_schedule(seed, false), run_schedule(seed, false));
