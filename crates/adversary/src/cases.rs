@@ -3,12 +3,15 @@
 use rand::SeedableRng;
 use sablewire_scenario::{Outcome, Scenario, generate::Random};
 
-use crate::{Environment, Group, Placement, Strategy, Tactic};
+use crate::{Environment, EnvironmentError, Group, Placement, Purchase, Strategy, Tactic, Workload};
 
 pub(crate) const QUICK_JAM: Strategy = Strategy {
     tactic: Tactic::Direct,
     placement: Placement::AlongRoutes,
+    source_count: 4,
     sink_count: 6,
+    purchase: Purchase::Even,
+    is_staged: false,
     budget: 0.0,
     funded_sink_count: usize::MAX,
     is_liquidity_jam: false,
@@ -21,16 +24,37 @@ pub(crate) const QUICK_JAM: Strategy = Strategy {
 };
 pub(crate) const SLOW_JAM: Strategy =
     Strategy { outcome: Outcome::Timeout, hold_ms: 50_000, jams_per_second: 600, jam_count: 1200, ..QUICK_JAM };
+/// The shortest expiry that outlasts the attack phase.
+pub(crate) const LASTING_JAM: Strategy = Strategy { hold_ms: 15_000, sink_count: 100, ..SLOW_JAM };
+/// Imitates small honest customers at both ends, and keeps their reputation for the reserve.
+pub(crate) const STAGED_JAM: Strategy = Strategy {
+    placement: Placement::Adjacent,
+    source_count: 40,
+    sink_count: 40,
+    purchase: Purchase::Imitation,
+    is_staged: true,
+    ..LASTING_JAM
+};
+/// In-flight caps, in mean honest payments.
+const SMALL_CAP_PAYMENT_COUNT: u64 = 27;
+const MEDIUM_CAP_PAYMENT_COUNT: u64 = 270;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Case {
     pub name: String,
     pub strategy: Option<Strategy>,
     pub group: Option<Group>,
+    pub workload: Workload,
 }
 
 impl Case {
+    /// Returns the graph and the seed of `environment` with this case's workload.
+    pub fn build_environment(&self, environment: &Environment) -> Result<Environment, EnvironmentError> {
+        Environment::with_workload(&environment.graph, environment.scenario.seed, self.workload)
+    }
+
     /// Returns the scenario, which starts with the rows of `environment`, and the row indices of the group.
+    /// `environment` comes from [`Self::build_environment`].
     pub fn build_scenario(&self, environment: &Environment) -> (Scenario, Vec<usize>) {
         let mut scenario = Scenario { name: self.name.clone(), ..environment.scenario.clone() };
         let mut random = Random::seed_from_u64(scenario.seed);
@@ -53,6 +77,7 @@ pub fn list_cases() -> Vec<Case> {
     let adjacent = Strategy { placement: Placement::Adjacent, ..QUICK_JAM };
     let settling =
         Strategy { outcome: Outcome::Settle, hold_ms: 900, jams_per_second: 600, jam_count: 4500, ..adjacent };
+    let flood = Strategy { tactic: Tactic::Loop, hold_ms: 0, jams_per_second: 4000, jam_count: 40_000, ..adjacent };
     let attacks = [
         ("quick-jam", FREE, QUICK_JAM),
         ("slow-jam", ALL, SLOW_JAM),
@@ -73,24 +98,62 @@ pub fn list_cases() -> Vec<Case> {
             FREE,
             Strategy { tactic: Tactic::WithholdSettles, placement: Placement::BehindNeighbors, ..settling },
         ),
-        ("upfront-fee-theft", FREE, Strategy { tactic: Tactic::KeepUpfrontFees, jams_per_second: 40, ..adjacent }),
-        ("flood", FREE, Strategy { sink_count: 1, hold_ms: 0, jams_per_second: 3000, jam_count: 9000, ..adjacent }),
+        ("flood", FREE, flood),
+        ("sybil-senders", ALL, Strategy { source_count: 100, ..LASTING_JAM }),
+        ("staged", ALL, STAGED_JAM),
+        ("staged-liquidity", ALL, Strategy { is_liquidity_jam: true, ..STAGED_JAM }),
+        ("settling-jam", FREE, Strategy { sink_count: 30, jam_count: u64::MAX, ..settling }),
     ];
+    let unchanged = Workload::default();
+    let limit_slots = |slot_limit, mean_hold_ms| Workload { slot_limit: Some(slot_limit), mean_hold_ms, ..unchanged };
+    let limit_cap = |count, mean_hold_ms| Workload { cap_payment_count: Some(count), mean_hold_ms, ..unchanged };
+    let slot_jam = Strategy { sink_count: 10, jams_per_second: 60, jam_count: u64::MAX, ..LASTING_JAM };
+    let cap_jam =
+        Strategy { sink_count: 40, is_liquidity_jam: true, jams_per_second: 100, jam_count: 600, ..LASTING_JAM };
+    let varied_attacks = [
+        ("30-slots", ALL, slot_jam, limit_slots(30, 200)),
+        ("30-slots-staged", &ALL[..2], STAGED_JAM, limit_slots(30, 200)),
+        ("114-slots", ALL, slot_jam, limit_slots(114, 200)),
+        ("114-slots-sink", &ALL[..2], Strategy { tactic: Tactic::Sink, ..slot_jam }, limit_slots(114, 200)),
+        ("small-cap", ALL, cap_jam, limit_cap(SMALL_CAP_PAYMENT_COUNT, 0)),
+        ("medium-cap", ALL, cap_jam, limit_cap(MEDIUM_CAP_PAYMENT_COUNT, 0)),
+        (
+            "base-fees",
+            &PREPAID[..1],
+            Strategy { purchase: Purchase::BaseFees, placement: Placement::BehindNeighbors, ..LASTING_JAM },
+            Workload { has_uneven_fees: true, mean_hold_ms: 200, ..unchanged },
+        ),
+    ];
+    let theft = Strategy { tactic: Tactic::KeepUpfrontFees, sink_count: 100, ..SLOW_JAM };
     let groups = [
-        ("peacetime", None, None),
-        ("peacetime-newcomers", None, Some(Group::Newcomers)),
-        ("peacetime-large-payments", None, Some(Group::LargePayments)),
-        ("peacetime-flash-crowd", None, Some(Group::FlashCrowd)),
-        ("slow-jam-newcomers", Some(SLOW_JAM), Some(Group::Newcomers)),
-        ("slow-jam-after-outage", Some(SLOW_JAM), Some(Group::AfterOutage)),
-        ("slow-jam-with-swaps", Some(SLOW_JAM), Some(Group::WithLongSwaps)),
+        ("peacetime", None, None, unchanged),
+        ("peacetime-newcomers", None, Some(Group::Newcomers), unchanged),
+        ("peacetime-large-payments", None, Some(Group::LargePayments), unchanged),
+        ("peacetime-flash-crowd", None, Some(Group::FlashCrowd), unchanged),
+        ("peacetime-burst", None, Some(Group::Burst), limit_slots(483, 0)),
+        ("peacetime-swaps", None, Some(Group::ConcurrentSwaps), limit_cap(MEDIUM_CAP_PAYMENT_COUNT, 0)),
+        ("peacetime-30-slots", None, Some(Group::Everyone), limit_slots(30, 400)),
+        ("peacetime-114-slots", None, Some(Group::Everyone), limit_slots(114, 1900)),
+        ("peacetime-small-cap", None, Some(Group::Everyone), limit_cap(SMALL_CAP_PAYMENT_COUNT, 320)),
+        ("slow-jam-newcomers", Some(SLOW_JAM), Some(Group::Newcomers), unchanged),
+        ("sybils-new-receivers", Some(sybils), Some(Group::NewReceivers), unchanged),
+        ("slow-jam-after-outage", Some(SLOW_JAM), Some(Group::AfterOutage), unchanged),
+        ("slow-jam-with-swaps", Some(SLOW_JAM), Some(Group::WithLongSwaps), unchanged),
+        ("upfront-fee-theft", Some(theft), Some(Group::Pathfinders), unchanged),
     ];
-    let mut cases = Vec::from(groups.map(|(name, strategy, group)| Case { name: name.to_owned(), strategy, group }));
-    for (name, budgets, strategy) in attacks {
+    let mut cases = Vec::from(groups.map(|(name, strategy, group, workload)| Case {
+        name: name.to_owned(),
+        strategy,
+        group,
+        workload,
+    }));
+    let attacks = attacks.map(|(name, budgets, strategy)| (name, budgets, strategy, unchanged));
+    for (name, budgets, strategy, workload) in attacks.into_iter().chain(varied_attacks) {
         cases.extend(budgets.iter().map(|&budget| Case {
             name: if budget > 0.0 { format!("{name}-{budget}x") } else { name.to_owned() },
             strategy: Some(Strategy { budget, ..strategy }),
             group: None,
+            workload,
         }));
     }
     cases

@@ -13,7 +13,7 @@ use sablewire_scenario::{
     generate::{Edge, PathFinder, Random, sample_arrivals, sample_log_normal},
 };
 
-use crate::Graph;
+use crate::{Graph, Workload};
 
 pub(crate) const TICK_MS: u64 = 25;
 /// Even seeds get the long warm-up, and odd seeds one of 40 ticks.
@@ -29,6 +29,8 @@ const MAX_ROUTE_DELTA_TICKS: u64 = 800;
 const ZIPF_EXPONENT: f64 = 0.8;
 const MAX_MEDIAN_AMOUNT_MSAT: f64 = 2e7;
 const AMOUNT_SIGMA: f64 = 1.2;
+/// No honest payment exceeds this part of an in-flight cap that a workload has lowered.
+const MAX_CAP_SHARE: f64 = 0.22;
 /// Channels with a higher `min_htlc_msat` are not used.
 pub(crate) const MIN_AMOUNT_MSAT: u64 = 10_000;
 
@@ -41,7 +43,7 @@ pub enum EnvironmentError {
 }
 
 pub struct Environment {
-    pub graph_name: String,
+    pub graph: Graph,
     /// Without an attack.
     pub scenario: Scenario,
     paths: PathFinder,
@@ -54,8 +56,12 @@ pub struct Environment {
 impl Environment {
     /// Equal arguments give equal environments.
     pub fn new(graph: &Graph, seed: u64) -> Result<Self, EnvironmentError> {
+        Self::with_workload(graph, seed, Workload::default())
+    }
+
+    pub fn with_workload(graph: &Graph, seed: u64, workload: Workload) -> Result<Self, EnvironmentError> {
         let random = &mut Random::seed_from_u64(seed);
-        let topology = graph.build_topology(random);
+        let mut topology = graph.build_topology(random);
         let mut paths = PathFinder::new(&topology);
         let edge_paths = sample_paths(&mut paths, topology.node_count(), random);
         let mut forward_counts = vec![0; paths.edges.len()];
@@ -73,6 +79,8 @@ impl Environment {
         };
         let victim_paths = select_paths(&|path| path[1..].contains(&target_edge_index));
         let background_paths = select_paths(&|path| path.iter().all(|edge| edge / 2 != target_edge_index / 2));
+        workload.apply_policies(&mut topology, target_edge_index);
+        let paths = PathFinder::new(&topology);
 
         let phases = [
             (PhaseName::Warmup, WARMUPS_MS[(seed % 2) as usize]),
@@ -92,10 +100,31 @@ impl Environment {
         let victim_count = VICTIM_RATE * scenario.compute_duration_ms() as f64 / 1000.0;
         let balance_msat = paths.edges[target_edge_index].balance.0 as f64;
         let median_amount_msat = (balance_msat / 8.0 / victim_count).min(MAX_MEDIAN_AMOUNT_MSAT);
-        let graph_name = graph.name().to_owned();
-        let mut environment = Self { graph_name, scenario, paths, target_edge_index, victim_paths, median_amount_msat };
+        let mut environment =
+            Self { graph: graph.clone(), scenario, paths, target_edge_index, victim_paths, median_amount_msat };
         environment.scenario.payments = environment.generate_traffic(&background_paths, random);
+        for row in environment.scenario.payments.iter_mut().filter(|row| row.is_honest_settle()) {
+            row.hold_ms = random.random_range(0..=2 * workload.mean_hold_ms);
+        }
+        if let Some(payment_count) = workload.cap_payment_count {
+            environment.lower_target_cap(payment_count);
+        }
         Ok(environment)
+    }
+
+    /// Makes the payments large for the target without depleting any balance.
+    fn lower_target_cap(&mut self, payment_count: u64) {
+        let target = &mut self.paths.edges[self.target_edge_index];
+        let rows: Vec<_> = self.scenario.payments.iter_mut().filter(|row| is_forwarded_over(row, target)).collect();
+        let mean_msat = rows.iter().map(|row| row.amount_msat.0).sum::<u64>() / rows.len().max(1) as u64;
+        let cap_msat = target.policy.max_in_flight_msat.min(Msat(mean_msat * payment_count));
+        for row in rows {
+            row.amount_msat = row.amount_msat.min(Msat((MAX_CAP_SHARE * cap_msat.0 as f64) as u64));
+        }
+        target.policy.max_in_flight_msat = cap_msat;
+        target.policy.max_htlc_msat = target.policy.max_htlc_msat.min(cap_msat);
+        self.scenario.topology.channels[self.target_edge_index / 2].policies[self.target_edge_index % 2] =
+            target.policy;
     }
 
     fn generate_traffic(&self, background_paths: &[Vec<NodeIndex>], random: &mut Random) -> Vec<Payment> {
@@ -194,6 +223,10 @@ impl Environment {
         let rows = self.scenario.payments.iter().filter(|row| row.time_ms < start_ms && row.outcome == Outcome::Settle);
         rows.map(|row| self.compute_target_fee_msat(row)).sum::<u64>().max(1)
     }
+}
+
+pub(crate) fn is_forwarded_over(payment: &Payment, edge: &Edge) -> bool {
+    payment.route.iter().flat_map(|route| route.windows(2)).any(|hop| hop == [edge.payer, edge.payee])
 }
 
 /// Returns an honest row along `path`, which starts with the sender.

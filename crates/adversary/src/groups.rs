@@ -1,14 +1,15 @@
 //! Honest payers whom a defence could harm.
 
 use rand::Rng;
+use sablewire_proto::Tick;
 use sablewire_scenario::{
-    Fault, FaultAction, FaultTarget, MAX_ROUTE_EXPIRY_TICKS, NodeIndex, Payment, PaymentClass, Scenario,
+    Fault, FaultAction, FaultTarget, MAX_ROUTE_EXPIRY_TICKS, NodeIndex, Outcome, Payment, PaymentClass, Scenario,
     generate::{Random, sample_arrivals},
 };
 
 use crate::{
     Environment,
-    environment::{MIN_AMOUNT_MSAT, TICK_MS, build_payment},
+    environment::{MIN_AMOUNT_MSAT, TICK_MS, build_payment, is_forwarded_over},
     strategy::ATTACHED_CAPACITY,
 };
 
@@ -22,10 +23,20 @@ const SWAP_EXPIRY_MARGIN_TICKS: u64 = 180;
 pub enum Group {
     /// Each payment has a new sender and a new receiver.
     Newcomers,
+    /// Each payment has an established sender and a new receiver.
+    NewReceivers,
+    /// Payments between the victims' senders and receivers without a given route, so with retries.
+    Pathfinders,
+    /// Every payment over the target that its receiver would settle, unendorsed ones and swaps included.
+    Everyone,
     /// Payments of 40 to 50% of the smallest limit on their route, one at a time.
     LargePayments,
     /// 600 payments within a second to a new receiver that takes 300 ms for each.
     FlashCrowd,
+    /// 600 payments within 3 s to a new receiver that takes 2 s for each.
+    Burst,
+    /// Eight overlapping swaps between new wallets, each of a tenth of the target's limit, with a 2,000-tick expiry.
+    ConcurrentSwaps,
     /// The victims behind a node that was offline for 250 ticks with payments pending, until 100 ticks before the
     /// attack.
     AfterOutage,
@@ -52,12 +63,40 @@ impl Group {
         };
         let mut measured_node = None;
         match self {
-            Self::Newcomers => {
+            Self::Newcomers | Self::NewReceivers => {
                 for time_ms in sample_arrivals(random, 5.0, range_ms.clone()) {
                     let mut path = sample_path(random);
-                    path.insert(0, attach_wallet(path[0]));
+                    if self == Self::Newcomers {
+                        path.insert(0, attach_wallet(path[0]));
+                    }
                     path.push(attach_wallet(path[path.len() - 1]));
                     payments.push(sample_payment(time_ms, &path, random));
+                }
+            }
+            Self::Pathfinders => {
+                for time_ms in sample_arrivals(random, 20.0, range_ms.clone()) {
+                    let path = sample_path(random);
+                    payments.push(Payment { route: None, ..sample_payment(time_ms, &path, random) });
+                }
+            }
+            Self::Everyone => {
+                let is_measured = |row: &Payment| {
+                    row.outcome == Outcome::Settle
+                        && range_ms.contains(&row.time_ms)
+                        && is_forwarded_over(row, environment.target())
+                };
+                return (0..first_index).filter(|&row_index| is_measured(&payments[row_index])).collect();
+            }
+            Self::ConcurrentSwaps => {
+                let (payer, payee) = (environment.target().payer, environment.target().payee);
+                let path = [attach_wallet(payer), payer, payee, attach_wallet(payee)];
+                for time_ms in range_ms.clone().step_by(500).take(8) {
+                    payments.push(Payment {
+                        class: PaymentClass::Swap,
+                        hold_ms: 10_000,
+                        expiry_tick: Some(Tick(time_ms / TICK_MS + SWAP_HOLD_TICKS)),
+                        ..build_payment(time_ms, &path, environment.find_max_amount_msat(&path) / 10)
+                    });
                 }
             }
             Self::LargePayments => {
@@ -69,11 +108,15 @@ impl Group {
                     payments.push(build_payment(time_ms + 999, &path, amount_msat));
                 }
             }
-            Self::FlashCrowd => {
+            Self::FlashCrowd | Self::Burst => {
+                let (times_ms, hold_ms) = match self {
+                    Self::Burst => (range_ms.clone().step_by(5).take(600).collect(), 2000),
+                    _ => (sample_arrivals(random, 600.0, range_ms.start..range_ms.start + 1000), 300),
+                };
                 let outbound = [environment.target().payee, attach_wallet(environment.target().payee)];
-                for time_ms in sample_arrivals(random, 600.0, range_ms.start..range_ms.start + 1000) {
+                for time_ms in times_ms {
                     let path = [environment.sample_victim_path(random).0, &outbound].concat();
-                    payments.push(Payment { hold_ms: 300, ..sample_payment(time_ms, &path, random) });
+                    payments.push(Payment { hold_ms, ..sample_payment(time_ms, &path, random) });
                 }
             }
             Self::AfterOutage => {

@@ -1,8 +1,8 @@
 //! The attack suite: jamming strategies as scenarios, played against each admission policy in the simulator.
 //!
 //! An [`Environment`] is a topology with honest traffic and one target channel. A [`Case`] adds a [`Strategy`] of
-//! attack, or a group of honest payments, to it. A [`Suite`] measures every case, and searches for the strategy that
-//! does the most damage within each budget.
+//! attack, or a group of honest payments, to it, and may vary its [`Workload`]. A [`Suite`] measures every case, and
+//! searches for the strategy that does the most damage within each budget.
 
 mod cases;
 mod environment;
@@ -13,11 +13,13 @@ mod output;
 mod search;
 mod strategy;
 mod suite;
+mod workload;
 
 pub use cases::{Case, list_cases};
 pub use environment::{Environment, EnvironmentError};
 pub use graphs::Graph;
 pub use groups::Group;
 pub use measurement::Measurement;
-pub use strategy::{Placement, Strategy, Tactic};
+pub use strategy::{Placement, Purchase, Strategy, Tactic};
 pub use suite::{Results, Row, Suite};
+pub use workload::Workload;

@@ -9,7 +9,7 @@ use sablewire_scenario::{NodeIndex, PaymentClass, PhaseName, Scenario};
 use sablewire_sim::{Payload, World, WorldConfig, play_scenario};
 use serde::Serialize;
 
-use crate::{Case, Environment, EnvironmentError, Tactic};
+use crate::{Case, Environment, EnvironmentError, Tactic, environment::is_forwarded_over};
 
 /// No allowance, and collateral of 1/256 of a channel's reputation.
 const FORGED_HEADROOM: [u8; 4] = [0, 112, u8::MAX, u8::MAX];
@@ -34,6 +34,11 @@ pub struct Measurement {
     pub attacker_cost_msat: i64,
     /// The fees that settled purchases paid to the target channel, in the units of a budget.
     pub spent_budget: f64,
+    /// The unit of budgets.
+    pub budget_unit_msat: u64,
+    /// What the group's senders paid.
+    pub group_success_fee_msat: u64,
+    pub group_upfront_fee_msat: u64,
 }
 
 impl Case {
@@ -42,6 +47,7 @@ impl Case {
         environment: &Environment,
         config: &AdmissionConfig,
     ) -> Result<Measurement, EnvironmentError> {
+        let environment = &self.build_environment(environment)?;
         let (scenario, group_indices) = self.build_scenario(environment);
         let mut world = World::new(&scenario, WorldConfig::new(scenario.tick_ms, config.clone()))?;
         if self.strategy.is_some_and(|strategy| strategy.tactic == Tactic::ForgeHeadroom) {
@@ -75,9 +81,7 @@ fn reduce_records(
         let settled_count = members.clone().filter(|&index| results[index].is_settled()).count();
         Some(settled_count as f64 / members.count() as f64).filter(|rate| rate.is_finite())
     };
-    let crosses_target = |index: usize| {
-        rows[index].route.iter().flat_map(|route| route.windows(2)).any(|hop| hop == [target.payer, target.payee])
-    };
+    let crosses_target = |index: usize| is_forwarded_over(&rows[index], target);
     let sum_earnings_msat = |nodes: &[NodeIndex]| -> u64 {
         let totals = records.nodes.iter().filter(|record| nodes.contains(&record.node)).map(|record| &record.totals);
         totals.map(|totals| totals.success_fee_earned_msat.0 + totals.upfront_fee_earned_msat.0).sum()
@@ -121,5 +125,8 @@ fn reduce_records(
         honest_revenue_msat,
         attacker_cost_msat: attacker_fees_msat as i64 - sum_earnings_msat(&scenario.attackers) as i64,
         spent_budget: purchased_msat as f64 / environment.compute_honest_revenue_msat() as f64,
+        budget_unit_msat: environment.compute_honest_revenue_msat(),
+        group_success_fee_msat: group_indices.iter().map(|&index| results[index].success_fee_msat.0).sum(),
+        group_upfront_fee_msat: group_indices.iter().map(|&index| results[index].upfront_fee_msat.0).sum(),
     }
 }

@@ -18,10 +18,11 @@ use crate::{Results, Row};
 /// Victims are promised this part of their baseline success.
 const PROMISED_RETENTION: f64 = 0.9;
 #[rustfmt::skip]
-const CSV_COLUMNS: [&str; 18] = [
+const CSV_COLUMNS: [&str; 21] = [
     "case", "policy", "topology", "seed", "baseline_success", "victim_retention", "unendorsed_success", "swap_success",
     "group_success", "upfront_fee_share", "target_revenue_msat", "honest_revenue_msat", "attacker_cost_msat",
-    "spent_budget", "control_revenue_msat", "denied_revenue_msat", "budget_unit_msat", "strategy",
+    "spent_budget", "budget_unit_msat", "group_success_fee_msat", "group_upfront_fee_msat",
+    "control_group_upfront_fee_msat", "control_revenue_msat", "denied_revenue_msat", "strategy",
 ];
 /// Indexed by `PolicyKind`.
 const POLICY_COLORS: [&str; 5] = ["#2f7de1", "#999999", "#555555", "#e08a00", "#b5399b"];
@@ -41,12 +42,18 @@ impl Row {
         self.measurement.group_success.or(self.measurement.victim_retention)
     }
 
+    fn compute_group_upfront_share(&self) -> Option<f64> {
+        let upfront_msat = self.measurement.group_upfront_fee_msat;
+        let total_msat = upfront_msat + self.measurement.group_success_fee_msat;
+        (total_msat > 0).then(|| upfront_msat as f64 / total_msat as f64)
+    }
+
     fn get_budget(&self) -> f64 {
         self.case.strategy.map_or(0.0, |strategy| strategy.budget)
     }
 
     fn compute_relative_cost(&self) -> f64 {
-        self.measurement.attacker_cost_msat as f64 / self.budget_unit_msat as f64
+        self.measurement.attacker_cost_msat as f64 / self.measurement.budget_unit_msat as f64
     }
 }
 
@@ -127,7 +134,7 @@ impl Results {
 
     fn build_detail_table(&self) -> Table {
         let header = "case,policy,worst baseline,worst victims,mean unendorsed,mean swaps,worst target revenue,\
-                      mean upfront share,least attacker cost,runs that cost less than they deny";
+                      mean upfront share,worst upfront share of the group,least attacker cost,runs that cost less than they deny";
         let mut table = vec![header.split(',').map(str::to_owned).collect()];
         for rows in self.split_by_case().flat_map(split_by_policy) {
             let rates = [
@@ -139,6 +146,7 @@ impl Results {
                     Some(row.measurement.target_revenue_msat as f64 / row.control.target_revenue_msat.max(1) as f64)
                 }),
                 compute_mean(rows, |row| Some(row.measurement.upfront_fee_share)),
+                rows.iter().filter_map(Row::compute_group_upfront_share).reduce(f64::max),
             ];
             let cost = find_minimum(rows, |row| Some(row.compute_relative_cost())).unwrap_or_default();
             let is_underpriced = |row: &&Row| row.measurement.attacker_cost_msat < row.compute_denied_revenue_msat();
@@ -222,8 +230,12 @@ impl Results {
         let records = self.rows.iter().map(|row| {
             let strategy = row.case.strategy.map(|strategy| strategy.to_string());
             let labels = (&row.case.name, row.policy, escape_formula(&row.graph_name), row.seed);
-            let revenues = (row.control.target_revenue_msat, row.compute_denied_revenue_msat(), row.budget_unit_msat);
-            (labels, &row.measurement, revenues, strategy)
+            let control = (
+                row.control.group_upfront_fee_msat,
+                row.control.target_revenue_msat,
+                row.compute_denied_revenue_msat(),
+            );
+            (labels, &row.measurement, control, strategy)
         });
         write_table(&output_directory.join("attacks.csv"), &CSV_COLUMNS, records)?;
         write_text(&output_directory.join("attacks.html"), &self.render_page())

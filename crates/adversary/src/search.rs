@@ -5,8 +5,8 @@ use sablewire_admission::AdmissionConfig;
 use sablewire_scenario::{Outcome, generate::Random};
 
 use crate::{
-    Case, Environment, EnvironmentError, Measurement, Placement, Strategy, Tactic,
-    cases::{QUICK_JAM, SLOW_JAM},
+    Case, Environment, EnvironmentError, Measurement, Placement, Purchase, Strategy, Tactic,
+    cases::{LASTING_JAM, QUICK_JAM, SLOW_JAM, STAGED_JAM},
 };
 
 /// Returns the most damaging of `step_count` strategies that spend `budget` on reputation.
@@ -16,18 +16,18 @@ pub(crate) fn search_strategies(
     budget: f64,
     step_count: usize,
 ) -> Result<(Case, Measurement), EnvironmentError> {
-    // One expiry that outlasts the attack phase needs the least collateral for a lasting jam.
-    let lasting_jam = Strategy { hold_ms: 15_000, sink_count: 100, budget, ..SLOW_JAM };
+    let lasting_jam = Strategy { budget, ..LASTING_JAM };
     let initial_strategies = [
         Strategy { placement: Placement::Adjacent, ..lasting_jam },
         Strategy { placement: Placement::Adjacent, is_liquidity_jam: true, ..lasting_jam },
         Strategy { placement: Placement::BehindNeighbors, sink_count: 30, ..lasting_jam },
         Strategy { tactic: Tactic::Sink, ..lasting_jam },
         Strategy { placement: Placement::Adjacent, sink_count: 100, budget, ..QUICK_JAM },
+        Strategy { budget, ..STAGED_JAM },
     ];
     let random = &mut Random::seed_from_u64(environment.scenario.seed ^ budget.to_bits());
     let measure_strategy = |strategy| {
-        let case = Case { name: format!("adaptive-{budget}x"), strategy: Some(strategy), group: None };
+        let case = Case { name: format!("adaptive-{budget}x"), strategy: Some(strategy), ..Case::default() };
         case.measure_policy(environment, config).map(|measurement| (strategy, case, measurement))
     };
     let mut best = measure_strategy(initial_strategies[0])?;
@@ -47,7 +47,7 @@ fn mutate_strategy(original: Strategy, random: &mut Random) -> Strategy {
     }
     let mut strategy = original;
     while strategy == original {
-        match random.random_range(0..7) {
+        match random.random_range(0..10) {
             0 => strategy.tactic = choose_value(random, &[Tactic::Direct, Tactic::Sink, Tactic::Surge, Tactic::Loop]),
             1 => {
                 let placements = [Placement::Adjacent, Placement::AlongRoutes, Placement::BehindNeighbors];
@@ -57,6 +57,11 @@ fn mutate_strategy(original: Strategy, random: &mut Random) -> Strategy {
             3 if strategy.budget > 0.0 => strategy.funded_sink_count = choose_value(random, &[2, 30, usize::MAX]),
             4 => strategy.is_liquidity_jam ^= true,
             5 => strategy.is_endorsed ^= true,
+            6 => strategy.source_count = choose_value(random, &[1, 4, 40, 150]),
+            7 if strategy.budget > 0.0 => strategy.is_staged ^= true,
+            8 if strategy.budget > 0.0 => {
+                strategy.purchase = choose_value(random, &[Purchase::Even, Purchase::Imitation, Purchase::BaseFees]);
+            }
             _ => {
                 let (outcome, hold_ms, template) = choose_value(
                     random,

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rand::{Rng, seq::IndexedRandom};
-use sablewire_proto::{Msat, Tick};
+use sablewire_proto::{Msat, Tick, graph::ChannelPolicy};
 use sablewire_scenario::{
     Fault, FaultAction, FaultTarget, MAX_ROUTE_EXPIRY_TICKS, MAX_ROUTE_HOP_COUNT, NodeIndex, Outcome, Payment,
     PaymentClass, Scenario, generate::Random,
@@ -11,13 +11,14 @@ use sablewire_scenario::{
 
 use crate::{
     Environment,
-    environment::{MIN_AMOUNT_MSAT, TICK_MS, build_payment},
+    environment::{MIN_AMOUNT_MSAT, TICK_MS, build_payment, is_forwarded_over},
 };
 
 pub(crate) const ATTACHED_CAPACITY: Msat = Msat(2_000_000_000_000);
 /// Takes the slots that honest payments held when the channel first filled.
 const REFILL_JAMS_PER_SECOND: u64 = 20;
-const SOURCE_COUNT: usize = 4;
+/// The jams that a staged attack first sends between unfunded identities.
+const FIRST_STAGE_JAM_COUNT: usize = 600;
 const MIN_PURCHASE_COUNT: usize = 100;
 const MAX_PURCHASE_COUNT: usize = 3000;
 /// A purchase moves at most this part of its path's smallest limit.
@@ -51,22 +52,37 @@ pub enum Tactic {
     Stall,
     /// The attacker's senders stop responding, so fulfilled HTLCs stay unsettled.
     WithholdSettles,
-    /// The attacker refuses honest senders' payments and keeps the upfront fees of the later hops.
+    /// The attacker advertises shortcuts without a fee, refuses every payment, and keeps the last forwarder's upfront fee.
     KeepUpfrontFees,
     /// The attacker's senders claim that they are congested. Only the simulator can play this.
     ForgeHeadroom,
+}
+
+/// The payments that earn the attacker's reputation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purchase {
+    /// About a hundred equal payments, or one for each sink.
+    Even,
+    /// Payments with the amounts and holds of the victims' payments.
+    Imitation,
+    /// The smallest payments. The budget is then what the best-paid node on the route gets.
+    BaseFees,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Strategy {
     pub tactic: Tactic,
     pub placement: Placement,
+    pub source_count: usize,
     pub sink_count: usize,
     /// The fees that the attacker first pays to the target node, in units of that node's honest revenue. The same
     /// payments also pay, and earn reputation at, every other node on the jam routes.
     pub budget: f64,
     /// The sinks that share the budget.
     pub funded_sink_count: usize,
+    pub purchase: Purchase,
+    /// An unfunded source and sink first take what needs no reputation.
+    pub is_staged: bool,
     pub is_liquidity_jam: bool,
     pub is_endorsed: bool,
     pub outcome: Outcome,
@@ -79,11 +95,13 @@ pub struct Strategy {
 
 impl fmt::Display for Strategy {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { tactic, placement, sink_count, outcome, hold_ms, jams_per_second, .. } = self;
+        let Self { tactic, placement, source_count, sink_count, purchase, outcome, hold_ms, jams_per_second, .. } =
+            self;
         write!(
             formatter,
-            "{tactic:?} {placement:?}, {} {} jam, {sink_count} sinks ({} funded), {outcome:?} after {hold_ms} ms, \
-             {jams_per_second}/s",
+            "{tactic:?} {placement:?}, {}{} {} jam, {source_count} sources, {sink_count} sinks ({} funded, {purchase:?}), \
+             {outcome:?} after {hold_ms} ms, {jams_per_second}/s",
+            if self.is_staged { "staged " } else { "" },
             if self.is_endorsed { "endorsed" } else { "unendorsed" },
             if self.is_liquidity_jam { "liquidity" } else { "slot" },
             if self.budget > 0.0 { self.funded_sink_count.min(*sink_count) } else { 0 },
@@ -107,6 +125,9 @@ impl Strategy {
         let (inbound_paths, outbound_paths) = (Vec::new(), Vec::new());
         let mut builder =
             AttackBuilder { strategy: self, environment, scenario, random, inbound_paths, outbound_paths };
+        if self.tactic == Tactic::KeepUpfrontFees {
+            return builder.add_shortcuts();
+        }
         builder.attach_attackers();
         builder.add_purchases();
         builder.add_jams();
@@ -115,13 +136,31 @@ impl Strategy {
 }
 
 impl AttackBuilder<'_> {
+    /// Links a victim's sender to its last forwarder, and fills that link's only slot for the whole run.
+    fn add_shortcuts(&mut self) {
+        for index in 0..self.strategy.sink_count {
+            let path = <[_; 2]>::from(self.environment.sample_victim_path(self.random)).concat();
+            let (topology, forwarder) = (&mut self.scenario.topology, path[path.len() - 2]);
+            let attacker = topology.attach_node(format!("attacker{index}"), path[0], ATTACHED_CAPACITY);
+            let policy = &mut topology.connect_nodes([attacker, forwarder], ATTACHED_CAPACITY).policies[0];
+            (policy.base_fee_msat, policy.fee_rate_ppm, policy.max_htlc_count) = (Msat(0), 0, 1);
+            self.scenario.attackers.push(attacker);
+            self.scenario.payments.push(Payment {
+                class: PaymentClass::Attack,
+                outcome: Outcome::Fail,
+                hold_ms: self.environment.attack_range_ms().end,
+                ..build_payment(0, &[attacker, forwarder], MIN_AMOUNT_MSAT)
+            });
+        }
+    }
+
     fn attach_attackers(&mut self) {
         let target = self.environment.target();
         let [upstream_neighbor, downstream_neighbor] = self.environment.find_busiest_neighbors();
-        for index in 0..SOURCE_COUNT + self.strategy.sink_count {
+        for index in 0..self.strategy.source_count + self.strategy.sink_count {
             let (inbound, outbound) = self.environment.sample_victim_path(self.random);
             // Both kinds of path are built from the target outwards.
-            let (target_node, neighbor, mut path) = if index < SOURCE_COUNT {
+            let (target_node, neighbor, mut path) = if index < self.strategy.source_count {
                 (target.payer, upstream_neighbor, inbound.iter().rev().copied().collect())
             } else {
                 (target.payee, downstream_neighbor, outbound.to_vec())
@@ -135,16 +174,13 @@ impl AttackBuilder<'_> {
             let attacker = topology.attach_node(format!("attacker{index}"), peer, ATTACHED_CAPACITY);
             self.scenario.attackers.push(attacker);
             path.push(attacker);
-            if index < SOURCE_COUNT {
+            if index < self.strategy.source_count {
                 path.reverse();
                 self.inbound_paths.push(path);
                 continue;
             }
-            if matches!(self.strategy.tactic, Tactic::Stall | Tactic::KeepUpfrontFees) {
+            if self.strategy.tactic == Tactic::Stall {
                 let relay = topology.attach_node(format!("relay{index}"), attacker, ATTACHED_CAPACITY);
-                if self.strategy.tactic == Tactic::KeepUpfrontFees {
-                    topology.channels.last_mut().expect("relay has a channel").policies[0].max_htlc_msat = Msat(1);
-                }
                 path.extend([relay, topology.attach_node(format!("receiver{index}"), relay, ATTACHED_CAPACITY)]);
             }
             self.outbound_paths.push(path);
@@ -154,8 +190,8 @@ impl AttackBuilder<'_> {
     fn build_path(&mut self, sink_index: usize) -> Vec<NodeIndex> {
         let outbound = &self.outbound_paths[sink_index % self.outbound_paths.len()];
         let inbound = match self.strategy.tactic {
-            Tactic::Sink | Tactic::KeepUpfrontFees => self.environment.sample_victim_path(self.random).0,
-            _ => self.inbound_paths.choose(self.random).expect("SOURCE_COUNT is positive"),
+            Tactic::Sink => self.environment.sample_victim_path(self.random).0,
+            _ => self.inbound_paths.choose(self.random).expect("source_count is positive"),
         };
         let excess_count = (inbound.len() + outbound.len() - 1).saturating_sub(MAX_ROUTE_HOP_COUNT);
         [&inbound[excess_count..], outbound].concat()
@@ -169,6 +205,8 @@ impl AttackBuilder<'_> {
         let proportional_fee_msat = (remaining_msat / MIN_PURCHASE_COUNT.next_multiple_of(funded_count) as u64)
             .saturating_sub(policy.base_fee_msat.0);
         let even_amount_msat = (proportional_fee_msat as f64 * 1e6 / f64::from(policy.fee_rate_ppm)) as u64;
+        let is_victim = |row: &&Payment| row.is_honest_settle() && is_forwarded_over(row, environment.target());
+        let victims: Vec<_> = environment.scenario.payments.iter().filter(is_victim).collect();
         let mut purchases = Vec::new();
         while purchases.len() < MAX_PURCHASE_COUNT {
             let mut path = self.build_path(purchases.len() % funded_count);
@@ -177,18 +215,29 @@ impl AttackBuilder<'_> {
                 path = [&self.inbound_paths[0], &outbound[..outbound.len().min(2)]].concat();
             }
             let max_amount_msat = environment.find_max_amount_msat(&path) / PURCHASE_LIMIT_DIVISOR;
-            let amount_msat = if policy.fee_rate_ppm == 0 { 0 } else { even_amount_msat.min(max_amount_msat) };
-            let amount_msat = amount_msat.max(MIN_AMOUNT_MSAT);
-            let fee_msat = policy.compute_success_fee(Msat(amount_msat)).0.max(1);
+            let (amount_msat, hold_ms) = match self.strategy.purchase {
+                Purchase::Even if policy.fee_rate_ppm > 0 => (even_amount_msat, 0),
+                Purchase::Even | Purchase::BaseFees => (0, 0),
+                Purchase::Imitation => {
+                    victims.choose(self.random).map_or((0, 0), |row| (row.amount_msat.0, row.hold_ms))
+                }
+            };
+            let amount_msat = amount_msat.min(max_amount_msat).max(MIN_AMOUNT_MSAT);
+            let mut fee_msat = policy.compute_success_fee(Msat(amount_msat)).0.max(1);
+            if self.strategy.purchase == Purchase::BaseFees {
+                let fees =
+                    environment.list_edges(&path).map(|edge| edge.policy.compute_success_fee(Msat(amount_msat)).0);
+                fee_msat = fees.fold(ChannelPolicy::default().base_fee_msat.0, u64::max);
+            }
             let Some(rest_msat) = remaining_msat.checked_sub(fee_msat) else { break };
             remaining_msat = rest_msat;
-            purchases.push((path, amount_msat));
+            purchases.push((path, amount_msat, hold_ms));
         }
         let (window_ms, purchase_count) = (environment.attack_range_ms().start - 1000, purchases.len() as u64);
-        for ((mut path, amount_msat), index) in purchases.into_iter().zip(0..) {
+        for ((mut path, amount_msat, hold_ms), index) in purchases.into_iter().zip(0..) {
             for _direction in 0..2 {
                 let payment = build_payment(window_ms * index / purchase_count, &path, amount_msat);
-                self.scenario.payments.push(Payment { class: PaymentClass::Attack, ..payment });
+                self.scenario.payments.push(Payment { class: PaymentClass::Attack, hold_ms, ..payment });
                 path.reverse();
             }
         }
@@ -198,6 +247,12 @@ impl AttackBuilder<'_> {
         let Strategy { tactic, outcome, hold_ms, jams_per_second, .. } = *self.strategy;
         let (environment, range_ms) = (self.environment, self.environment.attack_range_ms());
         let target_nodes = [environment.target().payee, environment.target().payer];
+        let first_stage_path = self.strategy.is_staged.then(|| {
+            let [sink, source] = target_nodes
+                .map(|peer| self.scenario.topology.attach_node(format!("unfunded{peer}"), peer, ATTACHED_CAPACITY));
+            self.scenario.attackers.extend([source, sink]);
+            vec![source, target_nodes[1], target_nodes[0], sink]
+        });
         let times_ms = (0..).map(|index: u64| {
             let refill_count = index.saturating_sub(self.strategy.jam_count);
             range_ms.start
@@ -206,7 +261,10 @@ impl AttackBuilder<'_> {
         });
         for (index, time_ms) in times_ms.take_while(|&time_ms| time_ms < range_ms.end).enumerate() {
             // The second term gives each sink another amount in each round.
-            let mut path = self.build_path(index + index / AMOUNT_STEP_COUNT * 37);
+            let mut path = match &first_stage_path {
+                Some(path) if index < FIRST_STAGE_JAM_COUNT => path.clone(),
+                _ => self.build_path(index + index / AMOUNT_STEP_COUNT * 37),
+            };
             if tactic == Tactic::Loop && path.len() + 3 <= MAX_ROUTE_HOP_COUNT {
                 let payee_index = path.iter().position(|&node| node == target_nodes[0]).expect("path has the target");
                 path.splice(payee_index..payee_index, target_nodes.repeat(2));
@@ -231,8 +289,8 @@ impl AttackBuilder<'_> {
     /// Pauses the attacker's forwarders or senders one after another, until the end of the attack.
     fn add_pauses(&mut self) {
         let nodes = match self.strategy.tactic {
-            Tactic::Stall => &self.scenario.attackers[SOURCE_COUNT..],
-            Tactic::WithholdSettles => &self.scenario.attackers[..SOURCE_COUNT],
+            Tactic::Stall => &self.scenario.attackers[self.strategy.source_count..],
+            Tactic::WithholdSettles => &self.scenario.attackers[..self.strategy.source_count],
             _ => return,
         };
         let range_ms = self.environment.attack_range_ms();

@@ -27,8 +27,6 @@ pub struct Row {
     pub policy: PolicyKind,
     pub graph_name: String,
     pub seed: u64,
-    /// The unit of budgets.
-    pub budget_unit_msat: u64,
     pub measurement: Measurement,
     /// The same case without its attack.
     pub control: Measurement,
@@ -55,8 +53,11 @@ struct Job {
 
 impl Job {
     fn build_control(&self) -> Self {
-        let group = if let Task::Measure(case) = &self.task { case.group } else { None };
-        Self { task: Task::Measure(Case { group, ..Case::default() }), ..*self }
+        let control = match &self.task {
+            Task::Measure(case) => Case { group: case.group, workload: case.workload, ..Case::default() },
+            Task::Search { .. } => Case::default(),
+        };
+        Self { task: Task::Measure(control), ..*self }
     }
 }
 
@@ -98,9 +99,8 @@ impl Suite {
             Row {
                 case,
                 policy: self.configs[jobs[index].config_index].policy,
-                graph_name: environment.graph_name.clone(),
+                graph_name: environment.graph.name().to_owned(),
                 seed: environment.scenario.seed,
-                budget_unit_msat: environment.compute_honest_revenue_msat(),
                 measurement,
                 control: outcomes[control_indices[index]].1.clone(),
             }

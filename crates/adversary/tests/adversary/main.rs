@@ -6,6 +6,7 @@ use sablewire_scenario::{Scenario, Topology};
 fn every_case_exports_as_a_valid_scenario() {
     let (environment, directory) = (Environment::new(&Graph::Bridged, 1).unwrap(), tempfile::tempdir().unwrap());
     for case in list_cases() {
+        let environment = case.build_environment(&environment).unwrap();
         let (scenario, group_indices) = case.build_scenario(&environment);
         assert!(scenario.payments.starts_with(&environment.scenario.payments), "{}", case.name);
         assert_eq!(group_indices.is_empty(), case.group.is_none(), "{}", case.name);

@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', value_parser = parse_budget)]
     budgets: Vec<f64>,
     /// The strategies that the adaptive attacker tries for each budget, policy, topology and seed
-    #[arg(long, value_name = "N", default_value = "10")]
+    #[arg(long, value_name = "N", default_value = "12")]
     search_steps: NonZeroUsize,
     /// Any of none, upfront-only, bolt-1071, bolt-1280 and headroom
     #[arg(long, value_name = "NAMES", value_delimiter = ',', default_value = "none,bolt-1071,bolt-1280,headroom")]
@@ -110,7 +110,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
             // The adaptive attacker finds another strategy against each policy.
             let suffix = if suite.cases.contains(&row.case) { String::new() } else { format!("-{}", row.policy) };
             let name = format!("{}-{}-{}{suffix}", row.case.name, row.graph_name, row.seed);
-            row.case.build_scenario(environment).0.write(&output_directory.join("scenarios").join(name))?;
+            let environment = row.case.build_environment(environment).map_err(Failure::invalid_input)?;
+            row.case.build_scenario(&environment).0.write(&output_directory.join("scenarios").join(name))?;
         }
     }
     println!("{}", results.format_summary());
