@@ -131,6 +131,7 @@ impl Strategy {
         builder.attach_attackers();
         builder.add_purchases();
         builder.add_jams();
+        builder.add_refunds();
         builder.add_pauses();
     }
 }
@@ -283,6 +284,22 @@ impl AttackBuilder<'_> {
                 expiry_tick: Some(Tick(time_ms / TICK_MS + expiry_ticks)),
                 ..build_payment(time_ms, &path, amount_msat)
             });
+        }
+    }
+
+    /// Sends the amounts of settling jams back over the target, so that they occupy it without depleting it.
+    fn add_refunds(&mut self) {
+        if self.strategy.outcome != Outcome::Settle || self.strategy.is_liquidity_jam {
+            return;
+        }
+        let (target, topology) = (self.environment.target(), &mut self.scenario.topology);
+        let [sender, receiver] =
+            [target.payee, target.payer].map(|peer| topology.attach_node(format!("refund{peer}"), peer, ATTACHED_CAPACITY));
+        self.scenario.attackers.extend([sender, receiver]);
+        let amount_msat = MIN_AMOUNT_MSAT * self.strategy.jams_per_second.div_ceil(20);
+        for time_ms in self.environment.attack_range_ms().step_by(1000 / 20) {
+            let payment = build_payment(time_ms, &[sender, target.payee, target.payer, receiver], amount_msat);
+            self.scenario.payments.push(Payment { class: PaymentClass::Attack, ..payment });
         }
     }
 
