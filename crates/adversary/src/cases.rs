@@ -98,6 +98,8 @@ pub fn list_cases() -> Vec<Case> {
             FREE,
             Strategy { tactic: Tactic::WithholdSettles, placement: Placement::BehindNeighbors, ..settling },
         ),
+        ("hold-at-peer", &ALL[..2], Strategy { tactic: Tactic::HoldAtPeer, sink_count: 1, ..LASTING_JAM }),
+        ("depletion", FREE, Strategy { is_liquidity_jam: true, hold_ms: 0, jam_count: 600, ..settling }),
         ("flood", FREE, flood),
         ("sybil-senders", ALL, Strategy { source_count: 100, ..LASTING_JAM }),
         ("staged", ALL, STAGED_JAM),

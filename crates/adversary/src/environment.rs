@@ -170,6 +170,11 @@ impl Environment {
         self.list_edge_indices(path).map(|edge_index| &self.paths.edges[edge_index])
     }
 
+    pub(crate) fn is_usable_both_ways(&self, [first, second]: [NodeIndex; 2]) -> bool {
+        self.list_edges(&[first, second, first]).filter(|edge| edge.policy.min_htlc_msat.0 <= MIN_AMOUNT_MSAT).count()
+            == 2
+    }
+
     /// Returns the largest HTLC that every channel of `path` accepts at time 0.
     pub(crate) fn find_max_amount_msat(&self, path: &[NodeIndex]) -> u64 {
         let get_limit = |edge: &Edge| edge.balance.min(edge.policy.max_in_flight_msat).min(edge.policy.max_htlc_msat).0;

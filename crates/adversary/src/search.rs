@@ -60,7 +60,8 @@ fn mutate_strategy(original: Strategy, random: &mut Random) -> Strategy {
             6 => strategy.source_count = choose_value(random, &[1, 4, 40, 150]),
             7 if strategy.budget > 0.0 => strategy.is_staged ^= true,
             8 if strategy.budget > 0.0 => {
-                strategy.purchase = choose_value(random, &[Purchase::Even, Purchase::Imitation, Purchase::BaseFees]);
+                strategy.purchase =
+                    choose_value(random, &[Purchase::Even, Purchase::Imitation, Purchase::Small, Purchase::BaseFees]);
             }
             _ => {
                 let (outcome, hold_ms, template) = choose_value(

@@ -46,6 +46,8 @@ pub enum Tactic {
     Sink,
     /// The budget goes to honest receivers, to raise revenue thresholds and to dilute the other receivers.
     Surge,
+    /// The target's own peer is the receiver and holds the jams, so no forwarder enforces a price.
+    HoldAtPeer,
     /// Each jam crosses the target three times.
     Loop,
     /// The attacker forwards to an honest receiver, and stops responding with HTLCs pending.
@@ -65,6 +67,8 @@ pub enum Purchase {
     Even,
     /// Payments with the amounts and holds of the victims' payments.
     Imitation,
+    /// Payments of a third of the victims' mean amount, for a policy that limits what one payment earns.
+    Small,
     /// The smallest payments. The budget is then what the best-paid node on the route gets.
     BaseFees,
 }
@@ -171,6 +175,9 @@ impl AttackBuilder<'_> {
                 Placement::AlongRoutes => path.truncate(self.random.random_range(1..=3)),
                 Placement::BehindNeighbors => path = [target_node].into_iter().chain(neighbor).collect(),
             }
+            // A channel that cannot carry the purchases back would be depleted by them.
+            let is_reversible = |hop: &&[NodeIndex]| self.environment.is_usable_both_ways([hop[0], hop[1]]);
+            path.truncate(1 + path.windows(2).take_while(is_reversible).count());
             let (topology, peer) = (&mut self.scenario.topology, path[path.len() - 1]);
             let attacker = topology.attach_node(format!("attacker{index}"), peer, ATTACHED_CAPACITY);
             self.scenario.attackers.push(attacker);
@@ -183,6 +190,9 @@ impl AttackBuilder<'_> {
             if self.strategy.tactic == Tactic::Stall {
                 let relay = topology.attach_node(format!("relay{index}"), attacker, ATTACHED_CAPACITY);
                 path.extend([relay, topology.attach_node(format!("receiver{index}"), relay, ATTACHED_CAPACITY)]);
+            }
+            if self.strategy.tactic == Tactic::HoldAtPeer {
+                path.truncate(1);
             }
             self.outbound_paths.push(path);
         }
@@ -208,6 +218,7 @@ impl AttackBuilder<'_> {
         let even_amount_msat = (proportional_fee_msat as f64 * 1e6 / f64::from(policy.fee_rate_ppm)) as u64;
         let is_victim = |row: &&Payment| row.is_honest_settle() && is_forwarded_over(row, environment.target());
         let victims: Vec<_> = environment.scenario.payments.iter().filter(is_victim).collect();
+        let victim_volume_msat: u64 = victims.iter().map(|row| row.amount_msat.0).sum();
         let mut purchases = Vec::new();
         while purchases.len() < MAX_PURCHASE_COUNT {
             let mut path = self.build_path(purchases.len() % funded_count);
@@ -215,9 +226,11 @@ impl AttackBuilder<'_> {
                 let outbound = environment.sample_victim_path(self.random).1;
                 path = [&self.inbound_paths[0], &outbound[..outbound.len().min(2)]].concat();
             }
-            let max_amount_msat = environment.find_max_amount_msat(&path) / PURCHASE_LIMIT_DIVISOR;
+            let round_trip: Vec<_> = path.iter().chain(path.iter().rev().skip(1)).copied().collect();
+            let max_amount_msat = environment.find_max_amount_msat(&round_trip) / PURCHASE_LIMIT_DIVISOR;
             let (amount_msat, hold_ms) = match self.strategy.purchase {
                 Purchase::Even if policy.fee_rate_ppm > 0 => (even_amount_msat, 0),
+                Purchase::Small => (victim_volume_msat / victims.len().max(1) as u64 / 3, 0),
                 Purchase::Even | Purchase::BaseFees => (0, 0),
                 Purchase::Imitation => {
                     victims.choose(self.random).map_or((0, 0), |row| (row.amount_msat.0, row.hold_ms))
@@ -292,13 +305,19 @@ impl AttackBuilder<'_> {
         if self.strategy.outcome != Outcome::Settle || self.strategy.is_liquidity_jam {
             return;
         }
-        let (target, topology) = (self.environment.target(), &mut self.scenario.topology);
-        let [sender, receiver] =
-            [target.payee, target.payer].map(|peer| topology.attach_node(format!("refund{peer}"), peer, ATTACHED_CAPACITY));
-        self.scenario.attackers.extend([sender, receiver]);
+        let mut path = self.build_path(0);
+        path.retain(|&node| (node as usize) < self.environment.scenario.topology.node_count());
+        for _end in 0..2 {
+            let peer = path[path.len() - 1];
+            let attacker = self.scenario.topology.attach_node(format!("refund{peer}"), peer, ATTACHED_CAPACITY);
+            self.scenario.attackers.push(attacker);
+            path.push(attacker);
+            path.reverse();
+        }
+        path.reverse();
         let amount_msat = MIN_AMOUNT_MSAT * self.strategy.jams_per_second.div_ceil(20);
         for time_ms in self.environment.attack_range_ms().step_by(1000 / 20) {
-            let payment = build_payment(time_ms, &[sender, target.payee, target.payer, receiver], amount_msat);
+            let payment = build_payment(time_ms, &path, amount_msat);
             self.scenario.payments.push(Payment { class: PaymentClass::Attack, ..payment });
         }
     }
