@@ -54,11 +54,14 @@ pub struct AdmissionConfig {
     /// The same for liquidity. It exceeds 50 so that a payment of half the in-flight cap fits with its fees.
     #[serde(deserialize_with = "deserialize_percentage")]
     pub general_liquidity_percent: u8,
+    /// The most that those two parts grow to on a channel with room to spare and no recent jam.
+    #[serde(deserialize_with = "deserialize_percentage")]
+    pub burst_percent: u8,
     /// Scales the collateral that this node's congested channels require, in percent.
     pub collateral_price_percent: u32,
     /// Scales the allowance that this node's congested channels require, in percent.
     pub allowance_price_percent: u32,
-    /// The most credit, in reference fees, that counts towards an outgoing channel's allowance.
+    /// The most credit, in payments, that counts towards an outgoing channel's allowance.
     pub max_credit: u32,
     pub bolt: BoltConfig,
 }
@@ -72,6 +75,7 @@ impl Default for AdmissionConfig {
             half_life_ticks: 20_160,
             general_slot_percent: 40,
             general_liquidity_percent: 55,
+            burst_percent: 85,
             collateral_price_percent: 100,
             allowance_price_percent: 100,
             max_credit: 9,

@@ -28,7 +28,7 @@
 //!     is_endorsed: true,
 //!     headroom,
 //!     slot_limit: 483,
-//!     liquidity_limit_msat: 900_000_000,
+//!     balance_msat: 900_000_000,
 //!     max_in_flight_msat: 900_000_000,
 //!     incoming_slot_limit: 483,
 //!     incoming_liquidity_limit_msat: 900_000_000,

@@ -5,7 +5,7 @@ use std::ops::Add;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Grant, reputation::Pair, types::Charge};
+use crate::{Grant, headroom::PendingHtlcs, reputation::Pair, types::Charge};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -60,7 +60,12 @@ pub(crate) struct Exposure {
 
 impl Exposure {
     pub fn sum_usage(&self) -> Usage {
-        self.buckets[0] + self.buckets[1] + self.buckets[2]
+        self.buckets[0] + self.sum_priced_usage()
+    }
+
+    /// Returns the usage outside the general bucket.
+    pub fn sum_priced_usage(&self) -> Usage {
+        self.buckets[1] + self.buckets[2]
     }
 
     fn apply_change(&mut self, change: Change, grant: &Grant) {
@@ -105,6 +110,8 @@ pub(crate) struct Occupancy {
     pub incoming: ExposureMap<u64>,
     pub outgoing: ExposureMap<u64>,
     pub pairs: ExposureMap<Pair>,
+    /// Has the same keys as `pairs`.
+    pending_htlcs: HashMap<Pair, Box<PendingHtlcs>>,
 }
 
 impl Occupancy {
@@ -112,7 +119,24 @@ impl Occupancy {
         self.outgoing.apply_change(grant.outgoing_channel_id, change, grant);
         if let Some(incoming_id) = grant.incoming_channel_id {
             self.incoming.apply_change(incoming_id, change, grant);
-            self.pairs.apply_change((incoming_id, grant.outgoing_channel_id), change, grant);
+            let pair = (incoming_id, grant.outgoing_channel_id);
+            self.pairs.apply_change(pair, change, grant);
+            if self.pairs.0.contains_key(&pair) {
+                let pending = self.pending_htlcs.entry(pair).or_insert_with(|| Box::new(PendingHtlcs::EMPTY));
+                pending.apply_change(change, grant);
+            } else {
+                self.pending_htlcs.remove(&pair);
+            }
+        }
+    }
+
+    pub fn get_pending_htlcs(&self, pair: Pair) -> &PendingHtlcs {
+        self.pending_htlcs.get(&pair).map_or(&PendingHtlcs::EMPTY, |pending| pending)
+    }
+
+    pub fn record_fulfill(&mut self, pair: Pair) {
+        if let Some(pending) = self.pending_htlcs.get_mut(&pair) {
+            pending.record_fulfill();
         }
     }
 }

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 
-use crate::decay::{Decay, DecayingSum};
+use crate::{
+    decay::{Decay, DecayingSum},
+    headroom::{Traffic, TypicalAmount},
+};
 
 /// The most channels, and the most pairs, with a score. Beyond it the lower half is dropped.
 const MAX_SCORE_COUNT: usize = 1 << 16;
@@ -18,12 +21,13 @@ pub struct Reputation {
     pub(crate) pair_fees: HashMap<Pair, DecayingSum>,
     /// The sum of all `outgoing_fees`.
     pub(crate) total_fees: DecayingSum,
+    pub(crate) typical_amount: TypicalAmount,
     /// Of the last resolved HTLC.
     pub(crate) tick_ms: u32,
     pub(crate) observed_refusal_count: u64,
 }
 
-/// All sums but `credit` are in msat.
+/// Fees and penalties are in msat. `headroom` counts nominal fees in all but the two incoming sums.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChannelScore {
     pub incoming_fees: DecayingSum,
@@ -34,8 +38,11 @@ pub(crate) struct ChannelScore {
     /// Net of `outgoing_penalty`.
     pub outgoing_fees: DecayingSum,
     pub outgoing_penalty: DecayingSum,
-    /// In reference fees. Determines the allowance.
+    /// In payments. Determines the allowance.
     pub credit: DecayingSum,
+    /// The sum of `Grant::burst_share` over the HTLCs that failed slowly.
+    pub jammed_share: DecayingSum,
+    pub traffic: Traffic,
     /// When this outgoing channel last held a congestion slot of `bolt-1280` beyond the resolution period.
     pub congestion_misused_at_ms: Option<u64>,
 }

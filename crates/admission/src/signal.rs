@@ -8,9 +8,12 @@ const DROPPED_BIT_COUNT: u32 = 20;
 /// Code 0 would be 2^-6, and stands for no headroom.
 const CODE_OFFSET: u32 = (127 - 6) * 8;
 
-/// The congestion signal in its wire form: how many HTLCs like this one fit into a newcomer's allowance (byte 0), and
-/// into the whole reputation of the channel (byte 1, or byte 2 for a pair with no pending HTLC), on a logarithmic
-/// scale. Byte 3 is reserved.
+/// Code 255 is the rank 1.
+const RANK_CODE_OFFSET: u32 = 127 * 8 + 255;
+
+/// The signal in its wire form, on logarithmic scales where a greater byte is better for the HTLC: how many HTLCs like
+/// this one fit into a newcomer's allowance (byte 0) and into the whole reputation of the channel (byte 1), and its
+/// ranks for slots (byte 2) and for liquidity (byte 3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Headroom(pub [u8; 4]);
 
@@ -25,8 +28,6 @@ pub(crate) struct Price {
     pub allowance: f64,
     /// A fraction of the fees that arrived over the channel.
     pub collateral: f64,
-    /// The fraction that suffices for a pair with no pending HTLC. At most `collateral`.
-    pub idle_collateral: f64,
 }
 
 impl Price {
@@ -35,41 +36,64 @@ impl Price {
     }
 
     pub fn max(self, other: Self) -> Self {
-        Self {
-            allowance: self.allowance.max(other.allowance),
-            collateral: self.collateral.max(other.collateral),
-            idle_collateral: self.idle_collateral.max(other.idle_collateral),
-        }
+        Self { allowance: self.allowance.max(other.allowance), collateral: self.collateral.max(other.collateral) }
     }
 }
 
-impl From<Headroom> for Price {
-    fn from(headroom: Headroom) -> Self {
-        let decode_price = |code: u8| match code {
-            0 => f64::INFINITY,
-            u8::MAX => 0.0,
-            _ => 1.0 / f64::from(f32::from_bits((u32::from(code) + CODE_OFFSET) << DROPPED_BIT_COUNT)),
-        };
-        let [allowance, collateral, idle_collateral, _] = headroom.0.map(decode_price);
-        let idle_collateral = if idle_collateral == 0.0 { collateral } else { idle_collateral.min(collateral) };
-        Self { allowance, collateral, idle_collateral }
+/// An HTLC's ranks on a channel, in multiples of what it holds itself. Both are at least 1, and lower is better.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Rank {
+    pub slots: f64,
+    pub liquidity: f64,
+}
+
+impl Rank {
+    pub fn scale(self, factor: f64) -> Self {
+        Self { slots: self.slots * factor, liquidity: self.liquidity * factor }
     }
 }
 
-impl From<Price> for Headroom {
-    /// Rounds the headroom down.
-    fn from(price: Price) -> Self {
+impl Headroom {
+    /// Rounds prices up and ranks down.
+    pub(crate) fn new(price: Price, rank: Rank) -> Self {
         let encode_price = |price: f64| {
-            let code = (((1.0 / price) as f32).to_bits() >> DROPPED_BIT_COUNT).saturating_sub(CODE_OFFSET);
-            if price == 0.0 { u8::MAX } else { code.min(254) as u8 }
+            if price == 0.0 { u8::MAX } else { encode_value(1.0 / price).saturating_sub(CODE_OFFSET).min(254) as u8 }
         };
+        let encode_rank = |rank: f64| RANK_CODE_OFFSET.saturating_sub(encode_value(rank.max(1.0))) as u8;
         Self([
             encode_price(price.allowance),
             encode_price(price.collateral),
-            encode_price(price.idle_collateral),
-            u8::MAX,
+            encode_rank(rank.slots),
+            encode_rank(rank.liquidity),
         ])
     }
+
+    /// Returns whether the next forwarder has to cover a price.
+    pub fn has_price(self) -> bool {
+        !self.decode_price().is_zero()
+    }
+
+    pub(crate) fn decode_price(self) -> Price {
+        let [allowance, collateral] = [self.0[0], self.0[1]].map(|code| match code {
+            0 => f64::INFINITY,
+            u8::MAX => 0.0,
+            _ => 1.0 / decode_value(u32::from(code) + CODE_OFFSET),
+        });
+        Price { allowance, collateral }
+    }
+
+    pub(crate) fn decode_rank(self) -> Rank {
+        let [slots, liquidity] = [self.0[2], self.0[3]].map(|code| decode_value(RANK_CODE_OFFSET - u32::from(code)));
+        Rank { slots, liquidity }
+    }
+}
+
+fn encode_value(value: f64) -> u32 {
+    (value as f32).to_bits() >> DROPPED_BIT_COUNT
+}
+
+fn decode_value(code: u32) -> f64 {
+    f32::from_bits(code << DROPPED_BIT_COUNT).into()
 }
 
 #[cfg(test)]
@@ -78,17 +102,17 @@ mod tests {
 
     #[test]
     fn every_code_survives_a_round_trip() {
-        for code in 0..=u8::MAX {
-            let headroom = Headroom([code, code, code, u8::MAX]);
-            assert_eq!(Headroom::from(Price::from(headroom)), headroom);
+        for headroom in (0..=u8::MAX).map(|code| Headroom([code; 4])) {
+            assert_eq!(Headroom::new(headroom.decode_price(), headroom.decode_rank()), headroom);
         }
     }
 
     #[test]
     fn encoding_raises_a_price_by_at_most_an_eighth() {
+        let rank = Headroom::UNLIMITED.decode_rank();
+        assert_eq!(rank, Rank { slots: 1.0, liquidity: 1.0 });
         for price in [1e-7, 0.003, 0.7, 1.0, 41.0] {
-            let decoded =
-                Price::from(Headroom::from(Price { allowance: price, collateral: price, idle_collateral: price }));
+            let decoded = Headroom::new(Price { allowance: price, collateral: price }, rank).decode_price();
             assert!((price..=price * 1.125).contains(&decoded.collateral), "{price} became {decoded:?}");
         }
     }

@@ -3,9 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Headroom, Refusal};
-
-pub(crate) const REFERENCE_AMOUNT_MSAT: u64 = 20_000_000;
+use crate::{Headroom, Refusal, headroom::RankClasses};
 
 /// A peer's public key.
 pub type PeerId = [u8; 32];
@@ -35,8 +33,8 @@ pub struct Request {
     pub headroom: Headroom,
     /// The outgoing channel's slot limit.
     pub slot_limit: u32,
-    /// The lesser of the outgoing channel's in-flight cap and its spendable plus in-flight balance.
-    pub liquidity_limit_msat: u64,
+    /// The outgoing channel's spendable plus in-flight balance.
+    pub balance_msat: u64,
     /// The outgoing channel's in-flight cap.
     pub max_in_flight_msat: u64,
     /// The incoming channel's limits, or 0 for the node's own payment.
@@ -45,6 +43,10 @@ pub struct Request {
 }
 
 impl Request {
+    pub(crate) fn compute_liquidity_limit_msat(&self) -> u64 {
+        self.balance_msat.min(self.max_in_flight_msat)
+    }
+
     /// Returns the advertised fee for `amount_msat`, at least 1 msat. The fee that a sender offers never counts.
     pub(crate) fn compute_fee_msat(&self, amount_msat: u64) -> f64 {
         (self.base_fee_msat as f64 + amount_msat as f64 * f64::from(self.fee_rate_ppm) / 1e6).max(1.0)
@@ -71,9 +73,12 @@ pub struct Grant {
     pub(crate) outgoing_channel_id: u64,
     pub(crate) amount_msat: u64,
     pub(crate) fee_msat: f32,
-    /// The fee in units of the fee for `REFERENCE_AMOUNT_MSAT`.
-    pub(crate) credit: f32,
     pub(crate) tick_ms: u32,
+    pub(crate) balance_msat: f32,
+    pub(crate) added_at_ms: u64,
+    pub(crate) rank_classes: RankClasses,
+    /// The part of the outgoing channel that the HTLC takes beyond the general percentage.
+    pub(crate) burst_share: f32,
     pub(crate) charge: Charge,
 }
 
@@ -114,9 +119,11 @@ impl Grant {
             outgoing_channel_id: request.outgoing.channel_id,
             amount_msat: request.amount_msat,
             fee_msat: request.compute_fee_msat(request.amount_msat) as f32,
-            credit: (request.compute_fee_msat(request.amount_msat) / request.compute_fee_msat(REFERENCE_AMOUNT_MSAT))
-                as f32,
             tick_ms: request.tick_ms.clamp(1, u32::MAX.into()) as u32,
+            balance_msat: request.balance_msat as f32,
+            added_at_ms: request.now_ms,
+            rank_classes: RankClasses::default(),
+            burst_share: 0.0,
             charge: Charge::None,
         }
     }

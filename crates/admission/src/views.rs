@@ -17,7 +17,7 @@ pub struct PeerReputation {
     pub incoming_penalty_msat: i64,
     /// Of its pending endorsed HTLCs.
     pub incoming_risk_msat: i64,
-    /// Earned on HTLCs that went to the peer, net of `outgoing_penalty_msat`. It is the source of collateral.
+    /// Earned on HTLCs that went to the peer, net of `outgoing_penalty_msat`. `headroom` counts up to 1,000 per payment.
     pub outgoing_fees_msat: i64,
     /// Collateral that the peer forfeited by resolving slowly.
     pub outgoing_penalty_msat: i64,

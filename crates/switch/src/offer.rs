@@ -113,10 +113,7 @@ impl Switch {
             is_endorsed: offer.routing.is_endorsed,
             headroom: Headroom(offer.routing.headroom),
             slot_limit: link.slot_limit(),
-            liquidity_limit_msat: policy
-                .max_in_flight_msat
-                .min(link.spendable_balance() + link.counters.outgoing.amount)
-                .0,
+            balance_msat: (link.spendable_balance() + link.counters.outgoing.amount).0,
             max_in_flight_msat: policy.max_in_flight_msat.0,
             incoming_slot_limit: incoming_link
                 .map_or(0, |link| link.peer_policy().max_htlc_count.min(MAX_SLOT_COUNT).into()),

@@ -21,7 +21,7 @@ impl Admission {
             return Ok(Grant { bucket: Bucket::Protected, charge, ..grant });
         }
         let usage = self.occupancy.outgoing.get_exposure(pair.1).buckets[Bucket::General as usize];
-        let limit = compute_bucket_limit(request.slot_limit, request.liquidity_limit_msat, GENERAL_PERCENT);
+        let limit = compute_bucket_limit(request.slot_limit, request.compute_liquidity_limit_msat(), GENERAL_PERCENT);
         Rule::GeneralBucket.check_usage(usage, request.amount_msat, limit)?;
         Ok(Grant { is_endorsed: false, ..grant })
     }

@@ -1,150 +1,262 @@
-//! The price that a congested outgoing channel sets for one more HTLC.
+//! The bucket and the price that an outgoing channel gives one more HTLC.
 
-use crate::{AdmissionConfig, Bucket, Refusal, Request, Rule, Usage, occupancy::Exposure, signal::Price};
+use super::Traffic;
+use crate::{
+    AdmissionConfig, Bucket, Refusal, Request, Rule, Usage,
+    occupancy::Exposure,
+    signal::{Price, Rank},
+};
 
 /// The remaining ticks above which a price grows in proportion.
 const REFERENCE_EXPIRY_TICKS: f64 = 300.0;
 const MAX_EXPIRY_FACTOR: f64 = 64.0;
-/// The allowance that the smallest HTLC costs when half of the reserve is in use.
-const ALLOWANCE_PER_HTLC: f64 = 2.5;
-/// The further allowance that the whole liquidity reserve would cost at that level.
-const ALLOWANCE_PER_RESERVE: f64 = 64.0;
-/// An unendorsed HTLC never forfeits its collateral, so it locks more.
-const UNENDORSED_COLLATERAL_FACTOR: f64 = 4.0;
+/// The longest expiry of a burst of HTLCs, or of a large payment. A burst's limit starts to fall at half of it.
+const MAX_BURST_EXPIRY_TICKS: f64 = 1000.0;
+
+/// A burst leaves this many slots, or this many large payments, free.
+const MIN_RESERVE_SLOT_COUNT: f64 = 64.0;
+const MIN_RESERVE_PAYMENT_COUNT: f64 = 5.0;
+/// The reserve also holds this multiple of the usual load.
+const RESERVE_LOAD_FACTOR: f64 = 4.0;
+/// A burst leaves this multiple of the balance's recent decline, so that settling payments do not use up the reserve.
+const RESERVE_DECLINE_FACTOR: f64 = 12.0;
 /// The part of the reserve that unendorsed HTLCs may hold.
 const CONGESTION_SHARE: f64 = 0.5;
-/// A pair may hold no more than is free once fewer slots than this are free, within `PAIR_LIMIT_LEVELS`.
-const PAIR_LIMIT_FREE_SLOT_COUNT: f64 = 4.0;
-const PAIR_LIMIT_LEVELS: (f64, f64) = (0.8, 0.9);
-/// An endorsed HTLC reuses a freed general slot up to this level, in a reserve of more than this size.
-const MAX_REUSE_LEVEL: f64 = 0.6;
-const MIN_REUSE_RESERVE_SIZE: f64 = 16.0;
-/// A pair with no pending HTLC pays for a slot as if the reserve had this size, up to `MAX_IDLE_DISCOUNT`.
-const IDLE_RESERVE_SIZE: f64 = 150.0;
-const MAX_IDLE_DISCOUNT: f64 = 8.0;
+/// Once less than this part of the reserve is free, a pair may hold no more than is free.
+const PAIR_LIMIT_SHARE: f64 = 0.15;
+
+/// The allowance that the smallest HTLC costs when half of the reserve is in use.
+const ALLOWANCE_PER_HTLC: f64 = 5.0;
+/// The further allowance that the whole liquidity reserve would cost at that level.
+const ALLOWANCE_PER_RESERVE: f64 = 128.0;
+/// Slots cost less collateral than liquidity, where one HTLC can spend all of a reputation before its pair stalls.
+const SLOT_COLLATERAL_FACTOR: f64 = 0.5;
+/// An unendorsed HTLC never forfeits its collateral, so it locks more.
+const UNENDORSED_COLLATERAL_FACTOR: f64 = 4.0;
+/// The discount for a sender within its fair share of what is free. It ends at this multiple of that share.
+const MAX_RANK_DISCOUNT: f64 = 4.0;
+
+/// A load is routine up to this many standard deviations above the usual one.
+pub(super) const ROUTINE_DEVIATION_COUNT: f64 = 4.0;
+/// The highest rank of a routine HTLC, in multiples of the channel's limit.
+const MAX_ROUTINE_RANK: f64 = 32.0;
+/// The collateral of the whole usual load.
+const ROUTINE_COLLATERAL: f64 = 0.03;
+/// An allowance price that a newcomer covers even if its pair has stalled.
+const NOMINAL_ALLOWANCE: f64 = 0.2;
+
 /// A channel is quiet while at most this part of its liquidity is in flight.
 const QUIET_SHARE: f64 = 0.3;
 /// A quiet channel takes one large payment within these parts of its in-flight cap and of its liquidity.
 const LARGE_PAYMENT_CAP_SHARE: f64 = 0.52;
 const LARGE_PAYMENT_LIQUIDITY_SHARE: f64 = 0.85;
-/// The part of the cap in flight after a large payment. Unfunded identities reach this level without the exception.
+/// The part of the cap in flight after a large payment.
 const LARGE_PAYMENT_TOTAL_CAP_SHARE: f64 = 0.68;
 /// A payment within this part of the cap may take the whole balance of a quiet, nearly depleted channel.
 const DEPLETED_CAP_SHARE: f64 = 0.05;
-const LARGE_PAYMENT_MAX_TICKS: u64 = 1000;
-const LARGE_PAYMENT_ALLOWANCE: f64 = 0.28;
 
-/// One resource of a channel: a general part without a price, and the reserve above it.
-struct Reserve {
-    size: f64,
-    /// The part of the reserve in use once the HTLC is added. Not positive within the general part.
-    level: f64,
-    /// The part of the reserve that the HTLC takes.
-    demand: f64,
+/// The slots or the liquidity of a channel, before the HTLC is added.
+struct Capacity {
+    limit: f64,
+    /// The part without a price. The rest is the reserve.
+    general_limit: f64,
+    used: f64,
+    /// The part of `used` that had a price.
+    priced: f64,
+    required: f64,
+    /// The mean load of the payments that settle, and the highest load that chance explains.
+    usual: f64,
+    routine_limit: f64,
+    allowance_per_reserve: f64,
+    collateral_factor: f64,
 }
 
-impl Reserve {
-    fn new(limit: f64, general_percent: u8, used: f64, required: f64) -> Self {
-        let general_limit = (limit * f64::from(general_percent.min(100)) / 100.0).ceil();
+impl Capacity {
+    /// Returns the part of the HTLC that lies in the reserve.
+    fn compute_excess(&self) -> f64 {
+        (self.used + self.required - self.general_limit).clamp(0.0, self.required)
+    }
+
+    fn is_scarce(&self) -> bool {
+        self.compute_excess() > 0.0
+    }
+
+    fn compute_free(&self) -> f64 {
+        (self.limit - self.used).max(self.required)
+    }
+
+    fn is_routine(&self, rank: f64) -> bool {
+        self.used + self.required <= self.routine_limit && rank * self.required <= MAX_ROUTINE_RANK * self.limit
+    }
+
+    fn compute_price(&self, rank: f64) -> Price {
+        if !self.is_scarce() {
+            return Price::default();
+        }
+        let (excess, free) = (self.compute_excess(), self.compute_free());
         // The extra unit keeps the price of the last slot finite.
-        let size = limit - general_limit + 1.0;
-        let level = (used + required - general_limit) / size;
-        Self { size, level, demand: level.min(required / size).max(0.0) }
-    }
-
-    fn from_slots(config: &AdmissionConfig, request: &Request, usage: Usage) -> Self {
-        Self::new(request.slot_limit.into(), config.general_slot_percent, usage.htlc_count.into(), 1.0)
-    }
-
-    fn has_pair_limit(&self) -> bool {
-        self.level > (1.0 - PAIR_LIMIT_FREE_SLOT_COUNT / self.size).clamp(PAIR_LIMIT_LEVELS.0, PAIR_LIMIT_LEVELS.1)
-    }
-
-    fn compute_price(&self, config: &AdmissionConfig, request: &Request, is_endorsed: bool) -> Price {
+        let remaining = free - self.required + 1.0;
         // With the mean before and after it, one HTLC locks about as much collateral as its parts would.
-        let scarcity = compute_scarcity(self.level - self.demand).midpoint(compute_scarcity(self.level));
-        let endorsement_factor = if is_endorsed { 1.0 } else { UNENDORSED_COLLATERAL_FACTOR };
-        let scale = f64::from(config.collateral_price_percent.max(1)) / 100.0;
-        // Even with the square root, the whole reserve costs about 1.5 times the channel's fees.
-        let collateral =
-            scarcity.min(scarcity.sqrt()) * self.demand * compute_expiry_factor(request) * endorsement_factor * scale;
+        let scarcity = (self.priced / (remaining + excess)).midpoint((self.priced + excess) / remaining);
+        let demand = excess / (self.priced + excess + remaining);
+        let rank_factor =
+            (rank * self.required / (free + self.usual)).clamp(1.0, MAX_RANK_DISCOUNT) / MAX_RANK_DISCOUNT;
+        let price = Price {
+            allowance: rank_factor * scarcity * (ALLOWANCE_PER_HTLC + self.allowance_per_reserve * demand),
+            collateral: rank_factor * scarcity.min(scarcity.sqrt()) * demand * self.collateral_factor,
+        };
+        if !self.is_routine(rank) {
+            return price;
+        }
         Price {
-            allowance: scarcity * ALLOWANCE_PER_HTLC * f64::from(config.allowance_price_percent.max(1)) / 100.0,
-            collateral,
-            idle_collateral: collateral,
+            allowance: price.allowance.min(NOMINAL_ALLOWANCE),
+            collateral: price.collateral.min(ROUTINE_COLLATERAL * self.required / self.usual),
         }
     }
+
+    /// Returns the most that the unendorsed HTLCs may hold, and the most that one pair may hold.
+    fn compute_hard_limits(&self, rank: f64) -> [f64; 2] {
+        if !self.is_scarce() || self.is_routine(rank) {
+            return [f64::INFINITY; 2];
+        }
+        let (free, reserve) = (self.compute_free(), self.limit - self.general_limit);
+        let is_nearly_full = free - self.required < PAIR_LIMIT_SHARE * reserve;
+        [(CONGESTION_SHARE * reserve).ceil(), if is_nearly_full { free + self.required } else { f64::INFINITY }]
+    }
 }
 
-fn compute_scarcity(level: f64) -> f64 {
-    level.max(0.0) / (1.0 - level).max(1e-9)
+/// An outgoing channel, as one request finds it.
+pub(super) struct Channel<'a> {
+    pub config: &'a AdmissionConfig,
+    pub request: &'a Request,
+    pub exposure: Exposure,
+    pub traffic: Traffic,
+    pub concurrency: f64,
+    /// From 1 without a recent jam, down to 0.
+    pub trust: f64,
 }
 
-/// Prices only the slots, because a node may spend its whole balance at once.
-pub(crate) fn price_own_payment(config: &AdmissionConfig, request: &Request, usage: Usage) -> Price {
-    Reserve::from_slots(config, request, usage).compute_price(config, request, request.is_endorsed)
+impl Channel<'_> {
+    /// The general part grows towards the burst limit with `trust`, and shrinks by up to half on a busy channel.
+    fn compute_general_limit(&self, limit: f64, general_percent: u8, usual: f64, min_reserve: f64, trust: f64) -> f64 {
+        let base_limit = limit * convert_percent(general_percent);
+        let unused_limit = limit - RESERVE_LOAD_FACTOR * usual;
+        let burst_limit = (limit * convert_percent(self.config.burst_percent)).min(unused_limit - min_reserve);
+        (base_limit + trust * (burst_limit - base_limit).max(0.0)).min(unused_limit.max(base_limit / 2.0)).ceil()
+    }
+
+    fn describe_slots(&self) -> Capacity {
+        let (limit, usual) = (f64::from(self.request.slot_limit), self.concurrency);
+        let expiry_ratio = self.request.remaining_ticks as f64 / MAX_BURST_EXPIRY_TICKS;
+        let trust = self.trust * (2.0 - 2.0 * expiry_ratio).clamp(0.0, 1.0);
+        let percent = self.config.general_slot_percent;
+        Capacity {
+            limit,
+            general_limit: self.compute_general_limit(limit, percent, usual, MIN_RESERVE_SLOT_COUNT, trust),
+            used: self.exposure.sum_usage().htlc_count.into(),
+            priced: self.exposure.sum_priced_usage().htlc_count.into(),
+            required: 1.0,
+            usual,
+            routine_limit: usual + trust * ROUTINE_DEVIATION_COUNT * usual.sqrt(),
+            allowance_per_reserve: 0.0,
+            collateral_factor: SLOT_COLLATERAL_FACTOR,
+        }
+    }
+
+    /// The expiry does not limit a burst of liquidity, because that is what concurrent swaps are.
+    fn describe_liquidity(&self) -> Capacity {
+        let (limit, balance_msat) =
+            (self.request.compute_liquidity_limit_msat() as f64, self.request.balance_msat as f64);
+        let (usual, large_msat) =
+            (self.concurrency * self.traffic.mean_amount_msat, self.traffic.compute_large_amount_msat());
+        let percent = self.config.general_liquidity_percent;
+        let outflow_msat = (RESERVE_DECLINE_FACTOR * (self.traffic.mean_balance_msat - balance_msat))
+            .min((1.0 - convert_percent(percent)) * balance_msat);
+        let min_reserve = MIN_RESERVE_PAYMENT_COUNT * large_msat + (outflow_msat - (balance_msat - limit)).max(0.0);
+        Capacity {
+            limit,
+            general_limit: self.compute_general_limit(limit, percent, usual, min_reserve, self.trust),
+            used: self.exposure.sum_usage().amount_msat as f64,
+            priced: self.exposure.sum_priced_usage().amount_msat as f64,
+            required: self.request.amount_msat as f64,
+            usual,
+            routine_limit: usual + self.trust * ROUTINE_DEVIATION_COUNT * (usual * large_msat).sqrt(),
+            allowance_per_reserve: ALLOWANCE_PER_RESERVE,
+            collateral_factor: 1.0,
+        }
+    }
+
+    /// Returns the part of the channel that the HTLC takes beyond the configured general percentages.
+    pub fn compute_burst_share(&self) -> f64 {
+        let (config, request, usage) = (self.config, self.request, self.exposure.sum_usage());
+        let compute_share = |limit: u64, percent: u8, used: u64, required: u64| {
+            let excess = used as f64 + required as f64 - limit as f64 * convert_percent(percent);
+            excess.clamp(0.0, required as f64) / limit.max(required).max(1) as f64
+        };
+        let limit_msat = request.compute_liquidity_limit_msat();
+        compute_share(request.slot_limit.into(), config.general_slot_percent, usage.htlc_count.into(), 1)
+            .max(compute_share(limit_msat, config.general_liquidity_percent, usage.amount_msat, request.amount_msat))
+    }
+
+    fn scale_price(&self, price: Price, is_endorsed: bool) -> Price {
+        let risk_factor =
+            compute_expiry_factor(self.request) * if is_endorsed { 1.0 } else { UNENDORSED_COLLATERAL_FACTOR };
+        Price {
+            allowance: price.allowance * f64::from(self.config.allowance_price_percent.max(1)) / 100.0,
+            collateral: price.collateral * risk_factor * f64::from(self.config.collateral_price_percent.max(1)) / 100.0,
+        }
+    }
+
+    /// Prices only the slots, because a node may spend its whole balance at once.
+    pub fn price_own_payment(&self) -> (Bucket, Price) {
+        let (slots, is_endorsed) = (self.describe_slots(), self.request.is_endorsed);
+        let bucket = if slots.is_scarce() { select_reserve_bucket(is_endorsed) } else { Bucket::General };
+        (bucket, self.scale_price(slots.compute_price(MAX_ROUTINE_RANK * slots.limit), is_endorsed))
+    }
+
+    /// `pair_usage` is what the pair holds at the HTLC's rank or a lower one.
+    pub fn price_forward(&self, is_endorsed: bool, rank: Rank, pair_usage: Usage) -> Result<(Bucket, Price), Refusal> {
+        let (slots, liquidity) = (self.describe_slots(), self.describe_liquidity());
+        if !slots.is_scarce() && !liquidity.is_scarce() {
+            return Ok((Bucket::General, Price::default()));
+        }
+        let price =
+            self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)), is_endorsed);
+        if !slots.is_scarce() && self.accepts_large_payment(&liquidity) {
+            return Ok((Bucket::General, Price { allowance: price.allowance.min(NOMINAL_ALLOWANCE), ..price }));
+        }
+        let (slot_limits, limits_msat) =
+            (slots.compute_hard_limits(rank.slots), liquidity.compute_hard_limits(rank.liquidity));
+        let [congestion_limit, pair_limit] =
+            [0, 1].map(|index| Usage { htlc_count: slot_limits[index] as u32, amount_msat: limits_msat[index] as u64 });
+        if !is_endorsed {
+            let usage = self.exposure.buckets[Bucket::Congestion as usize];
+            Rule::CongestionBucket.check_usage(usage, liquidity.compute_excess() as u64, congestion_limit)?;
+        }
+        Rule::PairLimit.check_usage(pair_usage, self.request.amount_msat, pair_limit)?;
+        Ok((select_reserve_bucket(is_endorsed), price))
+    }
+
+    fn accepts_large_payment(&self, liquidity: &Capacity) -> bool {
+        let cap_msat = self.request.max_in_flight_msat as f64;
+        let max_amount_msat = (LARGE_PAYMENT_CAP_SHARE * cap_msat)
+            .min(LARGE_PAYMENT_TOTAL_CAP_SHARE * cap_msat - liquidity.used)
+            .min(LARGE_PAYMENT_LIQUIDITY_SHARE * liquidity.limit - liquidity.used)
+            .max(DEPLETED_CAP_SHARE * cap_msat);
+        liquidity.used <= QUIET_SHARE * liquidity.limit
+            && liquidity.required <= max_amount_msat
+            && self.request.remaining_ticks as f64 <= MAX_BURST_EXPIRY_TICKS
+    }
+}
+
+fn select_reserve_bucket(is_endorsed: bool) -> Bucket {
+    if is_endorsed { Bucket::Protected } else { Bucket::Congestion }
+}
+
+fn convert_percent(percent: u8) -> f64 {
+    f64::from(percent.min(100)) / 100.0
 }
 
 pub(super) fn compute_expiry_factor(request: &Request) -> f64 {
     (request.remaining_ticks as f64 / REFERENCE_EXPIRY_TICKS).clamp(1.0, MAX_EXPIRY_FACTOR)
-}
-
-/// Chooses the bucket and the price for a forward over an outgoing channel whose pending HTLCs are `outgoing`.
-pub(super) fn price_forward(
-    config: &AdmissionConfig,
-    request: &Request,
-    is_endorsed: bool,
-    outgoing: &Exposure,
-    pair_usage: Usage,
-) -> Result<(Bucket, Price), Refusal> {
-    let usage = outgoing.sum_usage();
-    let limit_msat = request.liquidity_limit_msat as f64;
-    let (used_msat, amount_msat) = (usage.amount_msat as f64, request.amount_msat as f64);
-    let mut slots = Reserve::from_slots(config, request, usage);
-    let liquidity = Reserve::new(limit_msat, config.general_liquidity_percent, used_msat, amount_msat);
-    let is_quiet = slots.level <= 0.0 && used_msat <= QUIET_SHARE * limit_msat;
-    let mut has_general_slot = slots.level <= 0.0;
-    if slots.size > MIN_REUSE_RESERVE_SIZE && slots.level <= MAX_REUSE_LEVEL {
-        // Without reuse, every HTLC on a steadily busy channel would pay the price of the last slot in use.
-        let general_usage = outgoing.buckets[Bucket::General as usize];
-        has_general_slot |= is_endorsed && Reserve::from_slots(config, request, general_usage).level <= 0.0;
-        // An HTLC that leaves the general bucket for its amount frees a general slot, so it pays for a reserve slot.
-        let reserve_level = f64::from(usage.htlc_count - general_usage.htlc_count + 1) / slots.size;
-        slots.level = slots.level.max(reserve_level.min(MAX_REUSE_LEVEL));
-        slots.demand = 1.0 / slots.size;
-    }
-    if has_general_slot && liquidity.level <= 0.0 {
-        return Ok((Bucket::General, Price::default()));
-    }
-    let mut liquidity_price = liquidity.compute_price(config, request, is_endorsed);
-    liquidity_price.allowance *= 1.0 + ALLOWANCE_PER_RESERVE / ALLOWANCE_PER_HTLC * liquidity.demand;
-    let mut slot_price = slots.compute_price(config, request, is_endorsed);
-    // Liquidity has no discount, because an attacker would raise its amounts by the same factor.
-    slot_price.idle_collateral /= (IDLE_RESERVE_SIZE / slots.size).clamp(1.0, MAX_IDLE_DISCOUNT);
-    let price = slot_price.max(liquidity_price);
-    let bucket = if is_endorsed { Bucket::Protected } else { Bucket::Congestion };
-
-    let max_large_msat = (LARGE_PAYMENT_CAP_SHARE * request.max_in_flight_msat as f64)
-        .min(LARGE_PAYMENT_TOTAL_CAP_SHARE * request.max_in_flight_msat as f64 - used_msat)
-        .min(LARGE_PAYMENT_LIQUIDITY_SHARE * limit_msat - used_msat)
-        .max(DEPLETED_CAP_SHARE * request.max_in_flight_msat as f64);
-    if is_quiet && amount_msat <= max_large_msat && request.remaining_ticks <= LARGE_PAYMENT_MAX_TICKS {
-        return Ok((Bucket::General, Price { allowance: price.allowance.min(LARGE_PAYMENT_ALLOWANCE), ..price }));
-    }
-
-    // A resource that is not scarce has no limit.
-    let build_limit = |is_scarce: fn(&Reserve) -> bool, compute_limit: fn(&Reserve) -> f64| {
-        let [htlc_count, amount_msat] =
-            [&slots, &liquidity].map(|reserve| if is_scarce(reserve) { compute_limit(reserve) } else { f64::MAX });
-        Usage { htlc_count: htlc_count.ceil() as u32, amount_msat: amount_msat.ceil() as u64 }
-    };
-    if !is_endorsed {
-        let limit = build_limit(|reserve| reserve.level > 0.0, |reserve| CONGESTION_SHARE * reserve.size);
-        let reserve_msat = (liquidity.demand * liquidity.size) as u64;
-        Rule::CongestionBucket.check_usage(outgoing.buckets[bucket as usize], reserve_msat, limit)?;
-    }
-    let pair_limit =
-        build_limit(Reserve::has_pair_limit, |reserve| (1.0 - reserve.level + reserve.demand) * reserve.size);
-    Rule::PairLimit.check_usage(pair_usage, request.amount_msat, pair_limit)?;
-    Ok((bucket, price))
 }

@@ -26,7 +26,8 @@ fn extreme_values_neither_overflow_nor_corrupt_the_state() {
             now_ms: choose_extreme(5),
             slot_limit: choose_extreme(6) as u32,
             incoming_slot_limit: choose_extreme(6) as u32,
-            liquidity_limit_msat: choose_extreme(7),
+            balance_msat: choose_extreme(7),
+            max_in_flight_msat: choose_extreme(7),
             incoming_liquidity_limit_msat: choose_extreme(7),
             ..build_request()
         };

@@ -14,7 +14,7 @@ fn victim_passes_a_jam_from_300_sybils_behind_its_relay() {
         let jam = Request { slot_limit, amount_msat, ..build_request() };
         (100..400).for_each(|sink| drop(line.fill_route(&[9, TARGET, 3, sink], &jam)));
         let usage = line.0[0].list_occupants()[0].usage;
-        assert!(usage.htlc_count < slot_limit * 7 / 10 && usage.amount_msat < LIMIT_MSAT * 7 / 10, "{usage:?}");
+        assert!(usage.htlc_count < slot_limit * 9 / 10 && usage.amount_msat < LIMIT_MSAT * 9 / 10, "{usage:?}");
         let grants = line.add_htlc(&VICTIM_ROUTE, &Request { slot_limit, ..build_request() }).unwrap();
         assert_eq!(grants[0].bucket, Bucket::Protected);
     }
@@ -40,9 +40,8 @@ fn prepaid_sink_locks_and_forfeits_only_its_own_reputation() {
 
 #[test]
 fn quiet_channels_carry_half_the_cap_for_a_newcomer() {
-    for liquidity_limit_msat in [LIMIT_MSAT, LIMIT_MSAT * 6 / 10] {
-        let request =
-            Request { amount_msat: LIMIT_MSAT / 2, liquidity_limit_msat, remaining_ticks: 1000, ..build_request() };
+    for balance_msat in [LIMIT_MSAT, LIMIT_MSAT * 6 / 10] {
+        let request = Request { amount_msat: LIMIT_MSAT / 2, balance_msat, remaining_ticks: 1000, ..build_request() };
         Line::new(PolicyKind::Headroom).add_htlc(&VICTIM_ROUTE, &request).unwrap();
     }
 }
@@ -76,14 +75,14 @@ fn own_payments_are_priced_by_slots_and_never_refused() {
     let request = Request { incoming: None, slot_limit: 15, amount_msat: LIMIT_MSAT, ..build_request() };
     for pending_count in 0..15 {
         let grant = node.evaluate(&request).unwrap();
-        assert_eq!(grant.headroom == Headroom::UNLIMITED, pending_count < 6);
+        assert_eq!(grant.headroom.has_price(), pending_count >= 6);
         node.occupy(&grant);
     }
 }
 
 #[test]
 fn small_payment_may_empty_a_depleted_channel() {
-    let request = Request { amount_msat: 1_000_000, liquidity_limit_msat: 1_000_000, ..build_request() };
+    let request = Request { amount_msat: 1_000_000, balance_msat: 1_000_000, ..build_request() };
     Line::new(PolicyKind::Headroom).add_htlc(&VICTIM_ROUTE, &request).unwrap();
 }
 
@@ -99,7 +98,7 @@ fn small_receiver_keeps_its_allowance_beside_a_prepaid_sink() {
 
 #[test]
 fn large_payment_passes_a_pending_swap_within_the_total_limit() {
-    for (swap_percent, is_admitted) in [(15, true), (25, false)] {
+    for (swap_percent, is_admitted) in [(15, true), (40, false)] {
         let mut line = Line::new(PolicyKind::Headroom);
         let swap = Request {
             amount_msat: LIMIT_MSAT * swap_percent / 100,
@@ -114,26 +113,66 @@ fn large_payment_passes_a_pending_swap_within_the_total_limit() {
 }
 
 #[test]
-fn freed_general_slot_is_reused_once_without_a_price() {
+fn burst_to_a_newcomer_passes_unless_its_expiry_is_long_or_a_jam_was_recent() {
     let mut line = Line::new(PolicyKind::Headroom);
-    line.settle_payments(&VICTIM_ROUTE, 100);
-    let request = Request { slot_limit: 30, ..build_request() };
-    let pending = [(); 16].map(|()| line.add_htlc(&VICTIM_ROUTE, &request).unwrap());
-    line.resolve_htlc(&pending[0], 10, true);
-    let unendorsed = Request { is_endorsed: false, ..request.clone() };
-    assert_eq!(line.0[0].evaluate(&unendorsed).unwrap().bucket, Bucket::Congestion);
-    let buckets = [(); 2].map(|()| line.add_htlc(&VICTIM_ROUTE, &request).unwrap()[0].bucket);
-    assert_eq!(buckets, [Bucket::General, Bucket::Protected]);
+    let mut count_burst = |remaining_ticks, now_ms, is_fulfilled| {
+        let htlcs = line.fill_route(&SINK_ROUTE, &Request { remaining_ticks, now_ms, ..build_request() });
+        htlcs.iter().for_each(|grants| line.resolve_htlc(grants, 2000, is_fulfilled));
+        htlcs.len()
+    };
+    assert!(count_burst(200, 0, false) > 400);
+    assert!(count_burst(200, 0, false) < 250, "after a jam");
+    assert!(count_burst(200, 25 * 30_000, false) > 400, "long after a jam");
+    let slow_jam = Request { remaining_ticks: 2000, ..build_request() };
+    assert!(Line::new(PolicyKind::Headroom).fill_route(&SINK_ROUTE, &slow_jam).len() < 250);
 }
 
 #[test]
-fn idle_pair_with_history_covers_one_slot_of_a_small_channel() {
+fn forged_rank_is_replaced_and_other_senders_keep_theirs() {
     let mut line = Line::new(PolicyKind::Headroom);
-    let (victim_route, sink_route) = ([1, TARGET, 4], [9, TARGET, 5]);
-    line.settle_payments(&victim_route, 30);
-    line.settle_payments(&sink_route, 1000);
-    let request = Request { slot_limit: 30, ..build_request() };
-    line.fill_route(&sink_route, &request);
-    assert_eq!(line.add_htlc(&[1, TARGET, 6], &request).unwrap_err().rule, Rule::Collateral);
-    assert_eq!(line.fill_route(&victim_route, &request).len(), 1);
+    let (victim_route, jam_route) = ([8, 1, TARGET], [9, 1, TARGET]);
+    line.settle_payments(&victim_route, 100);
+    line.settle_payments(&jam_route, 100);
+    // Every jam claims the best rank. Eight codes are one doubling, and a lower code is a higher rank.
+    let jams = [(); 64].map(|()| line.add_htlc(&jam_route, &build_request()).unwrap());
+    // 64 HTLCs, half of the reputation, and a stall of 16 at both hops.
+    assert_eq!(jams[63][1].headroom.0[2], u8::MAX - 8 * (6 + 1 + 4 + 4));
+    // Half of the reputation, and the stall of the shared pair.
+    assert_eq!(line.add_htlc(&victim_route, &build_request()).unwrap()[1].headroom.0[2], u8::MAX - 8 * (1 + 4));
+}
+
+#[test]
+fn stalled_pair_ranks_higher_until_its_next_fulfill() {
+    let (mut line, route) = (Line::new(PolicyKind::Headroom), [1, TARGET]);
+    line.settle_payments(&route, 100);
+    let pending = [(); 2].map(|()| line.add_htlc(&route, &build_request()).unwrap());
+    let get_rank_code =
+        |line: &Line, now_ms| line.0[0].evaluate(&Request { now_ms, ..build_request() }).unwrap().headroom.0[2];
+    let prompt_code = get_rank_code(&line, 0);
+    assert!(get_rank_code(&line, 500) < prompt_code - 16);
+    line.resolve_htlc(&pending[1], 500, true);
+    assert!(get_rank_code(&line, 500) > prompt_code);
+}
+
+#[test]
+fn large_payment_earns_no_more_than_a_typical_one_and_a_tiny_one_less() {
+    let mut line = Line::new(PolicyKind::Headroom);
+    line.settle_payments(&[1, TARGET], 100);
+    for (channel_id, amount_msat, expected_msat) in [(3, 1_000_000_000, 1000), (4, 1_000_000, 1000), (5, 1000, 2)] {
+        let grants = line.add_htlc(&[1, channel_id], &Request { amount_msat, ..build_request() }).unwrap();
+        line.resolve_htlc(&grants, 10, true);
+        assert_eq!(line.0[0].describe_peer([channel_id], 0).outgoing_fees_msat, expected_msat);
+    }
+}
+
+#[test]
+fn declining_balance_keeps_a_burst_out_of_the_reserve() {
+    for (balance_percent, expected_percents) in [(100, 85..90), (90, 55..65)] {
+        let mut line = Line::new(PolicyKind::Headroom);
+        line.settle_payments(&VICTIM_ROUTE, 100);
+        let balance_msat = LIMIT_MSAT * balance_percent / 100;
+        let jam = Request { balance_msat, amount_msat: balance_msat / 100, ..build_request() };
+        let jam_count = line.fill_route(&[9, TARGET, 5], &jam).len();
+        assert!(expected_percents.contains(&jam_count), "{jam_count} jams at {balance_percent}%");
+    }
 }

@@ -19,7 +19,7 @@ pub fn build_request() -> Request {
         is_endorsed: true,
         headroom: Headroom::UNLIMITED,
         slot_limit: 483,
-        liquidity_limit_msat: LIMIT_MSAT,
+        balance_msat: LIMIT_MSAT,
         max_in_flight_msat: LIMIT_MSAT,
         incoming_slot_limit: 483,
         incoming_liquidity_limit_msat: LIMIT_MSAT,

@@ -1,0 +1,92 @@
+//! What a pair's pending HTLCs say about its next one: its rank, and whether the pair has stalled.
+//!
+//! A rank orders HTLCs as weighted fair queueing would. It is the load that a channel would carry if every sender held
+//! as much, in proportion to its reputation, as this HTLC's sender does. So senders with the share `s` of the
+//! reputation hold about `s * r` at ranks up to `r`, however many identities they use. Each hop checks the received
+//! rank against its own records, so forging one gains nothing.
+
+use crate::{Grant, Usage, occupancy::Change, signal::Rank};
+
+/// Class `c` holds the ranks up to `2^c`, and the last class also all greater ones.
+const CLASS_COUNT: usize = 40;
+/// The unit in which liquidity is ranked.
+const UNIT_MSAT: u64 = 1000;
+/// Added to the mean hold before a wait counts as a stall.
+const STALL_TOLERANCE_MS: f64 = 10.0;
+
+/// The rank classes of an HTLC within its pair: for slots, and for liquidity.
+pub(crate) type RankClasses = [u8; 2];
+
+pub(crate) struct PendingHtlcs {
+    /// The slots, and the units of liquidity, that each rank class holds.
+    class_sums: [[u64; CLASS_COUNT]; 2],
+    /// The HTLCs that were added after the pair's last fulfill. After a restart that is all of them.
+    unanswered_count: u32,
+    unanswered_since_ms: u64,
+}
+
+impl PendingHtlcs {
+    pub const EMPTY: Self = Self { class_sums: [[0; CLASS_COUNT]; 2], unanswered_count: 0, unanswered_since_ms: 0 };
+
+    pub fn apply_change(&mut self, change: Change, grant: &Grant) {
+        let sizes = compute_sizes(grant.amount_msat);
+        for ((sums, class), size) in self.class_sums.iter_mut().zip(grant.rank_classes).zip(sizes) {
+            let sum = &mut sums[usize::from(class).min(CLASS_COUNT - 1)];
+            *sum = if change == Change::Occupy { sum.saturating_add(size) } else { sum.saturating_sub(size) };
+        }
+        let is_in_interval = self.unanswered_count > 0 && grant.added_at_ms >= self.unanswered_since_ms;
+        if change == Change::Release {
+            self.unanswered_count -= u32::from(is_in_interval);
+            return;
+        }
+        self.unanswered_count += 1;
+        if !is_in_interval {
+            self.unanswered_since_ms = grant.added_at_ms;
+        }
+    }
+
+    pub fn record_fulfill(&mut self) {
+        self.unanswered_count = 0;
+    }
+
+    /// Returns the lowest rank, no lower than `claimed`, that the pending HTLCs leave for one more.
+    pub fn find_rank(&self, claimed: Rank, amount_msat: u64) -> (Rank, RankClasses) {
+        let size = compute_sizes(amount_msat)[1] as f64;
+        let (slots, slot_class) = find_free_class(&self.class_sums[0], claimed.slots, 1.0);
+        let (liquidity, liquidity_class) = find_free_class(&self.class_sums[1], claimed.liquidity * size, size);
+        (Rank { slots, liquidity: liquidity / size }, [slot_class, liquidity_class])
+    }
+
+    /// Returns what `classes` and all lower ones hold.
+    pub fn sum_usage_through(&self, classes: RankClasses) -> Usage {
+        let [htlc_count, unit_count] = [0, 1].map(|index| {
+            self.class_sums[index][..=usize::from(classes[index])].iter().copied().fold(0, u64::saturating_add)
+        });
+        Usage { htlc_count: htlc_count as u32, amount_msat: unit_count.saturating_mul(UNIT_MSAT) }
+    }
+
+    /// Returns a factor from 1 that grows with the wait for a fulfill beyond `mean_hold_ms`, and with the unanswered
+    /// HTLCs beyond `usual_count`.
+    pub fn compute_stall(&self, pending_count: u32, mean_hold_ms: f64, usual_count: f64, now_ms: u64) -> f64 {
+        // A forwarder goes on fulfilling while a receiver behind it holds its older HTLCs.
+        if self.unanswered_count == 0 || self.unanswered_count < pending_count.div_ceil(2) {
+            return 1.0;
+        }
+        let wait_ratio = now_ms.saturating_sub(self.unanswered_since_ms) as f64 / (STALL_TOLERANCE_MS + mean_hold_ms);
+        (wait_ratio * wait_ratio).max(1.0 + (f64::from(self.unanswered_count) - usual_count).max(0.0))
+    }
+}
+
+fn compute_sizes(amount_msat: u64) -> [u64; 2] {
+    [1, amount_msat.div_ceil(UNIT_MSAT).max(1)]
+}
+
+fn find_free_class(sums: &[u64; CLASS_COUNT], claimed: f64, size: f64) -> (f64, u8) {
+    let (mut class, mut bound, mut load) = (0, 1.0, size + sums[0] as f64);
+    while claimed.max(load) > bound && class + 1 < CLASS_COUNT {
+        class += 1;
+        bound *= 2.0;
+        load += sums[class] as f64;
+    }
+    (claimed.max(load), class as u8)
+}

@@ -1,0 +1,92 @@
+//! What the settled payments of a channel, and of the node, usually look like.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Grant,
+    decay::{Decay, DecayingSum},
+};
+
+/// The means of a channel follow about this many payments.
+const WINDOW_PAYMENT_COUNT: f64 = 1000.0;
+const CONCURRENCY_HALF_LIFE_MS: f64 = 3000.0;
+/// A hold is usual up to this multiple of the mean, plus `HOLD_TOLERANCE_MS`.
+const USUAL_HOLD_FACTOR: f64 = 4.0;
+const HOLD_TOLERANCE_MS: f64 = 50.0;
+/// A payment counts in full from this part of the node's typical amount.
+const FULL_WEIGHT_SHARE: f64 = 0.5;
+/// The first payments all count towards the typical amount, so that one outlier cannot set it.
+const INITIAL_PAYMENT_COUNT: f64 = 8.0;
+
+/// Means over the payments that an outgoing channel has settled. An unusually slow payment hardly counts, so jams
+/// that settle do not become the norm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Traffic {
+    payment_count: f64,
+    pub mean_hold_ms: f64,
+    pub mean_amount_msat: f64,
+    mean_squared_amount: f64,
+    pub mean_balance_msat: f64,
+    recent_hold_ms: DecayingSum,
+}
+
+impl Traffic {
+    pub fn compute_max_usual_hold_ms(&self) -> f64 {
+        HOLD_TOLERANCE_MS + USUAL_HOLD_FACTOR * self.mean_hold_ms
+    }
+
+    /// Returns 1 for a usual hold, and less in inverse proportion to a longer one.
+    pub fn compute_promptness(&self, hold_ms: f64) -> f64 {
+        (self.compute_max_usual_hold_ms() / hold_ms).min(1.0)
+    }
+
+    /// Returns the mean amount weighted by amount, which tiny payments cannot lower.
+    pub fn compute_large_amount_msat(&self) -> f64 {
+        self.mean_squared_amount / self.mean_amount_msat.max(1.0)
+    }
+
+    /// Returns the mean number of these payments that were recently pending, by Little's law.
+    pub fn compute_concurrency(&self, now_ms: u64) -> f64 {
+        let decay = Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS };
+        self.recent_hold_ms.get_value(decay) * std::f64::consts::LN_2 / CONCURRENCY_HALF_LIFE_MS
+    }
+
+    pub fn record_payment(&mut self, grant: &Grant, hold_ms: f64, now_ms: u64) {
+        let promptness = self.compute_promptness(hold_ms);
+        let (weight, amount_msat) = (promptness * promptness, grant.amount_msat as f64);
+        self.payment_count = (self.payment_count + weight).min(WINDOW_PAYMENT_COUNT);
+        for (mean, sample) in [
+            (&mut self.mean_hold_ms, hold_ms),
+            (&mut self.mean_amount_msat, amount_msat),
+            (&mut self.mean_squared_amount, amount_msat * amount_msat),
+            (&mut self.mean_balance_msat, grant.balance_msat.into()),
+        ] {
+            *mean += (sample - *mean) * weight / self.payment_count;
+        }
+        self.recent_hold_ms.add_value(Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS }, weight * hold_ms);
+    }
+}
+
+/// The geometric mean of the amounts that the node has forwarded, each with its own weight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TypicalAmount {
+    weight_sum: DecayingSum,
+    /// The bits of a positive float are a piecewise linear logarithm, and equal on every platform.
+    logarithm_sum: DecayingSum,
+}
+
+impl TypicalAmount {
+    /// Returns how much the payment counts, from 0 to 1.
+    pub fn record_payment(&mut self, amount_msat: u64, decay: Decay) -> f64 {
+        let (amount_msat, weight_sum) = (amount_msat.max(1) as f32, self.weight_sum.get_value(decay));
+        let weight = if weight_sum < INITIAL_PAYMENT_COUNT {
+            1.0
+        } else {
+            let typical_msat = f32::from_bits((self.logarithm_sum.get_value(decay) / weight_sum) as u32);
+            (f64::from(amount_msat / typical_msat) / FULL_WEIGHT_SHARE).min(1.0)
+        };
+        self.weight_sum.add_value(decay, weight);
+        self.logarithm_sum.add_value(decay, weight * f64::from(amount_msat.to_bits()));
+        weight
+    }
+}
