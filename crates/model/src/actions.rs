@@ -58,7 +58,7 @@ impl RouteModel {
                 add_if(node.incoming.is_some(), Step::QueryIncoming);
                 let has_payer_submitted = !self.is_honest(index - 1) || state.nodes[index - 1].downstream.is_frozen();
                 let is_closed = has_payer_submitted && node.upstream.is_frozen();
-                add_if(is_closed && node.incoming == Some(IncomingState::Lapsed), Step::ReconcilePayout);
+                add_if(is_closed && node.depends_on_settle(), Step::ReconcilePayout);
                 add_if(state.is_closing(index - 1) && !node.upstream.is_frozen(), Step::CloseUpstream);
             }
             if index != RECEIVER {

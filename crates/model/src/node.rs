@@ -238,12 +238,29 @@ impl Node<'_> {
             self.fail_outgoing();
         } else if self.state.is_registered_in_time(self.index) {
             if self.index == SENDER && !outgoing.is_source_resolved {
+                let Some(is_released) = self.is_released_on_ledger() else { return };
+                if is_released {
+                    self.fail_outgoing();
+                    self.memory.outgoing = None;
+                    return;
+                }
                 self.memory.reported_success = Some(true);
             } else if matches!(self.memory.incoming, Some(IncomingState::Pending | IncomingState::Fulfilled)) {
                 self.credit_incoming();
             }
             self.settle_outgoing();
         }
+    }
+
+    /// Returns `None` until the peer of a closing channel has submitted its evidence. A cheater omits its release.
+    fn is_released_on_ledger(&self) -> Option<bool> {
+        if !self.memory.downstream.is_frozen()
+            || !self.model.is_honest(self.index + 1)
+            || !self.model.has_rule(Rule::SenderReadsFinalRelease)
+        {
+            return Some(false);
+        }
+        self.state.nodes[self.index + 1].upstream.submitted.map(|evidence| evidence.release == Release::Named)
     }
 
     fn force_close(&mut self) {
@@ -256,7 +273,9 @@ impl Node<'_> {
     }
 
     fn reconcile_payout(&mut self) {
+        let payer_evidence = self.state.nodes[self.index - 1].downstream.submitted;
         if self.model.has_rule(Rule::ReconcilePayout)
+            && payer_evidence.is_some_and(|evidence| evidence.proof == Proof::Settled)
             && self.model.compute_payout_range(self.state, self.index - 1).min > 0
         {
             self.credit_incoming();
@@ -267,6 +286,7 @@ impl Node<'_> {
     /// Sends the fulfill, and drops the HTLCs whose result on a closing channel is final.
     fn resume_htlcs(&mut self) {
         match (self.memory.incoming, self.memory.upstream.is_frozen()) {
+            (_, true) if self.memory.depends_on_settle() => {}
             (Some(IncomingState::Owed | IncomingState::Failed), true) => self.remove_incoming(),
             (Some(IncomingState::Fulfilled | IncomingState::Lapsed | IncomingState::Owed), false) => {
                 self.state.sent[self.index - 1].has_fulfill = true;

@@ -71,11 +71,8 @@ impl RouteModel {
     }
 
     fn do_reports_match(&self, state: &State, [first, .., last]: [PayoutRange; CHANNEL_COUNT]) -> bool {
-        // A sender that holds a registered preimage is not charged if the close reveals a release that it never saw.
-        let has_unseen_release =
-            state.is_closing(SENDER) && state.sent[SENDER].has_release && state.is_registered_in_time(SENDER);
         let is_sender_right = match state.nodes[SENDER].reported_success {
-            Some(true) => [first.min, first.max] == [1, 1] || (first.max == 0 && has_unseen_release),
+            Some(true) => [first.min, first.max] == [1, 1],
             Some(false) => first.max == 0,
             None => false,
         };

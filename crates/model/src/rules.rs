@@ -34,10 +34,12 @@ pub enum Rule {
     SenderAwaitsRegistration,
     /// A payee that missed its registration learns from the payout whether the payer's last proof settled the HTLC.
     ReconcilePayout,
+    /// On a closing channel the sender reports success only if the peer's evidence does not release the HTLC.
+    SenderReadsFinalRelease,
 }
 
 impl Rule {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::SyncBeforeSend,
         Self::ExpiryNeedsStatement,
         Self::RemovalNeedsJustification,
@@ -53,6 +55,7 @@ impl Rule {
         Self::SignSettlesAtClose,
         Self::SenderAwaitsRegistration,
         Self::ReconcilePayout,
+        Self::SenderReadsFinalRelease,
     ];
 
     /// Returns a model without this rule, with the cheater and the closes against which the rule protects.
@@ -60,8 +63,8 @@ impl Rule {
         let (cheater, max_close_count) = match self {
             Self::RemovalNeedsJustification => (Some(0), 0),
             Self::ReleaseIsIrrevocable | Self::ReleaseVoidsOlderProofs | Self::SettleFollowsUpstream => (Some(2), 0),
-            Self::FreezeAtClose => (Some(2), 1),
             Self::SignSettlesAtClose | Self::SenderAwaitsRegistration | Self::ReconcilePayout => (Some(1), 1),
+            Self::FreezeAtClose | Self::SenderReadsFinalRelease => (Some(2), 1),
             _ => (None, 0),
         };
         RouteModel { cheater, removed_rule: Some(self), max_close_count }

@@ -109,6 +109,14 @@ impl ChannelEnd {
     }
 }
 
+impl NodeState {
+    /// Whether the incoming HTLC cannot be claimed, but its payer may still settle it.
+    pub fn depends_on_settle(&self) -> bool {
+        self.incoming == Some(IncomingState::Lapsed)
+            || (self.incoming == Some(IncomingState::Failed) && self.outgoing.is_some())
+    }
+}
+
 impl State {
     /// An honest sender has sent its add.
     pub(crate) fn new(model: &RouteModel) -> Self {

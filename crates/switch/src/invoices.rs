@@ -224,9 +224,12 @@ impl Switch {
     }
 
     /// Disables the open invoices of a stale disk that may have been paid in the lost period: those of at most
-    /// `max_paid_amount`, and those of `pending_htlcs`.
+    /// `max_paid_amount`, and those that one of `pending_htlcs` pays in full.
     pub(crate) fn mark_stored_invoices_unknown(&mut self, max_paid_amount: Msat, pending_htlcs: &[Htlc]) {
-        let pending_hashes: foldhash::HashSet<_> = pending_htlcs.iter().map(|htlc| htlc.lock.payment_hash).collect();
+        let sufficient_htlcs = pending_htlcs.iter().filter(|htlc| {
+            self.find_invoice(&htlc.lock.payment_hash).is_some_and(|view| htlc.amount >= view.invoice.amount_msat)
+        });
+        let pending_hashes: foldhash::HashSet<_> = sufficient_htlcs.map(|htlc| htlc.lock.payment_hash).collect();
         let stored = self.list_invoices(0).take_while(|view| view.index < self.first_new_invoice_index);
         let open = stored.filter(|InvoiceView { status, invoice, .. }| {
             *status == InvoiceStatus::Open

@@ -82,6 +82,7 @@ impl Switch {
 
     pub(crate) fn handle_final_state(&mut self, answer: FinalStateAnswer) {
         let scid = answer.scid;
+        self.detect_forgotten_proof(scid, answer.state.received_sequence);
         let link = self.state.link_mut(scid);
         link.peer_final_state = Some(Box::new(answer));
         for (&id, _) in link.outgoing.iter().filter(|(_, outgoing)| matches!(outgoing.source, Source::Payment { .. })) {

@@ -136,7 +136,12 @@ impl Switch {
             return Err("the reestablish message has invalid evidence");
         }
         let mut channel = current.clone();
+        // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
         if has_newer_proof {
+            let mut claimable = link.outgoing.values().filter(|entry| entry.is_fresh && !link.is_unclaimable(entry));
+            if claimable.any(|entry| outgoing.proof.find_htlc(entry.htlc.id) != Some(&entry.htlc)) {
+                return Err("the peer shows a proof that lacks an HTLC which was added since the last start");
+            }
             channel.restore_outgoing_proof(outgoing.proof.clone());
         }
         if has_newer_release {
@@ -146,7 +151,7 @@ impl Switch {
             if !is_successor(&current.incoming.proof, &incoming.proof) {
                 return Err("the peer's proof contradicts an earlier one");
             }
-            if !is_loss_proven && !self.is_exposure_covered(message.scid, &incoming.proof) {
+            if (!is_loss_proven || link.is_confirmed) && !self.is_exposure_covered(message.scid, &incoming.proof) {
                 return Err("the peer skips updates and removes HTLCs that it may owe");
             }
             channel.incoming.proof = incoming.proof.clone();
@@ -166,7 +171,7 @@ impl Switch {
     }
 
     /// Returns whether `proof` pays at least every HTLC that it omits and for which this node may have given value.
-    /// Without its own signature as proof of the loss, the node accepts a gap only on that condition.
+    /// The node accepts a gap only on that condition, unless the first `Reestablish` after its start proves a loss.
     fn is_exposure_covered(&self, scid: Scid, proof: &Proof) -> bool {
         let link = self.state.link(scid);
         let omitted = link.incoming.values().filter(|incoming| proof.find_htlc(incoming.htlc.id).is_none());
@@ -186,6 +191,14 @@ impl Switch {
             && has_submitted[link.info.side.index()]
             && !matches!(link.info.close, CloseProgress::Forced(_) | CloseProgress::Agreed { .. })
         {
+            self.record_data_loss(&link.channel.clone(), MAX_AMOUNT);
+        }
+    }
+
+    /// So does an own proof of `submitted_sequence` in the peer's evidence, if it is newer than the disk.
+    pub(crate) fn detect_forgotten_proof(&mut self, scid: Scid, submitted_sequence: u64) {
+        let link = self.state.link(scid);
+        if submitted_sequence > get_sequence(&link.channel.outgoing) && !link.is_confirmed && !link.info.may_be_stale {
             self.record_data_loss(&link.channel.clone(), MAX_AMOUNT);
         }
     }

@@ -200,6 +200,8 @@ impl Switch {
             let statement = statement.as_ref().filter(|statement| statement.body.locks.contains(&lock));
             match (registrations.find_timely(&lock), deadline, statement) {
                 (Some(preimage), _, _) => self.apply_timely_registration(deadline, preimage),
+                // The reestablishment, or the peer's final state, repeats the query.
+                (None, Deadline::QueryOutgoing(_), Some(_)) if self.may_have_settled_payment(key) => {}
                 (None, Deadline::QueryOutgoing(_), Some(statement)) => {
                     let holds_slot = self.state.update_outgoing(key, |outgoing| {
                         outgoing.statement = Some(statement.clone());
@@ -217,6 +219,15 @@ impl Switch {
                 }
             }
         }
+    }
+
+    /// Returns whether `key` is an own payment that must not fail yet, because an unnoticed data loss may hide its settle.
+    fn may_have_settled_payment(&self, key: HtlcKey) -> bool {
+        let link = self.state.link(key.scid);
+        matches!(link.outgoing[&key.id].source, Source::Payment { .. })
+            && !link.is_confirmed
+            && !link.info.may_be_stale
+            && link.peer_final_state.is_none()
     }
 
     /// A registration can be late for the outgoing HTLC `key` and timely for its incoming one. A stale disk may then have

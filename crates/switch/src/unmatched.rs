@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, MAX_EXPIRY_TICKS, Preimage, Scid, Tick,
+    HtlcId, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, Preimage, Scid, Tick,
     onion::FailureCode,
     proof::{HashLock, Htlc},
 };
@@ -117,7 +117,10 @@ impl Switch {
 
     /// Keeps `settle` while its successor may be hidden. After that it is income, unless a lost disk may hide its use.
     pub(crate) fn credit_unmatched(&mut self, settle: UnmatchedSettle) {
-        if self.has_unconfirmed_links() {
+        // A peer can present any number of adds as retransmitted. Beyond the limit, a successor's payee has to register.
+        let kept = self.state.unmatched_settles.iter();
+        let kept_count = kept.filter(|other| other.event.incoming_scid == settle.event.incoming_scid).count();
+        if kept_count < MAX_PROOF_HTLC_COUNT && self.has_unconfirmed_links() {
             self.log_event(Event::UnmatchedSettleAdded(settle));
         } else if !self.state.has_lost_data {
             let UnmatchedSettle { htlc, mut event, .. } = settle;

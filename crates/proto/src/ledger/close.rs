@@ -43,7 +43,9 @@ impl LedgerState {
             final_state.recent_updates = recent_updates.clone();
         }
         *stored = merge_evidence(stored, evidence);
-        final_state.released_ids = stored[side.opposite().index()].release.body.htlc_ids.clone();
+        let incoming = &stored[side.opposite().index()];
+        final_state.released_ids = incoming.release.body.htlc_ids.clone();
+        final_state.received_sequence = incoming.proof.header.body.sequence;
     }
 
     pub(super) fn answer_final_state_query(&self, scid: Scid, side: Side) -> FinalStateAnswer {

@@ -109,6 +109,8 @@ pub struct FinalState {
     pub recent_updates: RecentUpdates,
     /// The ids in the side's own release.
     pub released_ids: Vec<HtlcId>,
+    /// The sequence of the other side's proof in this side's evidence.
+    pub received_sequence: u64,
 }
 
 /// The newest entries of a payer's unacknowledged updates, at most `MAX_PROOF_HTLC_COUNT` of each kind. They explain a

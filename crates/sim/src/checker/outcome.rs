@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sablewire_proto::{Msat, PaymentHash, Side, ledger::ChannelRecord};
+use sablewire_proto::{Msat, PaymentHash, Scid, Side, ledger::ChannelRecord};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 use sablewire_switch::{
     Switch,
@@ -42,6 +42,7 @@ impl Checker {
         ensure!(world.is_drained(), "drain", "{}", describe_pending_work(world).join("; "));
         for record in world.get_ledger_state().channels() {
             if self.are_ends_honest(record.scid) {
+                self.check_submitted_proofs(record.scid)?;
                 self.check_final_balances(world, record)?;
             }
         }
@@ -65,8 +66,26 @@ impl Checker {
     }
 
     /// A cheater that registers a leaked preimage can make an honest node pay an HTLC that its peer has refused.
-    fn permits_unearned_funds(&self) -> bool {
+    fn may_be_leaked(&self, world: &World, payment_hash: &PaymentHash) -> bool {
         self.nodes.iter().any(|node| node.is_cheater)
+            && world.get_ledger_state().get_registration(payment_hash).is_some()
+    }
+
+    /// The expected payout follows the submitted evidence, so that must be current unless an end has lost data.
+    fn check_submitted_proofs(&self, scid: Scid) -> CheckResult {
+        for direction in Side::BOTH.map(|side| &self.directions[&(scid, side)]) {
+            let sequence = direction.submitted_evidence.iter().map(|copy| copy.proof.header.body.sequence).max();
+            ensure!(
+                sequence.is_none_or(|sequence| sequence >= direction.received_sequence)
+                    || self.has_lost_data(direction.payer)
+                    || self.has_lost_data(direction.payee),
+                "final balance",
+                "channel {scid} closed with proof {sequence:?}, but node {} has stored proof {}",
+                direction.payee,
+                direction.received_sequence
+            );
+        }
+        Ok(())
     }
 
     /// Decides the HTLCs that a close left in the proofs, and compares the resulting balances with both ends' views.
@@ -171,7 +190,8 @@ impl Checker {
             for view in switch.list_invoices(0) {
                 let is_paid = received.contains(&(node, view.invoice.payment_hash));
                 ensure!(
-                    (is_paid == (view.status == InvoiceStatus::Settled) || (is_paid && self.permits_unearned_funds()))
+                    (is_paid == (view.status == InvoiceStatus::Settled)
+                        || (is_paid && self.may_be_leaked(world, &view.invoice.payment_hash)))
                         && view.status != InvoiceStatus::Accepted,
                     "receiver's report",
                     "node {node} reports {view:?}, but is_paid is {is_paid}"
@@ -200,7 +220,7 @@ impl Checker {
         let success_fee: Msat = events.clone().map(|event| event.success_fee_msat).sum();
         // After a close, the total also counts an amount that the node received and could no longer pay downstream.
         let may_keep_amounts =
-            self.permits_unearned_funds() || self.has_long_outage || !self.requested_closes.is_empty();
+            !self.has_exact_records(node) || self.has_long_outage || !self.requested_closes.is_empty();
         ensure!(
             counts == [totals.settled_forward_count, totals.failed_forward_count, totals.refused_forward_count]
                 && success_fee <= totals.success_fee_earned_msat
@@ -208,7 +228,7 @@ impl Checker {
             "forward history",
             "node {node} logged {counts:?} events with {success_fee} msat of success fees, but reports {totals:?}"
         );
-        if self.permits_unearned_funds() {
+        if !self.has_exact_records(node) {
             return Ok(());
         }
         let forwarded_htlcs = self.list_htlcs().filter(|(direction, record)| {
@@ -229,7 +249,7 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks that the change in a node's funds, ledger fees aside, equals what it reports. A cheater may give it more.
+    /// Checks that a node reports the change in its funds, ledger fees aside. A cheating peer may add to it.
     fn check_funds(&self, world: &World, node: NodeIndex) -> CheckResult {
         let (switch, directions) = (get_switch(world, node), &self.nodes[node as usize].outgoing_directions);
         let (totals, account) =
@@ -242,7 +262,7 @@ impl Checker {
         let earned = totals.received_msat + totals.success_fee_earned_msat + totals.upfront_fee_earned_msat;
         let (actual, expected) = (funds + spent, initial_funds + earned);
         ensure!(actual >= expected, "no loss", "node {node} has {} msat less than it reports", expected - actual);
-        if self.permits_unearned_funds() {
+        if !self.has_exact_records(node) {
             return Ok(());
         }
         ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);

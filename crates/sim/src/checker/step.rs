@@ -1,7 +1,7 @@
 //! The checks after each durable write, message, alert and block.
 
 use sablewire_proto::{
-    Side,
+    HtlcId, Side,
     channel::Channel,
     ledger::{Block, CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
@@ -10,7 +10,10 @@ use sablewire_proto::{
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Alert;
 
-use super::{CheckResult, Checker, direction::get_onion_id};
+use super::{
+    CheckResult, Checker, DirectionId,
+    direction::{OnionId, get_onion_id},
+};
 use crate::{Envelope, LEDGER, Payload, World};
 
 /// A node is held to a deadline only if its connections were stable this long before the add, so that its sessions had
@@ -107,13 +110,7 @@ impl Checker {
             let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
             let Some(record) = record.filter(|record| !record.is_released) else { continue };
             record.is_released = true;
-            let (onion_id, next_onion_id) = (record.onion_id, record.next_onion_id.filter(|_| !record.is_paid));
-            // The successor is backed if a cheater put the same onion into another HTLC, which is not released.
-            let mut others = self.directions[&direction_id].htlcs.iter();
-            if others.any(|other| other.sent_onion_id == onion_id && other.onion_id != onion_id && !other.is_released) {
-                continue;
-            }
-            for (outgoing, successor) in self.find_htlcs(next_onion_id) {
+            for (outgoing, successor) in self.find_htlcs(self.find_unbacked_onion(direction_id, id)) {
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
                     may_be_lost || !self.is_honest(node) || !successor.is_payable(world),
@@ -125,6 +122,19 @@ impl Checker {
             }
         }
         Ok(())
+    }
+
+    /// Returns the onion of the successor that no incoming HTLC pays for after the release of `id`.
+    fn find_unbacked_onion(&self, direction_id: DirectionId, id: HtlcId) -> Option<OnionId> {
+        let direction = &self.directions[&direction_id];
+        let record = &direction.htlcs[id.0 as usize];
+        if self.is_honest(direction.payer) {
+            return record.next_onion_id.filter(|_| !record.is_paid);
+        }
+        // A cheater can send one onion in several HTLCs, and the payee may have forwarded any of them.
+        let mut carriers = direction.htlcs.iter().filter(|other| other.sent_onion_id == record.sent_onion_id);
+        let original = direction.htlcs.iter().find(|other| other.onion_id == record.sent_onion_id)?;
+        original.next_onion_id.filter(|_| carriers.all(|carrier| carrier.is_released && !carrier.is_paid))
     }
 
     fn check_balances(&self, node: NodeIndex, channel: &Channel) -> CheckResult {
@@ -199,10 +209,14 @@ impl Checker {
     fn check_evidence_is_stored(&self, node: NodeIndex, evidence: &ChannelEvidence) -> CheckResult {
         evidence.iter().try_for_each(|direction| {
             let header = &direction.proof.header.body;
-            if self.directions[&(header.scid, header.payer)].payer == node {
-                self.check_header_is_stored(header)
-            } else {
+            let history = &self.directions[&(header.scid, header.payer)];
+            if history.payer != node {
                 self.check_release_is_stored(&direction.release.body)
+            } else if history.diverged_headers.contains(header) {
+                // Evidence that was signed before a rebuild is sent after it if both happen in one cycle.
+                Ok(())
+            } else {
+                self.check_header_is_stored(header)
             }
         })
     }
@@ -210,7 +224,7 @@ impl Checker {
     fn check_header_is_stored(&self, header: &ProofHeader) -> CheckResult {
         let direction = &self.directions[&(header.scid, header.payer)];
         ensure!(
-            direction.contains_header(header) || direction.diverged_headers.contains(header),
+            direction.contains_header(header) || (direction.is_diverged && direction.diverged_headers.contains(header)),
             "durable before sent",
             "node {} has not stored {header:?}",
             direction.payer

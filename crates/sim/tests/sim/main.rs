@@ -1,5 +1,7 @@
 mod campaign;
 mod cheaters;
+mod data_loss;
+mod data_loss_claims;
 mod decoders;
 mod mass_events;
 mod peer_input;

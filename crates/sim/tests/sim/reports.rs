@@ -1,10 +1,11 @@
 //! What senders and receivers report after a force-close or a data loss.
 
+use sablewire_proto::{HtlcId, Msat, wire::PeerMessage};
 use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, StaleDisk};
-use sablewire_sim::LEDGER;
+use sablewire_sim::{LEDGER, Payload, campaign::cheater::register_preimages};
 use sablewire_switch::api::{
     HoldAction::{Fail, Settle},
-    InvoiceStatus, PaymentStatus,
+    InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
 
 use crate::support::*;
@@ -93,4 +94,47 @@ fn cooperative_close_in_the_lost_period_makes_a_pending_payment_unknown() {
     assert_promises(&mut world);
     assert!(world.find_switch(A).unwrap().get_info().has_lost_data);
     assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Pending);
+}
+
+/// The two settled amounts add up to the third, so the payout alone does not identify them.
+#[test]
+fn payout_is_split_into_the_unseen_settles_and_upfront_fees() {
+    let mut world = start_line();
+    let invoices = [1, 2, 3].map(|factor| {
+        let request = InvoiceRequest { amount_msat: Msat(factor * AMOUNT.0), ..build_request(Settle, 100) };
+        let invoice = create_invoice(&mut world, B, request);
+        pay_invoice(&mut world, &[A, B], &invoice, None);
+        invoice
+    });
+    world.set_interceptor(|_, envelope| {
+        (envelope.source, envelope.target) != (A, B)
+            && !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { id: HtlcId(2), .. }))
+    });
+    world.partition_hosts(B, LEDGER, 300 * TICK_MS);
+    for _ in 0..2 {
+        send_payment(&mut world, &[A, B, C], Settle, 0);
+    }
+    world.run_for(200);
+    world.close_channel(A, AB, true);
+    assert_promises(&mut world);
+
+    let statuses = invoices.map(|invoice| get_invoice_status(&world, B, &invoice));
+    assert_eq!(statuses, [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Cancelled]);
+    let (totals, upfront_fee) = (get_totals(&world, B), get_totals(&world, A).upfront_fee_paid_msat);
+    assert!(upfront_fee > Msat::ZERO);
+    assert_eq!((totals.upfront_fee_earned_msat, totals.success_fee_earned_msat), (upfront_fee, Msat::ZERO));
+}
+
+#[test]
+fn release_that_reaches_only_the_ledger_fails_a_registered_payment() {
+    let mut world = start_line();
+    drop_messages(&mut world, B, A);
+    let invoice = create_swap_invoice(&mut world, B, Fail);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    world.run_for(100);
+    register_preimages(&mut world, C, [SWAP_PREIMAGE]);
+    world.close_channel(A, AB, true);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+    assert_eq!(get_balance(&world, A, AB), DEPOSIT);
 }

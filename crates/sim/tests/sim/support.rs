@@ -4,12 +4,12 @@ use std::{cell::RefCell, rc::Rc};
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_proto::{
-    MAX_AMOUNT, Msat, PaymentHash, Scid, Tick, channel::Channel, graph::ChannelPolicy, invoice::Invoice,
+    MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, channel::Channel, graph::ChannelPolicy, invoice::Invoice,
     ledger::ChannelStatus, proof::ChannelEvidence, wire::PeerMessage,
 };
 use sablewire_scenario::{NodeIndex, Scenario, Topology};
 use sablewire_sim::{Payload, World, WorldConfig};
-use sablewire_switch::api::{Hold, HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus, Totals};
+use sablewire_switch::api::{Hold, HoldAction, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus, Totals};
 
 pub const TICK_MS: u64 = 50;
 pub const AMOUNT: Msat = Msat(1_000_000);
@@ -20,6 +20,8 @@ pub const B: NodeIndex = 1;
 pub const C: NodeIndex = 2;
 pub const AB: Scid = Scid(1);
 pub const BC: Scid = Scid(2);
+/// The preimage of [`create_swap_invoice`].
+pub const SWAP_PREIMAGE: Preimage = Preimage([1; 32]);
 
 /// The channels have the scids 1, 2, and so on.
 pub fn build_scenario(channel_ends: &[[NodeIndex; 2]]) -> Scenario {
@@ -58,6 +60,15 @@ pub fn build_options(world: &World, path: &[NodeIndex], expiry_tick: Option<Tick
 
 pub fn create_invoice(world: &mut World, receiver: NodeIndex, request: InvoiceRequest) -> Invoice {
     world.execute_command(receiver, |switch| switch.create_invoice(request)).unwrap().unwrap().invoice
+}
+
+pub fn create_swap_invoice(world: &mut World, receiver: NodeIndex, action: HoldAction) -> Invoice {
+    let payment_hash = Some(SWAP_PREIMAGE.compute_hash());
+    create_invoice(world, receiver, InvoiceRequest { payment_hash, ..build_request(action, 0) })
+}
+
+pub fn get_invoice_status(world: &World, receiver: NodeIndex, invoice: &Invoice) -> InvoiceStatus {
+    world.find_switch(receiver).unwrap().find_invoice(&invoice.payment_hash).unwrap().status
 }
 
 /// Has no effect if the sender crashes first.

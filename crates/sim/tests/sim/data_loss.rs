@@ -1,0 +1,244 @@
+//! Honest nodes that restore a backup or start with an empty disk while HTLCs are pending.
+
+use std::{cell::Cell, rc::Rc};
+
+use sablewire_proto::{Msat, Scid, Tick, graph::ChannelPolicy, invoice::Invoice, wire::PeerMessage};
+use sablewire_scenario::{
+    FaultAction::{EmptyDisk, Kill, StaleDisk},
+    NodeIndex,
+};
+use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
+use sablewire_switch::api::{
+    HoldAction::{Fail, Settle, Wait},
+    InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
+};
+
+use crate::support::*;
+
+const D: NodeIndex = 3;
+const E: NodeIndex = 4;
+/// Later than every fault in these tests.
+const EXPIRY: Tick = Tick(1000);
+
+fn send_held_payment(world: &mut World, path: &[NodeIndex], hold_ms: u64) -> Invoice {
+    let invoice = create_invoice(world, path[path.len() - 1], build_request(Settle, hold_ms));
+    pay_invoice(world, path, &invoice, Some(EXPIRY));
+    world.run_for(20);
+    invoice
+}
+
+/// An acknowledged add is not retransmitted, so a payee that loses it also loses its onion.
+fn wait_for_acknowledgement(world: &mut World, payer: NodeIndex, scid: Scid) {
+    assert!(world.run_until(10_000, |world| get_channel(world, payer, scid).unacknowledged_updates().is_empty()));
+}
+
+/// Delivers every message, and counts the adds whose onion is zeroed.
+fn count_invalid_onions(world: &mut World) -> Rc<Cell<usize>> {
+    let onion_count = Rc::new(Cell::new(0));
+    let counter = onion_count.clone();
+    world.set_interceptor(move |_, envelope| {
+        if let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload {
+            let zeroed = update.routing.iter().filter(|routing| routing.onion.0.iter().all(|byte| *byte == 0));
+            counter.set(counter.get() + zeroed.count());
+        }
+        true
+    });
+    onion_count
+}
+
+#[test]
+fn second_restore_does_not_revive_an_add_whose_incoming_htlc_was_failed() {
+    for upstream_outage_ms in [0, 3000] {
+        let mut world = start_line();
+        drop_messages(&mut world, B, C);
+        let invoice = send_held_payment(&mut world, &[A, B, C], 0);
+        wait_for_acknowledgement(&mut world, A, AB);
+        world.back_up_disk(B);
+        world.inject_fault(B, EmptyDisk, 0);
+        let invalid_onion_count = count_invalid_onions(&mut world);
+        world.run_for(2000);
+        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+
+        world.inject_fault(A, Kill, upstream_outage_ms);
+        world.inject_fault(B, StaleDisk, 0);
+        assert_promises(&mut world);
+        assert_eq!((invalid_onion_count.get(), get_invoice_status(&world, C, &invoice)), (1, InvoiceStatus::Open));
+    }
+}
+
+#[test]
+fn restored_payee_keeps_a_forwarded_add_that_is_repeated_with_an_invalid_onion() {
+    for downstream_outage_ms in [0, 2000] {
+        let mut world = start_network(&[[A, B], [B, C], [C, D]], |_| {});
+        drop_messages(&mut world, C, B);
+        let invoice = send_held_payment(&mut world, &[A, B, C, D], 5000);
+        wait_for_acknowledgement(&mut world, C, Scid(3));
+        world.inject_fault(A, Kill, 3000);
+        world.inject_fault(B, Kill, 0);
+        world.inject_fault(C, EmptyDisk, 0);
+        world.inject_fault(D, Kill, downstream_outage_ms);
+        let invalid_onion_count = count_invalid_onions(&mut world);
+        assert_promises(&mut world);
+        assert_eq!(invalid_onion_count.get(), 1);
+        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    }
+}
+
+/// The successor of E's HTLC expires between A's HTLC and its successor.
+#[test]
+fn restored_htlcs_of_one_hash_are_paired_by_their_terms() {
+    let mut world = start_network(&[[A, B], [B, C], [E, B], [B, D]], |_| {});
+    for (path, scid, expiry) in [([A, B, C], AB, EXPIRY), ([E, B, D], Scid(3), EXPIRY.saturating_add(5))] {
+        let invoice = create_swap_invoice(&mut world, path[2], Wait);
+        pay_invoice(&mut world, &path, &invoice, Some(expiry));
+        wait_for_acknowledgement(&mut world, path[0], scid);
+    }
+    let list_linked_scids = |world: &World| -> Vec<_> {
+        world.find_switch(B).unwrap().list_htlcs().filter_map(|view| view.linked_scid).collect()
+    };
+    let expected_scids = list_linked_scids(&world);
+    assert_eq!(expected_scids.len(), 4);
+    world.inject_fault(B, EmptyDisk, 0);
+    world.run_for(2000);
+    assert_eq!(list_linked_scids(&world), expected_scids);
+
+    let payment_hash = SWAP_PREIMAGE.compute_hash();
+    world.execute_command(D, |switch| switch.settle_invoice(&payment_hash, Some(SWAP_PREIMAGE)).unwrap());
+    world.execute_command(C, |switch| switch.cancel_invoice(&payment_hash).unwrap());
+    assert_promises(&mut world);
+    let statuses = [A, E].map(|sender| get_status(&world, sender, payment_hash));
+    assert_eq!(statuses, [PaymentStatus::Failed, PaymentStatus::Settled]);
+}
+
+#[test]
+fn restored_forward_under_an_earlier_fee_is_paid_through_the_registry() {
+    let mut world = start_line();
+    let invoice = send_held_payment(&mut world, &[A, B, C], 5000);
+    let policy = ChannelPolicy { base_fee_msat: Msat(7), ..ChannelPolicy::default() };
+    world.execute_command(B, |switch| switch.set_channel_policy(BC, policy).unwrap());
+    world.run_for(1000);
+    world.inject_fault(B, EmptyDisk, 0);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    assert!(get_balance(&world, B, AB) + get_balance(&world, B, BC) > DEPOSIT + DEPOSIT);
+}
+
+#[test]
+fn rebuild_adopts_the_release_in_the_reestablish() {
+    let mut world = start_line();
+    world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
+    let invoice = create_swap_invoice(&mut world, B, Fail);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    world.run_for(100);
+    register_preimages(&mut world, C, [SWAP_PREIMAGE]);
+    world.inject_fault(A, EmptyDisk, 0);
+    assert_promises(&mut world);
+    assert_eq!(get_balance(&world, A, AB), DEPOSIT);
+}
+
+#[test]
+fn unmatched_settle_survives_a_restart() {
+    let mut world = start_network(&[[A, B], [B, C], [C, D]], |_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    drop_messages(&mut world, A, B);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    // B defers the retransmitted add, because its channel to C is unconfirmed.
+    world.inject_fault(C, Kill, 30_000);
+    world.inject_fault(B, Kill, 0);
+    reconnect_hosts(&mut world, A, B);
+    world.mark_cheater(D);
+    register_preimages(&mut world, D, [SWAP_PREIMAGE]);
+    world.run_for(25_000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);
+
+    world.inject_fault(B, Kill, 0);
+    assert_promises(&mut world);
+    assert_eq!(get_totals(&world, B).success_fee_earned_msat, AMOUNT + get_totals(&world, A).success_fee_paid_msat);
+}
+
+#[track_caller]
+fn assert_one_settle_without_income(world: &mut World) {
+    assert_promises(world);
+    let totals = get_totals(world, B);
+    assert_eq!((totals.settled_forward_count, totals.success_fee_earned_msat), (1, Msat::ZERO));
+}
+
+#[test]
+fn repeated_payment_of_a_lost_invoice_is_not_income() {
+    let mut world = start_line();
+    send_payment(&mut world, &[B, C], Settle, 0);
+    send_payment(&mut world, &[A, B], Settle, 0);
+    world.run_for(1000);
+    // Acknowledgements are not in the WAL, so A retransmits the add and its settle.
+    world.inject_fault(A, Kill, 2000);
+    world.inject_fault(B, EmptyDisk, 0);
+    assert_one_settle_without_income(&mut world);
+}
+
+#[test]
+fn restored_forward_whose_successor_is_already_paid_is_not_income() {
+    let mut world = start_line();
+    let invoice = send_held_payment(&mut world, &[A, B, C], 2000);
+    world.inject_fault(A, Kill, 4000);
+    world.inject_fault(B, EmptyDisk, 0);
+    assert!(world.run_until(3000, |world| world.get_ledger_state().get_registration(&invoice.payment_hash).is_some()));
+    // B pairs the HTLCs, then pays C, and only then claims the incoming HTLC.
+    world.partition_hosts(B, C, 4000);
+    world.run_for(100);
+    world.partition_hosts(B, LEDGER, 6000);
+    world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. })));
+    assert_one_settle_without_income(&mut world);
+}
+
+/// The ledger states that the HTLC of the backup has expired before A can learn that it settled that HTLC.
+fn assert_paid_payment_is_unknown(inject_faults: impl FnOnce(&mut World)) {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 1000);
+    world.back_up_disk(A);
+    world.run_for(20_000);
+    inject_faults(&mut world);
+    assert_promises(&mut world);
+    assert_eq!(get_balance(&world, A, AB), DEPOSIT - AMOUNT);
+    let view = world.find_switch(A).unwrap().find_payment_by_hash(&payment_hash).unwrap();
+    assert_eq!((view.status, view.failure_reason.as_deref()), (PaymentStatus::Pending, Some(OUTCOME_UNKNOWN)));
+}
+
+#[test]
+fn paid_payment_of_a_backup_does_not_fail_before_the_peer_answers() {
+    assert_paid_payment_is_unknown(|world| {
+        world.inject_fault(B, Kill, 2000);
+        world.inject_fault(A, StaleDisk, 0);
+    });
+}
+
+#[test]
+fn paid_payment_of_a_backup_does_not_fail_after_the_peer_has_force_closed() {
+    // A returns during the dispute window, or after it.
+    for outage_ms in [2000, 150_000] {
+        assert_paid_payment_is_unknown(|world| {
+            world.inject_fault(A, StaleDisk, outage_ms);
+            world.close_channel(B, AB, true);
+        });
+    }
+}
+
+#[test]
+fn expired_payment_of_an_intact_disk_fails_once_the_peer_answers_or_the_channel_closes() {
+    for is_closed in [false, true] {
+        let mut world = start_line();
+        drop_messages(&mut world, A, B);
+        let payment_hash = send_payment(&mut world, &[A, B], Settle, 0);
+        world.inject_fault(B, Kill, 150_000);
+        world.inject_fault(A, Kill, 0);
+        reconnect_hosts(&mut world, A, B);
+        world.run_for(1000);
+        if is_closed {
+            world.close_channel(A, AB, true);
+            world.run_for(140_000);
+            assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
+        }
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
+    }
+}
