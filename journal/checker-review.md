@@ -1,0 +1,74 @@
+# Review of the checker changes and of recovery from a data loss
+
+A wrong fault test may be replaced only by one as strict. A model that wrote none of the changes read every change to
+`crates/sim/src/checker`, and the changes to the switch and the ledger from 1720075 to 99ebf52.
+
+## Checker changes
+
+| commit | change | was the old rule wrong? | strictness for honest nodes |
+| --- | --- | --- | --- |
+| fb7868f | The expected payout follows the evidence in the blocks | Yes: a node can lose its disk after submitting | Looser, since outdated evidence defined its own expectation. **Tightened:** unless an end lost data, the evidence must reach the payee's stored proof |
+| fb7868f | A diverged disk may send any proof | Yes: a backup can hold an undelivered proof | Too loose; narrowed by 5f33f61 |
+| fb7868f, 96d63fa | A cheater may release early. A fulfill to a cheater may name an unrecorded HTLC | Yes: forged adds are not recorded | Equal between honest nodes |
+| 96d63fa | A cheater anywhere waives exact accounting and the receiver's report for every node | Partly: it also hid amounts that the switch did not book | Too loose. **Tightened:** only the cheater's peers may have a surplus, and an unreported receipt needs a registered hash |
+| 96d63fa, 5ae4fb4 | The drain commits first. An onion is identified by its MAC. Payments are summed by hash | Yes | Equal, except that two payments of one invoice are compared as a sum |
+| 024ada3 | A paid, unseen add counts as upfront fees | **No:** the switch was wrong | Looser. b11bf00 restored the rule and fixed the switch |
+| b1912b9 | A cheater's update is recorded only if it extends the history | Yes | Unchanged. The check of the forward history is new |
+| 5f33f61 | Lost histories are kept, and the payee's stored proof selects one | Yes: a lost update can still be in transit | Equal: a fork needs a data loss, and every history passed the same checks |
+| 5f33f61 | Only proofs seen on the diverged disk are exempt | Yes | Stricter before the rebuild, but the exemption never ended. **Tightened:** after the rebuild it covers only evidence, and no update or balance |
+| b11bf00 | Undelivered updates are compared with their onions | Yes: two attempts can have one header | Stricter |
+| b11bf00 | A cheater's proof may go back to its forgery | Yes | Unchanged |
+| b11bf00 | An add with an invalid onion counts as a forward | New behaviour | Equal: the sum is still exact |
+| 8ded6f4 | The first of two final proofs selects the history | Yes | Equal: the balance is still exact. The ledger keeps the first only per submitter, so two submitters could cause a false alarm |
+| 8ded6f4 | A release is not early if another HTLC carries its onion | Yes | Too loose, since the release of that other HTLC was unchecked. **Tightened:** only for a cheating payer, and the last carrier's release is checked |
+
+Seeds 0 to 19,999 pass with the tightened checker and the fixes below.
+
+The largest exemption is original: after a data loss, a node's reports, totals and durability are unchecked for the rest of
+the schedule. Its balances and circuits are still checked. No schedule combines a cheater with a data loss. The first two
+bugs below were in those two gaps.
+
+## Bugs
+
+Each was found by reading, and shown by a failing test before its fix.
+
+| bug | fix |
+| --- | --- |
+| A restored sender reported a **paid payment as failed**, and so allowed it to be paid again. The ledger's expiry statement only had to precede the peer's `Reestablish`, or the peer had force-closed | The failure waits for the peer or for its final state. That state now has the sequence of the node's own proof, which proves the loss |
+| A peer could confirm a stale disk, route payments, and only then show the proof of the loss. The rebuild dropped the new HTLCs without payment | A confirmed channel accepts no rebuild that omits an exposed incoming HTLC or a claimable outgoing one |
+| `unmatched_settles` grew by 149 durable bytes per settle without limit, while any channel was unconfirmed. A peer chooses which of its adds count as retransmitted | At most 4,096 per incoming channel |
+| A false claim of a loss disabled an invoice of any amount with a 1 msat HTLC of its hash | The HTLC must cover the invoice |
+
+The first fix costs time. After any restart, an expired payment stays pending until its first peer returns or the channel
+closes. Correcting the report afterwards was rejected, because the application may already have paid again.
+
+## Directed tests
+
+`data_loss.rs`, `data_loss_claims.rs` and `reports.rs` cover the new rules without seed numbers. Ten rules were disabled one
+at a time, and each time the rule's test failed. Two of the ten became planted bugs: the campaign catches unlisted upfront
+fees at seed 73 and unlisted settles at seed 1509. A partial search did not catch an ignored final release.
+
+## Open findings
+
+- A restart clears `is_confirmed`. A peer that withheld the proof of a real loss can still use it against the HTLCs that are
+  pending across a later restart.
+- The ledger keeps a final state of up to about 260 KB per side for ever, for a flat fee. Per byte that is about 100 times
+  cheaper than a registration. A fee per entry would also charge an honest node whose peer withholds acknowledgements.
+- If the peer force-closed and the lost period held only receipts, nothing proves the loss. The surplus is booked as success
+  fees, and the invoices stay open.
+- A restored payment can still be reported as failed if its first attempt's channel shows no loss, and a lost retry on
+  another channel was paid.
+- A false claim sets `has_lost_data` for good, after which unforwarded amounts are not booked as income.
+- While any channel is unconfirmed, a retransmitted add with an invalid onion is held until one tick before its expiry.
+- An invalid onion protects only against an honest payee. One that knows the preimage can register it.
+- Pairing needs the current fee and expiry delta. After a policy change the forward is paid through the registry, close to
+  its expiry. A test shows that nothing is lost.
+- A last forwarder that has the invoice can read the receiver's onion layer and forge the receiver's failure. It cannot
+  obtain the preimage that way. A second invoice for one hash has the same secret.
+
+No panic on a peer's values was found in the changed code.
+
+## Model
+
+The model lacked two rules of the switch: a sender reads the peer's final release, and a failed forward is kept until the
+payout. Adding them removed one exception from "reports match payouts", and raised the state count from 2.9 to 6.0 million.
