@@ -79,16 +79,15 @@ impl Results {
         PolicyKind::ALL.into_iter().filter(|&policy| self.rows.iter().any(|row| row.policy == policy))
     }
 
-    /// Returns the attack with the least budget that pushes victims under 90%, and of those the most damaging.
+    /// Returns the jam with the least budget that pushes victims under 90%, and of those the most damaging.
     pub fn find_breaking_row(&self, policy: PolicyKind, graph_name: &str) -> Option<&Row> {
         let get_retention = |row: &Row| row.measurement.victim_retention.unwrap_or(1.0);
+        let is_jam = |row: &Row| row.case.strategy.is_some_and(|strategy| !strategy.is_depletion());
         let rows = self.rows.iter().filter(|row| row.policy == policy && row.graph_name == graph_name);
-        rows.filter(|row| row.case.strategy.is_some() && get_retention(row) < PROMISED_RETENTION).min_by(
-            |first, second| {
-                let by_retention = get_retention(first).total_cmp(&get_retention(second));
-                first.get_budget().total_cmp(&second.get_budget()).then(by_retention)
-            },
-        )
+        rows.filter(|row| is_jam(row) && get_retention(row) < PROMISED_RETENTION).min_by(|first, second| {
+            let by_retention = get_retention(first).total_cmp(&get_retention(second));
+            first.get_budget().total_cmp(&second.get_budget()).then(by_retention)
+        })
     }
 
     fn build_headline_table(&self) -> Table {

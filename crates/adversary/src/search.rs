@@ -46,7 +46,7 @@ fn mutate_strategy(original: Strategy, random: &mut Random) -> Strategy {
         *values.choose(random).expect("values is not empty")
     }
     let mut strategy = original;
-    while strategy == original {
+    while strategy == original || strategy.is_depletion() {
         match random.random_range(0..10) {
             0 => strategy.tactic = choose_value(random, &[Tactic::Direct, Tactic::Sink, Tactic::Surge, Tactic::Loop]),
             1 => {

@@ -125,6 +125,12 @@ struct AttackBuilder<'a> {
 }
 
 impl Strategy {
+    /// Returns whether the attacker buys the target's balance at the advertised fee. That is not a jam, and no
+    /// admission policy opposes it.
+    pub(crate) fn is_depletion(&self) -> bool {
+        self.is_liquidity_jam && self.outcome == Outcome::Settle
+    }
+
     pub(crate) fn add_attack(&self, environment: &Environment, scenario: &mut Scenario, random: &mut Random) {
         let (inbound_paths, outbound_paths) = (Vec::new(), Vec::new());
         let mut builder =
@@ -302,7 +308,7 @@ impl AttackBuilder<'_> {
 
     /// Sends the amounts of settling jams back over the target, so that they occupy it without depleting it.
     fn add_refunds(&mut self) {
-        if self.strategy.outcome != Outcome::Settle || self.strategy.is_liquidity_jam {
+        if self.strategy.outcome != Outcome::Settle || self.strategy.is_depletion() {
             return;
         }
         let mut path = self.build_path(0);

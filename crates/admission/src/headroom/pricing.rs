@@ -20,6 +20,8 @@ const MIN_RESERVE_PAYMENT_COUNT: f64 = 5.0;
 const RESERVE_LOAD_FACTOR: f64 = 4.0;
 /// A burst leaves this multiple of the balance's recent decline, so that settling payments do not use up the reserve.
 const RESERVE_DECLINE_FACTOR: f64 = 12.0;
+/// Endorsed HTLCs get this part of the liquidity burst, because they can go on in the protected bucket.
+const ENDORSED_BURST_SHARE: f64 = 0.5;
 /// The part of the reserve that unendorsed HTLCs may hold.
 const CONGESTION_SHARE: f64 = 0.5;
 /// Once less than this part of the reserve is free, a pair may hold no more than is free.
@@ -172,10 +174,11 @@ impl Channel<'_> {
         let percent = self.config.general_liquidity_percent;
         let outflow_msat = (RESERVE_DECLINE_FACTOR * (self.traffic.mean_balance_msat - balance_msat))
             .min((1.0 - convert_percent(percent)) * balance_msat);
+        let trust = self.trust * if self.request.is_endorsed { ENDORSED_BURST_SHARE } else { 1.0 };
         let min_reserve = MIN_RESERVE_PAYMENT_COUNT * large_msat + (outflow_msat - (balance_msat - limit)).max(0.0);
         Capacity {
             limit,
-            general_limit: self.compute_general_limit(limit, percent, usual, min_reserve, self.trust),
+            general_limit: self.compute_general_limit(limit, percent, usual, min_reserve, trust),
             used: self.exposure.sum_usage().amount_msat as f64,
             priced: self.exposure.sum_priced_usage().amount_msat as f64,
             required: self.request.amount_msat as f64,

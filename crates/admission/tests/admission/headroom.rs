@@ -167,11 +167,13 @@ fn large_payment_earns_no_more_than_a_typical_one_and_a_tiny_one_less() {
 
 #[test]
 fn declining_balance_keeps_a_burst_out_of_the_reserve() {
-    for (balance_percent, expected_percents) in [(100, 85..90), (90, 55..65)] {
+    for (balance_percent, is_endorsed, expected_percents) in
+        [(100, false, 85..90), (100, true, 70..80), (90, false, 55..65)]
+    {
         let mut line = Line::new(PolicyKind::Headroom);
         line.settle_payments(&VICTIM_ROUTE, 100);
         let balance_msat = LIMIT_MSAT * balance_percent / 100;
-        let jam = Request { balance_msat, amount_msat: balance_msat / 100, ..build_request() };
+        let jam = Request { is_endorsed, balance_msat, amount_msat: balance_msat / 100, ..build_request() };
         let jam_count = line.fill_route(&[9, TARGET, 5], &jam).len();
         assert!(expected_percents.contains(&jam_count), "{jam_count} jams at {balance_percent}%");
     }
