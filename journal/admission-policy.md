@@ -4,6 +4,8 @@ All figures are simulated victim retention in percent, from `sablewire attacks` 
 They are few, because builds and runs shared two cores with other work. `b1` is the bridged graph with seed 1, and so on;
 `ln_50` and `ln_slow_jam` are the topologies of carlaKC/jam-ln.
 
+[admission-ranks.md](admission-ranks.md) replaced several of the rules below.
+
 ## Problem
 
 The starting design passes one headroom downstream and admits while `exposure <= weight * headroom`. In an earlier

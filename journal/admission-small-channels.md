@@ -1,7 +1,8 @@
 # Admission on small and busy channels
 
 The response to [the review](jamming-review.md). All figures are simulated success in percent, one run each.
-Differences of a few points can be noise.
+Differences of a few points can be noise. [admission-ranks.md](admission-ranks.md) later replaced the reuse of general slots
+and the discount for idle pairs.
 
 ## Result
 

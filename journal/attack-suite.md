@@ -15,6 +15,19 @@ The suite generates ordinary scenarios and plays them on the real switch, so any
   small channels kept the attacker from spending its budget.
 - **Fixed routes without retries**, so that victims cannot avoid the target on any graph.
 - **60 nodes and one target.** A run takes about 0.5 to 1 s of CPU.
+- **Workloads vary the target, not the graph.** The review's small slot counts, medium amounts, base fees, bursts and
+  swaps run on every topology. Lowering the in-flight cap makes payments large without any refund traffic.
+- **Depletion is its own case.** Settling jams, and purchases whose return path was unusable, emptied small channels of
+  `ln_50`, and we had booked that as jamming. Settling jams are now refunded along their route, and attackers attach only
+  where purchases can return. With the previous policy, the worst tuning seed of `withheld-settles` went from 60.9 to 97.0,
+  and of `medium-cap-1x` from 29.4 to 80.2. The search and the table of least budgets leave depletion out.
+- **Attackers follow the policy.** Ranks brought `sybil-senders`, the burst limit brought `staged`, and the cap on what one
+  payment earns brought small purchases.
+- **`upfront-fee-theft` needs senders that choose routes.** With fixed routes it harmed nobody. Free shortcuts now draw the
+  payments: success falls to 50.6% under every policy, and the senders' upfront fees rise up to 3.8 times. More attempts
+  would only raise the number of shortcuts needed. A router that prefers channels that have worked is untried.
+- **`flood` loops.** 3,000 jams a second over one route harmed nobody. 4,000 a second, each crossing the target three times,
+  leave `none` 84.8% and 88.7% on real processes (seeds 1 and 401, 8 cores), and `headroom` 100%.
 
 ## Limits
 

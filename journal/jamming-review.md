@@ -3,9 +3,8 @@
 A language model that did not write the policy read it and attacked it with its own scenarios. This is not a human
 audit. All figures come from `sablewire simulate`; none was confirmed on real processes.
 
-**The binary had the policy of commit 1d460f7, with `max_credit = 25`.** The default has since become 9, which is the
-only difference in the policy. It lowers the largest allowance from 6 to 4 for attackers and honest receivers alike.
-The rows were not repeated with it.
+**The binary had the policy of commit 1d460f7, with `max_credit = 25`.**
+[admission-ranks.md](admission-ranks.md) repeats the main rows with the present policy.
 
 ## Verdict
 
