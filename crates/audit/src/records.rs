@@ -31,6 +31,7 @@ pub struct RunRecords {
 #[serde(rename_all = "snake_case")]
 pub enum RunMode {
     Processes,
+    ProcessesWithSharedLog,
     Simulation,
 }
 

@@ -29,6 +29,9 @@ pub struct NodeConfig {
     pub seed_file: PathBuf,
     #[serde(default = "default_data_directory")]
     pub data_directory: PathBuf,
+    /// The directory of a `sablewire sharedlog` process, which makes many nodes' records durable in one write. It is off by
+    /// default because those nodes then fail together. Set it where their writes exceed one disk. See journal/shared-log.md.
+    pub shared_log_directory: Option<PathBuf>,
     /// A graph file that the nodes of one machine share through a memory map. Without it the node downloads the graph.
     pub graph_file: Option<PathBuf>,
     /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. The default
@@ -131,6 +134,7 @@ impl NodeConfig {
             announced_address: None,
             seed_file: default_seed_file(),
             data_directory: default_data_directory(),
+            shared_log_directory: None,
             graph_file: None,
             worker_threads: None,
             batch_interval_ms: 0,
@@ -149,7 +153,8 @@ impl NodeConfig {
         let mut config = read_config().with_context(|| path.display().to_string())?;
         let directory = crate::files::get_parent_directory(path)?;
         let tls_paths = config.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        for path in tls_paths.chain([&mut config.seed_file, &mut config.data_directory]).chain(&mut config.graph_file) {
+        let optional_paths = tls_paths.chain(&mut config.graph_file).chain(&mut config.shared_log_directory);
+        for path in optional_paths.chain([&mut config.seed_file, &mut config.data_directory]) {
             *path = directory.join(&path);
         }
         Ok(config)

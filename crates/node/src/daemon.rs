@@ -16,7 +16,7 @@ use sablewire_proto::{
     wire::MAX_MESSAGE_BYTES,
 };
 use sablewire_routing::Graph;
-use sablewire_store::{Wal, WalOptions};
+use sablewire_store::{SharedWal, WalOptions};
 use sablewire_switch::{Environment, Switch, config::Identity};
 use sablewire_transport::{ConnectionTable, Transport, bind_listener};
 use tokio::{runtime, sync::mpsc};
@@ -150,8 +150,9 @@ fn recover_state(
     config: &NodeConfig,
     environment: Environment,
     now: Timestamp,
-) -> anyhow::Result<(Switch, Wal, HistoryWriter)> {
-    let (wal, recovered) = Wal::open(&config.data_directory, WalOptions::default())?;
+) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
+    let (wal, recovered) =
+        SharedWal::open(&config.data_directory, config.shared_log_directory.as_deref(), WalOptions::default())?;
     let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);

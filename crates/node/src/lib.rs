@@ -25,5 +25,5 @@ pub mod token;
 pub use config::NodeConfig;
 pub use connection::Generation;
 pub use daemon::{Daemon, get_history_directory};
-pub use sablewire_store::files;
+pub use sablewire_store::{SharedLogServer, files};
 pub use token::{Scope, derive_token};

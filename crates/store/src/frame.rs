@@ -21,7 +21,7 @@ pub const SNAPSHOT_INDEX: u64 = 0;
 pub const COMMIT_MARKER_INDEX: u64 = 1;
 const MAGIC: &[u8; 4] = b"SWAL";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct FrameId {
     /// Random and private to the log. Files are reused without being erased and payloads contain bytes chosen by
     /// peers, so without it a stale payload could pass for a frame.

@@ -20,11 +20,13 @@ mod file_storage;
 pub mod files;
 mod frame;
 mod recovery;
+mod shared;
 mod storage;
 mod wal;
 
 pub use error::StoreError;
 pub use file_storage::{FileStorage, SyncMode};
 pub use recovery::Recovered;
+pub use shared::{SharedLogServer, SharedWal};
 pub use storage::{SECTOR_SIZE, Segment, Storage};
 pub use wal::{Wal, WalOptions};

@@ -40,7 +40,9 @@ impl Default for WalOptions {
 pub struct Wal<S = FileStorage> {
     storage: S,
     options: WalOptions,
-    next_id: FrameId,
+    pub(crate) next_id: FrameId,
+    /// Since the snapshot.
+    pub(crate) record_count: u64,
     next_offset: usize,
     snapshot_length: usize,
     segment_lengths: [usize; 2],
@@ -68,6 +70,7 @@ impl<S: Storage> Wal<S> {
             storage,
             options,
             next_id: FrameId { log_id: new_log_id, generation: 0, index: SNAPSHOT_INDEX },
+            record_count: 0,
             next_offset: 0,
             snapshot_length: 0,
             segment_lengths: contents.each_ref().map(Vec::len),
@@ -84,20 +87,21 @@ impl<S: Storage> Wal<S> {
         while wal.next_id.index <= COMMIT_MARKER_INDEX {
             wal.append(&[])?;
         }
+        wal.record_count = recovered.records.len() as u64;
         Ok((wal, recovered))
     }
 
     /// Appends `record`, which is durable on return.
     pub fn append(&mut self, record: &[u8]) -> Result<(), StoreError> {
+        self.record_count += 1;
         self.poison_on_error(|wal| wal.write_frame(record))
     }
 
     /// Returns whether the log is long enough for [`Self::write_snapshot`] to be worth its cost.
     pub fn should_snapshot(&self) -> bool {
         let log_bytes = self.next_offset - self.snapshot_length;
-        let record_count = self.next_id.index.saturating_sub(COMMIT_MARKER_INDEX + 1);
         log_bytes >= self.options.min_log_bytes.max(2 * self.snapshot_length)
-            && (record_count >= self.options.min_record_count || log_bytes >= self.options.max_log_bytes)
+            && (self.record_count >= self.options.min_record_count || log_bytes >= self.options.max_log_bytes)
     }
 
     /// Atomically replaces the previous snapshot and all records with `snapshot`, which is durable on return.
@@ -106,7 +110,7 @@ impl<S: Storage> Wal<S> {
             let expected_length = wal.next_offset.max(wal.options.min_log_bytes).max(3 * snapshot.len());
             wal.next_id = FrameId { generation: wal.next_id.generation + 1, index: SNAPSHOT_INDEX, ..wal.next_id };
             wal.shrink_segment(expected_length.next_multiple_of(wal.storage.get_alignment()))?;
-            (wal.next_offset, wal.snapshot_length) = (0, 0);
+            (wal.next_offset, wal.snapshot_length, wal.record_count) = (0, 0, 0);
             wal.write_frame(snapshot)?;
             wal.snapshot_length = snapshot.len();
             wal.write_frame(&[])

@@ -58,6 +58,8 @@ pub(crate) enum Event<'a> {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Entry<'a> {
+    /// Starts each record. Since it is an entry, a concatenation of records is a record too.
+    Version(u16),
     /// An [`Event`] follows.
     Event,
     Link(Cow<'a, LinkInfo>),
@@ -78,8 +80,8 @@ fn sort_unique<T: Ord>(mut values: Vec<T>) -> Vec<T> {
     values
 }
 
-fn read_version(bytes: &mut &[u8]) -> Result<(), RecoveryError> {
-    match u16::deserialize(bytes)? {
+fn check_version(version: u16) -> Result<(), RecoveryError> {
+    match version {
         STORAGE_VERSION => Ok(()),
         version => Err(RecoveryError::UnsupportedVersion(version)),
     }
@@ -91,7 +93,7 @@ impl State {
         let Changes { events, links, incoming, outgoing } = std::mem::take(&mut self.changes);
         self.totals.wal_record_count += 1;
         let mut record = Vec::with_capacity(events.len() + 320 * (incoming.len() + outgoing.len() + 1));
-        append(&mut record, (STORAGE_VERSION, Entry::Totals(self.totals)));
+        append(&mut record, (Entry::Version(STORAGE_VERSION), Entry::Totals(self.totals)));
         for scid in sort_unique(links) {
             append(&mut record, Entry::Link(Cow::Borrowed(&self.link(scid).info)));
         }
@@ -199,7 +201,7 @@ impl Switch {
     }
 
     fn load_snapshot(&mut self, mut snapshot: &[u8]) -> Result<(), RecoveryError> {
-        read_version(&mut snapshot)?;
+        check_version(u16::deserialize(&mut snapshot)?)?;
         let (state, reputation): (State, Reputation) = borsh::from_slice(snapshot)?;
         self.state = state;
         self.admission = Admission::new(self.config.admission.clone(), reputation);
@@ -211,9 +213,9 @@ impl Switch {
     }
 
     fn replay_record(&mut self, mut record: &[u8]) -> Result<(), RecoveryError> {
-        read_version(&mut record)?;
         while !record.is_empty() {
             match Entry::deserialize(&mut record)? {
+                Entry::Version(version) => check_version(version)?,
                 Entry::Event => {
                     let event = Event::deserialize(&mut record)?;
                     // Occupancy is restored after the replay, for the HTLCs that are then still pending.

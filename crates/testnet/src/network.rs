@@ -70,6 +70,7 @@ pub struct Network {
     pub node_ids: Vec<NodeId>,
     /// `None` for a replica on another host.
     pub replicas: Vec<Option<Daemon>>,
+    pub shared_logs: Vec<Process>,
     pub ledger: AdminClient,
     pub ledger_endpoint: LedgerEndpoint,
     pub ledger_parameters: LedgerParameters,
@@ -147,14 +148,14 @@ impl Network {
 
     fn list_processes(&self) -> impl Iterator<Item = &Process> {
         let daemons = self.replicas.iter().flatten().chain(self.list_local_nodes().map(|node| &node.daemon));
-        daemons.map(|daemon| &daemon.process)
+        daemons.map(|daemon| &daemon.process).chain(&self.shared_logs)
     }
 
     /// Starts this host's daemons and waits until all their channels are usable. The ledger stays at tick 0.
     pub async fn start(&self) -> Result<()> {
         let progress = create_progress_bar("Starting nodes", self.list_local_nodes().count());
-        for replica in self.replicas.iter().flatten() {
-            replica.process.start().await?;
+        for process in self.replicas.iter().flatten().map(|replica| &replica.process).chain(&self.shared_logs) {
+            process.start().await?;
         }
         self.ledger.get_status().await?;
         for node in self.list_local_nodes() {

@@ -14,6 +14,9 @@ pub struct NetworkOptions {
     /// 1, 3 or 5. The default is 1, or 3 if a fault replaces the ledger's disk.
     #[arg(long, value_name = "COUNT")]
     pub ledger_replicas: Option<usize>,
+    /// Let groups of nodes share their durable writes, for networks whose writes exceed the disk.
+    #[arg(long)]
+    pub shared_log: bool,
     /// Overrides a key of every node's configuration, such as `testing.link_delay_ms=25`. Repeatable.
     #[arg(long = "node-setting", value_name = "KEY=VALUE")]
     pub node_settings: Vec<String>,

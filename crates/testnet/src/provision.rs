@@ -26,6 +26,7 @@ use crate::{
 
 const GRAPH_FILE_NAME: &str = "graph.bin";
 const GENESIS_FILE_NAME: &str = "genesis.json";
+const MAX_NODES_PER_SHARED_LOG: usize = 500;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
@@ -36,6 +37,7 @@ struct Provisioner<'a> {
     plan: NetworkPlan,
     supervisor: Supervisor,
     ledger_proxy: Option<LedgerProxy>,
+    shared_log_directories: Vec<PathBuf>,
 }
 
 /// Returns a network in which no process runs yet.
@@ -61,6 +63,7 @@ pub fn provision_network(
     (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(directory.path.join(GRAPH_FILE_NAME)))
         .and_then(|()| fs::write(directory.path.join(GENESIS_FILE_NAME), serde_json::to_vec(&plan.genesis)?))
         .with_context(|| format!("cannot write to {}", directory.path.display()))?;
+    let shared_log_count = if options.shared_log { local_node_count.div_ceil(MAX_NODES_PER_SHARED_LOG) } else { 0 };
     let mut provisioner = Provisioner {
         scenario,
         options,
@@ -69,6 +72,9 @@ pub fn provision_network(
         plan,
         supervisor: Supervisor::new(std::env::current_exe()?)?,
         ledger_proxy: isolates_ledger.then(|| LedgerProxy::new(layout.replicas.len())),
+        shared_log_directories: (0..shared_log_count)
+            .map(|index| directory.path.join(format!("shared-log-{index}")))
+            .collect(),
     };
 
     let (mut replicas, mut addresses, mut ledger_parameters) = (Vec::new(), Vec::new(), Default::default());
@@ -80,13 +86,15 @@ pub fn provision_network(
         addresses.push(provisioner.route_to_replica(&location.public.address, [replica_index; 2])?);
     }
     let ledger_endpoint = LedgerEndpoint { network_id, addresses };
+    let mut next_shared_logs = provisioner.shared_log_directories.iter().cycle();
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
     for ((size, location), node) in
         compute_node_sizes(scenario, &layout, count_cores()).iter().zip(&layout.nodes).zip(0..)
     {
         let mut local = None;
         if layout.is_local(location) {
-            let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
+            let mut config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
+            config.shared_log_directory = next_shared_logs.next().cloned().or(config.shared_log_directory);
             max_stall_ticks = config.switch.max_stall_ticks;
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment = size.nice_increment;
@@ -96,13 +104,18 @@ pub fn provision_network(
         nodes.push(Node { host_index: location.host_index, availability: Default::default(), local });
     }
 
-    let Provisioner { plan, ledger_proxy, .. } = provisioner;
+    let Provisioner { plan, ledger_proxy, supervisor, shared_log_directories, .. } = provisioner;
+    let define_shared_log = |path: &PathBuf| {
+        let name = format!("shared log {}", path.display());
+        supervisor.define_process(name, vec!["sharedlog".into(), path.into()], path.with_extension("log"))
+    };
     let direct_addresses = layout.replicas.iter().map(|location| location.public.address.clone()).collect();
     let mut ledger = AdminClient::new(ledger_keys, network_id, direct_addresses);
     ledger.timeout = RESPONSE_TIMEOUT;
     Ok(Network {
         nodes,
         node_ids: plan.node_ids,
+        shared_logs: shared_log_directories.iter().map(define_shared_log).collect(),
         replicas,
         ledger,
         ledger_endpoint,

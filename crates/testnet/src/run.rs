@@ -140,7 +140,7 @@ impl Run {
             samples: sampler.take_samples(),
             recoveries,
             run: RunInfo {
-                mode: RunMode::Processes,
+                mode: if self.options.shared_log { RunMode::ProcessesWithSharedLog } else { RunMode::Processes },
                 policy: self.options.policy,
                 max_stall_ticks: network.max_stall_ticks,
                 startup_ms,

@@ -15,6 +15,7 @@ use tokio::{task::JoinSet, time::timeout};
 use crate::{
     clock::ScenarioClock,
     network::{Daemon, Network},
+    supervisor::Process,
     usage::{measure_disk_bytes, read_cpu_time, read_private_bytes},
 };
 
@@ -94,8 +95,8 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
     let list_nodes = || network.list_local_nodes().map(|node| &node.daemon);
     let mut sample = ResourceSample {
         time_ms,
-        node_cpu_ms: sum_cpu_ms(list_nodes()),
-        ledger_cpu_ms: sum_cpu_ms(network.replicas.iter().flatten()),
+        node_cpu_ms: sum_cpu_ms(list_nodes().map(|daemon| &daemon.process).chain(&network.shared_logs)),
+        ledger_cpu_ms: sum_cpu_ms(network.replicas.iter().flatten().map(|daemon| &daemon.process)),
         launcher_cpu_ms: read_cpu_time(std::process::id()).unwrap_or_default().as_millis() as u64,
         ..ResourceSample::default()
     };
@@ -110,6 +111,6 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
     sample
 }
 
-fn sum_cpu_ms<'a>(daemons: impl Iterator<Item = &'a Daemon>) -> u64 {
-    daemons.map(|daemon| daemon.process.read_cpu_time()).sum::<Duration>().as_millis() as u64
+fn sum_cpu_ms<'a>(processes: impl Iterator<Item = &'a Process>) -> u64 {
+    processes.map(Process::read_cpu_time).sum::<Duration>().as_millis() as u64
 }

@@ -19,7 +19,7 @@ use sablewire_proto::{
     NodeId, Scid, Timestamp,
     ledger::{LedgerEvent, Receipt},
 };
-use sablewire_store::Wal;
+use sablewire_store::SharedWal;
 use sablewire_switch::{Switch, VerifiedMessage};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
@@ -64,7 +64,7 @@ pub struct Driver {
     pub history: HistoryWriter,
     pub now: Timestamp,
     pub is_stopping: bool,
-    wal: Wal,
+    wal: SharedWal,
     clock: Clock,
     network: Arc<Network>,
     peers: PeerTable,
@@ -88,7 +88,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         switch: Switch,
-        wal: Wal,
+        wal: SharedWal,
         history: HistoryWriter,
         mut clock: Clock,
         network: Arc<Network>,
@@ -130,6 +130,7 @@ impl Driver {
             self.handle_batch(ready_inputs.take(MAX_INPUT_COUNT).collect(), ready_calls.take(MAX_CALL_COUNT));
             self.commit_batch().await?;
             if self.is_stopping {
+                self.wal.close().context("cannot close the WAL")?;
                 return self.history.sync().context("cannot sync the forward history");
             }
 

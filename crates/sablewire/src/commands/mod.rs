@@ -32,6 +32,7 @@ mod paymentstatus;
 mod reputation;
 mod restore;
 mod settleinvoice;
+mod sharedlog;
 mod stop;
 mod updatechanpolicy;
 mod verifybackup;
@@ -95,6 +96,7 @@ define_commands! {
     // Daemons.
     Ledger => ledger,
     Node => node,
+    Sharedlog => sharedlog,
 
     // Operator commands.
     Init => init,

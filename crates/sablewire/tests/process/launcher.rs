@@ -109,6 +109,15 @@ fn every_fault_of_a_forwarder_keeps_exact_balances() {
 }
 
 #[test]
+fn every_fault_of_a_forwarder_keeps_exact_balances_with_a_shared_log() {
+    let directory = write_scenario(&build_scenario(&FaultAction::ALL.map(|action| (action, FaultTarget::Node(1)))));
+    run_command(directory.path(), &[&RUN_ARGUMENTS[..], &["--shared-log"]].concat());
+    let records = read_checked_records(&directory.path().join("output"));
+    assert_eq!(records.run.mode, sablewire_audit::RunMode::ProcessesWithSharedLog);
+    assert_eq!(list_daemons(directory.path()), []);
+}
+
+#[test]
 fn outages_of_endpoints_and_ledger_lose_no_result() {
     let targets = [FaultTarget::Node(SENDER), FaultTarget::Node(RECEIVER), FaultTarget::Ledger];
     let faults: Vec<_> =

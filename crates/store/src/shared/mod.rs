@@ -1,0 +1,54 @@
+//! A log that the nodes of one machine can share, so that the records of many become durable in one write.
+//!
+//! A client's newest records, its *tail*, are durable only in the shared log. Once the tail is large, the client appends
+//! it to its own log as one record. Each tail names the frame of the client's log that it continues, so a tail that was
+//! appended already, or that belongs to another copy of the data directory, is ignored. See journal/shared-log.md.
+
+mod client;
+mod server;
+
+use std::{
+    fs::File,
+    io,
+    os::fd::{AsRawFd, OwnedFd},
+    path::Path,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use client::SharedWal;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+pub use server::SharedLogServer;
+
+use crate::frame::FrameId;
+
+const SOCKET_FILE_NAME: &str = "socket";
+const MAX_TAIL_BYTES: usize = 64 << 10;
+const MAX_MESSAGE_BYTES: usize = MAX_TAIL_BYTES + 64;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Tail {
+    frame_id: FrameId,
+    bytes: Vec<u8>,
+}
+
+/// A client has at most one unanswered request.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Request {
+    /// Makes this connection the only one that may append. Answered by an `Option<Tail>`.
+    Open { log_id: u64 },
+    /// Extends the tail with the same `frame_id`, or replaces any other. Answered by `None` once it is durable.
+    Append(Tail),
+}
+
+/// Creates a socket and passes it to `attach` with the address of the server in `directory`.
+fn create_socket(
+    directory: &Path,
+    attach: impl FnOnce(&OwnedFd, &SocketAddrUnix) -> rustix::io::Result<()>,
+) -> io::Result<OwnedFd> {
+    // A socket address holds 108 bytes, and the path of `directory` may be longer.
+    let directory = File::open(directory)?;
+    let address = SocketAddrUnix::new(format!("/proc/self/fd/{}/{SOCKET_FILE_NAME}", directory.as_raw_fd()))?;
+    let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    attach(&socket, &address)?;
+    Ok(socket)
+}

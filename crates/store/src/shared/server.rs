@@ -1,0 +1,131 @@
+//! Collects the appends of all clients, writes them in one record, and answers.
+
+use std::{
+    collections::HashMap,
+    fs, io,
+    os::fd::OwnedFd,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use borsh::BorshDeserialize;
+use rustix::{
+    buffer::spare_capacity,
+    event::epoll,
+    io::retry_on_intr,
+    net::{self, RecvFlags, SendFlags, SocketFlags},
+};
+
+use super::{MAX_MESSAGE_BYTES, Request, SOCKET_FILE_NAME, Tail, create_socket};
+use crate::{StoreError, Wal, WalOptions};
+
+/// The least time between two writes, so that several servers do not saturate the disk with small ones.
+const WRITE_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_BATCH_REQUEST_COUNT: usize = 1024;
+/// A snapshot copies every tail, so it must be rare.
+const MIN_LOG_BYTES: usize = 64 << 20;
+const LISTENER_ID: u64 = 0;
+
+/// Only its owner can enter the server's directory, so clients are trusted.
+pub struct SharedLogServer {
+    wal: Wal,
+    /// By log id.
+    tails: HashMap<u64, Tail>,
+    /// The connection that may append to each log. A killed client can leave an append behind on its old one.
+    owners: HashMap<u64, u64>,
+    listener: OwnedFd,
+    poller: OwnedFd,
+    connections: HashMap<u64, OwnedFd>,
+    last_connection_id: u64,
+}
+
+fn apply_append(tails: &mut HashMap<u64, Tail>, addition: Tail) {
+    match tails.get_mut(&addition.frame_id.log_id) {
+        Some(tail) if tail.frame_id == addition.frame_id => tail.bytes.extend(addition.bytes),
+        _ => drop(tails.insert(addition.frame_id.log_id, addition)),
+    }
+}
+
+impl SharedLogServer {
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let (wal, recovered) =
+            Wal::open(directory, WalOptions { min_log_bytes: MIN_LOG_BYTES, ..WalOptions::default() })?;
+        let start_server = || {
+            let mut tails = recovered.snapshot.map(|bytes| borsh::from_slice(&bytes)).transpose()?.unwrap_or_default();
+            for mut record in recovered.records.iter().map(Vec::as_slice) {
+                while !record.is_empty() {
+                    if let Request::Append(addition) = Request::deserialize(&mut record)? {
+                        apply_append(&mut tails, addition);
+                    }
+                }
+            }
+            // The log's lock shows that no other server uses the socket file.
+            let _ = fs::remove_file(directory.join(SOCKET_FILE_NAME));
+            let listener = create_socket(directory, |socket, address| net::bind(socket, address))?;
+            net::listen(&listener, MAX_BATCH_REQUEST_COUNT as i32)?;
+            let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+            epoll::add(&poller, &listener, epoll::EventData::new_u64(LISTENER_ID), epoll::EventFlags::IN)?;
+            let (owners, connections) = Default::default();
+            io::Result::Ok(Self { wal, tails, owners, listener, poller, connections, last_connection_id: LISTENER_ID })
+        };
+        start_server().map_err(|error| StoreError::Open { path: directory.to_owned(), error })
+    }
+
+    /// Waits for requests and answers them. After an error, the process must exit.
+    pub fn serve_batch(&mut self) -> Result<(), StoreError> {
+        let mut events = Vec::<epoll::Event>::with_capacity(MAX_BATCH_REQUEST_COUNT);
+        retry_on_intr(|| epoll::wait(&self.poller, spare_capacity(&mut events), None))
+            .map_err(|errno| StoreError::SharedLog(errno.into()))?;
+        let start_time = Instant::now();
+        let (mut record, mut responses) = (Vec::new(), Vec::new());
+        for connection_id in events.iter().map(|event| event.data.u64()) {
+            if connection_id == LISTENER_ID {
+                self.accept_connection().map_err(StoreError::SharedLog)?;
+            } else if let Ok(response) = self.read_request(connection_id, &mut record) {
+                responses.push((connection_id, response));
+            } else {
+                self.connections.remove(&connection_id);
+            }
+        }
+        if !record.is_empty() {
+            self.wal.append(&record)?;
+        }
+        for (connection_id, response) in responses {
+            if net::send(&self.connections[&connection_id], &response, SendFlags::NOSIGNAL).is_err() {
+                self.connections.remove(&connection_id);
+            }
+        }
+        if self.wal.should_snapshot() {
+            self.wal.write_snapshot(&borsh::to_vec(&self.tails).map_err(StoreError::SharedLog)?)?;
+        }
+        std::thread::sleep(WRITE_INTERVAL.saturating_sub(start_time.elapsed()));
+        Ok(())
+    }
+
+    fn accept_connection(&mut self) -> io::Result<()> {
+        let socket = net::accept_with(&self.listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK)?;
+        self.last_connection_id += 1;
+        epoll::add(&self.poller, &socket, epoll::EventData::new_u64(self.last_connection_id), epoll::EventFlags::IN)?;
+        self.connections.insert(self.last_connection_id, socket);
+        Ok(())
+    }
+
+    /// Applies one request, adds it to `record`, and returns the response to send once that is durable.
+    fn read_request(&mut self, connection_id: u64, record: &mut Vec<u8>) -> io::Result<Vec<u8>> {
+        let mut message = Vec::with_capacity(MAX_MESSAGE_BYTES);
+        net::recv(&self.connections[&connection_id], spare_capacity(&mut message), RecvFlags::empty())?;
+        let tail = match borsh::from_slice(&message)? {
+            Request::Open { log_id } => {
+                self.owners.insert(log_id, connection_id);
+                self.tails.get(&log_id)
+            }
+            Request::Append(addition) if self.owners.get(&addition.frame_id.log_id) == Some(&connection_id) => {
+                record.extend(message);
+                apply_append(&mut self.tails, addition);
+                None
+            }
+            Request::Append(_) => return Err(io::ErrorKind::PermissionDenied.into()),
+        };
+        borsh::to_vec(&tail)
+    }
+}
