@@ -29,6 +29,8 @@ const DEFAULT_BASE_FEE_LIMIT: Msat = Msat(50_000);
 const MAX_ENDORSED_HOLD_MS: u64 = 1000;
 /// How long a payment waits for the ledger's graph changes.
 const GRAPH_TIMEOUT_MS: u64 = 1000;
+/// How often a payment from before the start checks whether every channel is confirmed.
+const CONFIRMATION_POLL_INTERVAL_MS: u64 = 50;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Payment {
@@ -62,8 +64,10 @@ pub(crate) struct PaymentQueue {
     indices_by_key: foldhash::HashMap<String, u64>,
     /// Payments whose next attempt starts in this cycle.
     ready: Vec<u64>,
-    /// Payments that wait for a newer graph.
+    /// Payments that wait for a newer graph, or for the channels to be confirmed.
     waiting: Vec<u64>,
+    /// Payments with a lower index were read from the disk.
+    first_new_index: u64,
     window: SendWindow,
 }
 
@@ -72,6 +76,8 @@ enum Step {
     AwaitAttempt,
     Attempt,
     RefreshGraph,
+    AwaitConfirmation,
+    MarkLost,
     Fail(&'static str),
 }
 
@@ -216,6 +222,14 @@ impl Switch {
                 self.payment_queue.waiting.push(index);
                 self.request_heartbeat();
             }
+            Step::AwaitConfirmation => {
+                self.timers.by_time.insert((self.now.add_ms(CONFIRMATION_POLL_INTERVAL_MS), Timer::ResumePayments));
+                self.payment_queue.waiting.push(index);
+            }
+            Step::MarkLost => {
+                self.get_view_mut(index).failure_reason = Some(crate::api::OUTCOME_UNKNOWN.into());
+                return self.resolve_payment(index, PaymentStatus::Pending);
+            }
             Step::Fail(reason) => {
                 self.get_view_mut(index).failure_reason = Some(active.last_failure.unwrap_or_else(|| reason.into()));
                 return self.resolve_payment(index, PaymentStatus::Failed);
@@ -229,6 +243,15 @@ impl Switch {
     }
 
     fn start_attempt(&mut self, index: u64, active: &mut ActivePayment) -> Step {
+        // A stale disk may have lost this attempt, and any peer may be the one to show that.
+        if index < self.payment_queue.first_new_index {
+            if index < self.state.first_intact_payment_index {
+                return Step::MarkLost;
+            }
+            if self.has_unconfirmed_links() && self.now < self.get_confirmation_deadline() {
+                return Step::AwaitConfirmation;
+            }
+        }
         if active.invoice.expires_at_ms <= self.now {
             return Step::Fail("invoice_expired");
         }
@@ -341,12 +364,7 @@ impl Switch {
 
     /// Gives up on a payment whose outcome a stale disk lost. It stays pending, so that its invoice is not paid again.
     pub(crate) fn mark_payment_lost(&mut self, index: u64) {
-        if let Some(payment) = self.state.payments.get_mut(index)
-            && payment.active.take().is_some()
-        {
-            payment.view.failure_reason = Some(crate::api::OUTCOME_UNKNOWN.into());
-            self.resolve_payment(index, PaymentStatus::Pending);
-        }
+        self.advance_payment(index, |_, _| Step::MarkLost);
     }
 
     fn resolve_payment(&mut self, index: u64, status: PaymentStatus) {
@@ -360,6 +378,7 @@ impl Switch {
     }
 
     pub(crate) fn resume_payments(&mut self) {
+        self.payment_queue.first_new_index = self.state.payments.next_index();
         self.state.payments.rebuild_index();
         for Payment { view, active, .. } in self.state.payments.iter_from(0) {
             self.payment_queue.indices_by_key.insert(view.idempotency_key.clone(), view.index);

@@ -6,6 +6,8 @@ use sablewire_scenario::{FaultTarget, Scenario};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
+use crate::sizing::count_cores;
+
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct NetworkOptions {
     /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280.
@@ -17,6 +19,9 @@ pub struct NetworkOptions {
     /// Let groups of nodes share their durable writes, for networks whose writes exceed the disk.
     #[arg(long)]
     pub shared_log: bool,
+    /// Confine the daemons to this many cores, which leaves the others to the load generator.
+    #[arg(long, value_name = "COUNT")]
+    pub daemon_cores: Option<std::num::NonZeroUsize>,
     /// Overrides a key of every node's configuration, such as `testing.link_delay_ms=25`. Repeatable.
     #[arg(long = "node-setting", value_name = "KEY=VALUE")]
     pub node_settings: Vec<String>,
@@ -26,6 +31,10 @@ pub struct NetworkOptions {
 }
 
 impl NetworkOptions {
+    pub(crate) fn count_daemon_cores(&self) -> usize {
+        count_cores().min(self.daemon_cores.map_or(usize::MAX, usize::from))
+    }
+
     pub(crate) fn select_replica_count(&self, scenario: &Scenario) -> Result<usize> {
         let disk_fault =
             scenario.faults.iter().find(|fault| fault.target == FaultTarget::Ledger && fault.action.loses_history());

@@ -20,13 +20,13 @@ use crate::{
     network::{Daemon, LocalNode, Network, Node, RESPONSE_TIMEOUT},
     options::apply_settings,
     proxy::LedgerProxy,
-    sizing::{NodeSize, compute_node_sizes, count_cores},
+    sizing::{NodeSize, compute_node_sizes},
     supervisor::{Supervisor, raise_descriptor_limit},
 };
 
 const GRAPH_FILE_NAME: &str = "graph.bin";
 const GENESIS_FILE_NAME: &str = "genesis.json";
-const MAX_NODES_PER_SHARED_LOG: usize = 500;
+const MAX_NODES_PER_SHARED_LOG: usize = 250;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
@@ -70,7 +70,7 @@ pub fn provision_network(
         layout: &layout,
         directory: &directory,
         plan,
-        supervisor: Supervisor::new(std::env::current_exe()?)?,
+        supervisor: Supervisor::new(std::env::current_exe()?, options.count_daemon_cores())?,
         ledger_proxy: isolates_ledger.then(|| LedgerProxy::new(layout.replicas.len())),
         shared_log_directories: (0..shared_log_count)
             .map(|index| directory.path.join(format!("shared-log-{index}")))
@@ -89,7 +89,7 @@ pub fn provision_network(
     let mut next_shared_logs = provisioner.shared_log_directories.iter().cycle();
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
     for ((size, location), node) in
-        compute_node_sizes(scenario, &layout, count_cores()).iter().zip(&layout.nodes).zip(0..)
+        compute_node_sizes(scenario, &layout, options.count_daemon_cores()).iter().zip(&layout.nodes).zip(0..)
     {
         let mut local = None;
         if layout.is_local(location) {

@@ -18,9 +18,10 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::usage;
+use crate::{sizing::count_cores, usage};
 
 const SUPERVISOR_PID_VARIABLE: &str = "SABLEWIRE_SUPERVISOR_PID";
 const SPAWN_QUEUE_LENGTH: usize = 64;
@@ -68,10 +69,18 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn new(executable: PathBuf) -> Result<Self> {
+    /// If this process may use more than `core_count` cores, the children run on the first `core_count` of them.
+    pub fn new(executable: PathBuf, core_count: usize) -> Result<Self> {
+        let mut cores = sched_getaffinity(None)?;
+        if core_count < count_cores() {
+            let spare_cores: Vec<_> =
+                (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).skip(core_count).collect();
+            spare_cores.into_iter().for_each(|core| cores.unset(core));
+        }
         let (requests, mut receiver) = mpsc::channel::<SpawnRequest>(SPAWN_QUEUE_LENGTH);
         thread::Builder::new().name("supervisor".into()).spawn(move || {
             disable_address_randomization();
+            sched_setaffinity(None, &cores).expect("a thread may narrow its own affinity");
             while let Some((mut command, response)) = receiver.blocking_recv() {
                 if let Err(Ok(mut child)) = response.send(command.spawn()) {
                     let _ = child.kill().and_then(|()| child.wait());

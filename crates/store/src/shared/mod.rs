@@ -22,7 +22,7 @@ pub use server::SharedLogServer;
 use crate::frame::FrameId;
 
 const SOCKET_FILE_NAME: &str = "socket";
-const MAX_TAIL_BYTES: usize = 64 << 10;
+const MAX_TAIL_BYTES: usize = 32 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_TAIL_BYTES + 64;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -23,7 +23,7 @@ use crate::{StoreError, Wal, WalOptions};
 const WRITE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_BATCH_REQUEST_COUNT: usize = 1024;
 /// A snapshot copies every tail, so it must be rare.
-const MIN_LOG_BYTES: usize = 64 << 20;
+const MIN_LOG_BYTES: usize = 32 << 20;
 const LISTENER_ID: u64 = 0;
 
 /// Only its owner can enter the server's directory, so clients are trusted.
@@ -68,7 +68,14 @@ impl SharedLogServer {
             let (owners, connections) = Default::default();
             io::Result::Ok(Self { wal, tails, owners, listener, poller, connections, last_connection_id: LISTENER_ID })
         };
-        start_server().map_err(|error| StoreError::Open { path: directory.to_owned(), error })
+        let mut server = start_server().map_err(|error| StoreError::Open { path: directory.to_owned(), error })?;
+        // Allocates the log's second file before any client waits for it.
+        server.write_snapshot()?;
+        Ok(server)
+    }
+
+    fn write_snapshot(&mut self) -> Result<(), StoreError> {
+        self.wal.write_snapshot(&borsh::to_vec(&self.tails).map_err(StoreError::SharedLog)?)
     }
 
     /// Waits for requests and answers them. After an error, the process must exit.
@@ -96,7 +103,7 @@ impl SharedLogServer {
             }
         }
         if self.wal.should_snapshot() {
-            self.wal.write_snapshot(&borsh::to_vec(&self.tails).map_err(StoreError::SharedLog)?)?;
+            self.write_snapshot()?;
         }
         std::thread::sleep(WRITE_INTERVAL.saturating_sub(start_time.elapsed()));
         Ok(())

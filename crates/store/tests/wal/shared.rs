@@ -36,7 +36,7 @@ fn confirmed_records_survive_crashes_of_both_sides_exactly_once() {
         let (mut log, content) = open_log(&directory, Some(&shared_directory)).unwrap();
         assert!(content == expected, "round {round}");
         for index in 0..round {
-            let record = vec![round * 16 + index; [10, 3000, 30_000, 100_000][usize::from(index) % 4]];
+            let record = vec![round * 16 + index; [10, 3000, 20_000, 100_000][usize::from(index) % 4]];
             log.append(&record).unwrap();
             expected.extend(record);
             if index == 5 {
@@ -55,8 +55,14 @@ fn tail_of_a_stopped_client_survives_a_snapshot_of_the_server() {
     let shared_directory = start_server(root.path().join("shared"));
     open_log(&root.path().join("stopped"), Some(&shared_directory)).unwrap().0.append(b"kept").unwrap();
     let (mut busy_log, _) = open_log(&root.path().join("busy"), Some(&shared_directory)).unwrap();
-    while fs::metadata(shared_directory.join("wal.1")).unwrap().len() == 0 {
-        [&[1; 65_536][..], &[2]].iter().for_each(|record| busy_log.append(record).unwrap());
+    let read_header = || {
+        let mut header = [0; 44];
+        std::io::Read::read_exact(&mut fs::File::open(shared_directory.join("wal.0")).unwrap(), &mut header).unwrap();
+        header
+    };
+    let initial_header = read_header();
+    while read_header() == initial_header {
+        [&[1; 32_768][..], &[2]].iter().for_each(|record| busy_log.append(record).unwrap());
     }
     busy_log.append(b"after the snapshot").unwrap();
     let restarted_directory = start_server(copy_files(&shared_directory, root.path().join("restarted")));

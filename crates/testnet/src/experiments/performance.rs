@@ -87,7 +87,11 @@ impl Experiment {
                 parameters.warmup_ms = parameters.baseline_ms / 3;
             })?;
         let range_ms = scenario.find_phase_range(PhaseName::Baseline).expect("its duration is not 0");
-        let mut measurement = Measurement::execute_run(self.create_run(scenario)).await?;
+        let mut run = self.create_run(scenario);
+        // On shared cores, offering more load would take capacity from the nodes.
+        run.options.daemon_cores =
+            run.options.daemon_cores.or(std::num::NonZeroUsize::new((crate::sizing::count_cores() / 2).min(2)));
+        let mut measurement = Measurement::execute_run(run).await?;
         let settled_rows =
             measurement.list_rows().filter(|&row| row.1.is_settled() && range_ms.contains(&compute_finish_ms(row)));
         let goodput = 1000.0 * settled_rows.count() as f64 / (range_ms.end - range_ms.start) as f64;
