@@ -51,6 +51,31 @@ Seed 36784 failed on a variant: such a surplus also covered a failed forward, so
 fee. It now does so only if no more than plausible upfront fees remain. That is a better guess and no proof: an exact
 answer needs the ledger to report the peer's final proof.
 
+## The long tail
+
+Seeds 0 to 199,999 passed once the code had been corrected against them, which proved little: 6 of 400,000 new seeds failed.
+From then on each round of fixes was followed by 1.5 million seeds.
+
+| round | seeds from | failures | what they were |
+| ---: | ---: | ---: | --- |
+| 1 | 3,000,000 | 50 | Most were caused by the fix for the first row below |
+| 2 | the same | 12 | 8 in the switch, 4 in the checker |
+| 3 | 5,000,000 | 1 | A channel that was usable but reported inactive |
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A forwarder paid without being paid | After one disk loss it failed an HTLC. An older backup then sent the add that it had never delivered | Send such an add with an invalid onion. Withholding it would block the channel for a silent peer of another one, and replacing it would sign one sequence twice |
+| That fix caused about 35 new losses | The payee had lost its own disk after forwarding the valid onion, and failed the invalid one at once | Treat a retransmitted add with an invalid onion as unmatched |
+| That fix left a channel unusable for good | The ping timer ran while the retransmission waited, so the `Ack` covered nothing and no second ping followed | No timer while it waits |
+| An amount in the wrong fee total | Guessing a payout's content by subset sums | Each side lists its unacknowledged updates with its evidence. The list is not verified, and is believed only up to the surplus |
+| A restored node paid a failed attempt, 3 seeds | The rebuild did not adopt the peer's release, and a retry had registered the hash | Adopt it |
+| A restored node paid twice, 4 seeds | "The next lower expiry" paired an HTLC with another attempt or another pass of a loop | Pair only on the exact fee and expiry delta. Unpaired HTLCs are safe through the registry |
+| Funds that no total showed, 4 seeds | A deferred forward was paid through another payment's registration | Store such settles, and book them once no channel can hide a successor |
+| An honest peer was accused of retracting a release | Two forks of a disk had released different ids at one sequence | A shown release with an id that the disk lacks proves a loss |
+| Found by reading: a paid payment was reported as failed | The channel was closed in the lost period, so no peer showed the loss | A close with the node's own signature shows it |
+
+[The review](checker-review.md) then found four more by reading, in two combinations that no schedule has.
+
 ## Mistakes in the checker
 
 - It took the final state of a closed channel from its two ends. A node can lose its disk after it has submitted evidence,

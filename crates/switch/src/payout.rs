@@ -25,6 +25,7 @@ pub(crate) fn list_recent_updates(channel: &Channel) -> RecentUpdates {
     });
     let upfront_fees = deltas.flat_map(|delta| &delta.adds).map(|add| (add.htlc.id, add.upfront_fee));
     RecentUpdates {
+        acknowledged_sequence: channel.acknowledged_sequence(),
         settles: settles.take(MAX_PROOF_HTLC_COUNT).collect(),
         upfront_fees: upfront_fees.take(MAX_PROOF_HTLC_COUNT).collect(),
     }
@@ -117,7 +118,11 @@ impl Switch {
         let payout = if link.info.may_be_stale { expected_payout } else { payouts[link.info.side.index()] };
         let mut surplus = payout.saturating_sub(expected_payout);
         let first_unseen_id = link.channel.incoming.proof.header.body.next_htlc_id;
-        let RecentUpdates { settles, upfront_fees } = answer.state.recent_updates.clone();
+        let RecentUpdates { acknowledged_sequence, settles, upfront_fees } = answer.state.recent_updates.clone();
+        let is_behind = !link.is_confirmed && link.channel.incoming.proof.header.body.sequence < acknowledged_sequence;
+        if is_behind && surplus > Msat::ZERO {
+            self.record_data_loss(&link.channel.clone(), std::mem::take(&mut surplus));
+        }
         self.state.link_info_mut(scid).expected_payout = None;
 
         for SettledHtlc { id, preimage } in settles {

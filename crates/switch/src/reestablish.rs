@@ -203,7 +203,7 @@ impl Switch {
         }
     }
 
-    fn record_data_loss(&mut self, channel: &Channel, max_paid_amount: Msat) {
+    pub(crate) fn record_data_loss(&mut self, channel: &Channel, max_paid_amount: Msat) {
         let scid = channel.scid;
         self.log_event(Event::ChannelRebuilt(Box::new(channel.clone())));
         self.outbox.push_durable(Output::Alert(Alert::DataLoss { scid }));

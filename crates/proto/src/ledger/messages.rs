@@ -117,6 +117,8 @@ pub struct FinalState {
 /// payout to the payee. The ledger does not verify them, and they do not affect the payout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RecentUpdates {
+    /// A payee whose newest proof is older has lost data.
+    pub acknowledged_sequence: u64,
     pub settles: Vec<SettledHtlc>,
     pub upfront_fees: Vec<(HtlcId, Msat)>,
 }

@@ -2,6 +2,7 @@
 
 use std::{num::NonZeroUsize, path::PathBuf, time::Instant};
 
+use anstream::println;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use sablewire_admission::{AdmissionConfig, PolicyKind};

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::{print, println};
 use sablewire_audit::{audit_records, read_run};
 
 use crate::failure::{CommandResult, Failure};

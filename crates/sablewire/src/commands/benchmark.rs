@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use anstream::{print, println};
 use sablewire_report::format_table;
 use sablewire_scenario::Scenario;
 use sablewire_testnet::benchmark::{HubOptions, UnitCost, measure_hub, measure_pathfinding, measure_unit_costs};

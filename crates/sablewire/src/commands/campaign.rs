@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use anstream::println;
 use indicatif::ProgressBar;
 use sablewire_sim::campaign::{Coverage, get_current_seed, run_schedules};
 

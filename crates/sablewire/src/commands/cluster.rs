@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anstream::{print, println};
 use anyhow::anyhow;
 use sablewire_report::format_table;
 use sablewire_scenario::{Scenario, files::values::escape_control_characters};

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::print;
 use sablewire_report::{Report, format_comparison};
 
 use crate::failure::{CommandResult, Failure};

@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
+use anstream::{print, println};
 use sablewire_admission::PolicyKind;
 use sablewire_report::format_comparison;
 use sablewire_scenario::{

@@ -1,5 +1,6 @@
 //! `sablewire experiment`.
 
+use anstream::{print, println};
 use sablewire_report::format_table;
 use sablewire_testnet::Experiment;
 

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use sablewire_scenario::{
     FaultAction, Topology,

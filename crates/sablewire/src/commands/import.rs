@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use sablewire_scenario::import::{Neighborhood, import_topology};
 
 use crate::failure::{CommandResult, Failure};

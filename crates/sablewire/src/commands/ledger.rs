@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+use anstream::println;
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sablewire_ledger::{AdminClient, LedgerConfig, LedgerError, LedgerServer, load_or_create_keys, read_keys};

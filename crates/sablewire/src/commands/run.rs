@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use anstream::println;
 use anyhow::anyhow;
 use sablewire_scenario::Scenario;
 use sablewire_testnet::{Deployment, Manifest, NetworkOptions, Run, RunOutput, TestnetError, run_until_interrupted};

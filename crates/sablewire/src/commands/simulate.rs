@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, time::Instant};
 
+use anstream::println;
 use indicatif::{ProgressBar, ProgressStyle};
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_scenario::{Scenario, files::create_directory};

@@ -114,7 +114,7 @@ pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelE
         Some(SettledHtlc { id: htlc.id, preimage: registration.preimage })
     });
     let upfront_fees = vec![(HtlcId(u64::MAX), Msat(u64::MAX)); 2];
-    let recent_updates = RecentUpdates { settles: settles.collect(), upfront_fees };
+    let recent_updates = RecentUpdates { acknowledged_sequence: u64::MAX, settles: settles.collect(), upfront_fees };
     submit_operation(world, node, Operation::ForceClose { scid, reason, evidence: Box::new(evidence), recent_updates });
 }
 

@@ -167,3 +167,20 @@ fn lost_retry_on_another_channel_makes_a_payment_unknown() {
     assert_promises(&mut world);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
 }
+
+#[test]
+fn receipts_in_the_lost_period_are_not_income_after_the_peers_force_close() {
+    let mut world = start_line();
+    let invoices = [(); 2].map(|()| create_invoice(&mut world, B, build_request(Settle, 0)));
+    world.back_up_disk(B);
+    for invoice in &invoices {
+        pay_invoice(&mut world, &[A, B], invoice, None);
+        world.run_for(1000);
+    }
+    world.inject_fault(B, StaleDisk, 1000);
+    world.close_channel(A, AB, true);
+    assert_promises(&mut world);
+    let switch = world.find_switch(B).unwrap();
+    assert!(switch.list_invoices(0).all(|view| view.status == InvoiceStatus::OutcomeUnknown));
+    assert_eq!(switch.totals().success_fee_earned_msat.0, 0);
+}

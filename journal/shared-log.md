@@ -1,0 +1,39 @@
+# A shared log for the nodes of one machine
+
+## Problem
+
+After [batching](batching.md), a 32-core machine still missed the 250 ms limit at 800 nodes, with over half of its CPU idle. With the
+data in memory it carried 2,500 nodes at a p99 of 120 to 144 ms. The disk was the limit by a factor of three.
+
+A profile showed why a durable write is so slow there. The file system is ext4 without a journal, so each write also writes
+the inode, whose modification time has changed: data, inode, flush. 400 processes that do nothing else reached:
+
+| method | writes per second | CPU per write with 40 paced writers |
+| --- | ---: | ---: |
+| `O_DIRECT` with `RWF_DSYNC` | 16,000 | 196 µs |
+| `O_DIRECT`, then `fdatasync` of another, unchanged file | 23,800 | 125 µs |
+| `O_DIRECT` alone (not durable) | 37,800 | 99 µs |
+
+The second method flushes the device without writing the inode. We did not adopt it. Nothing documents that syncing one file
+makes another durable, and a kernel that skipped the needless flush would lose money silently.
+
+## Designs
+
+| option | verdict |
+| --- | --- |
+| Nodes write to the page cache, and a server journals the same bytes and replays them after a crash | Not built. The server would write into directories that a restore may have replaced, and writeback would compete for the disk |
+| The server stores every node's whole log | Not built. A data directory would no longer hold a node's state, and idle nodes would pin old segments |
+| The server stores only each node's newest records, and the node moves them to its own log in one write | Chosen. The server never touches a node's files |
+
+Three details came from listing crashes.
+
+- Writing several frames at once would break the rule that a gap is never a torn write. So a record's version became one of its
+  entries, and a concatenation of records is now itself a record, written as one frame.
+- A killed node can leave a request in the old socket, which the server may read after the restarted node's first ones. Only
+  the connection that opened a log last may append to it.
+- Starting without the server would silently make the disk stale. A marker file refuses that.
+
+## Measurements
+
+The first version had 64 KiB tails and 500 nodes for each server. It carried 1,500 and 2,500 nodes at 597 and 495 µs per hop, but with
+a p99 of 420 and 583 ms.
