@@ -30,9 +30,15 @@ Every audit was clean. The cost is that 1.6% of the payments were refused at 2,0
 A fixed window was rejected on paper, because no one value suits a wallet and a hub. Payments with a hold or a given route do
 not count, so that a receiver that announces a hold cannot shrink the window.
 
-## Still open
+## The load generator
 
-A second run, with seed 31, held 3,031/s at an offered 4,556/s but fell to 1,829/s at 6,062/s, 60% of the peak, with a median
-latency of 8 s. Its audit was clean. A guess that we have not tested: the window opens without a limit and learns only from
-settled payments, so a sudden doubling builds a backlog before any sender reacts, and the limit then lapses after 4 s without
-a sample. The age of the payments in flight would be an earlier signal.
+A second run, with seed 31, fell to 60% of the peak at twice the load, with a median latency of 8 s. We guessed that the window
+reacted too late. That was wrong, or at least not the main cause: once the generator had [priority](batching.md) over the nodes,
+the median was 0.43 s with the same window. Goodput was then 76% and 72% in two runs.
+
+The rest was the generator's own CPU time. It needs about 110 µs for a payment, refused or not, so at 6,500 a second it takes
+0.7 of the two cores, against 0.35 at the peak. With the daemons on two cores and the generator on others, three seeds gave
+their highest goodput at the highest load: 4,286, 4,172 and 3,675 a second. The experiment now separates the two.
+
+Counting a payment as slow as soon as its age passes the limit was considered and not built. A paused hub would then shrink the
+windows of senders whose other payments could succeed.

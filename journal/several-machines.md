@@ -19,3 +19,11 @@ latency, means 15 machines. So 16 to 24 machines of 8 cores.
 Both held every promise, but only the second meets the 250 ms condition. We tried no size in between. The estimate was low
 because the virtual network between the machines ran in user space and took about 1.3 of each machine's 8 cores, which the
 figure for CPU per hop does not include.
+
+## Second question
+
+Batching and fixed code addresses lowered CPU per hop from about 850 to between 500 and 660 µs, and writes per hop from 1.57 to
+about 1. One 32-core machine with shared logs is full at 2,000 to 2,500 nodes. How few machines carry the mission now, and
+does the p99 stay under 500 ms at full size when the busiest hub is killed?
+
+Estimate: 57 cores for the nodes and 1.3 for each machine's network, at 80% busy, are 12 machines of 8 cores.

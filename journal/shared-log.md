@@ -36,4 +36,8 @@ Three details came from listing crashes.
 ## Measurements
 
 The first version had 64 KiB tails and 500 nodes for each server. It carried 1,500 and 2,500 nodes at 597 and 495 µs per hop, but with
-a p99 of 420 and 583 ms.
+a p99 of 420 and 583 ms. We suspected the server's snapshots of about 16 MB, and the allocation of its second file under load. With
+32 KiB tails, 250 nodes for each server and both files allocated at the start, all changed together, 2,000 nodes had a p99 of 155 ms at
+548 µs per hop. 2,500 nodes had 415 ms, most of it in the first 1.5 s of the attack.
+
+It is off by default because it couples the nodes. It does not make the whole mission fit, which needs about 50 cores.

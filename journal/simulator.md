@@ -61,6 +61,7 @@ From then on each round of fixes was followed by 1.5 million seeds.
 | 1 | 3,000,000 | 50 | Most were caused by the fix for the first row below |
 | 2 | the same | 12 | 8 in the switch, 4 in the checker |
 | 3 | 5,000,000 | 1 | A channel that was usable but reported inactive |
+| 4 | 7,000,000, only 800,000 | 6 | All in the checker: a replayed onion on a parallel channel (4), a deadline of a lost HTLC whose id and expiry were reused, and a stale final proof that settles more than a later one |
 
 | symptom | cause | fix |
 | --- | --- | --- |

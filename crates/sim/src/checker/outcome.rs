@@ -101,9 +101,16 @@ impl Checker {
                 direction.select_received_history(header);
             }
             direction.truncate_history(submitted_sequence.unwrap_or(direction.received_sequence));
+            // A stale payer's final proof can have a lower sequence and yet transfer more, because it settles more.
+            let transferred = direction.proofs[direction.proofs.len() - 1].0.transferred;
+            let forked_proof =
+                copies.iter().map(|copy| &copy.proof).find(|proof| proof.header.body.transferred > transferred);
             for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
                 let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));
-                record.is_paid = !is_released && record.is_registered_in_time(world);
+                let is_settled = forked_proof.is_some_and(|proof| {
+                    record.htlc.id < proof.header.body.next_htlc_id && proof.find_htlc(record.htlc.id).is_none()
+                });
+                record.is_paid = !is_released && (is_settled || record.is_registered_in_time(world));
             }
             let paid_htlcs = direction.htlcs.iter().filter(|record| record.is_paid).map(|record| record.htlc.amount);
             paid_htlcs.chain(direction.htlcs.iter().map(|record| record.upfront_fee)).sum::<Msat>()

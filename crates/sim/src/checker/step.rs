@@ -132,8 +132,11 @@ impl Checker {
             return record.next_onion_id.filter(|_| !record.is_paid);
         }
         // A cheater can send one onion in several HTLCs, and the payee may have forwarded any of them.
-        let mut carriers = direction.htlcs.iter().filter(|other| other.sent_onion_id == record.sent_onion_id);
-        let original = direction.htlcs.iter().find(|other| other.onion_id == record.sent_onion_id)?;
+        let parallel_directions =
+            self.directions.values().filter(|other| (other.payer, other.payee) == (direction.payer, direction.payee));
+        let records = parallel_directions.flat_map(|other| &other.htlcs);
+        let original = records.clone().find(|other| other.onion_id == record.sent_onion_id)?;
+        let mut carriers = records.filter(|other| other.sent_onion_id == record.sent_onion_id);
         original.next_onion_id.filter(|_| carriers.all(|carrier| carrier.is_released && !carrier.is_paid))
     }
 
@@ -263,7 +266,8 @@ impl Checker {
             let direction = &self.directions[&direction_id];
             let (scid, payee) = (direction.scid, direction.payee);
             let record = direction.htlcs.get(id.0 as usize).filter(|record| record.htlc.lock.expiry == expiry);
-            let Some(record) = record else { continue };
+            // After a data loss, the id and the expiry can belong to another HTLC, which may end at the payee.
+            let Some(record) = record.filter(|record| record.next_onion_id.is_some()) else { continue };
             let start_ms = record.added_at_ms.saturating_sub(DEADLINE_MARGIN_MS);
             let is_exempt = !self.are_ends_honest(scid)
                 || self.has_lost_data(payee)

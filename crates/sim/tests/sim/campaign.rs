@@ -118,6 +118,11 @@ fn peer_does_not_wait_for_a_superseded_proof() {
 }
 
 #[test]
+fn checker_follows_parallel_channels_and_forked_histories() {
+    assert_no_violation(&[7148702, 7188251, 7393976, 7505020, 7548577, 7715133]);
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 1000..1020 {
         assert_eq!(run_schedule(seed, false), run_schedule(seed, false));

@@ -63,19 +63,18 @@ impl Experiment {
 
     pub(super) async fn measure_overload(&self) -> ExperimentResult {
         let (mut rate, mut peak_goodput, mut figures) = (self.rate.unwrap_or(1000.0), 0.0_f64, Vec::new());
-        let mut is_last_run = false;
         loop {
             let (mut measurement, goodput) = self.measure_goodput(rate).await?;
             peak_goodput = peak_goodput.max(goodput);
             figures.append(&mut measurement.figures);
-            if is_last_run || measurement.output.report.audit.has_violation() {
+            if rate >= 2.0 * peak_goodput || measurement.output.report.audit.has_violation() {
                 measurement.figures = figures;
                 let label = format!("Goodput at {:.1} times the peak", rate / peak_goodput);
                 measurement.add_figure(label, format!("{:.1}% of the peak", 100.0 * goodput / peak_goodput));
                 return Ok(measurement);
             }
-            is_last_run = goodput <= SATURATION_SHARE * rate;
-            rate = if is_last_run { 2.0 * peak_goodput } else { RATE_STEP_FACTOR * rate };
+            // Larger batches can raise the peak once more, so the next run offers a little over twice as much.
+            rate = if goodput <= SATURATION_SHARE * rate { 2.1 * peak_goodput } else { RATE_STEP_FACTOR * rate };
         }
     }
 
