@@ -28,6 +28,20 @@ The largest exemption is original: after a data loss, a node's reports, totals a
 the schedule. Its balances and circuits are still checked. No schedule combines a cheater with a data loss. The first two
 bugs below were in those two gaps.
 
+## Checker changes of 6ccefbb
+
+Another model, which did not write this commit, read its three rules. It did not replay the six seeds.
+
+| change | was the old rule wrong? | strictness for honest nodes |
+| --- | --- | --- |
+| A deadline applies only to an HTLC with a next hop | Yes: only forwards get a deadline, but after a data loss a held final HTLC could inherit one by its id and expiry | Equal: a forward that reuses the id gets its own deadline |
+| A forked final proof that transfers more settles the HTLCs that it omits | Yes: `compute_payouts` pays the proof of the greater value, not of the higher sequence | Equal. `transferred` never falls within one history, so the rule needs a data loss. The balance is still exact, and the circuit check sees these HTLCs as paid. A fork that also omits an expired HTLC could cause a false alarm |
+| The HTLCs that carry a cheater's onion are sought on all its channels to the payee | Yes: the payee may forward the copy on one channel and release the original on another | **Stricter in one case, looser in another.** The release of a copy on a parallel channel was unchecked and is now checked. But any unreleased copy defers the check, even one that the payee never stored, that has expired, or that has another hash or a lower amount |
+
+That last gap existed within one channel, and now extends to parallel ones. It needs a cheating payer. It is **open**: to close
+it, `find_unbacked_onion` should count only the copies that were paid, or that the payee has stored and could claim for the
+successor.
+
 ## Bugs
 
 Each was found by reading, and shown by a failing test before its fix.
