@@ -18,6 +18,9 @@ const CHANNEL_FAILURE_PENALTY: f32 = 4.0;
 /// A node keeps the upfront fees of what it refuses, so each failure also counts against its other channels.
 const REFUSING_NODE_PENALTY: f32 = 0.02;
 const UNAVAILABLE_NODE_PENALTY: f32 = 8.0;
+/// A node with few channels costs an attacker little. From a payment's second failure on, each failure adds this
+/// penalty, divided by the forwarder's channel count.
+const SMALL_NODE_PENALTY: f32 = 4.0;
 const MAX_PENALTY: f32 = 32.0;
 
 /// One channel of a route.
@@ -91,6 +94,7 @@ impl Router {
         }
         self.prune_penalties(query.now);
         let graph = &self.graph;
+        let small_node_penalty = SMALL_NODE_PENALTY * query.excluded_channels.len().saturating_sub(1) as f32;
         let get_penalty = |edge: PathEdge| {
             if edge.payer == source || !query.excluded_channels.is_empty() {
                 let scid = Scid(edge.get_scid(graph));
@@ -101,7 +105,12 @@ impl Router {
                 }
             }
             let penalties = [self.edge_penalties.get(&(edge.payer, edge.payee)), self.node_penalties.get(&edge.payer)];
-            penalties.into_iter().flatten().map(|penalty| penalty.evaluate(query.now, query.amount)).sum()
+            let mut sum =
+                penalties.into_iter().flatten().map(|penalty| penalty.evaluate(query.now, query.amount)).sum();
+            if small_node_penalty > 0.0 && edge.payer != source {
+                sum += small_node_penalty / graph.get_adjacency(edge.payer).edges.len() as f32;
+            }
+            sum
         };
         let path =
             self.search.find_path(graph, [source, target], query.amount.0 as f32, query.hop_weight, get_penalty)?;

@@ -141,3 +141,14 @@ fn open_file_rejects_a_truncated_graph() {
     std::fs::OpenOptions::new().write(true).open(&path).unwrap().set_len(200).unwrap();
     assert!(Graph::open_file(&path).err().unwrap().to_string().contains("graph.bin is not a graph file"));
 }
+
+#[test]
+fn repeated_failures_favour_the_forwarder_with_more_channels() {
+    let channels = [(1, [0, 1], 10), (2, [1, 3], 10), (3, [0, 2], 500), (4, [2, 3], 500), (5, [2, 4], 500)];
+    let channels = channels.map(|(scid, nodes, fee)| build_channel(scid, nodes, [fee; 2])).to_vec();
+    let snapshot = GraphSnapshot { version: 1, nodes: (0..5).map(build_node).collect(), channels };
+    let mut router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
+    for (excluded_channels, expected) in [(&[Scid(8)][..], [1, 2]), (&[Scid(8), Scid(9)], [3, 4])] {
+        assert_eq!(find_scids(&mut router, &RouteQuery { excluded_channels, ..build_query(0, 3) }).unwrap(), expected);
+    }
+}
