@@ -29,8 +29,10 @@ Three details came from listing crashes.
 
 - Writing several frames at once would break the rule that a gap is never a torn write. So a record's version became one of its
   entries, and a concatenation of records is now itself a record, written as one frame.
-- A killed node can leave a request in the old socket, which the server may read after the restarted node's first ones. Only
-  the connection that opened a log last may append to it.
+- A killed node can leave a request in the old socket, which the server may read after the restarted node's first ones. The first
+  version let only the newest connection append to a log's tail. A review then showed that opening a file copy of a node's
+  directory overwrote the original's tail. Each opening now has a tail of its own, which solves both. The price is up to 32 KiB
+  in the server for each kill.
 - Starting without the server would silently make the disk stale. A marker file refuses that.
 
 ## Measurements

@@ -77,6 +77,8 @@ pub struct Reestablish {
     pub evidence: ChannelEvidence,
     /// The sender can retransmit its updates after this sequence. A payee that is further behind has lost data.
     pub acknowledged_sequence: u64,
+    /// The sender has signed the payouts. A peer with a stale disk must learn that before it adds an HTLC.
+    pub has_agreed_to_close: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -222,10 +222,13 @@ impl Switch {
             None => RemovalKind::Released,
         };
         if link.is_frozen() {
-            // On a closing channel only a registration can pay the peer.
+            // On a closing channel a registration pays the peer, or else a further proof.
             let amount = outgoing.htlc.amount;
             match kind {
                 RemovalKind::Settled(_) if link.is_unclaimable(outgoing) => {
+                    if !link.is_closed() && !link.info.may_be_stale {
+                        return self.sign_late_settle(key, kind);
+                    }
                     self.state.totals.success_fee_earned_msat += amount
                 }
                 RemovalKind::Settled(preimage) => return self.register_outgoing_preimage(key, preimage),

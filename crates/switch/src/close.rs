@@ -209,7 +209,9 @@ impl Switch {
         let link = self.state.link(scid);
         match link.info.record.status {
             ChannelStatus::Open => link.is_frozen(),
-            ChannelStatus::Closing { has_submitted, .. } => !has_submitted[link.info.side.index()],
+            ChannelStatus::Closing { has_submitted, dispute_end, .. } => {
+                !has_submitted[link.info.side.index()] || (link.info.has_late_proof && self.tick() < dispute_end)
+            }
             ChannelStatus::Closed { .. } => false,
         }
     }

@@ -230,6 +230,7 @@ impl Switch {
                     previous_policy: None,
                     close: CloseProgress::NotStarted,
                     expected_payout: None,
+                    has_late_proof: false,
                     rebuilt_at: None,
                     may_be_stale: false,
                     peak_usage: Default::default(),
@@ -289,6 +290,15 @@ impl Switch {
             (Operation::OpenChannel { .. }, receipt) => self.outbox.push_durable(Output::Receipt { nonce, receipt }),
             (_, Receipt::Registered(registrations)) => self.handle_registrations(submission.subjects, registrations),
             (_, Receipt::Rejected(reason)) => self.retry_submission(submission, reason),
+            (Operation::ForceClose { scid, evidence, .. }, _) => {
+                let channel = &self.state.link(*scid).channel;
+                let is_outdated =
+                    evidence[channel.side.index()].proof.header.body != channel.outgoing.proof.header.body;
+                self.state.link_info_mut(*scid).has_late_proof = is_outdated;
+                if is_outdated {
+                    self.submit_evidence(*scid);
+                }
+            }
             (&Operation::UpdatePolicy { scid, policy }, _) => {
                 let info = self.state.link_info_mut(scid);
                 info.is_policy_published = info.policy == policy;

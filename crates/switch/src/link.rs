@@ -46,6 +46,8 @@ pub(crate) struct LinkInfo {
     pub close: CloseProgress,
     /// From a force-close until its payout is reconciled: the share of the channel that the totals account for.
     pub expected_payout: Option<Msat>,
+    /// The node has signed a proof after its final one, which the ledger does not have yet.
+    pub has_late_proof: bool,
     pub rebuilt_at: Option<Tick>,
     /// Another channel proved the disk stale, and this one's peer has not been heard since.
     pub may_be_stale: bool,

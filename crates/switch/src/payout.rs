@@ -46,6 +46,17 @@ impl Switch {
         self.state.link_info_mut(scid).expected_payout = Some(payout);
     }
 
+    /// Pays an HTLC whose registration came too late. If the dispute window ends first, the amount returns as a surplus.
+    pub(crate) fn sign_late_settle(&mut self, key: HtlcKey, kind: RemovalKind) {
+        let link = self.state.link_mut(key.scid);
+        let amount = link.outgoing[&key.id].htlc.amount;
+        link.staged.removals.insert(key.id, kind);
+        self.send_updates(key.scid);
+        self.update_expected_payout(key.scid, |payout| payout - amount);
+        self.state.link_info_mut(key.scid).has_late_proof = true;
+        self.submit_evidence(key.scid);
+    }
+
     /// Accounts for an HTLC that the ledger will pay. It has no effect on a channel that is not being force-closed.
     pub(crate) fn update_expected_payout(&mut self, scid: Scid, update: impl FnOnce(Msat) -> Msat) {
         if let Some(payout) = self.state.link(scid).info.expected_payout {

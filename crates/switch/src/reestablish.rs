@@ -59,20 +59,20 @@ impl Switch {
 
     pub(crate) fn send_reestablish(&mut self, scid: Scid) {
         let link = self.state.link(scid);
-        // A peer with a stale disk must learn of the close before the `Reestablish` lets it add an HTLC.
-        if self.has_agreed_to_close(scid) {
-            self.outbox.push_durable(Output::Message { peer: link.peer(), message: PeerMessage::Shutdown { scid } });
-        }
         let message = PeerMessage::Reestablish(Box::new(Reestablish {
             scid,
             evidence: link.channel.sign_evidence(&*self.keyring, &self.identity.network_id),
             acknowledged_sequence: link.channel.acknowledged_sequence(),
+            has_agreed_to_close: self.has_agreed_to_close(scid),
         }));
         self.outbox.push_durable(Output::Message { peer: link.peer(), message });
     }
 
     pub(crate) fn handle_reestablish(&mut self, message: Reestablish) {
         let scid = message.scid;
+        if message.has_agreed_to_close {
+            self.start_shutdown(scid, false);
+        }
         let shown_sequence = get_sequence(&self.state.link(scid).channel.outgoing);
         match self.plan_rebuild(&message) {
             Ok(None) => {}

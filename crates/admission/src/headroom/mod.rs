@@ -34,9 +34,11 @@ const DELEGATED_SHARE: f64 = 0.8;
 const UNENDORSED_SHARE: f64 = 0.5;
 /// A pair without history ranks as if it had this share of the outgoing channel's reputation.
 const MIN_SENDER_SHARE: f64 = 1.0 / 4096.0;
-/// The most that a stall multiplies a pair's ranks, and the prices that it has to cover.
+/// The most that a stall multiplies a pair's ranks, its allowance price and its collateral. With the last one, a pair
+/// that fulfills nothing locks collateral in proportion to the square of what it holds.
 const MAX_RANK_STALL: f64 = 16.0;
-const MAX_PRICE_STALL: f64 = 4.0;
+const MAX_ALLOWANCE_STALL: f64 = 4.0;
+const MAX_COLLATERAL_STALL: f64 = 32.0;
 
 /// The records of a request's pair of channels.
 struct Account {
@@ -110,14 +112,14 @@ impl Admission {
         if price.is_zero() {
             return Ok((Charge::None, Price::default()));
         }
-        let (exposure, stall) = (&account.exposure, account.stall.min(MAX_PRICE_STALL));
+        let (exposure, stall) = (&account.exposure, account.stall.min(MAX_ALLOWANCE_STALL));
         let revenue_msat = account.incoming.revenue.get_value(decay).max(1.0);
         let outgoing_fees_msat = account.outgoing.outgoing_fees.get_value(decay).max(0.0);
         let outgoing_share = (outgoing_fees_msat / self.reputation.total_fees.get_value(decay).max(1.0)).min(1.0);
         let reputation_msat = (1.0 - OUTGOING_CHANNEL_WEIGHT) * account.fees_msat
             + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
         // No pair covers more than the whole revenue, so the bound only keeps the number finite.
-        let collateral_msat = (stall * price.collateral).min(2.0) * revenue_msat;
+        let collateral_msat = (account.stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
         let collateral = collateral_msat / (DELEGATED_SHARE * reputation_msat);
 
         let cost = stall * price.allowance * pricing::compute_expiry_factor(request);

@@ -14,7 +14,7 @@ const MAX_EXPIRY_FACTOR: f64 = 64.0;
 const MAX_BURST_EXPIRY_TICKS: f64 = 1000.0;
 
 /// A burst leaves this many slots, or this many large payments, free.
-const MIN_RESERVE_SLOT_COUNT: f64 = 64.0;
+const MIN_RESERVE_SLOT_COUNT: f64 = 80.0;
 const MIN_RESERVE_PAYMENT_COUNT: f64 = 5.0;
 /// The reserve also holds this multiple of the usual load.
 const RESERVE_LOAD_FACTOR: f64 = 4.0;
@@ -27,8 +27,9 @@ const CONGESTION_SHARE: f64 = 0.5;
 /// Once less than this part of the reserve is free, a pair may hold no more than is free.
 const PAIR_LIMIT_SHARE: f64 = 0.15;
 
-/// The allowance that the smallest HTLC costs when half of the reserve is in use.
-const ALLOWANCE_PER_HTLC: f64 = 5.0;
+/// The allowance that a slot costs, and the smallest amount, when half of that reserve is in use.
+const ALLOWANCE_PER_SLOT: f64 = 2.5;
+const ALLOWANCE_PER_AMOUNT: f64 = 5.0;
 /// The further allowance that the whole liquidity reserve would cost at that level.
 const ALLOWANCE_PER_RESERVE: f64 = 128.0;
 /// Slots cost less collateral than liquidity, where one HTLC can spend all of a reputation before its pair stalls.
@@ -42,6 +43,8 @@ const MAX_RANK_DISCOUNT: f64 = 4.0;
 pub(super) const ROUTINE_DEVIATION_COUNT: f64 = 4.0;
 /// The highest rank of a routine HTLC, in multiples of the channel's limit.
 const MAX_ROUTINE_RANK: f64 = 32.0;
+/// Any channel also accepts this rank, which a new sender's first HTLC has after a forwarder or two.
+const NEWCOMER_RANK: f64 = 20_000.0;
 /// The collateral of the whole usual load.
 const ROUTINE_COLLATERAL: f64 = 0.03;
 /// An allowance price that a newcomer covers even if its pair has stalled.
@@ -69,6 +72,7 @@ struct Capacity {
     /// The mean load of the payments that settle, and the highest load that chance explains.
     usual: f64,
     routine_limit: f64,
+    allowance_per_htlc: f64,
     allowance_per_reserve: f64,
     collateral_factor: f64,
 }
@@ -88,7 +92,8 @@ impl Capacity {
     }
 
     fn is_routine(&self, rank: f64) -> bool {
-        self.used + self.required <= self.routine_limit && rank * self.required <= MAX_ROUTINE_RANK * self.limit
+        self.used + self.required <= self.routine_limit
+            && (rank <= NEWCOMER_RANK || rank * self.required <= MAX_ROUTINE_RANK * self.limit)
     }
 
     fn compute_price(&self, rank: f64) -> Price {
@@ -104,7 +109,7 @@ impl Capacity {
         let rank_factor =
             (rank * self.required / (free + self.usual)).clamp(1.0, MAX_RANK_DISCOUNT) / MAX_RANK_DISCOUNT;
         let price = Price {
-            allowance: rank_factor * scarcity * (ALLOWANCE_PER_HTLC + self.allowance_per_reserve * demand),
+            allowance: rank_factor * scarcity * (self.allowance_per_htlc + self.allowance_per_reserve * demand),
             collateral: rank_factor * scarcity.min(scarcity.sqrt()) * demand * self.collateral_factor,
         };
         if !self.is_routine(rank) {
@@ -160,6 +165,7 @@ impl Channel<'_> {
             required: 1.0,
             usual,
             routine_limit: usual + trust * ROUTINE_DEVIATION_COUNT * usual.sqrt(),
+            allowance_per_htlc: ALLOWANCE_PER_SLOT,
             allowance_per_reserve: 0.0,
             collateral_factor: SLOT_COLLATERAL_FACTOR,
         }
@@ -184,6 +190,7 @@ impl Channel<'_> {
             required: self.request.amount_msat as f64,
             usual,
             routine_limit: usual + self.trust * ROUTINE_DEVIATION_COUNT * (usual * large_msat).sqrt(),
+            allowance_per_htlc: ALLOWANCE_PER_AMOUNT,
             allowance_per_reserve: ALLOWANCE_PER_RESERVE,
             collateral_factor: 1.0,
         }

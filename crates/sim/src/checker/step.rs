@@ -28,9 +28,10 @@ impl Checker {
         let channels: Vec<_> = directions.filter_map(|(scid, _)| switch.find_channel_state(*scid)).collect();
         for channel in &channels {
             self.record_outgoing_updates(world, node, channel)?;
+            self.record_incoming_proof(node, channel)?;
         }
         for channel in channels {
-            self.record_incoming_state(world, node, channel)?;
+            self.record_releases(world, node, channel)?;
             if self.are_ends_honest(channel.scid) && !self.directions[&(channel.scid, channel.side)].is_diverged {
                 self.check_balances(node, channel)?;
             }
@@ -94,7 +95,7 @@ impl Checker {
         Ok(())
     }
 
-    fn record_incoming_state(&mut self, world: &World, node: NodeIndex, channel: &Channel) -> CheckResult {
+    fn record_incoming_proof(&mut self, node: NodeIndex, channel: &Channel) -> CheckResult {
         let (scid, sequence) = (channel.scid, channel.incoming.proof.header.body.sequence);
         let (direction_id, has_lost_data) = ((scid, channel.side.opposite()), self.has_lost_data(node));
         let direction = self.get_direction_mut(direction_id);
@@ -106,11 +107,17 @@ impl Checker {
         );
         direction.select_received_history(&channel.incoming.proof.header.body);
         direction.received_sequence = sequence.max(previous_sequence);
+        Ok(())
+    }
+
+    fn record_releases(&mut self, world: &World, node: NodeIndex, channel: &Channel) -> CheckResult {
+        let (scid, has_lost_data) = (channel.scid, self.has_lost_data(node));
+        let direction_id = (scid, channel.side.opposite());
         for &id in &channel.incoming.release.body.htlc_ids {
             let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
             let Some(record) = record.filter(|record| !record.is_released) else { continue };
             record.is_released = true;
-            for (outgoing, successor) in self.find_htlcs(self.find_unbacked_onion(direction_id, id)) {
+            for (outgoing, successor) in self.find_htlcs(self.find_unbacked_onion(world, direction_id, id)) {
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
                     may_be_lost || !self.is_honest(node) || !successor.is_payable(world),
@@ -125,7 +132,7 @@ impl Checker {
     }
 
     /// Returns the onion of the successor that no incoming HTLC pays for after the release of `id`.
-    fn find_unbacked_onion(&self, direction_id: DirectionId, id: HtlcId) -> Option<OnionId> {
+    fn find_unbacked_onion(&self, world: &World, direction_id: DirectionId, id: HtlcId) -> Option<OnionId> {
         let direction = &self.directions[&direction_id];
         let record = &direction.htlcs[id.0 as usize];
         if self.is_honest(direction.payer) {
@@ -134,10 +141,20 @@ impl Checker {
         // A cheater can send one onion in several HTLCs, and the payee may have forwarded any of them.
         let parallel_directions =
             self.directions.values().filter(|other| (other.payer, other.payee) == (direction.payer, direction.payee));
-        let records = parallel_directions.flat_map(|other| &other.htlcs);
-        let original = records.clone().find(|other| other.onion_id == record.sent_onion_id)?;
-        let mut carriers = records.filter(|other| other.sent_onion_id == record.sent_onion_id);
-        original.next_onion_id.filter(|_| carriers.all(|carrier| carrier.is_released && !carrier.is_paid))
+        let mut records = parallel_directions.flat_map(|other| other.htlcs.iter().map(move |record| (other, record)));
+        let (_, original) = records.clone().find(|(_, other)| other.onion_id == record.sent_onion_id)?;
+        let is_backed = records.any(|(other, carrier)| {
+            carrier.sent_onion_id == record.sent_onion_id
+                && carrier.add_sequence <= other.received_sequence
+                && carrier.is_payable(world)
+                && self.find_htlcs(original.next_onion_id).all(|(_, successor)| {
+                    let (incoming, outgoing) = (carrier.htlc, successor.htlc);
+                    incoming.lock.payment_hash == outgoing.lock.payment_hash
+                        && incoming.lock.expiry > outgoing.lock.expiry
+                        && incoming.amount >= outgoing.amount
+                })
+        });
+        original.next_onion_id.filter(|_| !is_backed)
     }
 
     fn check_balances(&self, node: NodeIndex, channel: &Channel) -> CheckResult {

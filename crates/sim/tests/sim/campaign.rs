@@ -44,7 +44,7 @@ fn registry_answer_is_ignored_for_a_reused_htlc_id() {
 
 #[test]
 fn peer_that_lost_its_shutdown_causes_no_violation() {
-    assert_no_violation(&[102771]);
+    assert_no_violation(&[102771, 9169786]);
 }
 
 #[test]

@@ -94,7 +94,12 @@ fn wire_messages_round_trip_and_survive_mutation() {
     let evidence = [channel.outgoing.clone(), channel.incoming.clone()];
     let release = Release { scid, payer: Side::Second, sequence: 0, htlc_ids: vec![HtlcId(0)] };
     for message in [
-        PeerMessage::Reestablish(Box::new(Reestablish { scid, evidence, acknowledged_sequence: 0 })),
+        PeerMessage::Reestablish(Box::new(Reestablish {
+            has_agreed_to_close: false,
+            scid,
+            evidence,
+            acknowledged_sequence: 0,
+        })),
         PeerMessage::Update(Box::new(Update {
             delta: channel.build_delta(Vec::new(), vec![add]),
             routing: vec![AddRouting { is_endorsed: true, headroom: [1; 4], onion }],

@@ -88,7 +88,12 @@ impl Peers {
                 switch.handle_peer_connected(keyring.node_id());
                 let evidence = channel.sign_evidence(&keyring, &self.network_id);
                 let acknowledged_sequence = channel.outgoing.proof.header.body.sequence;
-                PeerMessage::Reestablish(Box::new(Reestablish { scid, evidence, acknowledged_sequence }))
+                PeerMessage::Reestablish(Box::new(Reestablish {
+                    has_agreed_to_close: false,
+                    scid,
+                    evidence,
+                    acknowledged_sequence,
+                }))
             }
             (54, _) if self.rng.random_bool(0.2) => PeerMessage::Shutdown { scid },
             _ => PeerMessage::Update(Box::new(self.build_update(switch, &channel))),

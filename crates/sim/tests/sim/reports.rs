@@ -184,3 +184,17 @@ fn receipts_in_the_lost_period_are_not_income_after_the_peers_force_close() {
     assert!(switch.list_invoices(0).all(|view| view.status == InvoiceStatus::OutcomeUnknown));
     assert_eq!(switch.totals().success_fee_earned_msat.0, 0);
 }
+
+#[test]
+fn forwarder_pays_on_its_closing_channel_after_a_late_registration() {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 100);
+    for node in [B, C] {
+        world.partition_hosts(node, LEDGER, 200 * TICK_MS);
+    }
+    world.close_channel(B, BC, true);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+    assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT);
+    assert_eq!(world.find_switch(C).unwrap().find_invoice(&payment_hash).unwrap().status, InvoiceStatus::Settled);
+}

@@ -15,7 +15,7 @@ use rustix::{
 use super::{MAX_MESSAGE_BYTES, MAX_TAIL_BYTES, Request, Tail, create_socket};
 use crate::{Recovered, StoreError, Wal, WalOptions, files};
 
-/// Exists in a log's directory while a shared log may hold its tail.
+/// Exists in a log's directory while a shared log may hold its tail, and contains the tail's id.
 const MARKER_FILE_NAME: &str = "uses-shared-log";
 /// How long a client waits for a server that is still starting.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +27,7 @@ pub struct SharedWal {
     wal: Wal,
     marker_path: PathBuf,
     socket: Option<OwnedFd>,
+    tail_id: u64,
     tail: Vec<u8>,
 }
 
@@ -60,7 +61,13 @@ impl SharedWal {
         options: WalOptions,
     ) -> Result<(Self, Recovered), StoreError> {
         let (wal, mut recovered) = Wal::open(directory, options)?;
-        let mut log = Self { wal, marker_path: directory.join(MARKER_FILE_NAME), socket: None, tail: Vec::new() };
+        let mut log = Self {
+            wal,
+            marker_path: directory.join(MARKER_FILE_NAME),
+            socket: None,
+            tail_id: rand::random(),
+            tail: Vec::new(),
+        };
         let wrap_marker_error = |error| StoreError::Open { path: directory.join(MARKER_FILE_NAME), error };
         let has_marker = fs::exists(&log.marker_path).map_err(wrap_marker_error)?;
         let missing_tail_error = StoreError::MissingTail { marker_path: log.marker_path.clone() };
@@ -70,21 +77,21 @@ impl SharedWal {
 
         let socket = connect_to_server(shared_directory)
             .map_err(|error| StoreError::Open { path: shared_directory.join(super::SOCKET_FILE_NAME), error })?;
-        let request = Request::Open { log_id: log.wal.next_id.log_id };
-        match send_request(&socket, &request, &mut vec![0; MAX_MESSAGE_BYTES])? {
-            None if has_marker => return Err(missing_tail_error),
-            Some(Tail { frame_id, bytes }) if frame_id == log.wal.next_id && !bytes.is_empty() => {
+        if has_marker {
+            let tail_id =
+                fs::read(&log.marker_path).and_then(|bytes| borsh::from_slice(&bytes)).map_err(wrap_marker_error)?;
+            let response = send_request(&socket, &Request::Read { tail_id }, &mut vec![0; MAX_MESSAGE_BYTES])?;
+            let Tail { frame_id, bytes } = response.ok_or(missing_tail_error)?;
+            if frame_id == log.wal.next_id && !bytes.is_empty() {
                 log.wal.append(&bytes)?;
                 recovered.records.push(bytes);
             }
-            _ => {}
+            fs::remove_file(&log.marker_path).map_err(wrap_marker_error)?;
         }
         log.socket = Some(socket);
-        // Replaces the tail of a newer copy of the directory, whose frame id this log will reach again.
+        // The tail must exist before the marker names it.
         log.append(&[])?;
-        if !has_marker {
-            files::create_private_file(&log.marker_path, &[]).map_err(wrap_marker_error)?;
-        }
+        files::create_private_file(&log.marker_path, &log.tail_id.to_le_bytes()).map_err(wrap_marker_error)?;
         Ok((log, recovered))
     }
 
@@ -96,7 +103,10 @@ impl SharedWal {
             return self.wal.append(&std::mem::take(&mut self.tail));
         }
         self.wal.record_count += 1;
-        let request = Request::Append(Tail { frame_id: self.wal.next_id, bytes: record.to_vec() });
+        let request = Request::Append {
+            tail_id: self.tail_id,
+            addition: Tail { frame_id: self.wal.next_id, bytes: record.to_vec() },
+        };
         send_request(socket, &request, &mut [0]).map(drop)
     }
 
@@ -112,7 +122,9 @@ impl SharedWal {
     /// Leaves the directory complete, so that it opens without the shared log.
     pub fn close(mut self) -> Result<(), StoreError> {
         if !self.tail.is_empty() {
-            self.wal.append(&self.tail)?;
+            self.wal.append(&std::mem::take(&mut self.tail))?;
+            // Frees the tail's bytes in the server.
+            self.append(&[])?;
         }
         if self.socket.is_some() {
             (fs::remove_file(&self.marker_path).and_then(|()| files::sync_parent_directory(&self.marker_path)))

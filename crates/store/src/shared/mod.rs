@@ -2,7 +2,8 @@
 //!
 //! A client's newest records, its *tail*, are durable only in the shared log. Once the tail is large, the client appends
 //! it to its own log as one record. Each tail names the frame of the client's log that it continues, so a tail that was
-//! appended already, or that belongs to another copy of the data directory, is ignored. See journal/shared-log.md.
+//! appended already is ignored. Every opening of a client's log starts a tail under a new, random id, which the client
+//! stores first. A copy of its directory therefore cannot overwrite it. See journal/shared-log.md.
 
 mod client;
 mod server;
@@ -34,10 +35,10 @@ struct Tail {
 /// A client has at most one unanswered request.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Request {
-    /// Makes this connection the only one that may append. Answered by an `Option<Tail>`.
-    Open { log_id: u64 },
-    /// Extends the tail with the same `frame_id`, or replaces any other. Answered by `None` once it is durable.
-    Append(Tail),
+    /// Answered by an `Option<Tail>`.
+    Read { tail_id: u64 },
+    /// Extends the tail if it has the same `frame_id`, and otherwise replaces it. Answered by `None` once it is durable.
+    Append { tail_id: u64, addition: Tail },
 }
 
 /// Creates a socket and passes it to `attach` with the address of the server in `directory`.

@@ -29,20 +29,18 @@ const LISTENER_ID: u64 = 0;
 /// Only its owner can enter the server's directory, so clients are trusted.
 pub struct SharedLogServer {
     wal: Wal,
-    /// By log id.
+    /// By tail id. A client that is killed leaves its entry for good.
     tails: HashMap<u64, Tail>,
-    /// The connection that may append to each log. A killed client can leave an append behind on its old one.
-    owners: HashMap<u64, u64>,
     listener: OwnedFd,
     poller: OwnedFd,
     connections: HashMap<u64, OwnedFd>,
     last_connection_id: u64,
 }
 
-fn apply_append(tails: &mut HashMap<u64, Tail>, addition: Tail) {
-    match tails.get_mut(&addition.frame_id.log_id) {
+fn apply_append(tails: &mut HashMap<u64, Tail>, tail_id: u64, addition: Tail) {
+    match tails.get_mut(&tail_id) {
         Some(tail) if tail.frame_id == addition.frame_id => tail.bytes.extend(addition.bytes),
-        _ => drop(tails.insert(addition.frame_id.log_id, addition)),
+        _ => drop(tails.insert(tail_id, addition)),
     }
 }
 
@@ -54,8 +52,8 @@ impl SharedLogServer {
             let mut tails = recovered.snapshot.map(|bytes| borsh::from_slice(&bytes)).transpose()?.unwrap_or_default();
             for mut record in recovered.records.iter().map(Vec::as_slice) {
                 while !record.is_empty() {
-                    if let Request::Append(addition) = Request::deserialize(&mut record)? {
-                        apply_append(&mut tails, addition);
+                    if let Request::Append { tail_id, addition } = Request::deserialize(&mut record)? {
+                        apply_append(&mut tails, tail_id, addition);
                     }
                 }
             }
@@ -65,8 +63,8 @@ impl SharedLogServer {
             net::listen(&listener, MAX_BATCH_REQUEST_COUNT as i32)?;
             let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
             epoll::add(&poller, &listener, epoll::EventData::new_u64(LISTENER_ID), epoll::EventFlags::IN)?;
-            let (owners, connections) = Default::default();
-            io::Result::Ok(Self { wal, tails, owners, listener, poller, connections, last_connection_id: LISTENER_ID })
+            let connections = HashMap::new();
+            io::Result::Ok(Self { wal, tails, listener, poller, connections, last_connection_id: LISTENER_ID })
         };
         let mut server = start_server().map_err(|error| StoreError::Open { path: directory.to_owned(), error })?;
         // Allocates the log's second file before any client waits for it.
@@ -87,7 +85,8 @@ impl SharedLogServer {
         let (mut record, mut responses) = (Vec::new(), Vec::new());
         for connection_id in events.iter().map(|event| event.data.u64()) {
             if connection_id == LISTENER_ID {
-                self.accept_connection().map_err(StoreError::SharedLog)?;
+                // Without a free descriptor, the client waits in the backlog for a later batch.
+                let _ = self.accept_connection();
             } else if let Ok(response) = self.read_request(connection_id, &mut record) {
                 responses.push((connection_id, response));
             } else {
@@ -122,16 +121,12 @@ impl SharedLogServer {
         let mut message = Vec::with_capacity(MAX_MESSAGE_BYTES);
         net::recv(&self.connections[&connection_id], spare_capacity(&mut message), RecvFlags::empty())?;
         let tail = match borsh::from_slice(&message)? {
-            Request::Open { log_id } => {
-                self.owners.insert(log_id, connection_id);
-                self.tails.get(&log_id)
-            }
-            Request::Append(addition) if self.owners.get(&addition.frame_id.log_id) == Some(&connection_id) => {
+            Request::Read { tail_id } => self.tails.get(&tail_id),
+            Request::Append { tail_id, addition } => {
                 record.extend(message);
-                apply_append(&mut self.tails, addition);
+                apply_append(&mut self.tails, tail_id, addition);
                 None
             }
-            Request::Append(_) => return Err(io::ErrorKind::PermissionDenied.into()),
         };
         borsh::to_vec(&tail)
     }

@@ -70,7 +70,7 @@ fn tail_of_a_stopped_client_survives_a_snapshot_of_the_server() {
 }
 
 #[test]
-fn old_copy_of_a_directory_never_receives_a_newer_tail() {
+fn old_copy_of_a_directory_neither_receives_nor_overwrites_a_newer_tail() {
     let root = tempfile::tempdir().unwrap();
     let (directory, shared_directory) = (root.path().join("node"), start_server(root.path().join("shared")));
     let (mut log, _) = open_log(&directory, Some(&shared_directory)).unwrap();
@@ -80,10 +80,11 @@ fn old_copy_of_a_directory_never_receives_a_newer_tail() {
 
     let (mut restored_log, content) = open_log(&backup_directory, Some(&shared_directory)).unwrap();
     assert_eq!(content, b"");
-    assert!(matches!(log.append(b"late"), Err(StoreError::SharedLog(_))));
+    drop(log);
     restored_log.append(&[2; 100_000]).unwrap();
     drop(restored_log);
     assert!(open_log(&backup_directory, Some(&shared_directory)).unwrap().1 == [2; 100_000]);
+    assert!(open_log(&directory, Some(&shared_directory)).unwrap().1.ends_with(b"newer"));
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Peer<'_> {
             PeerMessage::Reestablish(_) => {
                 ensure!(!self.is_established, "the hub restarted the session of channel {scid}");
                 let evidence = self.channel.sign_evidence(&*self.keyring, &load.network_id);
-                let message = Reestablish { scid, evidence, acknowledged_sequence: 0 };
+                let message = Reestablish { has_agreed_to_close: false, scid, evidence, acknowledged_sequence: 0 };
                 self.writer.enqueue_value(&PeerMessage::Reestablish(Box::new(message)));
                 self.is_established = true;
             }
