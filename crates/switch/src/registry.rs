@@ -199,6 +199,8 @@ impl Switch {
             let Some(key) = self.find_undecided_key(subject) else { continue };
             let statement = statement.as_ref().filter(|statement| statement.body.locks.contains(&lock));
             match (registrations.find_timely(&lock), deadline, statement) {
+                // The reestablishment, or a close, repeats the query.
+                (Some(_), Deadline::QueryOutgoing(_), _) if self.may_have_lost_release(key) => {}
                 (Some(preimage), _, _) => self.apply_timely_registration(deadline, preimage),
                 // The reestablishment, or the peer's final state, repeats the query.
                 (None, Deadline::QueryOutgoing(_), Some(_)) if self.may_have_settled_payment(key) => {}
@@ -219,6 +221,12 @@ impl Switch {
                 }
             }
         }
+    }
+
+    /// Returns whether `key` must not be paid yet, because an unnoticed data loss may hide the failure of its circuit.
+    fn may_have_lost_release(&self, key: HtlcKey) -> bool {
+        let link = self.state.link(key.scid);
+        !link.is_confirmed && !link.is_frozen() && self.is_add_backed(key) != Some(true)
     }
 
     /// Returns whether `key` is an own payment that must not fail yet, because an unnoticed data loss may hide its settle.

@@ -52,7 +52,7 @@ impl Switch {
 
     /// Returns whether an own payment or a claimable incoming HTLC backs the outgoing HTLC `key`, or `None` if that
     /// depends on an unconfirmed channel.
-    fn is_add_backed(&self, key: HtlcKey) -> Option<bool> {
+    pub(crate) fn is_add_backed(&self, key: HtlcKey) -> Option<bool> {
         // A later update has removed the HTLC, so its result is fixed.
         let Some(outgoing) = self.state.get_outgoing(key) else { return Some(true) };
         match outgoing.source {

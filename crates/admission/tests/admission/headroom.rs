@@ -50,8 +50,12 @@ fn quiet_channels_carry_half_the_cap_for_a_newcomer() {
 fn settled_swap_costs_no_reputation_on_a_congested_channel() {
     let mut line = Line::new(PolicyKind::Headroom);
     line.settle_payments(&VICTIM_ROUTE, 100);
-    let swaps =
-        line.fill_route(&VICTIM_ROUTE, &Request { is_endorsed: false, remaining_ticks: 2100, ..build_request() });
+    let (request, mut swaps) = (Request { is_endorsed: false, remaining_ticks: 2100, ..build_request() }, Vec::new());
+    while let Ok(grants) = line.add_htlc(&VICTIM_ROUTE, &request) {
+        swaps.push(grants);
+        // A pair that has stalled could not afford any collateral.
+        line.settle_payments(&VICTIM_ROUTE, 1);
+    }
     let before = line.0[2].describe_peer([4], 0);
     assert!(before.outgoing_locked_msat > 0);
     swaps.iter().for_each(|grants| line.resolve_htlc(grants, 50_000, true));

@@ -89,7 +89,7 @@ fn delivered_release_supersedes_a_forked_backup() {
 
 #[test]
 fn rebuild_adopts_the_release_of_the_peer() {
-    assert_no_violation(&[3499571, 3870949, 4263817]);
+    assert_no_violation(&[3499571, 3870949, 4263817, 10379588]);
 }
 
 #[test]
