@@ -28,6 +28,8 @@ use crate::{
 /// The delay before a rejected registration or close is submitted again. It doubles with each rejection.
 const RESUBMIT_DELAY_MS: u64 = 50;
 const MAX_RESUBMIT_DOUBLING_COUNT: u32 = 5;
+/// The tick estimate can lag by a heartbeat's round trip. After a longer one than this, the node asks again at once.
+const MAX_HEARTBEAT_DELAY_TICKS: u64 = 4;
 
 pub(crate) struct Submission {
     operation: Operation,
@@ -45,6 +47,8 @@ pub(crate) struct LedgerSession {
     pub ready_since: Option<Timestamp>,
     is_connected: bool,
     is_heartbeat_pending: bool,
+    /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
+    was_heartbeat_slow: bool,
     next_heartbeat_at: Timestamp,
     fresh_until: Timestamp,
     graph_version: u64,
@@ -69,6 +73,7 @@ impl LedgerSession {
             ready_since: None,
             is_connected: false,
             is_heartbeat_pending: false,
+            was_heartbeat_slow: false,
             next_heartbeat_at: Timestamp(0),
             fresh_until: Timestamp(0),
             graph_version,
@@ -159,6 +164,10 @@ impl Switch {
         let interval_ms = self.config.heartbeat_interval_ms.min(dispute_window_ms / 8);
         self.timers.by_time.remove(&(ledger.next_heartbeat_at, Timer::Heartbeat));
         ledger.next_heartbeat_at = requested_at.add_ms(self.rng.random_range(interval_ms * 3 / 4..=interval_ms));
+        let is_slow = now.ms_since(requested_at) > ledger.clock.to_ms(MAX_HEARTBEAT_DELAY_TICKS);
+        if !std::mem::replace(&mut ledger.was_heartbeat_slow, is_slow) && is_slow {
+            ledger.next_heartbeat_at = now;
+        }
         self.timers.by_time.insert((ledger.next_heartbeat_at, Timer::Heartbeat));
 
         self.state.forwarded_onions = self.state.forwarded_onions.split_off(&(heartbeat.tick, [0; 16]));

@@ -123,6 +123,11 @@ fn checker_follows_parallel_channels_and_forked_histories() {
 }
 
 #[test]
+fn slow_heartbeat_does_not_delay_an_expiry() {
+    assert_no_violation(&[12285958]);
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 1000..1020 {
         assert_eq!(run_schedule(seed, false), run_schedule(seed, false));
