@@ -195,3 +195,42 @@ rest of the balance, they fail. A payment that settles is what a node exists to 
 - We took the worst rows on `ln_50` for policy failures. Many were the suite's own purchases and settling jams depleting a
   channel; see [attack-suite.md](attack-suite.md).
 - Reputation that needs time was rejected on paper: an attacker spreads the same payments over the same warm-up.
+
+## After the review
+
+[The review](jamming-review.md) broke this policy with customers that the suite lacked: 150 senders and 150 receivers that each pay
+rarely. We took 32 of its hardest scenarios on seed 9001 as a second tuning set. Each row changes one thing.
+
+| variant | mean of the 32 | one pair at 1x (F39) | peacetime on 30 slots (F86) |
+| --- | ---: | ---: | ---: |
+| Base | 72.7 | 4.2 | 61.8 |
+| The policy before ranks | 68.5 | 10.4 | 91.1 |
+| A stall multiplies collateral up to 32, not 4 | 87.3 | 70.8 | 61.8 |
+| Up to 256 | 88.8 | 100 | 61.8 |
+| A burst leaves 150 slots, not 64 | 79.2 | 22.2 | 61.8 |
+| It leaves 300 | 82.4 | 45.3 | 61.8 |
+| Allowance price 2, not 5 | 80.2 | 5.2 | 79.1 |
+| Any rank can be routine | 73.8 | 4.2 | 96.3 |
+| Long holds count more towards the usual load | 73.0 | 4.2 | 61.8 |
+| Payments under 1/32 of the large amount earn less | 73.6 | 4.2 | 61.8 |
+| Four times the collateral for slots | 81.3 | 20.8 | 64.9 |
+| Stalls do not raise the allowance price | 69.3 | 4.2 | 66.0 |
+| The general limit never falls | 73.5 | 4.2 | 86.4 |
+
+The best combination for that set cost too much in the suite (seeds 1 to 3), because an honest forwarder stalls too while a jam
+crosses it. The last columns count the suite's runs that miss their target.
+
+| variant | mean of the 32 | peacetime | 0x | 1x | 10x |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Base | 72.7 | 12 | 18 | 34 | 32 |
+| Stalls 64 and 16, allowance 1.5, 120 slots, any rank | 94.7 | 24 | 41 | 49 | 40 |
+| Stall 64, slot allowance 3.5, 85 slots, newcomers' ranks | 90.8 | 15 | 34 | 42 | 36 |
+| Stall 16, otherwise the same | 87.7 | 15 | 27 | 36 | 32 |
+| Kept, with 80 slots: stall 32, slot allowance 2.5, 85 slots, newcomers' ranks | 90.2 | 13 | 27 | 39 | 31 |
+
+On 89 of the review's scenarios with seeds 9002 and 9003, which we did not tune on, the mean rose from 85.9 and 84.0 to 95.2 and 94.4.
+Some rows fell: a liquidity jam at 1x on `ln_slow_jam` from 50 to 18, jams that honest receivers hold from 100 to 90, a quick jam by 150
+pairs from 100 to 94, and peacetime with rare long holds on 30 slots from 90 to 81. The suite still has no case with such customers.
+
+Shortcuts that keep upfront fees were a routing problem. From a payment's second failure on, the search now avoids forwarders with
+few channels. On seeds 1 to 3 that raised the worst and mean success from 64 and 85 to 90 and 98.

@@ -25,3 +25,20 @@ taskset -c 2,3 sablewire run t --output-directory p
 
 `61befa6` is no faster. Its only speed change, faster verification, is lost in the noise, and on 2 cores two of its three runs
 are slower than any of the baseline's.
+
+## After batching
+
+The same commands with seed 12, on another such machine. The last two rows use `--nodes 2000` and `run --shared-log`.
+
+| figure | `baseline` | `d04a2ec` |
+| --- | --- | --- |
+| 500 nodes: settled per second under attack, all that were offered | 1,927 | 1,927 |
+| 500 nodes: p99 under attack, ms | 26, 37, 51 | 100, 101, 104 |
+| 500 nodes: CPU per hop, µs | 829, 843, 838 | 607, 636, 652 |
+| 40 nodes on 2 cores: p99, ms | 15, 19, 21 | 102, 107, 104 |
+| 40 nodes on 2 cores: CPU per hop, µs | 460, 466, 473 | 300, 306, 327 |
+| unbatched sum of unit costs, µs | 387, 380, 377 | 377, 394, 380 |
+| 2,000 nodes: p99 at 7,759 settled per second, ms | not run | 132, 121, 139 |
+| 2,000 nodes: CPU per hop, µs | not run | 565, 545, 571 |
+
+CPU per hop fell by a quarter to a third, and latency rose to pay for it.

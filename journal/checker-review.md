@@ -86,3 +86,9 @@ No panic on a peer's values was found in the changed code.
 
 The model lacked two rules of the switch: a sender reads the peer's final release, and a failed forward is kept until the
 payout. Adding them removed one exception from "reports match payouts", and raised the state count from 2.9 to 6.0 million.
+
+## Changes after the reviews
+
+A copied onion now backs a successor only if its HTLC is stored, claimable, and has that hash, a later expiry and the amount. A retry
+from before the start waits for every channel to be confirmed, for up to 5 s. A payout whose payer shows a newer acknowledgement than
+the disk counts as a data loss. The other open findings stand.

@@ -23,7 +23,7 @@ To bound what any better storage design could gain, we put the data in memory (n
 | 5,000 | 19 s | 580 µs | overloaded |
 
 So a per-machine log writer would at best raise one machine from under 1,000 nodes to about 2,000. It would not reach 5,000.
-It is not built.
+It was [built later](shared-log.md).
 
 ## The second limit is cold caches
 
@@ -60,8 +60,22 @@ RUSTFLAGS='--cfg curve25519_dalek_backend="avx512" -C relocation-model=static -C
 - That delayed settles would remove nearly every second proof. They remove about two thirds of them (1.37 proofs per hop),
   but writes fall less, to 1.57, because the sender's result and the receiver's settle each need their own.
 
+## Second round
+
+Single runs vary by about 10%, so the small gains below are estimates from the profile and the unit costs.
+
+| change | measurement | gain alone | kept |
+| --- | --- | ---: | --- |
+| [batching](batching.md) | 40 nodes: 504 µs, and 335 at 20 ms | about 30% | yes |
+| no address randomization for test nodes, set by the launcher | 700 nodes: 741 µs against 831. 40 nodes: 456 against 563, and 486 against 520 | 7% to 19% | yes |
+| the receiver's onion layer keyed by the invoice, with a cache of decompressed keys | 40 nodes: 504 µs against 515. It saves two X25519 operations, 61 µs, per payment | 2% to 5% | yes |
+| the first 384 KiB of a log allocated at once | not measured alone | | yes |
+| fat LTO with one code generation unit | 2,500 nodes in memory: 487 to 491 µs against 495 to 554. 40 nodes: 346 to 399 against 364 to 389. The build took 200 s instead of 69 | 0 to 2% | no |
+| one ephemeral key for a whole onion | on paper 4 to 7 µs per hop, and the key would link the hops | | no |
+
+With batching at 40 nodes, the kernel is 35% of the busy time, X25519 20%, Ed25519 11%, tokio 5% and the allocator 5%. The whole mission
+on 32 cores needs 337 µs per hop, and we have about 500 at saturation. Cryptography and the kernel alone are about 310 of those.
+
 ## What is left to try
 
-Fewer wake-ups matter more than cheaper ones. Next: skip the `timerfd_settime` when a deadline only moves later (four calls
-per forward now); let a small node sleep a few milliseconds to gather messages when the machine is busy; order the hot
-functions by a profile; the per-machine log writer.
+Smaller records, which are about 3 KB per hop; ordering the hot functions by a profile; sending from the driver without a task switch.

@@ -6,6 +6,7 @@ human audit.
 ## Review of the final policy
 
 The policy has the ranks, stalls and usual load of [admission-ranks.md](admission-ranks.md). The review did not change it.
+Four constants were [changed afterwards](admission-ranks.md#after-the-review) because of it.
 
 ### Verdict
 

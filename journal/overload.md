@@ -42,3 +42,9 @@ their highest goodput at the highest load: 4,286, 4,172 and 3,675 a second. The 
 
 Counting a payment as slow as soon as its age passes the limit was considered and not built. A paused hub would then shrink the
 windows of senders whose other payments could succeed.
+
+## Still open
+
+Those three runs stopped at 1.6 to 2.0 times their final peak. Five later runs that went on to at least twice the peak kept 100%, 99%, 90%,
+82% and 69%. The worst had a low median latency and a p99 of 4 to 7 s. That suggests that the windows oscillate: they lapse after 4 s
+without a reduction, and then admit everything at once. We have not tested it.

@@ -27,3 +27,14 @@ about 1. One 32-core machine with shared logs is full at 2,000 to 2,500 nodes. H
 does the p99 stay under 500 ms at full size when the busiest hub is killed?
 
 Estimate: 57 cores for the nodes and 1.3 for each machine's network, at 80% busy, are 12 machines of 8 cores.
+
+| machines of 8 cores | scenario | honest success | p99 under attack | CPU per hop |
+| ---: | --- | ---: | ---: | ---: |
+| 12 | full rate, 19 s, 400-tick jams | 98.5% | 2,556 ms | 540 µs |
+| 14 | the same | 99.8% | 758 ms | 567 µs |
+| 16 | the whole mission | 99.9% | 519 ms | 617 µs |
+| 20 | the whole mission | 99.9% | 182 ms | 635 µs |
+
+The estimate was low again. On 20 machines our processes used 3.3 cores of each, yet most had only 15% to 35% idle time, and the
+host took up to 12%. The rest is mainly the virtual network, which we did not measure separately. The p99 follows the slowest machine.
+We did not try 17 to 19. With the busiest hub killed, the p99 on 20 machines was 229 ms.

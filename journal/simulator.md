@@ -62,6 +62,10 @@ From then on each round of fixes was followed by 1.5 million seeds.
 | 2 | the same | 12 | 8 in the switch, 4 in the checker |
 | 3 | 5,000,000 | 1 | A channel that was usable but reported inactive |
 | 4 | 7,000,000, only 800,000 | 6 | All in the checker: a replayed onion on a parallel channel (4), a deadline of a lost HTLC whose id and expiry were reused, and a stale final proof that settles more than a later one |
+| 5 | 9,000,000, only 600,000 | 1 | A restored node dropped a `Shutdown` that came before its first heartbeat. The `Reestablish` now carries it |
+| 6 | 10,000,000 | 1 | A restored node paid on a registration before either peer had shown its releases |
+| 7 | 12,000,000, 2.1 million | 1 | A heartbeat that took 800 ms left the tick estimate 16 ticks behind, so a failure was late |
+| 8 | 15,000,000, only 1.2 million | 0 | |
 
 | symptom | cause | fix |
 | --- | --- | --- |
@@ -75,7 +79,11 @@ From then on each round of fixes was followed by 1.5 million seeds.
 | An honest peer was accused of retracting a release | Two forks of a disk had released different ids at one sequence | A shown release with an id that the disk lacks proves a loss |
 | Found by reading: a paid payment was reported as failed | The channel was closed in the lost period, so no peer showed the loss | A close with the node's own signature shows it |
 
-[The review](checker-review.md) then found four more by reading, in two combinations that no schedule has.
+One `mass-close` run on real processes found what the checker permits in schedules with closes. A forwarder froze its channel, was
+then paid upstream, and its registration missed the expiry on the congested ledger. The sender had paid and the receiver got nothing.
+The forwarder now submits a further proof. The same seed then had 1,001 dispute responses and a clean audit.
+
+[The review](checker-review.md) found four more by reading, in two combinations that no schedule has.
 
 ## Mistakes in the checker
 
