@@ -45,6 +45,15 @@ windows of senders whose other payments could succeed.
 
 ## Still open
 
-Those three runs stopped at 1.6 to 2.0 times their final peak. Five later runs that went on to at least twice the peak kept 100%, 99%, 90%,
-82% and 69%. The worst had a low median latency and a p99 of 4 to 7 s. That suggests that the windows oscillate: they lapse after 4 s
-without a reduction, and then admit everything at once. We have not tested it.
+Those three runs stopped at 1.6 to 2.0 times their final peak. Thirteen later runs went on to at least twice the peak. Nine kept 90% or more, and
+the others 83%, 82%, 73% and 69%, with a low median latency and a p99 of 4 to 7 s. We guessed that the windows oscillate, because they
+lapse after 4 s without a reduction. Neither change for that helped, and both were reverted:
+
+| variant | goodput at twice the peak, four seeds |
+| --- | --- |
+| A refusal also keeps the limit from lapsing | 96%, 78%, 65%, 43% |
+| The same, and the limit grows a quarter as fast | 89%, 75%, 64%, 57% |
+
+Two runs of the first variant also failed their audit, with a p99 of 10 and 20 s. We did not keep their output, so we do not know which
+promise failed; late failures are the likely cause. Eight runs without the change, under the same conditions, had clean audits. Nothing
+shows that a backlog of that length would be safe without it.
