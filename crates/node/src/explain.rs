@@ -28,7 +28,7 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::SlotsFull { .. } => "slots_full",
         ForwardError::InFlightCapReached { .. } => "in_flight_cap_reached",
         ForwardError::SettlesOverdue { .. } => "settles_overdue",
-        ForwardError::PeerLimitReached { .. } | ForwardError::PeerLimitExceeded { .. } => "peer_limit_reached",
+        ForwardError::PeerLimitExceeded { .. } => "peer_limit_reached",
         ForwardError::Admission(refusal) => refusal.rule.name(),
     }
 }
@@ -68,9 +68,6 @@ fn describe_remedy(error: &ForwardError) -> String {
         ),
         ForwardError::SettlesOverdue { unsettled_count, limit } => {
             format!("the incoming peer settling {} of its fulfilled HTLCs", unsettled_count.saturating_sub(limit))
-        }
-        ForwardError::PeerLimitReached { htlc_count, amount_msat, .. } => {
-            format!("limits of at least {htlc_count} HTLCs and {amount_msat} msat, set with `sablewire limitpeer`")
         }
         ForwardError::PeerLimitExceeded { ref limit_name, required, .. } => {
             format!("a {limit_name} of at least {required}, set with `sablewire limitpeer`")

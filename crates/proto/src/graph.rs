@@ -43,6 +43,11 @@ impl Default for ChannelPolicy {
 }
 
 impl ChannelPolicy {
+    /// At least 1, so that expiries strictly decrease along a route.
+    pub fn expiry_delta_ticks(&self) -> u64 {
+        self.cltv_expiry_delta.max(1).into()
+    }
+
     /// Returns the fee for settling an outgoing HTLC of `amount`, at most `MAX_AMOUNT`.
     pub fn compute_success_fee(&self, amount: Msat) -> Msat {
         let proportional_fee = u128::from(amount.0) * u128::from(self.fee_rate_ppm) / 1_000_000;

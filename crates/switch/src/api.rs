@@ -297,10 +297,6 @@ pub enum ForwardError {
     InFlightCapReached { required_msat: Msat, limit_msat: Msat },
     #[error("the incoming peer has {unsettled_count} fulfilled HTLCs unsettled, and its limit is {limit}")]
     SettlesOverdue { unsettled_count: u32, limit: u32 },
-    /// Only read from stored events. New events use `PeerLimitExceeded`, which includes the limit.
-    #[error("{htlc_count} HTLCs of {amount_msat} msat in all would exceed the operator's limit for peer {peer}")]
-    #[serde(rename = "unspecified_peer_limit_reached")]
-    PeerLimitReached { peer: NodeId, htlc_count: u32, amount_msat: Msat },
     #[error("{}", .0.describe_reason())]
     Admission(Refusal),
     #[error("a pending total of {required} would exceed {limit_name} {limit} of peer {peer}")]
@@ -324,7 +320,6 @@ impl ForwardError {
             Self::SlotsFull { .. }
             | Self::InFlightCapReached { .. }
             | Self::SettlesOverdue { .. }
-            | Self::PeerLimitReached { .. }
             | Self::PeerLimitExceeded { .. }
             | Self::Admission(_) => FailureCode::ChannelCongested,
         }

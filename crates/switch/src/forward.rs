@@ -146,7 +146,7 @@ impl Switch {
 
     /// Checks that the incoming HTLC pays for the outgoing one under `policy`.
     fn check_terms(&self, policy: &ChannelPolicy, incoming: &IncomingHtlc, offer: &Offer) -> Result<(), ForwardError> {
-        let expiry_delta = u64::from(policy.cltv_expiry_delta.max(1));
+        let expiry_delta = policy.expiry_delta_ticks();
         self.check_expiry(offer.lock.expiry, Tick(incoming.htlc.lock.expiry.0.saturating_sub(expiry_delta)))?;
         let required_msat = offer.amount.saturating_add(policy.compute_success_fee(offer.amount));
         if incoming.htlc.amount < required_msat {

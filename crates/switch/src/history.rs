@@ -14,6 +14,9 @@ pub(crate) trait HistoryEntry: Clone {
 pub(crate) struct History<T: Clone> {
     entries: BTreeMap<u64, Box<T>>,
     next_index: u64,
+    /// Entries with a lower index were read from the disk.
+    #[borsh(skip)]
+    first_new_index: u64,
     /// The newest entry for each hash.
     #[borsh(skip)]
     indices_by_hash: foldhash::HashMap<PaymentHash, u64>,
@@ -29,6 +32,7 @@ impl<T: Clone> Default for History<T> {
         Self {
             entries: BTreeMap::new(),
             next_index: 0,
+            first_new_index: 0,
             indices_by_hash: Default::default(),
             changed_indices: Vec::new(),
             skipped_eviction_count: 0,
@@ -81,8 +85,13 @@ impl<T: HistoryEntry> History<T> {
         self.changed_indices.drain(..).filter_map(|index| self.entries.get(&index).map(Box::as_ref))
     }
 
-    pub fn rebuild_index(&mut self) {
+    pub fn finish_recovery(&mut self) {
+        self.first_new_index = self.next_index;
         self.indices_by_hash = self.entries.iter().map(|(index, entry)| (entry.payment_hash(), *index)).collect();
+    }
+
+    pub fn is_recovered(&self, index: u64) -> bool {
+        index < self.first_new_index
     }
 
     /// Removes and returns the oldest finished entries beyond `limit`. It acts once in `limit / 64` calls, so that

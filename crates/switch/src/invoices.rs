@@ -230,7 +230,7 @@ impl Switch {
             self.find_invoice(&htlc.lock.payment_hash).is_some_and(|view| htlc.amount >= view.invoice.amount_msat)
         });
         let pending_hashes: foldhash::HashSet<_> = sufficient_htlcs.map(|htlc| htlc.lock.payment_hash).collect();
-        let stored = self.list_invoices(0).take_while(|view| view.index < self.first_new_invoice_index);
+        let stored = self.list_invoices(0).take_while(|view| self.state.invoices.is_recovered(view.index));
         let open = stored.filter(|InvoiceView { status, invoice, .. }| {
             *status == InvoiceStatus::Open
                 && (invoice.amount_msat <= max_paid_amount || pending_hashes.contains(&invoice.payment_hash))
@@ -241,8 +241,7 @@ impl Switch {
     }
 
     pub(crate) fn resume_invoices(&mut self) {
-        self.first_new_invoice_index = self.state.invoices.next_index();
-        self.state.invoices.rebuild_index();
+        self.state.invoices.finish_recovery();
         for view in self.state.invoices.iter_from(0).map(|entry| &entry.view) {
             if let (InvoiceStatus::Accepted, Some(accepted_at)) = (view.status, view.accepted_at_ms) {
                 let timer = Timer::EndHold { invoice_index: view.index };

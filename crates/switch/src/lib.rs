@@ -140,8 +140,6 @@ pub struct Switch {
     outbox: Outbox,
     payment_queue: PaymentQueue,
     unmatched_htlcs: BTreeSet<HtlcKey>,
-    /// Invoices with a lower index were read from the disk.
-    first_new_invoice_index: u64,
 }
 
 impl Switch {
@@ -164,7 +162,6 @@ impl Switch {
             outbox: Outbox::default(),
             payment_queue: PaymentQueue::default(),
             unmatched_htlcs: BTreeSet::new(),
-            first_new_invoice_index: 0,
             identity,
             config,
             keyring,

@@ -66,8 +66,6 @@ pub(crate) struct PaymentQueue {
     ready: Vec<u64>,
     /// Payments that wait for a newer graph, or for the channels to be confirmed.
     waiting: Vec<u64>,
-    /// Payments with a lower index were read from the disk.
-    first_new_index: u64,
     window: SendWindow,
 }
 
@@ -244,7 +242,7 @@ impl Switch {
 
     fn start_attempt(&mut self, index: u64, active: &mut ActivePayment) -> Step {
         // A stale disk may have lost this attempt, and any peer may be the one to show that.
-        if index < self.payment_queue.first_new_index {
+        if self.state.payments.is_recovered(index) {
             if index < self.state.first_intact_payment_index {
                 return Step::MarkLost;
             }
@@ -378,8 +376,7 @@ impl Switch {
     }
 
     pub(crate) fn resume_payments(&mut self) {
-        self.payment_queue.first_new_index = self.state.payments.next_index();
-        self.state.payments.rebuild_index();
+        self.state.payments.finish_recovery();
         for Payment { view, active, .. } in self.state.payments.iter_from(0) {
             self.payment_queue.indices_by_key.insert(view.idempotency_key.clone(), view.index);
             self.payment_queue.pending_count += usize::from(active.is_some());

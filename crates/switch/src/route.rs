@@ -76,7 +76,7 @@ impl Switch {
     /// Works backwards from the receiver. The error is a channel that cannot carry the payment.
     fn price_route(&self, payment: &ActivePayment, hops: Vec<RouteHop>, is_checked: bool) -> Result<PricedRoute, Scid> {
         let (invoice, tick) = (&payment.invoice, self.tick());
-        let get_delta = |hop: &RouteHop| u64::from(hop.policy.cltv_expiry_delta.max(1));
+        let get_delta = |hop: &RouteHop| hop.policy.expiry_delta_ticks();
         let total_delta: u64 = hops[1..].iter().map(get_delta).sum();
         let max_final_ticks = (MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS).saturating_sub(total_delta);
         let hold_ticks = invoice.hold_ms.div_ceil(self.ledger.clock.tick_ms);

@@ -143,7 +143,7 @@ impl Switch {
         let earlier = candidates.range((HashLock { expiry: Tick(0), ..htlc.lock }, first_key)..(htlc.lock, first_key));
         let partners = earlier.filter(|((lock, key), outgoing)| {
             let Link { info, channel, .. } = self.state.link(key.scid);
-            htlc.lock.expiry.ticks_since(lock.expiry) == u64::from(info.policy.cltv_expiry_delta.max(1))
+            htlc.lock.expiry.ticks_since(lock.expiry) == info.policy.expiry_delta_ticks()
                 && htlc.amount == outgoing.amount.saturating_add(info.policy.compute_success_fee(outgoing.amount))
                 && !channel.outgoing.release.body.contains(key.id)
         });

@@ -49,7 +49,7 @@ pub fn raise_descriptor_limit(required_count: u64) -> Result<()> {
     Ok(())
 }
 
-/// Applies to the processes that this thread starts, whose keys are public test keys. With their code at the same
+/// Applies to the processes that this thread starts, which hold only test funds. With their code at the same
 /// addresses, they share the processor's branch predictions: see journal/cpu-per-hop.md. A container may refuse it.
 fn disable_address_randomization() {
     // SAFETY: `personality` takes no pointer, and this flag affects only later calls of `execve`.
