@@ -2,7 +2,7 @@
 
 ## Problem
 
-After [batching](batching.md), a 32-core machine still missed the 250 ms limit at 800 nodes, with over half of its CPU idle. With the
+After [batching](batching.md), a 32-core machine still missed the 250 ms limit at 800 nodes (p99 570 ms; 102 ms at 600), with over half of its CPU idle. With the
 data in memory it carried 2,500 nodes at a p99 of 120 to 144 ms. The disk was the limit by a factor of three.
 
 A profile showed why a durable write is so slow there. The file system is ext4 without a journal, so each write also writes
