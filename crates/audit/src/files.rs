@@ -2,6 +2,7 @@
 
 use std::{borrow::Cow, path::Path};
 
+use sablewire_api::Totals;
 use sablewire_proto::{Msat, Scid};
 use sablewire_scenario::{
     AliasIndex, FileError, NodeIndex, Scenario,
@@ -11,7 +12,6 @@ use sablewire_scenario::{
         values::{check_range, parse_boolean, parse_integer, parse_time_ms, parse_variant},
     },
 };
-use sablewire_switch::api::Totals;
 
 use crate::*;
 

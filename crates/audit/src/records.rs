@@ -3,12 +3,12 @@
 use std::borrow::Borrow;
 
 use sablewire_admission::PolicyKind;
+use sablewire_api::{ChannelState, ChannelView, InvoiceStatus, NodeInfo, PaymentStatus, PaymentView, Totals};
 use sablewire_proto::{
     Msat, NodeId, Scid, Tick,
     ledger::{AccountRecord, ChannelRecord, ChannelStatus, TransactionCounts},
 };
 use sablewire_scenario::NodeIndex;
-use sablewire_switch::api::{ChannelState, ChannelView, InvoiceStatus, NodeInfo, PaymentStatus, PaymentView, Totals};
 use serde::{Deserialize, Serialize};
 
 /// The `failure_reason` of a `pending` row whose sender lost its record of the payment.

@@ -10,8 +10,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     ClientError, Download, EventStream, Pipeline,
     connection::{ConnectionPool, load_tls_connector},
+};
+use sablewire_api::{
     ndjson::{OutgoingBody, encode_line},
-    types::*,
+    *,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;

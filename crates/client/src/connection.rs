@@ -30,7 +30,8 @@ use tokio_rustls::{
     },
 };
 
-use crate::{ClientError, ndjson::OutgoingBody};
+use crate::ClientError;
+use sablewire_api::ndjson::OutgoingBody;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Below the server's idle timeout, so that no request races with the server's close.

@@ -1,6 +1,6 @@
 //! The errors of an API call.
 
-use crate::types::{ApiError, ErrorCode};
+use sablewire_api::{ApiError, ErrorCode};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {

@@ -1,15 +1,14 @@
-//! The types of a node's HTTP/JSON API, and an async client for it. docs/api.md describes the API.
+//! An async client for a node's HTTP/JSON API. docs/api.md describes the API.
 
 mod client;
 mod connection;
 mod error;
-pub mod ndjson;
 mod pipeline;
 mod streams;
-pub mod types;
 
 pub use client::Client;
 pub use connection::create_tls_provider;
 pub use error::ClientError;
 pub use pipeline::Pipeline;
+pub use sablewire_api as types;
 pub use streams::{Download, EventStream};

@@ -10,11 +10,10 @@ use foldhash::HashMap;
 use hyper::Method;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{
-    ClientError,
-    connection::ConnectionPool,
+use crate::{ClientError, connection::ConnectionPool};
+use sablewire_api::{
     ndjson::{LineReader, MAX_BODY_BYTES, OutgoingBody, encode_line},
-    types::*,
+    *,
 };
 
 const REQUEST_QUEUE_CAPACITY: usize = 1024;

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
-use crate::{
-    ClientError,
+use crate::ClientError;
+use sablewire_api::{
+    Event,
     ndjson::{LineReader, MAX_BODY_BYTES},
-    types::Event,
 };
 
 pub struct Download {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use sablewire_client::types::{AlertKind, Bucket, ForwardEvent, ForwardStatus};
+use sablewire_api::{AlertKind, Bucket, ForwardEvent, ForwardStatus};
 use sablewire_proto::{Scid, Timestamp, onion::FailureCode};
 use sablewire_switch::Switch;
 
@@ -145,7 +145,7 @@ impl AttackDetector {
 
 #[cfg(test)]
 mod tests {
-    use sablewire_client::types::ForwardError;
+    use sablewire_api::ForwardError;
     use sablewire_proto::Msat;
 
     use super::*;

@@ -9,12 +9,13 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_api::ChannelState;
 use sablewire_proto::{
     Msat, NodeId, Timestamp,
     crypto::{Keyring, Keys, Seed},
 };
 use sablewire_store::{Wal, WalOptions};
-use sablewire_switch::{Switch, api::ChannelState};
+use sablewire_switch::Switch;
 use serde::Serialize;
 
 use crate::{

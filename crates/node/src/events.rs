@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use sablewire_client::types::{Event, EventKind};
+use sablewire_api::{Event, EventKind};
 use sablewire_proto::Timestamp;
 use tokio::sync::watch;
 

@@ -1,6 +1,6 @@
 //! Explains a refusal: its rule, its numbers, and what would have admitted the HTLC.
 
-use sablewire_client::types::{Explanation, ForwardError, ForwardEvent, ForwardView};
+use sablewire_api::{Explanation, ForwardError, ForwardEvent, ForwardView};
 
 pub fn describe_forward(event: ForwardEvent) -> ForwardView {
     let explanation = event.refusal.as_ref().map(|error| Explanation {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use sablewire_client::ndjson::MAX_BODY_BYTES;
+pub use sablewire_api::ndjson::MAX_BODY_BYTES;
 
 /// Evicting this many per `MIN_EVICTION_AGE` drains a full listen backlog within the handshake timeout.
 pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 512;

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, fs, ops::Range, path::Path};
 
-use sablewire_client::types::*;
+use sablewire_api::*;
 use sablewire_node::{
     config::HistoryConfig,
     history::{HistoryReader, HistoryWriter, export_csv, get_segment_path, list_segments},

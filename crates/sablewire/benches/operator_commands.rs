@@ -15,7 +15,7 @@ use std::{
 
 use network::{Network, Node, create_command};
 use rand::Rng;
-use sablewire_client::types::{ForwardError, ForwardEvent, ForwardStatus};
+use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_node::{Scope, get_history_directory, history::HistoryWriter};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp};
 use serde_json::json;

@@ -6,10 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use sablewire_client::{
-    Client, ClientError,
-    types::{ErrorCode, NodeInfo},
-};
+use sablewire_api::{ErrorCode, NodeInfo};
+use sablewire_client::{Client, ClientError};
 use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_path};
 use sablewire_proto::crypto::Seed;
 use sablewire_scenario::files::read_text;

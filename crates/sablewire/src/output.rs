@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use sablewire_client::types::{ChannelState, ChannelView, Page};
+use sablewire_api::{ChannelState, ChannelView, Page};
 use sablewire_report::format_table;
 use sablewire_scenario::files::values::escape_control_characters;
 use serde::Serialize;

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use sablewire_client::types::{ForwardQuery, ForwardStatus, PageQuery, TimeRange};
+use sablewire_api::{ForwardQuery, ForwardStatus, PageQuery, TimeRange};
 use sablewire_proto::{Scid, Timestamp};
 
 #[derive(clap::Args)]

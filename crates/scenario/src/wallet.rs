@@ -1,7 +1,7 @@
 //! The requests that the receiver's and the sender's wallet make for a row.
 
+use sablewire_api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
 use sablewire_proto::{MAX_AMOUNT, NodeId};
-use sablewire_switch::api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
 
 use crate::{Outcome, Payment, PaymentClass};
 

@@ -1,12 +1,12 @@
 //! Plays a scenario and reads the run's records from the simulated nodes and ledger.
 
 use sablewire_admission::AdmissionConfig;
+use sablewire_api::PaymentStatus;
 use sablewire_audit::{ChannelEnd, LedgerRecord, NodeRecord, PaymentResult, RunInfo, RunMode, RunRecords, Samples};
 use sablewire_proto::{MAX_EXPIRY_TICKS, PaymentHash, ledger::GenesisError};
 use sablewire_scenario::{
     FaultAction, FaultTarget, NodeIndex, Scenario, format_idempotency_key, parse_idempotency_key,
 };
-use sablewire_switch::api::PaymentStatus;
 
 use crate::{LEDGER, World, WorldConfig};
 

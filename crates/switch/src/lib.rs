@@ -10,7 +10,7 @@
 //! An HTLC enters in `channel::peer`, is checked in `htlc::forward`, admitted in `htlc::offer`, signed in `commit`, and
 //! resolved in `htlc::circuit`.
 
-pub mod api;
+mod api;
 mod channel;
 mod codec;
 mod commit;

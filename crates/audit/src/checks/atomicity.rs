@@ -3,9 +3,9 @@
 //! This module compares the two ends of each payment. A forwarder that paid without being paid shows up in the fee
 //! sums here, and in its balance under promise 1.
 
+use sablewire_api::{InvoiceStatus, PaymentStatus};
 use sablewire_proto::Msat;
 use sablewire_scenario::Outcome;
-use sablewire_switch::api::{InvoiceStatus, PaymentStatus};
 
 use super::{Context, Violations, widen};
 

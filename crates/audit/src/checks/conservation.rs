@@ -1,9 +1,9 @@
 //! Promise 1: balances and in-flight amounts sum to the capacity, and each node's balance follows from the results.
 
 use foldhash::{HashMap, HashSet};
+use sablewire_api::ChannelState;
 use sablewire_proto::{Msat, NodeId, ledger::ChannelStatus};
 use sablewire_scenario::INITIAL_ACCOUNT_BALANCE;
-use sablewire_switch::api::ChannelState;
 
 use super::{Context, Violations, widen};
 

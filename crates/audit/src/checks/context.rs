@@ -1,9 +1,9 @@
 //! The records of a run, with the indices and sums that the checks share.
 
 use foldhash::HashMap;
+use sablewire_api::InvoiceStatus;
 use sablewire_proto::{Msat, Scid};
 use sablewire_scenario::{Channel, Fault, FaultTarget, NodeIndex, Payment, Scenario};
-use sablewire_switch::api::InvoiceStatus;
 
 use crate::{ChannelEnd, NodeRecord, PaymentResult, RunRecords, verdict::Violations};
 

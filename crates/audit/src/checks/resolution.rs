@@ -1,8 +1,8 @@
 //! Promise 2: an acknowledged HTLC survives crashes and is settled or failed upstream before its timeout.
 
+use sablewire_api::{InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus};
 use sablewire_proto::Msat;
 use sablewire_scenario::{FaultTarget, NodeIndex};
-use sablewire_switch::api::{InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus};
 
 use super::{Context, RowRecord, Violations};
 

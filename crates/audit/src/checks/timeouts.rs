@@ -3,8 +3,8 @@
 //! Every close and every ledger transaction must therefore have another cause in the records.
 
 use foldhash::HashMap;
+use sablewire_api::{ChannelState, InvoiceStatus};
 use sablewire_proto::ledger::{ChannelStatus, CloseReason};
-use sablewire_switch::api::{ChannelState, InvoiceStatus};
 
 use super::{Context, RowRecord, Violations, widen};
 

@@ -1,9 +1,9 @@
 //! A correct run on the line a - b - c, with every figure worked out in advance.
 
+use sablewire_api::{ChannelState, InvoiceStatus, PaymentStatus, Totals};
 use sablewire_audit::*;
 use sablewire_proto::{Msat, NodeId, Scid, graph::ChannelPolicy, ledger::AccountRecord};
 use sablewire_scenario::*;
-use sablewire_switch::api::{ChannelState, InvoiceStatus, PaymentStatus, Totals};
 
 /// Node a pays c 10,000 msat in each phase, and the attacker c sends a a jam that times out. Node b earns 1,000 msat
 /// for each success and 10 msat for each attempt.

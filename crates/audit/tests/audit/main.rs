@@ -6,13 +6,13 @@ use std::fs;
 
 use fixture::build_run;
 use sablewire_admission::PolicyKind;
+use sablewire_api::{ChannelState, InvoiceStatus, PaymentStatus};
 use sablewire_audit::*;
 use sablewire_proto::{
     Msat, NodeId, Scid, Side, Tick,
     ledger::{ChannelRecord, ChannelStatus, CloseReason},
 };
 use sablewire_scenario::{Fault, FaultAction, FaultTarget, Outcome, Scenario};
-use sablewire_switch::api::{ChannelState, InvoiceStatus, PaymentStatus};
 
 type Edit = fn(&mut Scenario, &mut RunRecords);
 

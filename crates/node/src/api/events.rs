@@ -3,9 +3,9 @@
 use std::io;
 
 use bytes::Bytes;
-use sablewire_client::{
+use sablewire_api::{
+    Event, EventKind,
     ndjson::{OutgoingBody, encode_line},
-    types::{Event, EventKind},
 };
 use serde::Deserialize;
 use tokio::sync::{mpsc, watch};

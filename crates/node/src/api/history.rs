@@ -2,7 +2,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use sablewire_client::{ndjson::OutgoingBody, types::*};
+use sablewire_api::{ndjson::OutgoingBody, *};
 use sablewire_proto::crypto::Keyring;
 use tokio::{sync::mpsc, task};
 

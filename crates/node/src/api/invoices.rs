@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sablewire_client::types::*;
+use sablewire_api::*;
 use sablewire_proto::{PaymentHash, invoice::Invoice};
 
 use super::{

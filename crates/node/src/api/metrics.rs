@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Write};
 
-use sablewire_client::types::*;
+use sablewire_api::*;
 
 use super::{
     Api, ApiResult,

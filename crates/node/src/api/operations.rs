@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sablewire_client::types::*;
+use sablewire_api::*;
 
 use super::{Api, ApiResult};
 

@@ -1,6 +1,6 @@
 //! Handlers for payments.
 
-use sablewire_client::types::*;
+use sablewire_api::*;
 use serde::Deserialize;
 use tokio::sync::oneshot;
 

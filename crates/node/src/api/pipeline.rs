@@ -3,9 +3,9 @@
 use std::{io, pin::Pin, sync::Arc};
 
 use bytes::Bytes;
-use sablewire_client::{
+use sablewire_api::{
     ndjson::{LineError, LineReader, OutgoingBody, encode_line},
-    types::*,
+    *,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 

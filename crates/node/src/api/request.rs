@@ -4,7 +4,7 @@ use std::{fmt::Display, str::FromStr};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use sablewire_client::types::{ApiError, ErrorCode, MAX_PAGE_LIMIT};
+use sablewire_api::{ApiError, ErrorCode, MAX_PAGE_LIMIT};
 use serde::de::DeserializeOwned;
 
 use super::{Api, ApiResult};

@@ -5,9 +5,9 @@ use hyper::{
     StatusCode,
     header::{self, HeaderValue},
 };
-use sablewire_client::{
+use sablewire_api::{
+    ApiError, ErrorCode, Page,
     ndjson::{OutgoingBody, encode_line},
-    types::{ApiError, ErrorCode, Page},
 };
 use serde::Serialize;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hyper::header::{self, HeaderValue};
-use sablewire_client::types::{ApiError, ErrorCode};
+use sablewire_api::{ApiError, ErrorCode};
 use sablewire_transport::ConnectionSlot;
 
 use super::{

@@ -2,10 +2,7 @@
 
 use std::path::Path;
 
-use sablewire_client::{
-    ndjson::OutgoingBody,
-    types::{ErrorCode, PipelineCommand, PipelineRequest, PipelineResponse},
-};
+use sablewire_api::{ErrorCode, PipelineCommand, PipelineRequest, PipelineResponse, ndjson::OutgoingBody};
 use sablewire_transport::{ConnectionTable, bind_listener};
 use serde_json::json;
 use tokio::{

@@ -1,7 +1,7 @@
 //! How API tasks run code on the driver.
 
 use anyhow::Context;
-use sablewire_client::types::{ApiError, ErrorCode};
+use sablewire_api::{ApiError, ErrorCode};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Driver;

@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
 pub use pacing::{Pacer, ResumeTime};
-use sablewire_client::types::{ChannelState, PaymentView};
+use sablewire_api::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
 use sablewire_proto::{
     NodeId, Scid, Timestamp,

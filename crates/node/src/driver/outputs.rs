@@ -1,6 +1,6 @@
 //! Routes the switch's outputs to connections, waiting API calls, the history and the event stream.
 
-use sablewire_client::types::{EventKind, PaymentView};
+use sablewire_api::{EventKind, PaymentView};
 use sablewire_proto::ledger::Receipt;
 use sablewire_switch::Output;
 use tokio::{

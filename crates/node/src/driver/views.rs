@@ -3,9 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use foldhash::HashMap;
-use sablewire_client::types::{
-    AdmissionView, AlertSource, AttackAlert, ChannelBuckets, ChannelState, HtlcState, PeerView,
-};
+use sablewire_api::{AdmissionView, AlertSource, AttackAlert, ChannelBuckets, ChannelState, HtlcState, PeerView};
 use sablewire_proto::{Msat, Scid};
 
 use super::Driver;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use sablewire_client::types::ForwardQuery;
+use sablewire_api::ForwardQuery;
 
 use super::HistoryReader;
 use crate::explain::get_rule_name;

@@ -17,7 +17,7 @@ pub use reader::HistoryReader;
 pub use segment::{get_segment_path, list_segments};
 pub use writer::{HistoryPosition, HistoryWriter};
 
-use sablewire_client::types::{ForwardError, ForwardEvent};
+use sablewire_api::{ForwardError, ForwardEvent};
 use sablewire_proto::Scid;
 
 /// Returns the outgoing channel if the switch found it. Per-channel state is kept for no other, because a sender can

@@ -7,9 +7,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use sablewire_client::types::{
-    ChannelForwardTotals, FeeReport, ForwardEvent, ForwardQuery, ForwardTotals, Page, TimeRange,
-};
+use sablewire_api::{ChannelForwardTotals, FeeReport, ForwardEvent, ForwardQuery, ForwardTotals, Page, TimeRange};
 use sablewire_proto::Timestamp;
 
 use super::segment::{self, Segment, Summary};

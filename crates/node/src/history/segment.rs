@@ -8,7 +8,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_client::types::{ChannelForwardTotals, ForwardEvent, ForwardTotals};
+use sablewire_api::{ChannelForwardTotals, ForwardEvent, ForwardTotals};
 use sablewire_proto::{Scid, Timestamp};
 
 use crate::frame::read_frame;

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use sablewire_client::types::ForwardEvent;
+use sablewire_api::ForwardEvent;
 use sablewire_proto::Timestamp;
 
 use super::segment::{Summary, get_segment_path, list_segments, read_header, read_segment};

@@ -8,8 +8,8 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process};
+use sablewire_api::InvoiceStatus;
 use sablewire_audit::{RunRecords, read_run};
-use sablewire_client::types::InvoiceStatus;
 use sablewire_proto::Msat;
 use sablewire_scenario::{Fault, FaultAction, FaultTarget, Outcome, Payment, Phase, PhaseName, Scenario};
 use sablewire_testnet::cluster::build_ring_topology;

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use sablewire_client::types::*;
+use sablewire_api::*;
 use sablewire_proto::Msat;
 use serde_json::json;
 use tokio::task::JoinSet;

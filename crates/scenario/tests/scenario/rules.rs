@@ -1,7 +1,7 @@
 use sablewire_admission::PolicyKind;
+use sablewire_api::{Hold, HoldAction};
 use sablewire_proto::{Msat, Scid, crypto::Keys};
 use sablewire_scenario::{Channel, NetworkPlan, Outcome, Payment, PaymentClass, parse_idempotency_key};
-use sablewire_switch::api::{Hold, HoldAction};
 
 use crate::read_example;
 

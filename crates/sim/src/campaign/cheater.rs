@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use rand::{Rng, seq::IndexedRandom};
+use sablewire_api::PaymentOptions;
 use sablewire_proto::{
     HtlcId, MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage, Scid, Side, Tick, Timestamp,
     channel::Channel,
@@ -14,7 +15,6 @@ use sablewire_proto::{
     wire::{PeerMessage, Removal, RemovalKind, Update},
 };
 use sablewire_scenario::{FaultAction, NodeIndex};
-use sablewire_switch::api::PaymentOptions;
 
 use super::{choose_value, workload::list_swap_preimages};
 use crate::{Envelope, LEDGER, Payload, World};

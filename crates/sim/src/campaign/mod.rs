@@ -12,10 +12,10 @@ use std::{
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use sablewire_admission::{AdmissionConfig, PolicyKind};
+use sablewire_api::PaymentStatus;
 use sablewire_proto::{Msat, Scid, graph::ChannelPolicy};
 use sablewire_scenario::{Channel, Scenario, Topology};
 use sablewire_store::WalOptions;
-use sablewire_switch::api::PaymentStatus;
 
 use self::cheater::Cheat;
 use crate::{Violation, World, WorldConfig};

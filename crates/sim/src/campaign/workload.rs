@@ -1,9 +1,9 @@
 //! The payments of a schedule. They come in bursts, so that they share batches and faults find them in progress.
 
 use rand::Rng;
+use sablewire_api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
 use sablewire_proto::{MAX_AMOUNT, Msat, Preimage};
 use sablewire_scenario::NodeIndex;
-use sablewire_switch::api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
 
 use super::{LOAD_DURATION_MS, ScheduleKind, choose_value, faults::schedule_hidden_data_loss};
 use crate::{LEDGER, World};

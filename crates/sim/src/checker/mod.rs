@@ -24,12 +24,10 @@ use std::{
     hash::BuildHasher,
 };
 
+use sablewire_api::{ForwardEvent, InvoiceStatus, InvoiceView};
 use sablewire_proto::{HtlcId, Scid, Side, Tick};
 use sablewire_scenario::{NodeIndex, Topology};
-use sablewire_switch::{
-    Output,
-    api::{ForwardEvent, InvoiceStatus, InvoiceView},
-};
+use sablewire_switch::Output;
 
 use self::{
     direction::{Direction, HtlcRecord, OnionId},

@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sablewire_api::{ChannelState, ForwardStatus, PaymentStatus};
 use sablewire_proto::{Msat, PaymentHash, Scid, Side, ledger::ChannelRecord};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
-use sablewire_switch::{
-    Switch,
-    api::{ChannelState, ForwardStatus, PaymentStatus},
-};
+use sablewire_switch::Switch;
 
 use super::{CheckResult, Checker, Direction, HtlcRecord};
 use crate::World;

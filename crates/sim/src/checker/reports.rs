@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sablewire_api::{ChannelState, InvoiceStatus, PaymentStatus, PaymentView};
 use sablewire_proto::{PaymentHash, Timestamp};
 use sablewire_scenario::NodeIndex;
-use sablewire_switch::api::{ChannelState, InvoiceStatus, PaymentStatus, PaymentView};
 
 use super::{CheckResult, Checker, Direction, HtlcRecord, outcome::get_switch};
 use crate::World;

@@ -13,6 +13,7 @@ pub use network::{Envelope, Payload};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use sablewire_admission::AdmissionConfig;
+use sablewire_api::{ForwardError, PaymentView};
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
@@ -21,11 +22,7 @@ use sablewire_proto::{
 use sablewire_routing::Graph;
 use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
 use sablewire_store::WalOptions;
-use sablewire_switch::{
-    Alert, Switch,
-    api::{ForwardError, PaymentView},
-    config::SwitchConfig,
-};
+use sablewire_switch::{Alert, Switch, config::SwitchConfig};
 
 use self::{faults::Host, ledger::LedgerProcess, network::Connection, node::Node, queue::EventQueue};
 use crate::{HashKeyring, checker::Checker};

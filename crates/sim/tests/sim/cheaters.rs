@@ -1,5 +1,9 @@
 //! An honest node that reaches the ledger loses nothing to a cheating peer.
 
+use sablewire_api::{
+    HoldAction::{Fail, Settle},
+    InvoiceRequest, PaymentStatus,
+};
 use sablewire_proto::{
     Msat, Preimage, Tick,
     proof::{ProofHeader, Signed, hash_htlcs},
@@ -10,13 +14,7 @@ use sablewire_sim::{
     LEDGER, Payload, World,
     campaign::cheater::{Cheat, forge_removal, install_cheater, register_preimages, submit_force_close},
 };
-use sablewire_switch::{
-    Alert,
-    api::{
-        HoldAction::{Fail, Settle},
-        InvoiceRequest, PaymentStatus,
-    },
-};
+use sablewire_switch::Alert;
 
 use crate::support::*;
 

@@ -2,16 +2,16 @@
 
 use std::{cell::Cell, rc::Rc};
 
+use sablewire_api::{
+    HoldAction::{Fail, Settle, Wait},
+    InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
+};
 use sablewire_proto::{Msat, Scid, Tick, graph::ChannelPolicy, invoice::Invoice, wire::PeerMessage};
 use sablewire_scenario::{
     FaultAction::{EmptyDisk, Kill, StaleDisk},
     NodeIndex,
 };
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
-use sablewire_switch::api::{
-    HoldAction::{Fail, Settle, Wait},
-    InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
-};
 
 use crate::support::*;
 

@@ -1,5 +1,6 @@
 //! Cheater A misuses the rules that let B recover from a data loss.
 
+use sablewire_api::{HoldAction::Settle, InvoiceRequest, InvoiceStatus};
 use sablewire_proto::{
     HtlcId, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Tick,
     channel::Channel,
@@ -12,7 +13,6 @@ use sablewire_scenario::{
     NodeIndex,
 };
 use sablewire_sim::{Payload, World, campaign::cheater::forge_removal};
-use sablewire_switch::api::{HoldAction::Settle, InvoiceRequest, InvoiceStatus};
 
 use crate::support::*;
 

@@ -1,16 +1,16 @@
 //! What a restored node reports while no peer has shown it the loss.
 
+use sablewire_api::{
+    CHANNEL_UNCONFIRMED, ForwardError,
+    HoldAction::{Fail, Settle},
+    InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
+};
 use sablewire_proto::{Scid, invoice::Invoice, wire::PeerMessage};
 use sablewire_scenario::{
     FaultAction::{Kill, Pause, StaleDisk},
     NodeIndex,
 };
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
-use sablewire_switch::api::{
-    CHANNEL_UNCONFIRMED, ForwardError,
-    HoldAction::{Fail, Settle},
-    InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
-};
 
 use crate::support::*;
 

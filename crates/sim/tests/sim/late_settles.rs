@@ -1,15 +1,15 @@
 //! Settles that reach their payee only through the ledger.
 
+use sablewire_api::{
+    HoldAction::{Settle, Wait},
+    InvoiceStatus, PaymentStatus,
+};
 use sablewire_proto::{
     PaymentHash,
     ledger::{LedgerRequest, Operation},
 };
 use sablewire_scenario::FaultAction::{Kill, PowerLoss, StaleDisk};
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
-use sablewire_switch::api::{
-    HoldAction::{Settle, Wait},
-    InvoiceStatus, PaymentStatus,
-};
 
 use crate::support::*;
 

@@ -1,12 +1,10 @@
 //! Many expiries or closes at once, and long outages.
 
+use sablewire_api::{HoldAction, PaymentStatus};
 use sablewire_proto::{Scid, Tick, ledger::LedgerRequest};
 use sablewire_scenario::{FaultAction, NodeIndex};
 use sablewire_sim::World;
-use sablewire_switch::{
-    Output,
-    api::{HoldAction, PaymentStatus},
-};
+use sablewire_switch::Output;
 
 use crate::support::*;
 

@@ -1,5 +1,6 @@
 //! Valid messages in an order or a quantity that no honest peer sends. B is the node under test.
 
+use sablewire_api::{HoldAction::Wait, InvoiceRequest};
 use sablewire_proto::{
     HtlcId, Msat, Preimage, Tick,
     invoice::Invoice,
@@ -9,10 +10,7 @@ use sablewire_proto::{
 };
 use sablewire_scenario::FaultAction::{Kill, Pause};
 use sablewire_sim::{Payload, World};
-use sablewire_switch::{
-    Output,
-    api::{HoldAction::Wait, InvoiceRequest},
-};
+use sablewire_switch::Output;
 
 use crate::support::*;
 

@@ -1,9 +1,9 @@
 //! Registered preimages of HTLCs that their payee has failed.
 
+use sablewire_api::{HoldAction::*, PaymentStatus};
 use sablewire_proto::{Msat, wire::PeerMessage};
 use sablewire_scenario::FaultAction::Kill;
 use sablewire_sim::{Payload, campaign::cheater::register_preimages};
-use sablewire_switch::api::{HoldAction::*, PaymentStatus};
 
 use crate::support::*;
 

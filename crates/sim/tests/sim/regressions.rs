@@ -1,6 +1,12 @@
 //! Faults that other payment channel implementations have had. B is the node under test.
 
 use sablewire_admission::PolicyKind;
+use sablewire_api::{
+    ForwardError,
+    HoldAction::{Fail, Settle, Wait},
+    InvoiceRequest,
+    PaymentStatus::{Failed, Pending, Settled},
+};
 use sablewire_proto::{
     Msat, Preimage, Tick,
     crypto::Keyring,
@@ -12,15 +18,7 @@ use sablewire_proto::{
 };
 use sablewire_scenario::FaultAction::{Isolate, Kill, PowerLoss, StaleDisk};
 use sablewire_sim::{LEDGER, Payload, World};
-use sablewire_switch::{
-    Alert,
-    api::{
-        ForwardError,
-        HoldAction::{Fail, Settle, Wait},
-        InvoiceRequest,
-        PaymentStatus::{Failed, Pending, Settled},
-    },
-};
+use sablewire_switch::Alert;
 
 use crate::support::*;
 

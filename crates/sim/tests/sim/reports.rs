@@ -1,12 +1,12 @@
 //! What senders and receivers report after a force-close or a data loss.
 
-use sablewire_proto::{HtlcId, Msat, wire::PeerMessage};
-use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, StaleDisk};
-use sablewire_sim::{LEDGER, Payload, campaign::cheater::register_preimages};
-use sablewire_switch::api::{
+use sablewire_api::{
     HoldAction::{Fail, Settle},
     InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
+use sablewire_proto::{HtlcId, Msat, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, StaleDisk};
+use sablewire_sim::{LEDGER, Payload, campaign::cheater::register_preimages};
 
 use crate::support::*;
 

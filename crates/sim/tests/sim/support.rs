@@ -3,13 +3,13 @@
 use std::{cell::RefCell, rc::Rc};
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};
+use sablewire_api::{Hold, HoldAction, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus, Totals};
 use sablewire_proto::{
     MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, channel::Channel, graph::ChannelPolicy, invoice::Invoice,
     ledger::ChannelStatus, proof::ChannelEvidence, wire::PeerMessage,
 };
 use sablewire_scenario::{NodeIndex, Scenario, Topology};
 use sablewire_sim::{Payload, World, WorldConfig};
-use sablewire_switch::api::{Hold, HoldAction, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus, Totals};
 
 pub const TICK_MS: u64 = 50;
 pub const AMOUNT: Msat = Msat(1_000_000);

@@ -13,10 +13,8 @@ pub mod usage;
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use sablewire_client::{
-    Client, ClientError, Pipeline,
-    types::{InvoiceStatus, NodeInfo},
-};
+use sablewire_api::{InvoiceStatus, NodeInfo};
+use sablewire_client::{Client, ClientError, Pipeline};
 use sablewire_ledger::AdminClient;
 use sablewire_node::config::LedgerEndpoint;
 use sablewire_proto::{NodeId, PaymentHash, ledger::LedgerParameters};

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use sablewire_client::types::Totals;
+use sablewire_api::Totals;
 use sablewire_proto::MAX_EXPIRY_TICKS;
 use sablewire_scenario::Scenario;
 use tokio::time::{Instant, sleep};

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc, time::Duratio
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
-use sablewire_client::types::{ChannelState, ChannelView};
+use sablewire_api::{ChannelState, ChannelView};
 use sablewire_node::{get_history_directory, history::discard_unsynced_writes};
 use sablewire_scenario::{Fault, FaultAction, FaultTarget, NodeIndex};
 use serde::{Deserialize, Serialize};

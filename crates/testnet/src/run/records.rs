@@ -3,8 +3,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use sablewire_api::{ChannelView, EventKind, InvoiceStatus, MAX_PAGE_LIMIT, NodeInfo};
 use sablewire_audit::LedgerRecord;
-use sablewire_client::types::{ChannelView, EventKind, InvoiceStatus, MAX_PAGE_LIMIT, NodeInfo};
 use sablewire_proto::PaymentHash;
 use sablewire_scenario::NodeIndex;
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use sablewire_client::types::ChannelState;
+use sablewire_api::ChannelState;
 use sablewire_proto::Scid;
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};

@@ -1,4 +1,4 @@
-use sablewire_client::types::ChannelState;
+use sablewire_api::ChannelState;
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};
 

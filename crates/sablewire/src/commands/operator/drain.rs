@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use sablewire_client::types::HtlcState;
+use sablewire_api::HtlcState;
 
 use crate::{failure::CommandResult, node_connection::NodeConnection};
 

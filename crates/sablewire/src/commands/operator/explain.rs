@@ -1,5 +1,5 @@
 use anyhow::Context;
-use sablewire_client::types::{Explanation, ForwardQuery, ForwardStatus};
+use sablewire_api::{Explanation, ForwardQuery, ForwardStatus};
 
 use crate::{
     failure::CommandResult,

@@ -1,4 +1,4 @@
-use sablewire_client::types::ChannelForwardTotals;
+use sablewire_api::ChannelForwardTotals;
 use serde_json::json;
 
 use crate::{

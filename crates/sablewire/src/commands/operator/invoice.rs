@@ -1,4 +1,4 @@
-use sablewire_client::types::{Hold, HoldAction, InvoiceRequest};
+use sablewire_api::{Hold, HoldAction, InvoiceRequest};
 use sablewire_proto::{Msat, PaymentHash};
 
 use crate::{

@@ -1,7 +1,5 @@
-use sablewire_client::{
-    Client, ClientError,
-    types::{ApiError, ErrorCode, PeerLimits},
-};
+use sablewire_api::{ApiError, ErrorCode, PeerLimits};
+use sablewire_client::{Client, ClientError};
 use sablewire_proto::{Msat, NodeId};
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};

@@ -1,4 +1,4 @@
-use sablewire_client::types::ForwardQuery;
+use sablewire_api::ForwardQuery;
 
 use crate::{
     failure::CommandResult,

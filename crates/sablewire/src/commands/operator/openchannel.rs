@@ -1,4 +1,4 @@
-use sablewire_client::types::OpenChannelRequest;
+use sablewire_api::OpenChannelRequest;
 use sablewire_proto::{Msat, NodeId};
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};

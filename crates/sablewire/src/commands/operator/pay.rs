@@ -1,5 +1,5 @@
 use anyhow::anyhow;
-use sablewire_client::types::{InvoiceSource, PaymentOptions, PaymentRequest, PaymentStatus};
+use sablewire_api::{InvoiceSource, PaymentOptions, PaymentRequest, PaymentStatus};
 use sablewire_proto::{Msat, NodeId};
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};

@@ -1,4 +1,4 @@
-use sablewire_client::types::PolicyUpdate;
+use sablewire_api::PolicyUpdate;
 use sablewire_proto::{Msat, Scid};
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};

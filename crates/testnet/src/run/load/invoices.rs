@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use sablewire_client::{
-    ClientError,
-    types::{ErrorCode, InvoiceBatchRequest, InvoiceRequest},
-};
+use sablewire_api::{ErrorCode, InvoiceBatchRequest, InvoiceRequest};
+use sablewire_client::ClientError;
 use sablewire_proto::invoice::Invoice;
 use sablewire_scenario::{NodeIndex, Scenario};
 use tokio::sync::OnceCell;

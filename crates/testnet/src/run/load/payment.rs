@@ -2,11 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use sablewire_api::{ErrorCode, InvoiceSource, PaymentRequest, PaymentView};
 use sablewire_audit::PaymentResult;
-use sablewire_client::{
-    ClientError,
-    types::{ErrorCode, InvoiceSource, PaymentRequest, PaymentView},
-};
+use sablewire_client::ClientError;
 use sablewire_proto::invoice::Invoice;
 
 use super::{

@@ -1,61 +1,18 @@
-//! Request and response bodies. Those that the switch defines are re-exported.
+//! Request and response bodies.
 
-mod history;
-mod operations;
-
-pub use history::*;
-pub use operations::*;
-pub use sablewire_admission::Bucket;
 use sablewire_proto::{Msat, NodeId, Preimage, invoice::Invoice};
-pub use sablewire_switch::api::*;
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::ApiError,
+    invoices::InvoiceRequest,
+    payments::{PaymentOptions, PaymentView},
+};
 
 /// The most invoices in one [`InvoiceBatchRequest`].
 pub const MAX_INVOICE_BATCH_COUNT: usize = 1000;
 /// The most items in one [`Page`].
 pub const MAX_PAGE_LIMIT: usize = 1000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ErrorCode {
-    InvalidArgument,
-    Unauthenticated,
-    PermissionDenied,
-    NotFound,
-    /// The request contradicts the node's state, and repeating it does not help.
-    Conflict,
-    PayloadTooLarge,
-    /// The outcome of the request is unknown.
-    Internal,
-    /// The request had no effect and can succeed later.
-    Unavailable,
-}
-
-/// The body of every response with an error status.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{message}")]
-pub struct ApiError {
-    pub code: ErrorCode,
-    pub message: String,
-}
-
-impl ApiError {
-    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
-    }
-}
-
-impl From<CommandError> for ApiError {
-    fn from(error: CommandError) -> Self {
-        let code = match error {
-            CommandError::InvalidArgument(_) => ErrorCode::InvalidArgument,
-            CommandError::NotFound(_) => ErrorCode::NotFound,
-            CommandError::Conflict(_) => ErrorCode::Conflict,
-            CommandError::Unavailable(_) => ErrorCode::Unavailable,
-        };
-        Self::new(code, error)
-    }
-}
 
 /// The query string of a paged list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

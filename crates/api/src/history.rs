@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{Msat, Scid, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{ForwardEvent, ForwardStatus, PageQuery};
+use crate::{
+    forwards::{ForwardEvent, ForwardStatus},
+    requests::PageQuery,
+};
 
 /// Selects forwards by `resolved_at_ms`, from `start_ms` inclusive to `end_ms` exclusive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

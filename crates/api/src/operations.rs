@@ -4,7 +4,12 @@ use sablewire_admission::{BucketUsage, PeerReputation, PolicyKind};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::ChannelPolicy};
 use serde::{Deserialize, Serialize};
 
-use super::{ChannelView, ForwardEvent, InvoiceView, PaymentView, PeerLimits};
+use crate::{
+    forwards::ForwardEvent,
+    invoices::InvoiceView,
+    node::{ChannelView, PeerLimits},
+    payments::PaymentView,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerView {

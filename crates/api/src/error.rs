@@ -1,0 +1,59 @@
+//! The errors of commands and requests.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("{0}")]
+    NotFound(String),
+    /// The request contradicts the node's state, and repeating it does not help.
+    #[error("{0}")]
+    Conflict(String),
+    /// The request had no effect and can succeed later.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidArgument,
+    Unauthenticated,
+    PermissionDenied,
+    NotFound,
+    /// The request contradicts the node's state, and repeating it does not help.
+    Conflict,
+    PayloadTooLarge,
+    /// The outcome of the request is unknown.
+    Internal,
+    /// The request had no effect and can succeed later.
+    Unavailable,
+}
+
+/// The body of every response with an error status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+impl From<CommandError> for ApiError {
+    fn from(error: CommandError) -> Self {
+        let code = match error {
+            CommandError::InvalidArgument(_) => ErrorCode::InvalidArgument,
+            CommandError::NotFound(_) => ErrorCode::NotFound,
+            CommandError::Conflict(_) => ErrorCode::Conflict,
+            CommandError::Unavailable(_) => ErrorCode::Unavailable,
+        };
+        Self::new(code, error)
+    }
+}

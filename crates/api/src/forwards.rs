@@ -1,0 +1,101 @@
+//! Finished forwards, and the reasons for refusing one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::{Bucket, Refusal};
+use sablewire_proto::{Msat, NodeId, Scid, Tick, Timestamp, onion::FailureCode};
+use serde::{Deserialize, Serialize};
+
+/// Why this node did not send an HTLC.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ForwardError {
+    #[error("the onion is not valid for this node")]
+    InvalidOnion,
+    #[error("the onion was forwarded before")]
+    OnionReplayed,
+    #[error("the node is draining")]
+    Draining,
+    #[error("the node is overloaded")]
+    Overloaded,
+    #[error("the node has no ledger heartbeat from the last half dispute window")]
+    LedgerUnreachable,
+    #[error("the outgoing channel is unknown or closing")]
+    UnknownChannel,
+    #[error("the outgoing peer is disconnected or unresponsive")]
+    PeerUnavailable,
+    #[error("amount_msat {amount_msat} is outside the channel's range {min_msat} to {max_msat}")]
+    AmountOutOfRange { amount_msat: Msat, min_msat: Msat, max_msat: Msat },
+    #[error("incoming amount {offered_msat} msat is below the outgoing amount plus fee, {required_msat} msat")]
+    FeeInsufficient { offered_msat: Msat, required_msat: Msat },
+    #[error("upfront fee {offered_msat} msat is below the required {required_msat} msat")]
+    UpfrontFeeInsufficient { offered_msat: Msat, required_msat: Msat },
+    #[error("outgoing expiry {expiry} is outside the range {min_expiry} to {max_expiry}")]
+    ExpiryOutOfRange { expiry: Tick, min_expiry: Tick, max_expiry: Tick },
+    #[error("spendable balance {balance_msat} msat is below the required {required_msat} msat")]
+    InsufficientBalance { balance_msat: Msat, required_msat: Msat },
+    #[error("all {slot_limit} slots of channel {scid} are in use")]
+    SlotsFull { scid: Scid, slot_limit: u32 },
+    #[error("{required_msat} msat in flight would exceed max_in_flight_msat {limit_msat}")]
+    InFlightCapReached { required_msat: Msat, limit_msat: Msat },
+    #[error("the incoming peer has {unsettled_count} fulfilled HTLCs unsettled, and its limit is {limit}")]
+    SettlesOverdue { unsettled_count: u32, limit: u32 },
+    #[error("{}", .0.describe_reason())]
+    Admission(Refusal),
+    #[error("a pending total of {required} would exceed {limit_name} {limit} of peer {peer}")]
+    #[serde(rename = "peer_limit_reached")]
+    PeerLimitExceeded { peer: NodeId, limit_name: String, limit: u64, required: u64 },
+}
+
+impl ForwardError {
+    /// The code that the sender sees.
+    pub fn failure_code(&self) -> FailureCode {
+        match self {
+            Self::InvalidOnion | Self::OnionReplayed => FailureCode::OnionReplayed,
+            Self::Draining | Self::LedgerUnreachable => FailureCode::NodeUnavailable,
+            Self::Overloaded => FailureCode::NodeOverloaded,
+            Self::UnknownChannel => FailureCode::UnknownChannel,
+            Self::PeerUnavailable => FailureCode::PeerUnavailable,
+            Self::AmountOutOfRange { .. } => FailureCode::AmountOutOfRange,
+            Self::FeeInsufficient { .. } | Self::UpfrontFeeInsufficient { .. } => FailureCode::FeeInsufficient,
+            Self::ExpiryOutOfRange { .. } => FailureCode::ExpiryOutOfRange,
+            Self::InsufficientBalance { .. } => FailureCode::InsufficientBalance,
+            Self::SlotsFull { .. }
+            | Self::InFlightCapReached { .. }
+            | Self::SettlesOverdue { .. }
+            | Self::PeerLimitExceeded { .. }
+            | Self::Admission(_) => FailureCode::ChannelCongested,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ForwardStatus {
+    Settled,
+    /// Failed downstream, expired, or removed unpaid by the upstream peer.
+    Failed,
+    /// Refused by this node.
+    LocalFailed,
+}
+
+/// One finished forwarding attempt.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ForwardEvent {
+    /// Consecutive from 0. A restart emits the events since the last snapshot again, under the same indices.
+    pub index: u64,
+    pub status: ForwardStatus,
+    pub received_at_ms: Timestamp,
+    pub resolved_at_ms: Timestamp,
+    pub incoming_scid: Scid,
+    /// The intended channel, unless the onion was invalid.
+    pub outgoing_scid: Option<Scid>,
+    /// The incoming amount.
+    pub amount_msat: Msat,
+    pub success_fee_msat: Msat,
+    pub upfront_fee_msat: Msat,
+    /// The incoming HTLC's flag.
+    pub is_endorsed: bool,
+    pub bucket: Option<Bucket>,
+    /// With a status other than `local_failed`, a refusal that observe-only mode did not enforce.
+    pub refusal: Option<ForwardError>,
+}

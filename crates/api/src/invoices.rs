@@ -1,0 +1,61 @@
+//! Requests for invoices, and their views.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{Msat, PaymentHash, Timestamp, invoice::Invoice};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldAction {
+    Settle,
+    Fail,
+    /// Keep the HTLC until the operator settles or cancels the invoice, or the HTLC expires.
+    Wait,
+}
+
+/// Makes the receiver hold an accepted payment for `duration_ms` and then do `action`. It survives restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hold {
+    pub duration_ms: u64,
+    pub action: HoldAction,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InvoiceRequest {
+    pub amount_msat: Msat,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
+    /// How long the invoice can be paid. The default is one hour.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold: Option<Hold>,
+    /// For a swap: a hash whose preimage the receiver supplies when it settles the invoice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payment_hash: Option<PaymentHash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InvoiceStatus {
+    Open,
+    /// An HTLC has arrived and is not paid yet.
+    Accepted,
+    Settled,
+    Cancelled,
+    /// A data loss hides, or may hide, whether the invoice was paid.
+    OutcomeUnknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct InvoiceView {
+    /// The position in this node's invoice history, for paging.
+    pub index: u64,
+    #[serde(flatten)]
+    pub invoice: Invoice,
+    pub status: InvoiceStatus,
+    pub accepted_at_ms: Option<Timestamp>,
+    pub resolved_at_ms: Option<Timestamp>,
+}

@@ -1,0 +1,21 @@
+//! The types of a node's HTTP/JSON API. docs/api.md describes the API.
+
+mod error;
+mod forwards;
+mod history;
+mod invoices;
+pub mod ndjson;
+mod node;
+mod operations;
+mod payments;
+mod requests;
+
+pub use error::*;
+pub use forwards::*;
+pub use history::*;
+pub use invoices::*;
+pub use node::*;
+pub use operations::*;
+pub use payments::*;
+pub use requests::*;
+pub use sablewire_admission::Bucket;

@@ -1,0 +1,130 @@
+//! The views of a node, its channels and their HTLCs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    HtlcId, Msat, NodeId, PaymentHash, Scid, Tick,
+    graph::ChannelPolicy,
+    ledger::{Account, CloseReason},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelState {
+    Open,
+    Closing,
+    Closed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelView {
+    pub scid: Scid,
+    pub peer: NodeId,
+    pub peer_alias: String,
+    pub state: ChannelState,
+    /// The channel can carry a new HTLC now.
+    pub is_active: bool,
+    /// The peer has confirmed the state since the node started, or the channel is closed. Otherwise the balances may be stale.
+    pub is_confirmed: bool,
+    pub capacity_msat: Msat,
+    /// The ledger's payout once the channel is closed.
+    pub local_balance_msat: Msat,
+    pub remote_balance_msat: Msat,
+    /// Both directions.
+    pub in_flight_msat: Msat,
+    /// HTLCs that hold a slot.
+    pub outgoing_htlc_count: u32,
+    pub incoming_htlc_count: u32,
+    /// The peaks are sampled at each add, over the HTLCs that hold a slot.
+    pub peak_outgoing_htlc_count: u32,
+    pub peak_outgoing_in_flight_msat: Msat,
+    pub policy: ChannelPolicy,
+    pub close_reason: Option<CloseReason>,
+    /// The node lost data and restored this channel from its peer.
+    pub was_rebuilt: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HtlcState {
+    Pending,
+    /// The preimage is known and the settle is outstanding.
+    Fulfilled,
+    /// The HTLC is released or expired and its removal is outstanding.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HtlcView {
+    pub scid: Scid,
+    pub id: HtlcId,
+    pub is_incoming: bool,
+    pub state: HtlcState,
+    pub amount_msat: Msat,
+    pub payment_hash: PaymentHash,
+    pub expiry_tick: Tick,
+    /// The other channel of a forwarded HTLC.
+    pub linked_scid: Option<Scid>,
+    /// That of its channel. If false, the HTLC may have been resolved.
+    pub is_confirmed: bool,
+}
+
+/// Lifetime totals. They survive restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Totals {
+    pub success_fee_earned_msat: Msat,
+    pub upfront_fee_earned_msat: Msat,
+    pub success_fee_paid_msat: Msat,
+    pub upfront_fee_paid_msat: Msat,
+    pub sent_msat: Msat,
+    pub received_msat: Msat,
+    pub incoming_add_count: u64,
+    /// Incoming HTLCs that a proof or a close has removed.
+    pub incoming_removed_count: u64,
+    pub outgoing_add_count: u64,
+    pub settled_forward_count: u64,
+    pub failed_forward_count: u64,
+    pub refused_forward_count: u64,
+    /// Outgoing HTLCs that reached their expiry unanswered.
+    pub expired_htlc_count: u64,
+    /// Forwarded HTLCs that were failed upstream only at or after their incoming expiry.
+    pub late_failure_count: u64,
+    pub signed_proof_count: u64,
+    pub wal_record_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub node_id: NodeId,
+    pub network_id: NodeId,
+    pub alias: String,
+    pub address: String,
+    /// An estimate from the last heartbeat.
+    pub tick: Tick,
+    /// The node has a recent ledger heartbeat.
+    pub is_synced: bool,
+    pub is_draining: bool,
+    /// A peer has shown that the disk was stale. Totals and history omit what was lost.
+    pub has_lost_data: bool,
+    /// Channels that are not closed, or whose payout is not booked yet.
+    pub channel_count: usize,
+    pub active_channel_count: usize,
+    /// Channels whose `is_confirmed` is false.
+    pub unconfirmed_channel_count: usize,
+    /// HTLCs in the newest proofs of both directions.
+    pub pending_htlc_count: usize,
+    pub pending_payment_count: usize,
+    /// The ledger account at the last heartbeat.
+    pub account: Account,
+    pub totals: Totals,
+}
+
+/// The operator's limits on the pending HTLCs of one peer, over all its channels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeerLimits {
+    pub max_incoming_htlc_count: Option<u32>,
+    pub max_incoming_msat: Option<Msat>,
+    pub max_outgoing_htlc_count: Option<u32>,
+    pub max_outgoing_msat: Option<Msat>,
+}

@@ -1,0 +1,76 @@
+//! The options and views of a node's own payments.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::Headroom;
+use sablewire_proto::{Msat, NodeId, PaymentHash, Preimage, Tick, Timestamp};
+use serde::{Deserialize, Serialize};
+
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
+/// The `failure_reason` of a payment whose outcome a stale disk lost. Its status stays pending, and `resolved_at_ms` is set.
+pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
+/// The `failure_reason` of a pending payment from before the start that fails once every channel is confirmed.
+pub const CHANNEL_UNCONFIRMED: &str = "channel_unconfirmed";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PaymentOptions {
+    /// A repeated request with the same key returns the first payment. The default is unique to each try of an invoice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub idempotency_key: Option<String>,
+    /// The limit on success and upfront fees together. The default is 1% of the amount plus 50,000 msat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fee_limit_msat: Option<Msat>,
+    /// The default is true unless the invoice announces a hold of more than one second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub endorsed: Option<bool>,
+    /// The last hop's expiry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry_tick: Option<Tick>,
+    /// The nodes after the sender. A given route is attempted once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub route: Option<Vec<NodeId>>,
+    /// The default is 8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_attempt_count: Option<u32>,
+    /// Replaces the first hop's congestion signal, to test that forwarders do not trust it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub headroom: Option<Headroom>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentStatus {
+    Pending,
+    Settled,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PaymentView {
+    /// The position in this node's payment history, for paging.
+    pub index: u64,
+    pub idempotency_key: String,
+    pub payment_hash: PaymentHash,
+    pub amount_msat: Msat,
+    pub status: PaymentStatus,
+    pub attempt_count: u32,
+    /// Of the last attempt.
+    pub hop_count: u32,
+    /// 0 unless settled.
+    pub success_fee_msat: Msat,
+    /// Of all attempts.
+    pub upfront_fee_msat: Msat,
+    pub preimage: Option<Preimage>,
+    /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired`, `node_restarted` or
+    /// `unreadable_failure`. [`OUTCOME_UNKNOWN`] or [`CHANNEL_UNCONFIRMED`] on a pending payment.
+    pub failure_reason: Option<String>,
+    pub created_at_ms: Timestamp,
+    pub resolved_at_ms: Option<Timestamp>,
+}
+
+pub fn validate_idempotency_key(key: &str) -> Result<(), String> {
+    match key.len() {
+        1..=MAX_IDEMPOTENCY_KEY_BYTES => Ok(()),
+        length => Err(format!("idempotency_key length {length} is outside 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")),
+    }
+}
