@@ -139,10 +139,15 @@ impl Channel {
         }
         for removal in &update.delta.removals {
             let lock = previous.find_htlc(removal.id).ok_or(Violation::UnknownRemoval(removal.id))?.lock;
+            let is_released = || self.incoming.release.body.contains(removal.id);
+            let is_expired = || update.statements.iter().any(|statement| statement.body.locks.contains(&lock));
             let is_justified = match removal.kind {
-                RemovalKind::Settled(preimage) => preimage.compute_hash() == lock.payment_hash,
-                RemovalKind::Released => self.incoming.release.body.contains(removal.id),
-                RemovalKind::Expired => update.statements.iter().any(|statement| statement.body.locks.contains(&lock)),
+                RemovalKind::Released => is_released(),
+                RemovalKind::Expired => is_expired(),
+                RemovalKind::Detached => is_released() || is_expired(),
+                RemovalKind::SettledPlain(_) | RemovalKind::SettledAttempt(..) => {
+                    removal.kind.opening().is_some_and(|opening| opening.compute_lock_hash() == lock.hash)
+                }
             };
             if !is_justified {
                 return Err(Violation::UnjustifiedRemoval(removal.id));
@@ -197,6 +202,14 @@ impl Channel {
         self.removed_releases.clear();
         self.outgoing.proof = proof;
         self.unacknowledged.clear();
+    }
+
+    /// Invalidates the onions of the unacknowledged adds, which no signature covers, so that the payee fails them.
+    pub fn erase_unacknowledged_onions(&mut self) {
+        self.unacknowledged
+            .iter_mut()
+            .flat_map(|update| &mut update.routing)
+            .for_each(|routing| routing.onion.0.fill(0));
     }
 
     pub fn unacknowledged_updates(&self) -> &VecDeque<Update> {
@@ -255,12 +268,12 @@ fn compute_next_proof(previous: &Proof, removals: &[Removal], adds: &[Add]) -> R
     let mut htlcs = Vec::with_capacity(previous.htlcs.len() + adds.len());
     let mut removals = removals.iter().peekable();
     for htlc in &previous.htlcs {
-        match removals.next_if(|removal| removal.id == htlc.id).map(|removal| removal.kind) {
+        match removals.next_if(|removal| removal.id == htlc.id).map(|removal| removal.kind.opening()) {
             None => htlcs.push(*htlc),
-            Some(RemovalKind::Settled(_)) => {
+            Some(Some(_)) => {
                 header.transferred = header.transferred.checked_add(htlc.amount).ok_or(overflow.clone())?;
             }
-            Some(RemovalKind::Released | RemovalKind::Expired) => {}
+            Some(None) => {}
         }
     }
     if let Some(removal) = removals.next() {

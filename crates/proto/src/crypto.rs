@@ -33,8 +33,7 @@ pub trait Keyring: Send + Sync {
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)>;
     /// Returns the secret that `ephemeral_key` shares with this participant's onion key.
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret>;
-    /// Returns the key that `encapsulate` would, without the cost of the exchange.
-    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey;
+
     /// Returns the secret of this participant's invoice for `payment_hash`.
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret;
 }
@@ -43,12 +42,17 @@ pub trait Keyring: Send + Sync {
 pub trait Signable: BorshSerialize + Sized {
     const DOMAIN: &'static str;
 
+    /// Overridden by a type that has more than one domain.
+    fn domain(&self) -> &'static str {
+        Self::DOMAIN
+    }
+
     fn compute_signature(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Signature {
-        keyring.sign(&encode(&(Self::DOMAIN, network_id, self)))
+        keyring.sign(&encode(&(self.domain(), network_id, self)))
     }
 
     fn is_signed_by(&self, signer: &NodeId, signature: &Signature, keyring: &dyn Keyring, network_id: &NodeId) -> bool {
-        keyring.verify(signer, &encode(&(Self::DOMAIN, network_id, self)), signature)
+        keyring.verify(signer, &encode(&(self.domain(), network_id, self)), signature)
     }
 }
 
@@ -110,10 +114,6 @@ impl Keyring for Keys {
 
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {
         compute_shared_secret(&self.onion_secret, ephemeral_key)
-    }
-
-    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
-        derive_x25519_pair(entropy).1
     }
 
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {

@@ -5,6 +5,7 @@ pub mod crypto;
 pub mod graph;
 pub mod invoice;
 pub mod ledger;
+pub mod lock;
 pub mod onion;
 pub mod proof;
 mod types;

@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    HtlcId, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, PaymentHash, Scid, Side, Signature, Tick,
+    HtlcId, LockHash, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Signature, Tick,
     crypto::{Keyring, Signable},
     encode,
+    lock::Opening,
 };
 
 /// A value with its author's signature.
@@ -29,10 +30,10 @@ impl<T: Signable> Signed<T> {
     }
 }
 
-/// The condition of an HTLC: the preimage of `payment_hash` is registered at a tick strictly before `expiry`.
+/// The condition of an HTLC: the opening of `hash` is registered at a tick strictly before `expiry`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct HashLock {
-    pub payment_hash: PaymentHash,
+    pub hash: LockHash,
     pub expiry: Tick,
 }
 
@@ -41,6 +42,24 @@ pub struct Htlc {
     pub id: HtlcId,
     pub amount: Msat,
     pub lock: HashLock,
+}
+
+/// An HTLC that its payer has paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SettledHtlc {
+    pub id: HtlcId,
+    pub amount: Msat,
+    pub expiry: Tick,
+    pub opening: Opening,
+}
+
+/// A payer's last settles in one direction. They explain a proof to a payee that has not seen, or has lost, the updates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RecentSettles {
+    /// A removed HTLC with this or a higher id is unpaid unless it is in `htlcs`.
+    pub complete_from_id: HtlcId,
+    /// At most `MAX_PROOF_HTLC_COUNT`.
+    pub htlcs: Vec<SettledHtlc>,
 }
 
 /// The state of one direction of a channel, signed by its payer.
@@ -121,6 +140,17 @@ impl Signable for CloseAgreement {
 
 pub fn hash_htlcs(htlcs: &[Htlc]) -> [u8; 32] {
     blake3::hash(&encode(&htlcs)).into()
+}
+
+impl SettledHtlc {
+    pub fn new(htlc: &Htlc, opening: Opening) -> Self {
+        Self { id: htlc.id, amount: htlc.amount, expiry: htlc.lock.expiry, opening }
+    }
+
+    pub fn to_htlc(&self) -> Htlc {
+        let lock = HashLock { hash: self.opening.compute_lock_hash(), expiry: self.expiry };
+        Htlc { id: self.id, amount: self.amount, lock }
+    }
 }
 
 impl Proof {

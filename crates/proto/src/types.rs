@@ -91,6 +91,10 @@ define_integer!(
     HtlcId
 );
 define_integer!(
+    /// Identifies one run of a node's process. It is random.
+    InstanceId
+);
+define_integer!(
     /// Milliseconds since the Unix epoch on the local clock.
     Timestamp
 );
@@ -110,6 +114,14 @@ define_bytes!(
 define_bytes!(
     /// The secret that fulfills an HTLC.
     Preimage, 32
+);
+define_bytes!(
+    /// The hash that locks an HTLC, and the key of the ledger's registry. See [`crate::lock`].
+    LockHash, 32
+);
+define_bytes!(
+    /// Chosen by the sender for one attempt, and sent only in the receiver's onion layer.
+    AttemptSecret, 16
 );
 define_bytes!(
     /// Shows the receiver that the sender has read the invoice, so that forwarders cannot probe for the receiver.

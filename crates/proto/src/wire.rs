@@ -5,13 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    HtlcId, Msat, Preimage, Scid,
+    AttemptSecret, HtlcId, Msat, Preimage, Scid,
+    lock::Opening,
     onion::{FailurePacket, OnionPacket},
-    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, Release, Signed},
+    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, RecentSettles, Release, Signed},
 };
 
 /// The version of the peer and ledger protocols, which the handshake compares.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// The most adds in one [`Update`].
@@ -38,12 +39,31 @@ pub struct AddRouting {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum RemovalKind {
-    /// The amount moves into `transferred`.
-    Settled(Preimage),
+    /// The amount of an HTLC with a plain lock moves into `transferred`.
+    SettledPlain(Preimage),
     /// Unpaid: the payee's release names the HTLC.
     Released,
     /// Unpaid: one of the update's statements names the HTLC's lock.
     Expired,
+    /// The amount of an HTLC with an attempt lock moves into `transferred`.
+    SettledAttempt(Preimage, AttemptSecret),
+    /// Released or expired, but the payer may still be paid for it, and would then pay through the ledger.
+    Detached,
+}
+
+impl RemovalKind {
+    pub fn settled(Opening { preimage, attempt_secret }: Opening) -> Self {
+        attempt_secret.map_or(Self::SettledPlain(preimage), |secret| Self::SettledAttempt(preimage, secret))
+    }
+
+    /// Returns `None` unless the removal pays the HTLC.
+    pub fn opening(self) -> Option<Opening> {
+        match self {
+            Self::SettledPlain(preimage) => Some(Opening::plain(preimage)),
+            Self::SettledAttempt(preimage, secret) => Some(Opening { preimage, attempt_secret: Some(secret) }),
+            Self::Released | Self::Expired | Self::Detached => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -79,6 +99,10 @@ pub struct Reestablish {
     pub acknowledged_sequence: u64,
     /// The sender has signed the payouts. A peer with a stale disk must learn that before it adds an HTLC.
     pub has_agreed_to_close: bool,
+    /// For the HTLCs in the sender's release.
+    pub failures: Vec<(HtlcId, FailurePacket)>,
+    /// Present only when the sender repeats the message because the peer's own shows that it has lost data.
+    pub recent_settles: Option<RecentSettles>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -89,7 +113,7 @@ pub enum PeerMessage {
     Fulfill {
         scid: Scid,
         id: HtlcId,
-        preimage: Preimage,
+        opening: Opening,
     },
     /// Also acknowledges the updates through the release's sequence. `failures` covers the newly released ids.
     Release {

@@ -4,14 +4,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HtlcId, Msat, NodeId, Preimage, Scid, Side, Signature, Tick, Timestamp,
+    HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
     graph::{ChannelPolicy, GraphNode, GraphSnapshot, GraphUpdate},
-    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Signed},
+    lock::Opening,
+    proof::{
+        ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, RecentSettles, SettledHtlc,
+        Signed,
+    },
 };
 
 /// The most claims in one [`Operation::RegisterPreimages`].
 pub const MAX_CLAIM_COUNT: usize = 128;
+/// The most entries in [`ChannelRules::allowed_peers`].
+pub const MAX_ALLOWED_PEER_COUNT: usize = 1024;
 
 /// The ledger's state at tick 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,24 +89,35 @@ pub struct ChannelRecord {
     pub status: ChannelStatus,
 }
 
-/// A request to register `preimage`, dropped without a fee from the tick `deadline` on.
+/// A request to register `opening`, dropped without a fee from the tick `deadline` on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
-    pub preimage: Preimage,
+    pub opening: Opening,
     pub deadline: Tick,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Registration {
-    pub preimage: Preimage,
+    pub opening: Opening,
     pub tick: Tick,
 }
 
-/// An HTLC that a proof has moved into `transferred`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct SettledHtlc {
-    pub id: HtlcId,
-    pub preimage: Preimage,
+/// The channels that a node lets others open to it. The ledger enforces them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChannelRules {
+    pub min_capacity_msat: Msat,
+    /// Counts the unclosed channels that the peer has opened.
+    pub max_channels_per_peer: u32,
+    /// `None` allows every peer. At most `MAX_ALLOWED_PEER_COUNT`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allowed_peers: Option<Vec<NodeId>>,
+}
+
+impl Default for ChannelRules {
+    fn default() -> Self {
+        Self { min_capacity_msat: Msat(1_000_000), max_channels_per_peer: 16, allowed_peers: None }
+    }
 }
 
 /// What one side's evidence in a dispute may contain that the other side has not received.
@@ -115,13 +132,13 @@ pub struct FinalState {
     pub received_release_rank: (u64, u64),
 }
 
-/// The newest entries of a payer's unacknowledged updates, at most `MAX_PROOF_HTLC_COUNT` of each kind. They explain a
-/// payout to the payee. The ledger does not verify them, and they do not affect the payout.
+/// Explains a payout to the payee. The ledger does not verify it, and it does not affect the payout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RecentUpdates {
     /// A payee whose newest proof is older has lost data.
     pub acknowledged_sequence: u64,
-    pub settles: Vec<SettledHtlc>,
+    pub settles: RecentSettles,
+    /// Of the newest unacknowledged adds, at most `MAX_PROOF_HTLC_COUNT`.
     pub upfront_fees: Vec<(HtlcId, Msat)>,
 }
 
@@ -135,6 +152,8 @@ pub enum Operation {
         capacity: Msat,
         push: Msat,
         policy: ChannelPolicy,
+        /// Allows a `push` to a peer that has neither an announcement nor funds, as a mistyped id has.
+        allows_unknown_peer: bool,
     },
     UpdatePolicy {
         scid: Scid,
@@ -152,6 +171,22 @@ pub enum Operation {
         recent_updates: RecentUpdates,
     },
     RegisterPreimages(Vec<Claim>),
+    /// Pays an HTLC that left its channel unpaid, from the author's account to the peer's. It is applied once for each
+    /// channel, payer and HTLC id.
+    SettleLate(LateSettle),
+    /// Moves `amount` from the author's account to that of `payee`. Its nonce is retained forever.
+    Transfer {
+        payee: NodeId,
+        amount: Msat,
+    },
+    SetChannelRules(ChannelRules),
+}
+
+/// The settle of an HTLC through the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LateSettle {
+    pub scid: Scid,
+    pub htlc: SettledHtlc,
 }
 
 /// The ledger applies each `(author, nonce)` at most once, and answers a repeat with the first result.
@@ -178,7 +213,12 @@ pub enum Receipt {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerRequest {
-    /// Answered by [`LedgerEvent::Channels`] with every channel of `node_id`, closed ones too, and again on each change.
+    /// Asks to be the one process that runs the connection's node. Answered by [`LedgerEvent::Ownership`].
+    AcquireNode { instance_id: InstanceId, is_forced: bool },
+    /// Answers [`LedgerEvent::Challenge`], so that `challenger` is refused.
+    KeepNode { challenger: InstanceId },
+    /// Answered by [`LedgerEvent::Channels`] with every channel of `node_id`, closed ones too, then by
+    /// [`LedgerEvent::LateSettles`] if there are any, and again on each change.
     Subscribe { node_id: NodeId },
     /// Answered by the graph changes after `graph_version`, if there are any, and then by [`LedgerEvent::Heartbeat`].
     Heartbeat { sent_at: Timestamp, graph_version: u64 },
@@ -187,8 +227,9 @@ pub enum LedgerRequest {
     Submit(Box<Signed<Transaction>>),
     /// Answered by [`LedgerEvent::Registry`]. At most `MAX_STATEMENT_LOCK_COUNT` locks.
     QueryRegistry { request_id: u64, locks: Vec<HashLock> },
-    /// Answered by [`LedgerEvent::FinalState`].
-    QueryFinalState { scid: Scid, side: Side },
+    /// Answered by [`LedgerEvent::Payout`] if the channel is closed and the connection's node is one of its ends. At most
+    /// twice `MAX_PROOF_HTLC_COUNT` hashes.
+    QueryPayout { scid: Scid, lock_hashes: Vec<LockHash> },
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -202,6 +243,7 @@ pub struct Heartbeat {
     pub is_ticking: bool,
     pub dispute_window_ticks: u64,
     pub account: Account,
+    pub fee_debt: Msat,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -215,13 +257,36 @@ pub struct RegistryAnswer {
     pub statement: Option<Signed<ExpiryStatement>>,
 }
 
+/// The proof by which a force-close paid one direction.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FinalStateAnswer {
+pub struct PaidProof {
+    pub header: ProofHeader,
+    pub htlcs: Vec<Htlc>,
+    /// Those of `htlcs` that the payout includes, in ascending order.
+    pub paid_ids: Vec<HtlcId>,
+}
+
+/// How the payout of a closed channel came about.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayoutAnswer {
     pub scid: Scid,
-    /// Until the channel is closed, a further submission can change `state`.
-    pub is_closed: bool,
-    /// Empty if the side has submitted no evidence.
-    pub state: FinalState,
+    /// Empty if the peer has submitted no evidence.
+    pub peer_state: FinalState,
+    /// Indexed by the payer's side. `None` after a cooperative close, and after a payout under storage format 1.
+    pub paid_proofs: Option<[PaidProof; 2]>,
+    /// Of the queried hashes and of the paid HTLCs.
+    pub registrations: Vec<Registration>,
+}
+
+/// Which of several processes with one seed runs the node. The ledger keeps this in memory only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ownership {
+    /// `previous_owner` is the instance of the last grant that the ledger remembers, which may be the same one.
+    Granted { previous_owner: Option<InstanceId> },
+    /// Another instance is connected, and was challenged. `Refused` follows if it answers, and `Granted` if it disconnects.
+    Contested,
+    /// Another instance has answered the challenge, or has taken the node by force.
+    Refused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -233,7 +298,19 @@ pub enum LedgerEvent {
         receipt: Receipt,
     },
     Registry(RegistryAnswer),
-    FinalState(FinalStateAnswer),
+    Payout(Box<PayoutAnswer>),
+    /// Payments to the subscribed node, numbered consecutively from 0.
+    LateSettles {
+        first_index: u64,
+        settles: Vec<LateSettle>,
+    },
+    /// The subscribed node's rules, sent at the subscription before its channels.
+    ChannelRules(ChannelRules),
+    Ownership(Ownership),
+    /// Another instance asks for this node.
+    Challenge {
+        challenger: InstanceId,
+    },
     /// Sent when the requested `graph_version` is older than the retained updates. A genesis graph has version 1.
     GraphSnapshot(GraphSnapshot),
     GraphUpdates {

@@ -39,6 +39,8 @@ pub enum FailureCode {
     InvoiceAlreadyPaid,
     /// The receiver has lost data, and another HTLC may have paid the invoice.
     InvoiceOutcomeUnknown,
+    /// The receiver has accepted another HTLC for the invoice, whose result is still open.
+    InvoicePaymentPending,
 }
 
 impl FailureCode {
@@ -58,6 +60,7 @@ impl FailureCode {
             Self::PaymentRejected => "payment_rejected",
             Self::InvoiceAlreadyPaid => "invoice_already_paid",
             Self::InvoiceOutcomeUnknown => "invoice_outcome_unknown",
+            Self::InvoicePaymentPending => "invoice_payment_pending",
         }
     }
 }

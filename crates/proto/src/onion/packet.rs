@@ -1,14 +1,11 @@
 //! The forward packet. It has Sphinx's layout, but each layer carries the next hop's own ephemeral key instead of
 //! blinding one key, so that peeling takes one scalar multiplication instead of two.
-//!
-//! The receiver's layer needs none: it is keyed by the invoice's secret, which the receiver derives from the payment hash.
-//! It still carries a valid ephemeral key, so that the previous hop cannot recognize it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
 use crate::{
-    Msat, OnionKey, PaymentHash, PaymentSecret, Scid, Tick,
+    AttemptSecret, LockHash, Msat, OnionKey, PaymentHash, PaymentSecret, Scid, Tick,
     crypto::{Keyring, SharedSecret},
 };
 
@@ -16,7 +13,7 @@ const KEY_BYTES: usize = 32;
 const MAC_BYTES: usize = 16;
 const HEADER_BYTES: usize = KEY_BYTES + MAC_BYTES;
 const PAYLOAD_BYTES: usize = 33;
-/// One hop's payload and the next hop's header.
+/// A forwarder's payload and the next hop's header, or the receiver's payload.
 const LAYER_BYTES: usize = PAYLOAD_BYTES + HEADER_BYTES;
 const BODY_BYTES: usize = LAYER_BYTES * MAX_HOP_COUNT;
 const PACKET_BYTES: usize = HEADER_BYTES + BODY_BYTES;
@@ -26,16 +23,14 @@ const STREAM_BYTES: usize = BODY_BYTES + LAYER_BYTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HopPayload {
     /// The fields of the outgoing add.
-    Forward {
-        scid: Scid,
-        amount: Msat,
-        expiry: Tick,
-        upfront_fee: Msat,
-    },
+    Forward { scid: Scid, amount: Msat, expiry: Tick, upfront_fee: Msat },
     Receive {
         amount: Msat,
         expiry: Tick,
         payment_secret: PaymentSecret,
+        payment_hash: PaymentHash,
+        /// Meaningless for a plain lock.
+        attempt_secret: AttemptSecret,
     },
 }
 
@@ -63,22 +58,17 @@ impl OnionPacket {
     pub fn build(
         keyring: &dyn Keyring,
         entropy: &[u8; 32],
-        payment_hash: &PaymentHash,
+        lock_hash: &LockHash,
         hops: &[(OnionKey, HopPayload)],
     ) -> Result<(Self, Vec<HopSecret>), usize> {
         assert!((1..=MAX_HOP_COUNT).contains(&hops.len()), "hop count {} is out of range", hops.len());
         let mut random_stream = blake3::Hasher::new_keyed(entropy).finalize_xof();
         let mut layers = Vec::with_capacity(hops.len());
-        for (hop_index, (onion_key, payload)) in hops.iter().enumerate() {
+        for (hop_index, (onion_key, _)) in hops.iter().enumerate() {
             let mut key_entropy = [0; 32];
             random_stream.fill(&mut key_entropy);
-            let (ephemeral_key, shared_secret) = match payload {
-                HopPayload::Forward { .. } => keyring.encapsulate(&key_entropy, onion_key).ok_or(hop_index)?,
-                HopPayload::Receive { payment_secret, .. } => {
-                    (keyring.derive_ephemeral_key(&key_entropy), pad_payment_secret(payment_secret))
-                }
-            };
-            let secret = derive_hop_secret(&shared_secret, &ephemeral_key, payment_hash);
+            let (ephemeral_key, shared_secret) = keyring.encapsulate(&key_entropy, onion_key).ok_or(hop_index)?;
+            let secret = derive_hop_secret(&shared_secret, &ephemeral_key, lock_hash);
             layers.push((ephemeral_key, secret, secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[])));
         }
 
@@ -96,7 +86,7 @@ impl OnionPacket {
         for ((_, payload), (ephemeral_key, secret, key_stream)) in hops.iter().zip(&layers).rev() {
             packet.copy_within(..BODY_BYTES - PAYLOAD_BYTES, LAYER_BYTES);
             let (header, body) = packet.split_at_mut(HEADER_BYTES);
-            payload.serialize(&mut &mut body[..PAYLOAD_BYTES]).expect("a HopPayload fits in PAYLOAD_BYTES");
+            payload.serialize(&mut &mut body[..LAYER_BYTES]).expect("a HopPayload fits in LAYER_BYTES");
             apply_key_stream(body, key_stream);
             body[BODY_BYTES - filler.len()..].copy_from_slice(&filler);
             filler.clear();
@@ -106,34 +96,28 @@ impl OnionPacket {
         Ok((Self(packet), layers.iter().map(|(_, secret, _)| *secret).collect()))
     }
 
-    /// Decrypts this node's layer. Returns `None` unless the packet was built for this node and `payment_hash`.
-    pub fn peel(&self, keyring: &dyn Keyring, payment_hash: &PaymentHash) -> Option<PeeledOnion> {
+    /// Decrypts this node's layer. Returns `None` unless the packet was built for this node and `lock_hash`.
+    pub fn peel(&self, keyring: &dyn Keyring, lock_hash: &LockHash) -> Option<PeeledOnion> {
         let (header, body) = self.0.split_at(HEADER_BYTES);
         let (ephemeral_key, mac) = header.split_first_chunk()?;
         let ephemeral_key = OnionKey(*ephemeral_key);
-        let authenticate_packet = |shared_secret: SharedSecret| {
-            let secret = derive_hop_secret(&shared_secret, &ephemeral_key, payment_hash);
-            is_mac_equal(mac, &secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body)).then_some(secret)
-        };
-        let secret = authenticate_packet(pad_payment_secret(&keyring.derive_payment_secret(payment_hash)))
-            .or_else(|| authenticate_packet(keyring.decapsulate(&ephemeral_key)?))?;
+        let secret = derive_hop_secret(&keyring.decapsulate(&ephemeral_key)?, &ephemeral_key, lock_hash);
+        if !is_mac_equal(mac, &secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body)) {
+            return None;
+        }
         let mut plaintext = secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[]);
         apply_key_stream(&mut plaintext, body);
-        let (payload, next_packet) = plaintext.split_last_chunk()?;
+
         Some(PeeledOnion {
             secret,
-            payload: borsh::from_slice(payload).ok()?,
-            next_packet: Self(Box::new(*next_packet)),
+            payload: HopPayload::deserialize(&mut &plaintext[..LAYER_BYTES]).ok()?,
+            next_packet: Self(Box::new(*plaintext.last_chunk()?)),
         })
     }
 }
 
-fn pad_payment_secret(payment_secret: &PaymentSecret) -> SharedSecret {
-    std::array::from_fn(|index| payment_secret.0.get(index).copied().unwrap_or(0))
-}
-
-/// Binds the secret to the exact key bytes and the payment hash, so that a change to either invalidates the MAC.
-fn derive_hop_secret(shared_secret: &SharedSecret, ephemeral_key: &OnionKey, payment_hash: &PaymentHash) -> HopSecret {
+/// Binds the secret to the exact key bytes and the lock, so that a change to either invalidates the MAC.
+fn derive_hop_secret(shared_secret: &SharedSecret, ephemeral_key: &OnionKey, lock_hash: &LockHash) -> HopSecret {
     let mut hasher = blake3::Hasher::new_derive_key("sablewire 1 onion hop secret");
-    HopSecret(hasher.update(shared_secret).update(&ephemeral_key.0).update(&payment_hash.0).finalize().into())
+    HopSecret(hasher.update(shared_secret).update(&ephemeral_key.0).update(&lock_hash.0).finalize().into())
 }

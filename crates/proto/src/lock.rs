@@ -1,0 +1,80 @@
+//! The hash that locks an HTLC, and the secrets that open it.
+//!
+//! An *attempt lock* commits to the payment hash and to a secret that only the sender and the receiver know, so no other
+//! payment can open it. A *plain lock* is the payment hash itself, which lets one registration pay both legs of a swap.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptSecret, LockHash, PaymentHash, Preimage};
+
+/// Starts every attempt lock. Without it, a receiver could present an attempt lock as the hash of a swap, and be paid
+/// without revealing a SHA-256 preimage of that hash.
+const ATTEMPT_LOCK_PREFIX: [u8; 8] = *b"swlock\x00\x02";
+
+/// The lock that the payer of an invoice must use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LockKind {
+    #[default]
+    Plain,
+    Attempt,
+}
+
+/// What a fulfill, a settle or a registration shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    pub preimage: Preimage,
+    /// `None` for a plain lock.
+    pub attempt_secret: Option<AttemptSecret>,
+}
+
+impl LockHash {
+    pub fn new(payment_hash: PaymentHash, attempt_secret: Option<AttemptSecret>) -> Self {
+        let Some(attempt_secret) = attempt_secret else { return Self(payment_hash.0) };
+        let mut hasher = blake3::Hasher::new();
+        let mut hash: [u8; 32] =
+            hasher.update(&ATTEMPT_LOCK_PREFIX).update(&payment_hash.0).update(&attempt_secret.0).finalize().into();
+        hash[..ATTEMPT_LOCK_PREFIX.len()].copy_from_slice(&ATTEMPT_LOCK_PREFIX);
+        Self(hash)
+    }
+
+    pub fn kind(&self) -> LockKind {
+        if self.0.starts_with(&ATTEMPT_LOCK_PREFIX) { LockKind::Attempt } else { LockKind::Plain }
+    }
+}
+
+impl Opening {
+    pub fn plain(preimage: Preimage) -> Self {
+        Self { preimage, attempt_secret: None }
+    }
+
+    pub fn compute_lock_hash(&self) -> LockHash {
+        LockHash::new(self.preimage.compute_hash(), self.attempt_secret)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attempt_lock_needs_the_preimage_and_its_own_secret() {
+        let build_opening = |preimage, secret: Option<u8>| Opening {
+            preimage: Preimage([preimage; 32]),
+            attempt_secret: secret.map(|secret| AttemptSecret([secret; 16])),
+        };
+        let lock_hash = LockHash::new(Preimage([1; 32]).compute_hash(), Some(AttemptSecret([1; 16])));
+        for (preimage, secret, expected) in
+            [(1, Some(1), true), (1, Some(2), false), (1, None, false), (2, Some(1), false)]
+        {
+            assert_eq!(
+                build_opening(preimage, secret).compute_lock_hash() == lock_hash,
+                expected,
+                "{preimage} {secret:?}"
+            );
+        }
+        assert_eq!(lock_hash.kind(), LockKind::Attempt);
+        assert_eq!(build_opening(1, None).compute_lock_hash().kind(), LockKind::Plain);
+    }
+}
