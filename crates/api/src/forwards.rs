@@ -44,6 +44,8 @@ pub enum ForwardError {
     #[error("a pending total of {required} would exceed {limit_name} {limit} of peer {peer}")]
     #[serde(rename = "peer_limit_reached")]
     PeerLimitExceeded { peer: NodeId, limit_name: String, limit: u64, required: u64 },
+    #[error("the add never arrived, and the payout of its channel paid its upfront fee")]
+    AddNotReceived,
 }
 
 impl ForwardError {
@@ -53,7 +55,7 @@ impl ForwardError {
             Self::InvalidOnion | Self::OnionReplayed => FailureCode::OnionReplayed,
             Self::Draining | Self::LedgerUnreachable => FailureCode::NodeUnavailable,
             Self::Overloaded => FailureCode::NodeOverloaded,
-            Self::UnknownChannel => FailureCode::UnknownChannel,
+            Self::UnknownChannel | Self::AddNotReceived => FailureCode::UnknownChannel,
             Self::PeerUnavailable => FailureCode::PeerUnavailable,
             Self::AmountOutOfRange { .. } => FailureCode::AmountOutOfRange,
             Self::FeeInsufficient { .. } | Self::UpfrontFeeInsufficient { .. } => FailureCode::FeeInsufficient,
@@ -98,4 +100,24 @@ pub struct ForwardEvent {
     pub bucket: Option<Bucket>,
     /// With a status other than `local_failed`, a refusal that observe-only mode did not enforce.
     pub refusal: Option<ForwardError>,
+}
+
+impl ForwardEvent {
+    /// Returns an event of which only the incoming channel and the upfront fee are known.
+    pub fn new(status: ForwardStatus, incoming_scid: Scid, upfront_fee_msat: Msat, received_at_ms: Timestamp) -> Self {
+        Self {
+            index: 0,
+            status,
+            received_at_ms,
+            resolved_at_ms: received_at_ms,
+            incoming_scid,
+            outgoing_scid: None,
+            amount_msat: Msat::ZERO,
+            success_fee_msat: Msat::ZERO,
+            upfront_fee_msat,
+            is_endorsed: false,
+            bucket: None,
+            refusal: None,
+        }
+    }
 }

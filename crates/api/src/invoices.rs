@@ -1,7 +1,7 @@
 //! Requests for invoices, and their views.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_proto::{Msat, PaymentHash, Timestamp, invoice::Invoice};
+use sablewire_proto::{Msat, PaymentHash, Tick, Timestamp, invoice::Invoice};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub struct InvoiceRequest {
     pub payment_hash: Option<PaymentHash>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum InvoiceStatus {
     Open,
@@ -49,7 +49,7 @@ pub enum InvoiceStatus {
     OutcomeUnknown,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InvoiceView {
     /// The position in this node's invoice history, for paging.
     pub index: u64,
@@ -58,4 +58,8 @@ pub struct InvoiceView {
     pub status: InvoiceStatus,
     pub accepted_at_ms: Option<Timestamp>,
     pub resolved_at_ms: Option<Timestamp>,
+    /// Of the accepted HTLC.
+    pub htlc_expiry_tick: Option<Tick>,
+    /// An estimate of the last time at which the accepted HTLC can be settled.
+    pub hold_deadline_ms: Option<Timestamp>,
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, Msat, NodeId, PaymentHash, Scid, Tick,
+    HtlcId, LockHash, Msat, NodeId, PaymentHash, Scid, Tick,
     graph::ChannelPolicy,
     ledger::{Account, CloseReason},
 };
@@ -39,7 +39,10 @@ pub struct ChannelView {
     pub peak_outgoing_htlc_count: u32,
     pub peak_outgoing_in_flight_msat: Msat,
     pub policy: ChannelPolicy,
+    /// As the side that started the close gave it.
     pub close_reason: Option<CloseReason>,
+    /// Whether this node started the close, or `None` if the channel is open.
+    pub is_close_initiator: Option<bool>,
     /// The node lost data and restored this channel from its peer.
     pub was_rebuilt: bool,
 }
@@ -61,7 +64,9 @@ pub struct HtlcView {
     pub is_incoming: bool,
     pub state: HtlcState,
     pub amount_msat: Msat,
+    /// A forwarder does not learn the payment hash of an attempt lock, and repeats `lock_hash` here.
     pub payment_hash: PaymentHash,
+    pub lock_hash: LockHash,
     pub expiry_tick: Tick,
     /// The other channel of a forwarded HTLC.
     pub linked_scid: Option<Scid>,
@@ -70,7 +75,7 @@ pub struct HtlcView {
 }
 
 /// Lifetime totals. They survive restarts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub success_fee_earned_msat: Msat,
     pub upfront_fee_earned_msat: Msat,
@@ -91,6 +96,12 @@ pub struct Totals {
     pub late_failure_count: u64,
     pub signed_proof_count: u64,
     pub wal_record_count: u64,
+    /// Funds that arrived for no invoice and no forward, such as those of a second payer of a plain lock. They are no fee.
+    #[serde(default)]
+    pub surplus_msat: Msat,
+    /// HTLCs that were paid into the ledger account.
+    #[serde(default)]
+    pub received_late_settle_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +115,9 @@ pub struct NodeInfo {
     /// The node has a recent ledger heartbeat.
     pub is_synced: bool,
     pub is_draining: bool,
-    /// A peer has shown that the disk was stale. Totals and history omit what was lost.
+    /// The disk is a backup, a copy or empty, and some channel has not been rebuilt yet.
+    pub is_stale: bool,
+    /// A peer or the ledger has shown that the disk was stale. Totals and history omit what was lost.
     pub has_lost_data: bool,
     /// Channels that are not closed, or whose payout is not booked yet.
     pub channel_count: usize,
@@ -116,6 +129,10 @@ pub struct NodeInfo {
     pub pending_payment_count: usize,
     /// The ledger account at the last heartbeat.
     pub account: Account,
+    /// The ledger fees that the account could not cover. The next deposit repays them.
+    pub fee_debt_msat: Msat,
+    /// What the node still has to pay its peers through the ledger.
+    pub pending_late_settle_msat: Msat,
     pub totals: Totals,
 }
 

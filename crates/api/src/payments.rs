@@ -1,6 +1,5 @@
 //! The options and views of a node's own payments.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Headroom;
 use sablewire_proto::{Msat, NodeId, PaymentHash, Preimage, Tick, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -8,10 +7,8 @@ use serde::{Deserialize, Serialize};
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 /// The `failure_reason` of a payment whose outcome a stale disk lost. Its status stays pending, and `resolved_at_ms` is set.
 pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
-/// The `failure_reason` of a pending payment from before the start that fails once every channel is confirmed.
-pub const CHANNEL_UNCONFIRMED: &str = "channel_unconfirmed";
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PaymentOptions {
     /// A repeated request with the same key returns the first payment. The default is unique to each try of an invoice.
@@ -37,7 +34,7 @@ pub struct PaymentOptions {
     pub headroom: Option<Headroom>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentStatus {
     Pending,
@@ -45,12 +42,14 @@ pub enum PaymentStatus {
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentView {
     /// The position in this node's payment history, for paging.
     pub index: u64,
     pub idempotency_key: String,
     pub payment_hash: PaymentHash,
+    /// `None` for a payment that finished under storage format 1.
+    pub receiver: Option<NodeId>,
     pub amount_msat: Msat,
     pub status: PaymentStatus,
     pub attempt_count: u32,
@@ -61,8 +60,8 @@ pub struct PaymentView {
     /// Of all attempts.
     pub upfront_fee_msat: Msat,
     pub preimage: Option<Preimage>,
-    /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired`, `node_restarted` or
-    /// `unreadable_failure`. [`OUTCOME_UNKNOWN`] or [`CHANNEL_UNCONFIRMED`] on a pending payment.
+    /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired` or
+    /// `unreadable_failure`. [`OUTCOME_UNKNOWN`] on a pending payment.
     pub failure_reason: Option<String>,
     pub created_at_ms: Timestamp,
     pub resolved_at_ms: Option<Timestamp>,

@@ -85,6 +85,9 @@ pub struct OpenChannelRequest {
     /// The part of the capacity that starts on the peer's side.
     #[serde(default)]
     pub push_msat: Msat,
+    /// Allows a `push_msat` to a peer that the ledger has never heard of.
+    #[serde(default)]
+    pub allow_unknown_peer: bool,
     /// A repeated request with the same key returns the first channel and opens no other.
     pub idempotency_key: Option<String>,
 }

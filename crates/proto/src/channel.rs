@@ -30,10 +30,12 @@ pub enum Violation {
     TooManyHtlcs(usize),
     #[error("proof {0} spends more than the payer's balance")]
     BalanceExceeded(u64),
-    #[error("the release for sequence {0} names a proof or an HTLC that does not exist, or is unsorted")]
+    #[error("the release for sequence {0} names a direction, a proof or an HTLC that does not exist, or is unsorted")]
     InvalidRelease(u64),
     #[error("the release omits HTLC {0}, which an earlier release named")]
     ReleaseRetracted(HtlcId),
+    #[error("proof {0} follows the close agreement")]
+    UpdateAfterAgreement(u64),
 }
 
 /// How a valid message relates to the channel's state.
@@ -99,8 +101,12 @@ impl Channel {
 
     /// Returns whether neither of the two proofs spends more than its payer's balance.
     pub fn is_funded(&self, outgoing: &Proof, incoming: &Proof) -> bool {
-        compute_balance(self.deposits[self.side.index()], incoming, outgoing).is_some()
-            && compute_balance(self.deposits[self.side.opposite().index()], outgoing, incoming).is_some()
+        self.is_direction_funded(self.side, outgoing, incoming)
+            && self.is_direction_funded(self.side.opposite(), incoming, outgoing)
+    }
+
+    pub fn is_direction_funded(&self, payer: Side, sent: &Proof, received: &Proof) -> bool {
+        compute_balance(self.deposits[payer.index()], received, sent).is_some()
     }
 
     /// Returns the next outgoing proof, without its signature.
@@ -172,7 +178,8 @@ impl Channel {
 
     pub fn validate_outgoing_release(&self, release: &Release) -> Result<Ordering, Violation> {
         let (proof, previous) = (&self.outgoing.proof, &self.outgoing.release.body);
-        if release.sequence > proof.header.body.sequence
+        if (release.scid, release.payer) != (self.scid, self.side)
+            || release.sequence > proof.header.body.sequence
             || release.htlc_ids.len() > MAX_PROOF_HTLC_COUNT
             || !release.htlc_ids.is_sorted_by(|left, right| left < right)
             || release.htlc_ids.last().is_some_and(|id| *id >= proof.header.body.next_htlc_id)
@@ -256,7 +263,8 @@ fn sum_htlcs(proof: &Proof) -> Msat {
 
 fn compute_balance(deposit: Msat, received: &Proof, sent: &Proof) -> Option<Msat> {
     let credit = u128::from(deposit.0) + u128::from(received.header.body.transferred.0);
-    let debit = u128::from(sent.header.body.transferred.0) + u128::from(sum_htlcs(sent).0);
+    let debit = u128::from(sent.header.body.transferred.0)
+        + sent.htlcs.iter().map(|htlc| u128::from(htlc.amount.0)).sum::<u128>();
     credit.checked_sub(debit)?.try_into().ok().map(Msat)
 }
 

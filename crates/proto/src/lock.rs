@@ -39,6 +39,16 @@ impl LockHash {
         Self(hash)
     }
 
+    /// Refuses a `payment_hash` that would pass for an attempt lock.
+    pub fn validate_plain(payment_hash: PaymentHash) -> Result<(), String> {
+        match Self(payment_hash.0).kind() {
+            LockKind::Plain => Ok(()),
+            LockKind::Attempt => {
+                Err(format!("payment_hash {payment_hash} has the prefix that is reserved for attempt locks"))
+            }
+        }
+    }
+
     pub fn kind(&self) -> LockKind {
         if self.0.starts_with(&ATTEMPT_LOCK_PREFIX) { LockKind::Attempt } else { LockKind::Plain }
     }

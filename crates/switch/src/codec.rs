@@ -68,7 +68,7 @@ impl MessageCodec {
         }
         let onions = match &message {
             PeerMessage::Update(update) => std::iter::zip(&update.delta.adds, &update.routing)
-                .map(|(add, routing)| routing.onion.peel(keyring, &add.htlc.lock.payment_hash))
+                .map(|(add, routing)| routing.onion.peel(keyring, &add.htlc.lock.hash))
                 .collect(),
             _ => Vec::new(),
         };

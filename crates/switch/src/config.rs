@@ -1,7 +1,8 @@
 //! The settings of a switch.
 
 use sablewire_admission::AdmissionConfig;
-use sablewire_proto::{NodeId, graph::ChannelPolicy};
+use sablewire_api::CommandError;
+use sablewire_proto::{MAX_SLOT_COUNT, NodeId, graph::ChannelPolicy, ledger::ChannelRules};
 use serde::{Deserialize, Serialize};
 
 /// What the node announces, and the network that it belongs to.
@@ -36,6 +37,8 @@ pub struct SwitchConfig {
     pub history_limit: usize,
     /// The policy of a new channel.
     pub default_policy: ChannelPolicy,
+    /// The channels that others may open to this node.
+    pub channel_rules: ChannelRules,
     pub admission: AdmissionConfig,
 }
 
@@ -52,7 +55,24 @@ impl Default for SwitchConfig {
             max_upfront_fee_ppm: 100_000,
             history_limit: 250_000,
             default_policy: ChannelPolicy::default(),
+            channel_rules: ChannelRules::default(),
             admission: AdmissionConfig::default(),
         }
     }
+}
+
+pub fn validate_policy(policy: &ChannelPolicy) -> Result<(), CommandError> {
+    let ChannelPolicy { max_htlc_count, cltv_expiry_delta, min_htlc_msat, max_htlc_msat, .. } = *policy;
+    if max_htlc_count > MAX_SLOT_COUNT {
+        return Err(CommandError::InvalidArgument(format!("max_htlc_count {max_htlc_count} exceeds {MAX_SLOT_COUNT}")));
+    }
+    if cltv_expiry_delta == 0 {
+        return Err(CommandError::InvalidArgument("cltv_expiry_delta 0 is below the minimum of 1".into()));
+    }
+    if min_htlc_msat > max_htlc_msat {
+        return Err(CommandError::InvalidArgument(format!(
+            "min_htlc_msat {min_htlc_msat} exceeds max_htlc_msat {max_htlc_msat}"
+        )));
+    }
+    Ok(())
 }

@@ -1,120 +1,136 @@
-//! Transactions that await a receipt.
+//! Transactions that await a receipt. Each is sent again on every connection, and after a rejection.
+
+use std::collections::BTreeMap;
 
 use rand::Rng;
 use sablewire_proto::{
+    Scid,
     ledger::{LedgerRequest, Operation, Receipt, Transaction},
     proof::Signed,
 };
 
-use crate::{Alert, Output, Switch, ledger::registry::Subject, timers::Timer};
+use crate::{
+    circuit::{HtlcKey, HtlcRef},
+    context::Context,
+    outbox::{Alert, Output},
+    waits::Task,
+};
 
-/// The delay before a rejected registration or close is submitted again. It doubles with each rejection.
+/// The delay before a rejected transaction is submitted again. It doubles with each rejection.
 const RESUBMIT_DELAY_MS: u64 = 50;
 const MAX_RESUBMIT_DOUBLING_COUNT: u32 = 5;
 
-pub(crate) struct Submission {
-    pub operation: Operation,
-    subjects: Vec<Subject>,
+/// At most one transaction is pending for each purpose, so an older one cannot be applied after a newer one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// The operator's request, which is answered instead of retried.
+    Command {
+        nonce: u64,
+    },
+    Announcement,
+    ChannelRules,
+    Policy(Scid),
+    CooperativeClose(Scid),
+    Evidence(Scid),
+    Claims(Vec<HtlcRef>),
+    LateSettle(HtlcKey),
+}
+
+struct Submission {
+    purpose: Purpose,
+    operation: Operation,
     rejection_count: u32,
 }
 
-impl Submission {
-    pub fn new(operation: Operation, subjects: Vec<Subject>) -> Self {
-        Self { operation, subjects, rejection_count: 0 }
+#[derive(Default)]
+pub(crate) struct Submissions {
+    pending: BTreeMap<u64, Submission>,
+    nonces: BTreeMap<Purpose, u64>,
+    is_connected: bool,
+}
+
+impl Submissions {
+    pub fn is_pending(&self, purpose: &Purpose) -> bool {
+        self.nonces.contains_key(purpose)
+    }
+
+    /// Submits `operation` after this cycle's record, unless a transaction with `purpose` is pending.
+    pub fn submit(&mut self, context: &mut Context, purpose: Purpose, operation: Operation) {
+        if let Some(nonce) = self.insert(context, purpose, operation) {
+            self.send_transaction(context, nonce);
+        }
+    }
+
+    pub fn submit_after(&mut self, context: &mut Context, purpose: Purpose, operation: Operation, delay_ms: u64) {
+        if let Some(nonce) = self.insert(context, purpose, operation) {
+            context.schedule_after(Task::Submission { nonce }, delay_ms);
+        }
+    }
+
+    pub fn cancel(&mut self, purpose: &Purpose) {
+        if let Some(nonce) = self.nonces.remove(purpose) {
+            self.pending.remove(&nonce);
+        }
+    }
+
+    pub fn set_connected(&mut self, context: &mut Context, is_connected: bool) {
+        self.is_connected = is_connected;
+        self.pending.keys().for_each(|nonce| self.send_transaction(context, *nonce));
+    }
+
+    pub fn send_transaction(&self, context: &mut Context, nonce: u64) {
+        if let Some(submission) = self.pending.get(&nonce).filter(|_| self.is_connected) {
+            let transaction = Transaction { author: context.node_id, nonce, operation: submission.operation.clone() };
+            let transaction = Signed::new(transaction, &*context.keyring, &context.identity.network_id);
+            context.outbox.push_durable(Output::Ledger(LedgerRequest::Submit(Box::new(transaction))));
+        }
+    }
+
+    /// Returns the transaction that `receipt` finishes, or `None` if it is retried or unknown.
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        nonce: u64,
+        receipt: &Receipt,
+    ) -> Option<(Purpose, Operation)> {
+        let submission = self.pending.get_mut(&nonce)?;
+        if let Receipt::Rejected(reason) = receipt
+            && !matches!(submission.purpose, Purpose::Command { .. })
+        {
+            if submission.rejection_count == 0 {
+                let transaction = describe_purpose(&submission.purpose);
+                context.raise_alert(Alert::TransactionRejected { transaction, reason: reason.clone() });
+            }
+            let delay_ms = RESUBMIT_DELAY_MS << submission.rejection_count.min(MAX_RESUBMIT_DOUBLING_COUNT);
+            submission.rejection_count = submission.rejection_count.saturating_add(1);
+            context.schedule_after(Task::Submission { nonce }, delay_ms);
+            return None;
+        }
+        let Submission { purpose, operation, .. } = self.pending.remove(&nonce)?;
+        self.nonces.remove(&purpose);
+        Some((purpose, operation))
+    }
+
+    fn insert(&mut self, context: &mut Context, purpose: Purpose, operation: Operation) -> Option<u64> {
+        if self.is_pending(&purpose) {
+            return None;
+        }
+        let nonce = if let Purpose::Command { nonce } = purpose { nonce } else { context.rng.random() };
+        self.nonces.insert(purpose.clone(), nonce);
+        self.pending.insert(nonce, Submission { purpose, operation, rejection_count: 0 });
+        Some(nonce)
     }
 }
 
-impl Switch {
-    pub(crate) fn submit_once(&mut self, operation: Operation) {
-        if !self.ledger.is_submitting(|other| *other == operation) {
-            self.submit_operation(operation, Vec::new());
-        }
-    }
-
-    /// Submits `operation` after this cycle's record, and again on each connection until its receipt arrives.
-    pub(crate) fn submit_operation(&mut self, operation: Operation, subjects: Vec<Subject>) {
-        let nonce = self.rng.random();
-        self.submit_with_nonce(nonce, operation, subjects);
-    }
-
-    /// Keeps the earlier operation if one with `nonce` is pending.
-    pub(crate) fn submit_with_nonce(&mut self, nonce: u64, operation: Operation, subjects: Vec<Subject>) {
-        if let std::collections::btree_map::Entry::Vacant(entry) = self.ledger.submissions.entry(nonce) {
-            entry.insert(Submission::new(operation, subjects));
-            self.send_transaction(nonce);
-        }
-    }
-
-    pub(crate) fn send_transaction(&mut self, nonce: u64) {
-        let Some(submission) = self.ledger.submissions.get(&nonce) else { return };
-        if !self.is_needed(&submission.operation) {
-            self.ledger.submissions.remove(&nonce);
-        } else if self.ledger.is_connected {
-            let transaction = Transaction { author: self.node_id, nonce, operation: submission.operation.clone() };
-            let transaction = Signed::new(transaction, &*self.keyring, &self.identity.network_id);
-            self.outbox.push_durable(Output::Ledger(LedgerRequest::Submit(Box::new(transaction))));
-        }
-    }
-
-    pub(crate) fn handle_receipt(&mut self, nonce: u64, receipt: Receipt) {
-        let Some(submission) = self.ledger.submissions.remove(&nonce) else { return };
-        // The transaction changed the account.
-        self.request_heartbeat();
-        match (&submission.operation, receipt) {
-            (Operation::OpenChannel { .. }, receipt) => self.outbox.push_durable(Output::Receipt { nonce, receipt }),
-            (_, Receipt::Registered(registrations)) => self.handle_registrations(submission.subjects, registrations),
-            (_, Receipt::Rejected(reason)) => self.retry_submission(submission, reason),
-            (Operation::ForceClose { scid, evidence, .. }, _) => {
-                let channel = &self.state.link(*scid).channel;
-                let is_outdated =
-                    evidence[channel.side.index()].proof.header.body != channel.outgoing.proof.header.body;
-                self.state.link_info_mut(*scid).has_late_proof = is_outdated;
-                if is_outdated {
-                    self.submit_evidence(*scid);
-                }
-            }
-            (&Operation::UpdatePolicy { scid, policy }, _) => {
-                let info = self.state.link_info_mut(scid);
-                info.is_policy_published = info.policy == policy;
-                self.publish_policy(scid);
-            }
-            _ => {}
-        }
-    }
-
-    fn is_needed(&self, operation: &Operation) -> bool {
-        match operation {
-            Operation::ForceClose { scid, .. } => self.is_evidence_due(*scid),
-            Operation::UpdatePolicy { scid, .. } => !self.state.link(*scid).is_frozen(),
-            Operation::CooperativeClose { agreement, .. } => !self.state.link(agreement.scid).is_frozen(),
-            _ => true,
-        }
-    }
-
-    fn retry_submission(&mut self, mut submission: Submission, reason: String) {
-        if submission.rejection_count == 0 && self.is_needed(&submission.operation) {
-            let transaction = describe_operation(&submission.operation);
-            self.outbox.push_immediate(Output::Alert(Alert::TransactionRejected { transaction, reason }));
-        }
-        let delay_ms = RESUBMIT_DELAY_MS << submission.rejection_count.min(MAX_RESUBMIT_DOUBLING_COUNT);
-        submission.rejection_count += 1;
-        self.submit_later(submission, delay_ms);
-    }
-
-    pub(crate) fn submit_later(&mut self, submission: Submission, delay_ms: u64) {
-        let nonce = self.rng.random();
-        self.ledger.submissions.insert(nonce, submission);
-        self.timers.by_time.insert((self.now.add_ms(delay_ms), Timer::Resubmit { nonce }));
-    }
-}
-
-fn describe_operation(operation: &Operation) -> String {
-    match operation {
-        Operation::AnnounceNode(_) => "announce_node".into(),
-        Operation::OpenChannel { peer, .. } => format!("open_channel with peer {peer}"),
-        Operation::UpdatePolicy { scid, .. } => format!("update_policy of channel {scid}"),
-        Operation::CooperativeClose { agreement, .. } => format!("cooperative_close of channel {}", agreement.scid),
-        Operation::ForceClose { scid, .. } => format!("force_close of channel {scid}"),
-        Operation::RegisterPreimages(claims) => format!("register_preimages with {} claims", claims.len()),
+fn describe_purpose(purpose: &Purpose) -> String {
+    match purpose {
+        Purpose::Command { nonce } => format!("with nonce {nonce}"),
+        Purpose::Announcement => "announce_node".into(),
+        Purpose::ChannelRules => "set_channel_rules".into(),
+        Purpose::Policy(scid) => format!("update_policy of channel {scid}"),
+        Purpose::CooperativeClose(scid) => format!("cooperative_close of channel {scid}"),
+        Purpose::Evidence(scid) => format!("force_close of channel {scid}"),
+        Purpose::Claims(htlcs) => format!("register_preimages with {} claims", htlcs.len()),
+        Purpose::LateSettle(key) => format!("settle_late of HTLC {} of channel {}", key.id, key.scid),
     }
 }

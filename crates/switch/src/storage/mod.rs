@@ -1,4 +1,11 @@
-//! The durable state and its encoding.
+//! The format of WAL records and snapshots.
+//!
+//! A record holds the events of one commit and the new value of each entry that changed. A snapshot is a record that
+//! holds every entry. Replay makes no decision, so it depends neither on the configuration nor on the time.
 
-pub(crate) mod state;
-pub(crate) mod wal;
+mod entry;
+mod format1;
+mod state;
+
+pub use entry::{RecoveryError, STORAGE_VERSION};
+pub(crate) use state::State;

@@ -1,142 +1,284 @@
-//! The durable state. Every mutable access goes through a method that records the change for the next WAL record.
+//! The components that have durable state: how their changes become records, and records their state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{borrow::Cow::Borrowed, io, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_proto::{NodeId, PaymentHash, Scid, Tick, Timestamp};
+use sablewire_api::Totals;
+use sablewire_proto::NodeId;
 
+use super::{
+    entry::{Entry, RecoveryError, STORAGE_VERSION, Settings},
+    format1,
+};
 use crate::{
-    api::{PeerLimits, Totals},
-    channel::link::{Link, LinkInfo, Usage},
-    data_loss::unmatched::UnmatchedSettle,
-    htlc::{HtlcKey, IncomingHtlc, OutgoingHtlc},
-    wallet::{history::History, invoices::InvoiceEntry, payments::Payment},
+    books::{Books, Counter},
+    circuit::{CircuitMap, HtlcRef},
+    clock::NodeTime,
+    context::Context,
+    gate::Gate,
+    invoices::InvoiceRegistry,
+    link::{LinkEvent, LinkTable},
+    payments::OutboundPayments,
+    recovery::Recovery,
 };
 
-/// An onion's outgoing expiry, after which a replay is refused anyway, and its replay tag.
-pub(crate) type ReplayKey = (Tick, [u8; 16]);
+/// The typical size of a record, reserved to avoid reallocation.
+const RECORD_CAPACITY_BYTES: usize = 4096;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
-    pub links: BTreeMap<Scid, Box<Link>>,
-    pub invoices: History<InvoiceEntry>,
-    pub payments: History<Payment>,
-    /// Paid invoices that have left `payments` and have not expired, by expiry time.
-    pub paid_invoices: BTreeSet<(Timestamp, PaymentHash)>,
-    pub forwarded_onions: BTreeSet<ReplayKey>,
-    pub peer_limits: BTreeMap<NodeId, PeerLimits>,
-    pub totals: Totals,
-    pub next_forward_index: u64,
-    pub has_lost_data: bool,
-    /// The start of the process that noticed the last data loss.
-    pub lost_period_end: Timestamp,
-    /// Payments with a lower index began before the last data loss was noticed.
-    pub first_intact_payment_index: u64,
-    pub unmatched_settles: Vec<UnmatchedSettle>,
-    #[borsh(skip)]
-    pub changes: Changes,
+    pub links: LinkTable,
+    pub circuits: CircuitMap,
+    pub invoices: InvoiceRegistry,
+    pub payments: OutboundPayments,
+    pub gate: Gate,
+    pub books: Books,
+    pub recovery: Recovery,
+    settings: Option<Settings>,
+    are_settings_changed: bool,
+    saved_totals: Totals,
 }
 
-/// What has changed since the last WAL record.
-#[derive(Default)]
-pub(crate) struct Changes {
-    /// Encoded events, in order.
-    pub events: Vec<u8>,
-    pub links: Vec<Scid>,
-    pub incoming: Vec<HtlcKey>,
-    pub outgoing: Vec<HtlcKey>,
+fn append_entry(buffer: &mut Vec<u8>, entry: Entry) {
+    entry.serialize(buffer).expect("serialization into a Vec cannot fail");
+}
+
+fn check_node_id(context: &Context, stored: NodeId) -> Result<(), RecoveryError> {
+    if stored == context.node_id { Ok(()) } else { Err(RecoveryError::WrongNode { stored, actual: context.node_id }) }
 }
 
 impl State {
+    /// Replays the newest snapshot, if there is one, and the records after it. Also returns the node's stored time.
+    pub fn load(
+        context: &mut Context,
+        snapshot: Option<&[u8]>,
+        records: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<(Self, Option<NodeTime>), RecoveryError> {
+        let (links, circuits, invoices, payments, books, recovery, saved_totals) = Default::default();
+        let gate = Gate::new(context.config.admission.clone());
+        let mut state = Self {
+            links,
+            circuits,
+            invoices,
+            payments,
+            gate,
+            books,
+            recovery,
+            settings: None,
+            are_settings_changed: false,
+            saved_totals,
+        };
+        let mut decoder = Decoder { migration: None, start_time: context.now() };
+        let mut stored_time = None;
+        let mut apply = |entry: Entry| {
+            if let Entry::Progress(time, _) = entry {
+                stored_time = Some(time);
+            }
+            state.apply_entry(context, entry)
+        };
+        if let Some(snapshot) = snapshot {
+            decoder.decode_snapshot(snapshot, &mut apply)?;
+        }
+        records.into_iter().try_for_each(|record| decoder.decode_record(record.as_ref(), &mut apply))?;
+        decoder.select_version(STORAGE_VERSION, &mut apply)?;
+        state.write_changes(|_| ());
+        Ok((state, stored_time))
+    }
+
+    /// The ledger's tick length, if the node has ever heard it.
+    pub fn tick_ms(&self) -> Option<u64> {
+        self.settings.as_ref()?.tick_ms
+    }
+
+    /// Applies the configuration of `context`, and stores what a replay needs of it.
+    pub fn apply_settings(&mut self, context: &Context, tick_ms: Option<u64>) {
+        let config = &context.config.admission;
+        self.gate.reset_admission(config.clone(), None);
+        let outgoing = self.links.iter().flat_map(|link| self.circuits.list_outgoing(link.scid()));
+        let grants =
+            outgoing.filter(|(_, outgoing)| outgoing.holds_slot()).filter_map(|(_, outgoing)| outgoing.grant.as_ref());
+        grants.for_each(|grant| self.gate.occupy_slot(grant));
+        let settings = Some(Settings {
+            node_id: context.node_id,
+            network_id: context.identity.network_id,
+            admission_config: serde_json::to_string(config).expect("an AdmissionConfig is valid JSON"),
+            tick_ms,
+        });
+        self.are_settings_changed |= self.settings != settings;
+        self.settings = settings;
+    }
+
     pub fn has_changes(&self) -> bool {
-        let Changes { events, links, incoming, outgoing } = &self.changes;
-        !(events.is_empty() && links.is_empty() && incoming.is_empty() && outgoing.is_empty())
-            || self.invoices.has_changes()
-            || self.payments.has_changes()
+        self.circuits.has_changes()
+            || self.links.has_changes()
+            || self.invoices.history().has_changes()
+            || self.payments.history().has_changes()
+            || self.gate.has_changes()
+            || self.recovery.has_changes()
+            || self.are_settings_changed
+            || *self.books.totals() != self.saved_totals
     }
 
-    pub fn link(&self, scid: Scid) -> &Link {
-        &self.links[&scid]
+    /// Encodes and clears the changes since the last record. Returns `None` if there are none.
+    pub fn take_record(&mut self, now: NodeTime) -> Option<Vec<u8>> {
+        if !self.has_changes() {
+            self.links.drain_changes(|_, _, _| ());
+            return None;
+        }
+        self.books.increment(Counter::WalRecord);
+        let mut record = Vec::with_capacity(RECORD_CAPACITY_BYTES);
+        append_entry(&mut record, Entry::Version(STORAGE_VERSION));
+        append_entry(&mut record, Entry::Progress(now, self.books.encode_totals()));
+        self.write_changes(|entry| append_entry(&mut record, entry));
+        Some(record)
     }
 
-    /// For the fields that are not durable.
-    pub fn link_mut(&mut self, scid: Scid) -> &mut Link {
-        self.links.get_mut(&scid).expect("links are never removed")
+    pub fn encode_snapshot(&self, now: NodeTime) -> Vec<u8> {
+        assert!(!self.has_changes(), "a snapshot requires that every change is committed");
+        let mut snapshot = STORAGE_VERSION.to_le_bytes().to_vec();
+        let mut write = |entry: Entry| append_entry(&mut snapshot, entry);
+        let Self { links, circuits, invoices, payments, gate, books, recovery, .. } = self;
+        write(Entry::Progress(now, books.encode_totals()));
+        write(Entry::HistoryPosition {
+            next_forward_index: books.next_forward_index(),
+            prebooked_fee: books.prebooked_fee(),
+        });
+        self.settings.iter().for_each(|settings| write(Entry::Settings(Borrowed(settings))));
+        write(Entry::Reputation(Borrowed(gate.admission().reputation())));
+        gate.list_snapshot_events().for_each(|event| write(Entry::GateEvent(event)));
+        for link in links.iter() {
+            write(Entry::Link(Borrowed(link.info())));
+            write(Entry::LinkEvent(
+                link.scid(),
+                LinkEvent::Replaced(Box::new(link.channel().clone()), link.settle_log().clone()),
+            ));
+            circuits.list_htlcs(link.scid()).for_each(|htlc| write(build_htlc_entry(circuits, htlc)));
+        }
+        invoices.history().iter_from(0).for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
+        payments.history().iter_from(0).for_each(|payment| write(Entry::Payment(Borrowed(payment))));
+        payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
+        write(Entry::Recovery(Borrowed(recovery.record())));
+        recovery.orphan_settles().iter().for_each(|(lock, settle)| write(Entry::OrphanSettle(*lock, Some(*settle))));
+        snapshot
     }
 
-    pub fn link_info_mut(&mut self, scid: Scid) -> &mut LinkInfo {
-        self.changes.links.push(scid);
-        &mut self.link_mut(scid).info
+    fn write_changes(&mut self, mut write: impl FnMut(Entry)) {
+        self.saved_totals = *self.books.totals();
+        if let Some(settings) = self.settings.as_ref().filter(|_| take(&mut self.are_settings_changed)) {
+            write(Entry::Settings(Borrowed(settings)));
+        }
+        self.links.drain_changes(|scid, info, events| {
+            info.into_iter().for_each(|info| write(Entry::Link(Borrowed(info))));
+            events.into_iter().for_each(|event| write(Entry::LinkEvent(scid, event)));
+        });
+        self.gate.take_events().into_iter().for_each(|event| write(Entry::GateEvent(event)));
+        self.books.take_events().into_iter().for_each(|event| write(Entry::Forward(event)));
+        self.circuits.take_changes().into_iter().for_each(|htlc| write(build_htlc_entry(&self.circuits, htlc)));
+        self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
+        self.payments.drain_changes().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
+        let (is_record_changed, locks) = self.recovery.take_changes();
+        if is_record_changed {
+            write(Entry::Recovery(Borrowed(self.recovery.record())));
+        }
+        for lock in locks {
+            write(Entry::OrphanSettle(lock, self.recovery.orphan_settles().get(&lock).copied()));
+        }
     }
 
-    pub fn set_link_info(&mut self, info: LinkInfo) {
-        let scid = info.record.scid;
-        self.links.entry(scid).or_insert_with(|| Box::new(Link::new(info.clone())));
-        *self.link_info_mut(scid) = info;
-    }
-
-    pub fn get_incoming(&self, key: HtlcKey) -> Option<&IncomingHtlc> {
-        self.links.get(&key.scid)?.incoming.get(&key.id).map(Box::as_ref)
-    }
-
-    pub fn get_outgoing(&self, key: HtlcKey) -> Option<&OutgoingHtlc> {
-        self.links.get(&key.scid)?.outgoing.get(&key.id).map(Box::as_ref)
-    }
-
-    pub fn list_incoming_keys(&self, scid: Scid) -> Vec<HtlcKey> {
-        self.link(scid).incoming.keys().map(|id| HtlcKey { scid, id: *id }).collect()
-    }
-
-    pub fn list_outgoing_keys(&self, scid: Scid) -> Vec<HtlcKey> {
-        self.link(scid).outgoing.keys().map(|id| HtlcKey { scid, id: *id }).collect()
-    }
-
-    /// Inserts, replaces or removes an incoming HTLC, and returns the previous one.
-    pub fn replace_incoming(&mut self, key: HtlcKey, incoming: Option<IncomingHtlc>) -> Option<Box<IncomingHtlc>> {
-        self.changes.incoming.push(key);
-        let link = self.link_mut(key.scid);
-        let previous = match incoming {
-            Some(incoming) => {
-                link.counters.count_incoming(&incoming, Usage::add);
-                link.incoming.insert(key.id, Box::new(incoming))
+    fn apply_entry(&mut self, context: &mut Context, entry: Entry) -> Result<(), RecoveryError> {
+        match entry {
+            Entry::Version(_) => {}
+            Entry::Progress(_, totals) => self.books.restore_totals(totals),
+            Entry::Settings(settings) => {
+                check_node_id(context, settings.node_id)?;
+                let (stored, actual) = (settings.network_id, context.identity.network_id);
+                // A mistyped network id can be corrected as long as no ledger has answered to it.
+                if stored != actual && settings.tick_ms.is_some() {
+                    return Err(RecoveryError::WrongNetwork { stored, actual });
+                }
+                self.gate
+                    .reset_admission(serde_json::from_str(&settings.admission_config).map_err(io::Error::from)?, None);
+                self.settings = Some(settings.into_owned());
             }
-            None => link.incoming.remove(&key.id),
-        }?;
-        link.counters.count_incoming(&previous, Usage::remove);
-        Some(previous)
-    }
-
-    pub fn replace_outgoing(&mut self, key: HtlcKey, outgoing: Option<OutgoingHtlc>) -> Option<Box<OutgoingHtlc>> {
-        self.changes.outgoing.push(key);
-        let link = self.link_mut(key.scid);
-        let previous = match outgoing {
-            Some(outgoing) => {
-                link.counters.count_outgoing(&outgoing, Usage::add);
-                link.outgoing.insert(key.id, Box::new(outgoing))
+            Entry::Link(info) => {
+                check_node_id(context, info.record.nodes[info.side.index()])?;
+                self.links.set_info(info.into_owned());
             }
-            None => link.outgoing.remove(&key.id),
-        }?;
-        link.counters.count_outgoing(&previous, Usage::remove);
-        Some(previous)
+            Entry::LinkEvent(scid, event) => self.links.get_mut(scid).apply_event(&event),
+            Entry::Incoming(key, incoming) => {
+                _ = self.circuits.replace_incoming(key, incoming.map(|htlc| htlc.into_owned()))
+            }
+            Entry::Outgoing(key, outgoing) => {
+                _ = self.circuits.replace_outgoing(key, outgoing.map(|htlc| htlc.into_owned()))
+            }
+            Entry::Invoice(record) => {
+                check_node_id(context, record.invoice.receiver)?;
+                self.invoices.restore_invoice(record.into_owned());
+            }
+            Entry::Payment(record) => self.payments.restore_payment(record.into_owned()),
+            Entry::PaidInvoice(invoice) => self.payments.restore_paid_invoice(invoice),
+            Entry::GateEvent(event) => self.gate.replay_event(&event),
+            Entry::Reputation(reputation) => {
+                self.gate.reset_admission(self.gate.admission().config().clone(), Some(reputation.into_owned()));
+            }
+            Entry::Forward(event) => self.books.emit_forward(context, event),
+            Entry::HistoryPosition { next_forward_index, prebooked_fee } => {
+                self.books.restore_position(next_forward_index, prebooked_fee)
+            }
+            Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
+            Entry::OrphanSettle(lock, settle) => self.recovery.set_orphan_settle(lock, settle),
+        }
+        Ok(())
+    }
+}
+
+fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {
+    match htlc {
+        HtlcRef::Incoming(key) => Entry::Incoming(key, circuits.get_incoming(key).map(Borrowed)),
+        HtlcRef::Outgoing(key) => Entry::Outgoing(key, circuits.get_outgoing(key).map(Borrowed)),
+    }
+}
+
+/// Turns stored bytes of any format into current entries.
+struct Decoder {
+    /// Present while the bytes have format 1.
+    migration: Option<format1::Migration>,
+    start_time: NodeTime,
+}
+
+type ApplyEntry<'a> = dyn FnMut(Entry) -> Result<(), RecoveryError> + 'a;
+
+impl Decoder {
+    fn decode_snapshot(&mut self, mut bytes: &[u8], apply: &mut ApplyEntry) -> Result<(), RecoveryError> {
+        self.select_version(u16::deserialize(&mut bytes)?, apply)?;
+        match &mut self.migration {
+            Some(migration) => migration.decode_snapshot(bytes)?.into_iter().try_for_each(apply),
+            None => self.decode_record(bytes, apply),
+        }
     }
 
-    pub fn update_incoming<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut IncomingHtlc) -> R) -> Option<R> {
-        let link = &mut **self.links.get_mut(&key.scid)?;
-        let incoming = link.incoming.get_mut(&key.id)?;
-        self.changes.incoming.push(key);
-        link.counters.count_incoming(incoming, Usage::remove);
-        let result = update(incoming);
-        link.counters.count_incoming(incoming, Usage::add);
-        Some(result)
+    fn decode_record(&mut self, mut bytes: &[u8], apply: &mut ApplyEntry) -> Result<(), RecoveryError> {
+        while !bytes.is_empty() {
+            let entry = match &mut self.migration {
+                Some(migration) => migration.decode_entry(&mut bytes)?,
+                None => Some(Entry::deserialize(&mut bytes)?),
+            };
+            match entry {
+                Some(Entry::Version(version)) => self.select_version(version, apply)?,
+                Some(entry) => apply(entry)?,
+                None => {}
+            }
+        }
+        Ok(())
     }
 
-    pub fn update_outgoing<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut OutgoingHtlc) -> R) -> Option<R> {
-        let link = &mut **self.links.get_mut(&key.scid)?;
-        let outgoing = link.outgoing.get_mut(&key.id)?;
-        self.changes.outgoing.push(key);
-        link.counters.count_outgoing(outgoing, Usage::remove);
-        let result = update(outgoing);
-        link.counters.count_outgoing(outgoing, Usage::add);
-        Some(result)
+    fn select_version(&mut self, version: u16, apply: &mut ApplyEntry) -> Result<(), RecoveryError> {
+        match version {
+            1 => _ = self.migration.get_or_insert_with(|| format1::Migration::new(self.start_time)),
+            STORAGE_VERSION => {
+                self.migration.take().into_iter().flat_map(format1::Migration::finish).try_for_each(apply)?
+            }
+            version => return Err(RecoveryError::UnsupportedVersion(version)),
+        }
+        Ok(())
     }
 }

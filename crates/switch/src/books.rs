@@ -1,0 +1,140 @@
+//! The lifetime totals and the forward history. One function books a fee in both.
+
+use std::mem::take;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_api::{ForwardEvent, ForwardStatus, Totals};
+use sablewire_proto::Msat;
+
+use crate::{context::Context, outbox::Output};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Counter {
+    IncomingAdd,
+    IncomingRemoval,
+    OutgoingAdd,
+    Expiry,
+    LateFailure,
+    SignedProof,
+    WalRecord,
+    ReceivedLateSettle,
+}
+
+/// The stored form of [`Totals`]: the values of `list_fields`. Missing ones are 0.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct TotalsRecord(pub Vec<u64>);
+
+#[derive(Default)]
+pub(crate) struct Books {
+    totals: Totals,
+    next_forward_index: u64,
+    /// The upfront fees of pending forwards that the totals of storage format 1 already include.
+    prebooked_fee: Msat,
+    unsaved_events: Vec<ForwardEvent>,
+}
+
+/// The order is stored, so a new field goes last.
+fn list_fields(totals: &mut Totals) -> [&mut u64; 18] {
+    [
+        &mut totals.success_fee_earned_msat.0,
+        &mut totals.upfront_fee_earned_msat.0,
+        &mut totals.success_fee_paid_msat.0,
+        &mut totals.upfront_fee_paid_msat.0,
+        &mut totals.sent_msat.0,
+        &mut totals.received_msat.0,
+        &mut totals.incoming_add_count,
+        &mut totals.incoming_removed_count,
+        &mut totals.outgoing_add_count,
+        &mut totals.settled_forward_count,
+        &mut totals.failed_forward_count,
+        &mut totals.refused_forward_count,
+        &mut totals.expired_htlc_count,
+        &mut totals.late_failure_count,
+        &mut totals.signed_proof_count,
+        &mut totals.wal_record_count,
+        &mut totals.surplus_msat.0,
+        &mut totals.received_late_settle_count,
+    ]
+}
+
+impl Books {
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    pub fn next_forward_index(&self) -> u64 {
+        self.next_forward_index
+    }
+
+    pub fn prebooked_fee(&self) -> Msat {
+        self.prebooked_fee
+    }
+
+    pub fn increment(&mut self, counter: Counter) {
+        let totals = &mut self.totals;
+        *match counter {
+            Counter::IncomingAdd => &mut totals.incoming_add_count,
+            Counter::IncomingRemoval => &mut totals.incoming_removed_count,
+            Counter::OutgoingAdd => &mut totals.outgoing_add_count,
+            Counter::Expiry => &mut totals.expired_htlc_count,
+            Counter::LateFailure => &mut totals.late_failure_count,
+            Counter::SignedProof => &mut totals.signed_proof_count,
+            Counter::WalRecord => &mut totals.wal_record_count,
+            Counter::ReceivedLateSettle => &mut totals.received_late_settle_count,
+        } += 1;
+    }
+
+    /// Adds a finished forward and its fees to the totals and the history, and sets its index and time.
+    pub fn book_forward(&mut self, context: &mut Context, mut event: ForwardEvent) {
+        let totals = &mut self.totals;
+        *match event.status {
+            ForwardStatus::Settled => &mut totals.settled_forward_count,
+            ForwardStatus::Failed => &mut totals.failed_forward_count,
+            ForwardStatus::LocalFailed => &mut totals.refused_forward_count,
+        } += 1;
+        totals.success_fee_earned_msat += event.success_fee_msat;
+        totals.upfront_fee_earned_msat += event.upfront_fee_msat.saturating_sub(self.prebooked_fee);
+        (event.index, event.resolved_at_ms) = (self.next_forward_index, context.clock.wall_time());
+        self.unsaved_events.push(event.clone());
+        self.emit_forward(context, event);
+    }
+
+    /// Also replays a stored event, whose fees the stored totals include.
+    pub fn emit_forward(&mut self, context: &mut Context, event: ForwardEvent) {
+        self.restore_position(event.index + 1, self.prebooked_fee.saturating_sub(event.upfront_fee_msat));
+        context.outbox.push_notification(Output::Forward(Box::new(event)));
+    }
+
+    pub fn book_attempt(&mut self, upfront_fee: Msat) {
+        self.totals.upfront_fee_paid_msat += upfront_fee;
+    }
+
+    pub fn book_payment(&mut self, amount: Msat, success_fee: Msat) {
+        self.totals.sent_msat += amount;
+        self.totals.success_fee_paid_msat += success_fee;
+    }
+
+    pub fn book_receipt(&mut self, amount: Msat) {
+        self.totals.received_msat += amount;
+    }
+
+    pub fn book_surplus(&mut self, amount: Msat) {
+        self.totals.surplus_msat = self.totals.surplus_msat.saturating_add(amount);
+    }
+
+    pub fn encode_totals(&self) -> TotalsRecord {
+        TotalsRecord(list_fields(&mut self.totals.clone()).map(|field| *field).into())
+    }
+
+    pub fn restore_totals(&mut self, record: TotalsRecord) {
+        list_fields(&mut self.totals).into_iter().zip(record.0).for_each(|(field, value)| *field = value);
+    }
+
+    pub fn restore_position(&mut self, next_forward_index: u64, prebooked_fee: Msat) {
+        (self.next_forward_index, self.prebooked_fee) = (next_forward_index, prebooked_fee);
+    }
+
+    pub fn take_events(&mut self) -> Vec<ForwardEvent> {
+        take(&mut self.unsaved_events)
+    }
+}

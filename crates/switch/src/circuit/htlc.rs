@@ -1,0 +1,229 @@
+//! The records of incoming and outgoing HTLCs. docs/protocol.md has their state diagrams.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::Grant;
+use sablewire_proto::{
+    AttemptSecret, HtlcId, Msat, Scid, Timestamp,
+    ledger::Registration,
+    lock::Opening,
+    onion::{FailureCode, FailurePacket, HopSecret},
+    proof::{ExpiryStatement, HashLock, Htlc, Signed},
+    wire::AddRouting,
+};
+
+use crate::clock::NodeTime;
+
+/// The least ticks from now to an expiry, which leave the payee time to register.
+pub(crate) const MIN_EXPIRY_TICKS: u64 = 3;
+
+/// Identifies an HTLC among the incoming ones, or among the outgoing ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HtlcKey {
+    pub scid: Scid,
+    pub id: HtlcId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum HtlcRef {
+    Incoming(HtlcKey),
+    Outgoing(HtlcKey),
+}
+
+/// An outgoing HTLC before admission.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Offer {
+    pub scid: Scid,
+    pub amount: Msat,
+    pub lock: HashLock,
+    pub upfront_fee: Msat,
+    pub routing: AddRouting,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Placement {
+    InChannel,
+    /// The HTLC has left its channel unpaid. A late settle on the ledger can still pay it.
+    Detached,
+}
+
+/// What the node has done at the registry, or learned from it, since its start.
+#[derive(Clone, Debug, Default)]
+pub(crate) enum RegistryProgress {
+    #[default]
+    Idle,
+    ClaimDue(NodeTime),
+    Claimed,
+    Owed(Registration),
+    Expired(Arc<Signed<ExpiryStatement>>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum IncomingState {
+    Pending,
+    /// Fails with this code, unless the registry shows that the node claimed the HTLC in a lost period.
+    Rejected(FailureCode),
+    Fulfilled(Opening),
+    /// Fulfilled, but expired or released. Only the payer's settle can still pay it.
+    Lapsed(Opening),
+    /// Booked, because it is settled or owed.
+    Paid(Opening),
+    Failed(FailurePacket),
+}
+
+/// What an incoming HTLC pays for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Successor {
+    None,
+    Forward(HtlcKey),
+    /// The outgoing HTLC was owed, and was paid first.
+    Prepaid {
+        scid: Scid,
+        amount: Msat,
+    },
+    Invoice {
+        index: u64,
+        attempt_secret: Option<AttemptSecret>,
+    },
+    /// The HTLC is an *orphan*: a lost period may have forwarded it. `offer` is sent if its channel shows no loss.
+    Unknown {
+        offer: Option<Box<Offer>>,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IncomingHtlc {
+    pub htlc: Htlc,
+    pub state: IncomingState,
+    pub successor: Successor,
+    pub placement: Placement,
+    pub secret: Option<HopSecret>,
+    pub received_at: Timestamp,
+    /// The part of the upfront fee that this node keeps. `None` once it is booked, or if the add was lost.
+    pub unbooked_fee: Option<Msat>,
+    pub is_endorsed: bool,
+    #[borsh(skip)]
+    pub registry: RegistryProgress,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum OutgoingState {
+    /// The only state that holds a slot.
+    Offered,
+    /// Fulfilled or registered, and not decided yet.
+    Answered,
+    /// Released, with the payee's failure until that is passed on, or expired.
+    Failed(#[borsh(skip)] Option<FailurePacket>),
+    /// This node has decided to pay.
+    Settling(Opening),
+}
+
+/// What pays for an outgoing HTLC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Source {
+    Forward(HtlcKey),
+    Payment {
+        index: u64,
+    },
+    /// The incoming HTLC or the attempt has ended.
+    None,
+    /// The HTLC is an *orphan*: it was restored from the peer or the ledger.
+    Unknown,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutgoingHtlc {
+    pub htlc: Htlc,
+    pub state: OutgoingState,
+    pub source: Source,
+    pub placement: Placement,
+    /// `None` for an orphan.
+    pub grant: Option<Grant>,
+    pub added_at: NodeTime,
+    pub fulfilled_at: Option<NodeTime>,
+    #[borsh(skip)]
+    pub is_added_since_start: bool,
+    #[borsh(skip)]
+    pub registry: RegistryProgress,
+}
+
+impl RegistryProgress {
+    /// Returns the opening if the HTLC is owed.
+    pub fn opening(&self) -> Option<Opening> {
+        if let Self::Owed(registration) = self { Some(registration.opening) } else { None }
+    }
+}
+
+impl IncomingHtlc {
+    pub fn new(htlc: Htlc, successor: Successor, received_at: Timestamp) -> Self {
+        Self {
+            htlc,
+            state: IncomingState::Pending,
+            successor,
+            placement: Placement::InChannel,
+            secret: None,
+            received_at,
+            unbooked_fee: None,
+            is_endorsed: false,
+            registry: RegistryProgress::Idle,
+        }
+    }
+
+    /// The node has neither fulfilled nor failed the HTLC.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.state, IncomingState::Pending | IncomingState::Rejected(_))
+    }
+
+    pub fn is_paid(&self) -> bool {
+        matches!(self.state, IncomingState::Paid(_))
+    }
+
+    /// The node can claim the HTLC, and has given value for it or may have to.
+    pub fn is_exposed(&self) -> bool {
+        match self.state {
+            IncomingState::Pending => !matches!(self.successor, Successor::Invoice { .. }),
+            IncomingState::Fulfilled(_) | IncomingState::Paid(_) => true,
+            IncomingState::Rejected(_) | IncomingState::Lapsed(_) | IncomingState::Failed(_) => false,
+        }
+    }
+
+    pub fn opening(&self) -> Option<Opening> {
+        match self.state {
+            IncomingState::Fulfilled(opening) | IncomingState::Lapsed(opening) | IncomingState::Paid(opening) => {
+                Some(opening)
+            }
+            IncomingState::Pending | IncomingState::Rejected(_) | IncomingState::Failed(_) => None,
+        }
+    }
+}
+
+impl OutgoingHtlc {
+    pub fn new(htlc: Htlc, source: Source, grant: Option<Grant>, added_at: NodeTime) -> Self {
+        Self {
+            htlc,
+            state: OutgoingState::Offered,
+            source,
+            placement: Placement::InChannel,
+            is_added_since_start: grant.is_some(),
+            grant,
+            added_at,
+            fulfilled_at: None,
+            registry: RegistryProgress::Idle,
+        }
+    }
+
+    pub fn holds_slot(&self) -> bool {
+        matches!(self.state, OutgoingState::Offered)
+    }
+
+    /// The payee may still claim the HTLC, and this node has not decided to pay it.
+    pub fn is_undecided(&self) -> bool {
+        matches!(self.state, OutgoingState::Offered | OutgoingState::Answered)
+    }
+
+    /// The opening may have travelled upstream. A fulfill is relayed without a write, so a restart can forget one.
+    pub fn may_be_relayed(&self) -> bool {
+        self.fulfilled_at.is_some() || !self.is_added_since_start
+    }
+}

@@ -1,0 +1,239 @@
+//! Owns every HTLC record, and keeps the counters, the orphan index and the list of unsaved changes current.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
+
+use super::htlc::{
+    HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source,
+    Successor,
+};
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Usage {
+    pub htlc_count: u32,
+    pub amount: Msat,
+}
+
+/// Sums over a channel's HTLCs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Counters {
+    /// HTLCs that hold a slot.
+    pub outgoing: Usage,
+    pub incoming: Usage,
+    /// Incoming HTLCs that are fulfilled and await their settle.
+    pub unsettled: Usage,
+    /// Incoming HTLCs whose settle did not arrive within the registration timeout.
+    pub overdue: Usage,
+    /// Detached outgoing HTLCs that await their late settle.
+    pub late: Usage,
+    /// The HTLCs of both directions that are not detached.
+    pub pending_count: usize,
+}
+
+#[derive(Default)]
+struct ChannelHtlcs {
+    incoming: BTreeMap<HtlcId, Box<IncomingHtlc>>,
+    outgoing: BTreeMap<HtlcId, Box<OutgoingHtlc>>,
+    counters: Counters,
+}
+
+type OrphanIndex = BTreeSet<(HashLock, HtlcRef)>;
+
+#[derive(Default)]
+pub(crate) struct CircuitMap {
+    channels: foldhash::HashMap<Scid, ChannelHtlcs>,
+    orphans: OrphanIndex,
+    changed: Vec<HtlcRef>,
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    Add,
+    Remove,
+}
+
+impl Usage {
+    pub fn add(&mut self, amount: Msat) {
+        self.htlc_count += 1;
+        self.amount += amount;
+    }
+}
+
+impl Change {
+    fn apply_to_usage(self, usage: &mut Usage, amount: Msat) {
+        match self {
+            Self::Add => usage.add(amount),
+            Self::Remove => *usage = Usage { htlc_count: usage.htlc_count - 1, amount: usage.amount - amount },
+        }
+    }
+
+    fn apply_to_count(self, count: &mut usize) {
+        *count = if let Self::Add = self { *count + 1 } else { *count - 1 };
+    }
+
+    fn apply_to_index(self, orphans: &mut OrphanIndex, entry: (HashLock, HtlcRef)) {
+        match self {
+            Self::Add => orphans.insert(entry),
+            Self::Remove => orphans.remove(&entry),
+        };
+    }
+
+    fn count_incoming(self, counters: &mut Counters, orphans: &mut OrphanIndex, key: HtlcKey, incoming: &IncomingHtlc) {
+        if incoming.placement == Placement::Detached {
+            return;
+        }
+        if let Successor::Unknown { .. } = incoming.successor {
+            self.apply_to_index(orphans, (incoming.htlc.lock, HtlcRef::Incoming(key)));
+        }
+        self.apply_to_count(&mut counters.pending_count);
+        let usage = match incoming.state {
+            IncomingState::Pending | IncomingState::Rejected(_) => &mut counters.incoming,
+            IncomingState::Fulfilled(_) => &mut counters.unsettled,
+            IncomingState::Lapsed(_) | IncomingState::Paid(_) => &mut counters.overdue,
+            IncomingState::Failed(_) => return,
+        };
+        self.apply_to_usage(usage, incoming.htlc.amount);
+    }
+
+    fn count_outgoing(self, counters: &mut Counters, orphans: &mut OrphanIndex, key: HtlcKey, outgoing: &OutgoingHtlc) {
+        if outgoing.source == Source::Unknown {
+            self.apply_to_index(orphans, (outgoing.htlc.lock, HtlcRef::Outgoing(key)));
+        }
+        if outgoing.placement == Placement::InChannel {
+            self.apply_to_count(&mut counters.pending_count);
+        }
+        match (&outgoing.state, outgoing.placement) {
+            (OutgoingState::Offered, _) => self.apply_to_usage(&mut counters.outgoing, outgoing.htlc.amount),
+            (OutgoingState::Settling(_), Placement::Detached) => {
+                self.apply_to_usage(&mut counters.late, outgoing.htlc.amount)
+            }
+            _ => {}
+        }
+    }
+}
+
+impl CircuitMap {
+    pub fn get_counters(&self, scid: Scid) -> Counters {
+        self.channels.get(&scid).map(|channel| channel.counters).unwrap_or_default()
+    }
+
+    pub fn get_incoming(&self, key: HtlcKey) -> Option<&IncomingHtlc> {
+        self.channels.get(&key.scid)?.incoming.get(&key.id).map(Box::as_ref)
+    }
+
+    pub fn get_outgoing(&self, key: HtlcKey) -> Option<&OutgoingHtlc> {
+        self.channels.get(&key.scid)?.outgoing.get(&key.id).map(Box::as_ref)
+    }
+
+    /// Returns the outgoing HTLC that the incoming HTLC `key` still pays for.
+    pub fn find_successor(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Option<(HtlcKey, &OutgoingHtlc)> {
+        let Successor::Forward(outgoing_key) = incoming.successor else { return None };
+        let outgoing = self.get_outgoing(outgoing_key).filter(|outgoing| outgoing.source == Source::Forward(key))?;
+        Some((outgoing_key, outgoing))
+    }
+
+    pub fn list_incoming(&self, scid: Scid) -> impl Iterator<Item = (HtlcKey, &IncomingHtlc)> {
+        let entries = self.channels.get(&scid).into_iter().flat_map(|channel| &channel.incoming);
+        entries.map(move |(&id, incoming)| (HtlcKey { scid, id }, &**incoming))
+    }
+
+    pub fn list_outgoing(&self, scid: Scid) -> impl Iterator<Item = (HtlcKey, &OutgoingHtlc)> {
+        let entries = self.channels.get(&scid).into_iter().flat_map(|channel| &channel.outgoing);
+        entries.map(move |(&id, outgoing)| (HtlcKey { scid, id }, &**outgoing))
+    }
+
+    pub fn list_htlcs(&self, scid: Scid) -> impl Iterator<Item = HtlcRef> {
+        let incoming = self.list_incoming(scid).map(|(key, _)| HtlcRef::Incoming(key));
+        incoming.chain(self.list_outgoing(scid).map(|(key, _)| HtlcRef::Outgoing(key)))
+    }
+
+    pub fn list_orphans(&self) -> impl Iterator<Item = HtlcRef> {
+        self.orphans.iter().map(|(_, htlc)| *htlc)
+    }
+
+    /// Returns the orphans that `hash` locks, in ascending order of expiry.
+    pub fn find_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcRef)> {
+        let first = (HashLock { hash, expiry: Tick(0) }, HtlcRef::Incoming(HtlcKey { scid: Scid(0), id: HtlcId(0) }));
+        let orphans = self.orphans.range(first..).take_while(move |(lock, _)| lock.hash == hash);
+        orphans.map(|(lock, htlc)| (lock.expiry, *htlc))
+    }
+
+    /// Inserts, replaces or removes an incoming HTLC, and returns the previous one.
+    pub fn replace_incoming(&mut self, key: HtlcKey, incoming: Option<IncomingHtlc>) -> Option<Box<IncomingHtlc>> {
+        self.changed.push(HtlcRef::Incoming(key));
+        let channel = self.channels.entry(key.scid).or_default();
+        let previous = channel.incoming.remove(&key.id);
+        if let Some(previous) = &previous {
+            Change::Remove.count_incoming(&mut channel.counters, &mut self.orphans, key, previous);
+        }
+        if let Some(incoming) = incoming {
+            Change::Add.count_incoming(&mut channel.counters, &mut self.orphans, key, &incoming);
+            channel.incoming.insert(key.id, Box::new(incoming));
+        }
+        previous
+    }
+
+    pub fn replace_outgoing(&mut self, key: HtlcKey, outgoing: Option<OutgoingHtlc>) -> Option<Box<OutgoingHtlc>> {
+        self.changed.push(HtlcRef::Outgoing(key));
+        let channel = self.channels.entry(key.scid).or_default();
+        let previous = channel.outgoing.remove(&key.id);
+        if let Some(previous) = &previous {
+            Change::Remove.count_outgoing(&mut channel.counters, &mut self.orphans, key, previous);
+        }
+        if let Some(outgoing) = outgoing {
+            Change::Add.count_outgoing(&mut channel.counters, &mut self.orphans, key, &outgoing);
+            channel.outgoing.insert(key.id, Box::new(outgoing));
+        }
+        previous
+    }
+
+    pub fn update_incoming<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut IncomingHtlc) -> R) -> Option<R> {
+        let channel = self.channels.get_mut(&key.scid)?;
+        let incoming = channel.incoming.get_mut(&key.id)?;
+        self.changed.push(HtlcRef::Incoming(key));
+        Change::Remove.count_incoming(&mut channel.counters, &mut self.orphans, key, incoming);
+        let result = update(incoming);
+        Change::Add.count_incoming(&mut channel.counters, &mut self.orphans, key, incoming);
+        Some(result)
+    }
+
+    pub fn update_outgoing<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut OutgoingHtlc) -> R) -> Option<R> {
+        let channel = self.channels.get_mut(&key.scid)?;
+        let outgoing = channel.outgoing.get_mut(&key.id)?;
+        self.changed.push(HtlcRef::Outgoing(key));
+        Change::Remove.count_outgoing(&mut channel.counters, &mut self.orphans, key, outgoing);
+        let result = update(outgoing);
+        Change::Add.count_outgoing(&mut channel.counters, &mut self.orphans, key, outgoing);
+        Some(result)
+    }
+
+    /// Returns the lock of `htlc` and its registry progress, which is not stored.
+    pub fn get_progress_mut(&mut self, htlc: HtlcRef) -> Option<(HashLock, &mut RegistryProgress)> {
+        match htlc {
+            HtlcRef::Incoming(key) => {
+                let incoming = self.channels.get_mut(&key.scid)?.incoming.get_mut(&key.id)?;
+                Some((incoming.htlc.lock, &mut incoming.registry))
+            }
+            HtlcRef::Outgoing(key) => {
+                let outgoing = self.channels.get_mut(&key.scid)?.outgoing.get_mut(&key.id)?;
+                Some((outgoing.htlc.lock, &mut outgoing.registry))
+            }
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    pub fn take_changes(&mut self) -> Vec<HtlcRef> {
+        let mut changed = take(&mut self.changed);
+        changed.sort_unstable();
+        changed.dedup();
+        changed
+    }
+}

@@ -1,0 +1,8 @@
+//! What a node knows about each HTLC beyond the proof that contains it. A *circuit* is an incoming HTLC or a payment,
+//! together with the outgoing HTLC or the invoice that it pays.
+
+mod htlc;
+mod map;
+
+pub(crate) use htlc::*;
+pub(crate) use map::{CircuitMap, Counters, Usage};

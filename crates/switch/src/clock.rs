@@ -1,0 +1,81 @@
+//! The node's clocks. The wall clock can step in either direction, so it only labels reports and expires invoices.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::Timestamp;
+
+/// A reading of the driver's clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Time {
+    /// Starts at the wall time of the process's start, counts a suspend, and never steps.
+    pub monotonic: Timestamp,
+    pub wall: Timestamp,
+}
+
+/// Milliseconds on a clock that runs while the node does, and continues from its stored value after a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeTime(pub u64);
+
+pub(crate) struct Clock {
+    time: Time,
+    now: NodeTime,
+    /// The end of the node's last known downtime: its start, or a pause of the process.
+    resumed_at: NodeTime,
+}
+
+impl From<Timestamp> for Time {
+    fn from(time: Timestamp) -> Self {
+        Self { monotonic: time, wall: time }
+    }
+}
+
+impl NodeTime {
+    pub fn add_ms(self, duration_ms: u64) -> Self {
+        Self(self.0.saturating_add(duration_ms))
+    }
+
+    /// Returns the milliseconds from `earlier` to `self`, or 0 if `earlier` is later.
+    pub fn ms_since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl Clock {
+    /// A timeout that is handled this much too late shows that the process was paused.
+    const PAUSE_THRESHOLD_MS: u64 = 1000;
+
+    pub fn new(time: Time, stored_time: Option<NodeTime>) -> Self {
+        let now = stored_time.unwrap_or(NodeTime(time.wall.0));
+        Self { time, now, resumed_at: now }
+    }
+
+    /// `first_timeout` is the time at which the node had asked to run.
+    pub fn set_time(&mut self, time: Time, first_timeout: Option<NodeTime>) {
+        let now = self.now.add_ms(time.monotonic.ms_since(self.time.monotonic));
+        if first_timeout.is_some_and(|timeout| now.ms_since(timeout.max(self.now)) > Self::PAUSE_THRESHOLD_MS) {
+            self.resumed_at = now;
+        }
+        (self.now, self.time) = (now, Time { monotonic: time.monotonic.max(self.time.monotonic), ..time });
+    }
+
+    pub fn now(&self) -> NodeTime {
+        self.now
+    }
+
+    pub fn wall_time(&self) -> Timestamp {
+        self.time.wall
+    }
+
+    /// The time by which expired data is deleted. It ignores a forward step of the wall clock.
+    pub fn retention_time(&self) -> Timestamp {
+        self.time.wall.min(self.time.monotonic)
+    }
+
+    /// Returns the milliseconds since `start`, or since the node's last downtime if that is later.
+    pub fn measure_uptime_since(&self, start: NodeTime) -> u64 {
+        self.now.ms_since(start.max(self.resumed_at))
+    }
+
+    pub fn to_monotonic(&self, time: NodeTime) -> Timestamp {
+        self.time.monotonic.add_ms(time.ms_since(self.now))
+    }
+}

@@ -1,0 +1,337 @@
+//! Decides whether an HTLC may enter or leave: the hard limits, the forwarding terms and the admission policy.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::{
+    self as admission, Admission, AdmissionConfig, Grant, Headroom, Reputation, Request, Resolution, Settlement,
+};
+use sablewire_api::{ForwardError, PeerLimits};
+use sablewire_proto::{MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick, graph::ChannelPolicy};
+
+use crate::{
+    circuit::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
+    context::Context,
+    link::{Link, LinkTable},
+};
+
+/// The fulfilled HTLCs that an incoming channel may leave unsettled.
+const MAX_UNSETTLED_COUNT: u32 = 3072;
+/// The overdue settles that halve that limit. An honest peer is overdue whenever its own payer is, so a small count
+/// would let any sender close that peer's channel to new HTLCs.
+const OVERDUE_COUNT_PER_HALVING: u32 = 512;
+/// How far ahead of this node a sender's estimate of the tick may be when it computes the upfront fee.
+const CLOCK_TOLERANCE_TICKS: u64 = 60;
+
+/// The driver's measure of its backlog. Resolutions and deadlines are handled at every level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    Normal,
+    /// Only HTLCs that stay endorsed are sent.
+    High,
+    /// No new HTLC is sent.
+    Saturated,
+}
+
+/// An onion's outgoing expiry, after which a replay is refused anyway, and its replay tag.
+pub(crate) type ReplayKey = (Tick, [u8; 16]);
+
+/// A change that the same code applies when it happens and when it is replayed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum GateEvent {
+    OnionForwarded(ReplayKey),
+    SlotFreed(Grant, Resolution),
+    SettlementObserved(Grant, Settlement),
+    PeerLimitsSet(NodeId, PeerLimits),
+}
+
+/// The state of other components that a decision reads.
+#[derive(Clone, Copy)]
+pub(crate) struct GateInput<'a> {
+    pub context: &'a Context,
+    pub links: &'a LinkTable,
+    pub circuits: &'a CircuitMap,
+}
+
+pub(crate) struct Gate {
+    admission: Admission,
+    peer_limits: BTreeMap<NodeId, PeerLimits>,
+    forwarded_onions: BTreeSet<ReplayKey>,
+    load: Load,
+    is_draining: bool,
+    unsaved_events: Vec<GateEvent>,
+}
+
+impl Gate {
+    pub fn new(config: AdmissionConfig) -> Self {
+        Self {
+            admission: Admission::new(config, Reputation::default()),
+            peer_limits: BTreeMap::new(),
+            forwarded_onions: BTreeSet::new(),
+            load: Load::Normal,
+            is_draining: false,
+            unsaved_events: Vec::new(),
+        }
+    }
+
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
+    pub fn peer_limits(&self) -> &BTreeMap<NodeId, PeerLimits> {
+        &self.peer_limits
+    }
+
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = is_draining;
+    }
+
+    /// Replaces the policy and the scores. The caller then occupies the pending grants again.
+    pub fn reset_admission(&mut self, config: AdmissionConfig, reputation: Option<Reputation>) {
+        self.admission = Admission::new(config, reputation.unwrap_or_else(|| self.admission.reputation().clone()));
+    }
+
+    pub fn occupy_slot(&mut self, grant: &Grant) {
+        self.admission.occupy(grant);
+    }
+
+    pub fn prune_onions(&mut self, tick: Tick) {
+        self.forwarded_onions = self.forwarded_onions.split_off(&(tick, [0; 16]));
+    }
+
+    /// Checks the limits of the channel `scid`, which already counts the new HTLC.
+    pub fn check_incoming_limits(&self, input: GateInput, scid: Scid) -> Result<(), ForwardError> {
+        let (link, Counters { incoming, unsettled, overdue, .. }) =
+            (input.links.get(scid), input.circuits.get_counters(scid));
+        if self.is_draining {
+            return Err(ForwardError::Draining);
+        }
+        if !link.is_open() {
+            return Err(ForwardError::UnknownChannel);
+        }
+        if incoming.htlc_count > MAX_SLOT_COUNT.into() {
+            return Err(ForwardError::SlotsFull { scid, slot_limit: MAX_SLOT_COUNT.into() });
+        }
+        let unsettled_count = unsettled.htlc_count + overdue.htlc_count;
+        let limit = MAX_UNSETTLED_COUNT.checked_shr(overdue.htlc_count / OVERDUE_COUNT_PER_HALVING).unwrap_or(0);
+        if unsettled_count > limit {
+            return Err(ForwardError::SettlesOverdue { unsettled_count, limit });
+        }
+        let Some(limits) = self.peer_limits.get(&link.peer()) else { return Ok(()) };
+        let usage = sum_peer_usage(input, &link.peer(), |counters| counters.incoming);
+        check_peer_limit(link.peer(), "incoming", usage, limits.max_incoming_htlc_count, limits.max_incoming_msat)
+    }
+
+    /// Checks that `incoming`, of the channel `scid`, pays for `offer`. Returns the key to log once it is forwarded.
+    pub fn check_forward(
+        &self,
+        input: GateInput,
+        scid: Scid,
+        incoming: &IncomingHtlc,
+        offer: &Offer,
+    ) -> Result<ReplayKey, ForwardError> {
+        let replay_key = (offer.lock.expiry, incoming.secret.ok_or(ForwardError::InvalidOnion)?.compute_replay_tag());
+        if self.forwarded_onions.contains(&replay_key) {
+            return Err(ForwardError::OnionReplayed);
+        }
+        self.check_incoming_limits(input, scid)?;
+        let info = input.links.find(offer.scid).ok_or(ForwardError::UnknownChannel)?.info();
+        let check_policy = |policy| check_fees_and_expiry(input.context, policy, incoming, offer);
+        check_policy(&info.policy).or_else(|error| {
+            let mut accepted = info.previous_policies.iter().filter(|(_, grace_end)| input.context.now() < *grace_end);
+            accepted.find_map(|(policy, _)| check_policy(policy).ok()).ok_or(error)
+        })?;
+        Ok(replay_key)
+    }
+
+    /// Admits `offer`, which is an own payment if `incoming_scid` is `None`, and occupies its slot.
+    pub fn admit_offer(
+        &mut self,
+        input: GateInput,
+        incoming_scid: Option<Scid>,
+        offer: &Offer,
+    ) -> Result<Grant, ForwardError> {
+        let (link, usage) = (input.links.get(offer.scid), input.circuits.get_counters(offer.scid).outgoing);
+        check_outgoing_limits(input.context, link, usage, offer)?;
+        if let Some(limits) = self.peer_limits.get(&link.peer()) {
+            let mut peer_usage = sum_peer_usage(input, &link.peer(), |counters| counters.outgoing);
+            peer_usage.add(offer.amount);
+            check_peer_limit(
+                link.peer(),
+                "outgoing",
+                peer_usage,
+                limits.max_outgoing_htlc_count,
+                limits.max_outgoing_msat,
+            )?;
+        }
+        let request = build_request(input.context, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
+        let grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
+        if self.load == Load::Saturated || (self.load == Load::High && !grant.is_endorsed) {
+            return Err(ForwardError::Overloaded);
+        }
+        self.occupy_slot(&grant);
+        Ok(grant)
+    }
+
+    pub fn log_event(&mut self, event: GateEvent) {
+        self.apply_event(&event);
+        self.unsaved_events.push(event);
+    }
+
+    pub fn replay_event(&mut self, event: &GateEvent) {
+        // Occupancy is restored after the replay, for the HTLCs that are then still pending.
+        if let GateEvent::SlotFreed(grant, _) = event {
+            self.occupy_slot(grant);
+        }
+        self.apply_event(event);
+    }
+
+    /// Returns events that recreate the state, apart from the scores.
+    pub fn list_snapshot_events(&self) -> impl Iterator<Item = GateEvent> {
+        let limits = self.peer_limits.iter().map(|(peer, limits)| GateEvent::PeerLimitsSet(*peer, *limits));
+        limits.chain(self.forwarded_onions.iter().copied().map(GateEvent::OnionForwarded))
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.unsaved_events.is_empty()
+    }
+
+    pub fn take_events(&mut self) -> Vec<GateEvent> {
+        take(&mut self.unsaved_events)
+    }
+
+    fn apply_event(&mut self, event: &GateEvent) {
+        match event {
+            GateEvent::OnionForwarded(replay_key) => _ = self.forwarded_onions.insert(*replay_key),
+            GateEvent::SlotFreed(grant, resolution) => self.admission.resolve(grant, resolution),
+            GateEvent::SettlementObserved(grant, settlement) => self.admission.record_settlement(grant, settlement),
+            GateEvent::PeerLimitsSet(peer, limits) if *limits == PeerLimits::default() => {
+                _ = self.peer_limits.remove(peer)
+            }
+            GateEvent::PeerLimitsSet(peer, limits) => _ = self.peer_limits.insert(*peer, *limits),
+        }
+    }
+}
+
+pub(crate) fn check_expiry(context: &Context, expiry: Tick, max_expiry: Tick) -> Result<(), ForwardError> {
+    let min_expiry = context.tick().saturating_add(MIN_EXPIRY_TICKS);
+    let max_expiry = max_expiry.min(context.tick().saturating_add(MAX_EXPIRY_TICKS));
+    if (min_expiry..=max_expiry).contains(&expiry) {
+        return Ok(());
+    }
+    Err(ForwardError::ExpiryOutOfRange { expiry, min_expiry, max_expiry })
+}
+
+fn check_fees_and_expiry(
+    context: &Context,
+    policy: &ChannelPolicy,
+    incoming: &IncomingHtlc,
+    offer: &Offer,
+) -> Result<(), ForwardError> {
+    check_expiry(
+        context,
+        offer.lock.expiry,
+        Tick(incoming.htlc.lock.expiry.0.saturating_sub(policy.expiry_delta_ticks())),
+    )?;
+    let required_msat = offer.amount.saturating_add(policy.compute_success_fee(offer.amount));
+    if incoming.htlc.amount < required_msat {
+        return Err(ForwardError::FeeInsufficient { offered_msat: incoming.htlc.amount, required_msat });
+    }
+    let remaining_ticks = offer.lock.expiry.ticks_since(context.tick()).saturating_sub(CLOCK_TOLERANCE_TICKS);
+    let required_msat = offer.upfront_fee.saturating_add(policy.compute_upfront_fee(offer.amount, remaining_ticks));
+    let offered_msat = incoming.unbooked_fee.unwrap_or_default();
+    if offered_msat < required_msat {
+        return Err(ForwardError::UpfrontFeeInsufficient { offered_msat, required_msat });
+    }
+    Ok(())
+}
+
+fn check_outgoing_limits(context: &Context, link: &Link, usage: Usage, offer: &Offer) -> Result<(), ForwardError> {
+    let policy = &link.info().policy;
+    if !link.is_responsive(context.now()) {
+        return Err(ForwardError::PeerUnavailable);
+    }
+    check_expiry(context, offer.lock.expiry, Tick(u64::MAX))?;
+    let (amount_msat, min_msat, max_msat) = (offer.amount, policy.min_htlc_msat.max(Msat(1)), policy.max_htlc_msat);
+    if !(min_msat..=max_msat).contains(&amount_msat) {
+        return Err(ForwardError::AmountOutOfRange { amount_msat, min_msat, max_msat });
+    }
+    if usage.htlc_count >= link.slot_limit() || link.is_proof_full() {
+        return Err(ForwardError::SlotsFull { scid: offer.scid, slot_limit: link.slot_limit() });
+    }
+    let (balance_msat, required_msat) = (link.spendable_balance(), offer.amount.saturating_add(offer.upfront_fee));
+    if required_msat > balance_msat {
+        return Err(ForwardError::InsufficientBalance { balance_msat, required_msat });
+    }
+    let required_msat = usage.amount + offer.amount;
+    if required_msat > policy.max_in_flight_msat {
+        return Err(ForwardError::InFlightCapReached { required_msat, limit_msat: policy.max_in_flight_msat });
+    }
+    Ok(())
+}
+
+fn build_request(context: &Context, incoming_link: Option<&Link>, link: &Link, usage: Usage, offer: &Offer) -> Request {
+    let describe_link = |link: &Link| admission::Link { peer: link.peer().0, channel_id: link.scid().0 };
+    let policy = &link.info().policy;
+    Request {
+        now_ms: context.now().0,
+        incoming: incoming_link.map(describe_link),
+        outgoing: describe_link(link),
+        amount_msat: offer.amount.0,
+        base_fee_msat: policy.base_fee_msat.0,
+        fee_rate_ppm: policy.fee_rate_ppm,
+        remaining_ticks: offer.lock.expiry.ticks_since(context.tick()),
+        tick_ms: context.ticks.tick_ms,
+        is_endorsed: offer.routing.is_endorsed,
+        headroom: Headroom(offer.routing.headroom),
+        slot_limit: link.slot_limit(),
+        balance_msat: (link.spendable_balance() + usage.amount).0,
+        max_in_flight_msat: policy.max_in_flight_msat.0,
+        incoming_slot_limit: incoming_link
+            .map_or(0, |link| link.peer_policy().max_htlc_count.min(MAX_SLOT_COUNT).into()),
+        incoming_liquidity_limit_msat: incoming_link
+            .map_or(0, |link| link.peer_policy().max_in_flight_msat.min(link.channel().capacity()).0),
+    }
+}
+
+fn sum_peer_usage(input: GateInput, peer: &NodeId, get_usage: impl Fn(Counters) -> Usage) -> Usage {
+    let usages = input.links.list_peer_scids(peer).iter().map(|scid| get_usage(input.circuits.get_counters(*scid)));
+    usages.fold(Usage::default(), |sum, usage| Usage {
+        htlc_count: sum.htlc_count + usage.htlc_count,
+        amount: sum.amount + usage.amount,
+    })
+}
+
+fn check_peer_limit(
+    peer: NodeId,
+    direction: &str,
+    usage: Usage,
+    max_count: Option<u32>,
+    max_amount: Option<Msat>,
+) -> Result<(), ForwardError> {
+    for (unit, limit, required) in [
+        ("htlc_count", max_count.map(u64::from), u64::from(usage.htlc_count)),
+        ("msat", max_amount.map(|amount| amount.0), usage.amount.0),
+    ] {
+        if let Some(limit) = limit.filter(|limit| required > *limit) {
+            let limit_name = format!("max_{direction}_{unit}");
+            return Err(ForwardError::PeerLimitExceeded { peer, limit_name, limit, required });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,245 @@
+//! The node's invoices and their states.
+
+mod record;
+
+use rand::Rng;
+pub(crate) use record::{InvoiceRecord, InvoiceState};
+use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
+use sablewire_proto::{
+    LockHash, MAX_AMOUNT, MAX_HOLD_TICKS, Msat, PaymentHash, PaymentSecret, Preimage,
+    invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
+    lock::LockKind,
+    onion::FailureCode,
+    proof::Htlc,
+};
+
+use crate::{
+    circuit::{HtlcKey, MIN_EXPIRY_TICKS},
+    context::Context,
+    history::History,
+    outbox::Output,
+    waits::Task,
+};
+
+const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+pub(crate) struct InvoiceRegistry {
+    history: History<InvoiceRecord>,
+}
+
+impl InvoiceRegistry {
+    pub fn history(&self) -> &History<InvoiceRecord> {
+        &self.history
+    }
+
+    pub fn find_record(&self, payment_hash: &PaymentHash) -> Result<&InvoiceRecord, CommandError> {
+        let record = self.history.find_by_hash(payment_hash);
+        record.ok_or_else(|| CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
+    }
+
+    /// Creates all invoices or none. The error has the index of the first refused request. `tick_ms` is `None` until
+    /// the ledger has answered.
+    pub fn create_invoices(
+        &mut self,
+        context: &mut Context,
+        requests: Vec<InvoiceRequest>,
+        tick_ms: Option<u64>,
+    ) -> Result<Vec<InvoiceView>, (usize, CommandError)> {
+        for (index, request) in requests.iter().enumerate() {
+            validate_request(request, tick_ms).map_err(|message| (index, CommandError::InvalidArgument(message)))?;
+            if let Some(hash) = request.payment_hash
+                && (self.history.find_by_hash(&hash).is_some()
+                    || requests[..index].iter().any(|earlier| earlier.payment_hash == Some(hash)))
+            {
+                return Err((index, CommandError::Conflict(format!("an invoice with payment_hash {hash} exists"))));
+            }
+        }
+        let (limit, mut views) = (context.config.history_limit, Vec::with_capacity(requests.len()));
+        for request in requests {
+            self.history.evict(limit, |record| match record.state {
+                InvoiceState::Open => record.invoice.expires_at_ms <= context.clock.retention_time(),
+                InvoiceState::Accepted(_) => false,
+                InvoiceState::Settled | InvoiceState::Cancelled | InvoiceState::OutcomeUnknown => true,
+            });
+            if views.is_empty() && self.history.len() / 2 > limit {
+                let message = format!("open invoices exceed twice the history_limit of {limit}");
+                return Err((0, CommandError::Unavailable(message)));
+            }
+            views.push(self.insert_invoice(context, request));
+        }
+        Ok(views)
+    }
+
+    /// Returns the invoice that `htlc` pays in full, with the lock that it asks for or a plain one.
+    pub fn match_htlc(
+        &self,
+        htlc: &Htlc,
+        payment_hash: &PaymentHash,
+        payment_secret: PaymentSecret,
+    ) -> Option<&InvoiceRecord> {
+        self.history.find_by_hash(payment_hash).filter(|record| {
+            record.invoice.payment_secret == payment_secret
+                && htlc.amount >= record.invoice.amount_msat
+                && [LockKind::Plain, record.lock_kind].contains(&htlc.lock.hash.kind())
+        })
+    }
+
+    /// Starts the hold of the invoice `index` for the matching HTLC `key`.
+    pub fn accept_htlc(
+        &mut self,
+        context: &mut Context,
+        index: u64,
+        key: HtlcKey,
+        htlc: &Htlc,
+    ) -> Result<(), FailureCode> {
+        let (now, remaining_ticks) = (context.clock.wall_time(), htlc.lock.expiry.ticks_since(context.tick()));
+        let record = self.history.get(index).expect("the invoice was matched");
+        match record.state {
+            InvoiceState::Open if now < record.invoice.expires_at_ms && remaining_ticks >= MIN_EXPIRY_TICKS => {}
+            InvoiceState::Open | InvoiceState::Cancelled => return Err(FailureCode::PaymentRejected),
+            InvoiceState::Accepted(_) => return Err(FailureCode::InvoicePaymentPending),
+            InvoiceState::Settled => return Err(FailureCode::InvoiceAlreadyPaid),
+            InvoiceState::OutcomeUnknown => return Err(FailureCode::InvoiceOutcomeUnknown),
+        }
+        let record = self.history.get_mut(index).expect("the invoice was matched");
+        record.accepted_at = Some(now);
+        record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(remaining_ticks - MIN_EXPIRY_TICKS))));
+        context.schedule_after(Task::Invoice { index }, record.invoice.hold_ms);
+        self.set_state(context, index, InvoiceState::Accepted(key));
+        Ok(())
+    }
+
+    /// Records a payment of the invoice `index`. Returns false if it was settled or cancelled before.
+    pub fn settle_invoice(&mut self, context: &mut Context, index: u64) -> bool {
+        let state = self.history.get(index).map(|record| record.state);
+        let is_payable = !matches!(state, None | Some(InvoiceState::Settled | InvoiceState::Cancelled));
+        if is_payable {
+            self.set_state(context, index, InvoiceState::Settled);
+        }
+        is_payable
+    }
+
+    pub fn is_accepted_for(&self, index: u64, key: HtlcKey) -> bool {
+        self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
+    }
+
+    /// Disables the open invoices from before the start, which a lost period may have settled or cancelled.
+    pub fn doubt_stored_invoices(&mut self, context: &mut Context) {
+        let indices: Vec<_> = self.history.iter_from(0).map(|record| record.index).collect();
+        indices.into_iter().for_each(|index| self.doubt_invoice(context, index));
+    }
+
+    /// Does that for the one invoice that an HTLC without an onion has paid with `amount`.
+    pub fn doubt_paid_invoice(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
+        let record = self.history.find_by_hash(&preimage.compute_hash());
+        if let Some(record) = record.filter(|record| amount >= record.invoice.amount_msat) {
+            self.doubt_invoice(context, record.index);
+        }
+    }
+
+    pub fn set_state(&mut self, context: &mut Context, index: u64, state: InvoiceState) {
+        let Some(record) = self.history.get_mut(index) else { return };
+        let is_final = !matches!(state, InvoiceState::Open | InvoiceState::Accepted(_));
+        (record.state, record.resolved_at) = (state, is_final.then(|| context.clock.wall_time()));
+        if state == InvoiceState::Open {
+            (record.accepted_at, record.deadline) = (None, None);
+        }
+        let update = Output::InvoiceUpdated(Box::new(record.to_view()));
+        // An application that decides the hold waits for this event.
+        if record.hold_action == HoldAction::Wait {
+            context.outbox.push_durable(update);
+        } else {
+            context.outbox.push_notification(update);
+        }
+        if is_final {
+            context.waits.cancel(Task::Invoice { index });
+        }
+    }
+
+    pub fn restore_invoice(&mut self, record: InvoiceRecord) {
+        self.history.insert(record);
+    }
+
+    pub fn drain_changes(&mut self) -> impl Iterator<Item = &InvoiceRecord> {
+        self.history.drain_changes()
+    }
+
+    /// Continues the holds after a start. The downtime counts towards them.
+    pub fn resume_holds(&mut self, context: &mut Context) {
+        self.history.finish_recovery();
+        for record in self.history.iter_from(0) {
+            if let (InvoiceState::Accepted(_), Some(accepted_at)) = (record.state, record.accepted_at) {
+                let remaining_ms =
+                    record.invoice.hold_ms.saturating_sub(context.clock.wall_time().ms_since(accepted_at));
+                context.schedule_after(Task::Invoice { index: record.index }, remaining_ms);
+            }
+        }
+    }
+
+    fn doubt_invoice(&mut self, context: &mut Context, index: u64) {
+        let is_open = self.history.get(index).is_some_and(|record| record.state == InvoiceState::Open);
+        if is_open && index < self.history.first_new_index() {
+            self.set_state(context, index, InvoiceState::OutcomeUnknown);
+        }
+    }
+
+    fn insert_invoice(&mut self, context: &mut Context, request: InvoiceRequest) -> InvoiceView {
+        let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash } = request;
+        let own_preimage = Preimage(context.rng.random());
+        let (payment_hash, preimage, lock_kind, default_action) = match payment_hash {
+            Some(payment_hash) => (payment_hash, None, LockKind::Plain, HoldAction::Wait),
+            None => (own_preimage.compute_hash(), Some(own_preimage), LockKind::Attempt, HoldAction::Settle),
+        };
+        let (hold, now) = (hold.unwrap_or(Hold { duration_ms: 0, action: default_action }), context.clock.wall_time());
+        let record = InvoiceRecord {
+            index: self.history.next_index(),
+            invoice: Invoice {
+                receiver: context.node_id,
+                payment_hash,
+                payment_secret: context.keyring.derive_payment_secret(&payment_hash),
+                amount_msat,
+                created_at_ms: now,
+                expires_at_ms: now.add_ms(expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
+                hold_ms: hold.duration_ms,
+                description,
+                lock_kind,
+            },
+            lock_kind,
+            preimage,
+            hold_action: hold.action,
+            state: InvoiceState::Open,
+            accepted_at: None,
+            resolved_at: None,
+            deadline: None,
+        };
+        let view = record.to_view();
+        self.history.insert(record);
+        view
+    }
+}
+
+fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<(), String> {
+    let InvoiceRequest { amount_msat, ref description, hold, payment_hash, .. } = *request;
+    if !(Msat(1)..=MAX_AMOUNT).contains(&amount_msat) {
+        return Err(format!("amount_msat {amount_msat} is outside 1 to {MAX_AMOUNT}"));
+    }
+    if description.len() > MAX_DESCRIPTION_BYTES {
+        return Err(InvoiceError::DescriptionTooLong(description.len()).to_string());
+    }
+    if let Some((Hold { duration_ms, .. }, tick_ms)) = hold.zip(tick_ms)
+        && let limit_ms = MAX_HOLD_TICKS.saturating_mul(tick_ms)
+        && duration_ms > limit_ms
+    {
+        return Err(format!(
+            "hold.duration_ms {duration_ms} exceeds {limit_ms}, the longest hold that an HTLC's expiry can cover"
+        ));
+    }
+    match payment_hash {
+        Some(_) if hold.is_some_and(|hold| hold.action == HoldAction::Settle) => {
+            Err("hold.action settle needs the preimage; omit payment_hash".into())
+        }
+        Some(payment_hash) => LockHash::validate_plain(payment_hash),
+        None => Ok(()),
+    }
+}

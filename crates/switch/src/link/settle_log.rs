@@ -1,0 +1,33 @@
+//! The last settles that this node has signed on a channel, for a payee that missed or lost them.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{MAX_PROOF_HTLC_COUNT, proof::SettledHtlc};
+
+/// The settles that are kept although the payee has acknowledged them.
+const RETAINED_SETTLE_COUNT: usize = 512;
+
+/// Each settle with the sequence of its proof, oldest first.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SettleLog(VecDeque<(u64, SettledHtlc)>);
+
+impl SettleLog {
+    pub fn append_settle(&mut self, sequence: u64, settle: SettledHtlc, acknowledged_sequence: u64) {
+        while self.0.len() >= MAX_PROOF_HTLC_COUNT
+            || (self.0.len() >= RETAINED_SETTLE_COUNT && self.0[0].0 <= acknowledged_sequence)
+        {
+            self.0.pop_front();
+        }
+        self.0.push_back((sequence, settle));
+    }
+
+    pub fn truncate_after(&mut self, last_sequence: u64) {
+        self.0.retain(|(sequence, _)| *sequence <= last_sequence);
+    }
+
+    /// Returns the settles, newest first.
+    pub fn list_settles(&self) -> Vec<SettledHtlc> {
+        self.0.iter().rev().map(|(_, settle)| *settle).collect()
+    }
+}

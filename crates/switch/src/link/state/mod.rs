@@ -1,0 +1,256 @@
+//! The state of a link. Its submodules hold the session, the updates and the close.
+
+mod close;
+mod session;
+mod updates;
+
+use std::{collections::BTreeMap, mem::take, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid,
+    channel::Channel,
+    graph::ChannelPolicy,
+    ledger::{ChannelRecord, ChannelStatus},
+    proof::{ExpiryStatement, Release, SettledHtlc, Signed},
+    wire::{Add, AddRouting, ProofDelta, RemovalKind, Update},
+};
+
+use super::{
+    info::{LinkInfo, LinkPhase},
+    settle_log::SettleLog,
+};
+use crate::{circuit::Usage, clock::NodeTime};
+
+/// How long senders with an older graph may still pay a channel's previous fees.
+const POLICY_GRACE_MS: u64 = 600_000;
+const MAX_PREVIOUS_POLICY_COUNT: usize = 8;
+
+/// A change to a channel, which the same code applies when it happens and when it is replayed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum LinkEvent {
+    /// Acknowledgements cause no write of their own. Without them, a payee's old backup could pass for the newer state.
+    UpdateSent {
+        update: Update,
+        acknowledged_sequence: u64,
+    },
+    UpdateReceived(ProofDelta),
+    ReleaseSent(Vec<HtlcId>),
+    ReleaseReceived(Signed<Release>),
+    Replaced(Box<Channel>, SettleLog),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Session {
+    Inactive,
+    /// This node has sent its `Reestablish` this often, and awaits the peer's.
+    Reestablishing {
+        sent_count: u8,
+    },
+    /// The peer signed the updates through `retransmitted_sequence` before this connection.
+    Active {
+        retransmitted_sequence: u64,
+        has_peer_shut_down: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Liveness {
+    Idle,
+    /// An update needs an acknowledgement.
+    Waiting,
+    Pinged {
+        timeout_at: NodeTime,
+    },
+}
+
+pub(crate) struct StagedRemoval {
+    pub kind: RemovalKind,
+    pub statement: Option<Arc<Signed<ExpiryStatement>>>,
+}
+
+/// Changes that the next proof or release will contain.
+#[derive(Default)]
+struct Staged {
+    adds: Vec<Add>,
+    routing: Vec<AddRouting>,
+    /// The amounts and upfront fees of `adds`.
+    added_amount: Msat,
+    removals: BTreeMap<HtlcId, StagedRemoval>,
+    failed_ids: Vec<HtlcId>,
+}
+
+/// The last outgoing proof that is durable, and that the peer can therefore have received.
+#[derive(Clone, Copy, Default)]
+struct CommittedProof {
+    sequence: u64,
+    next_htlc_id: HtlcId,
+}
+
+pub(crate) struct Link {
+    info: LinkInfo,
+    channel: Channel,
+    settle_log: SettleLog,
+    session: Session,
+    liveness: Liveness,
+    /// The end of the peer's last disconnection or timeout.
+    responsive_since: NodeTime,
+    staged: Staged,
+    /// When the last two updates with adds were signed, the older first.
+    add_times: [NodeTime; 2],
+    committed: CommittedProof,
+    is_info_changed: bool,
+    unsaved_events: Vec<LinkEvent>,
+}
+
+impl Link {
+    pub(super) fn new(info: LinkInfo) -> Self {
+        Self {
+            channel: Channel::new(info.record.scid, info.side, info.record.deposits),
+            info,
+            settle_log: SettleLog::default(),
+            session: Session::Inactive,
+            liveness: Liveness::Idle,
+            responsive_since: NodeTime(0),
+            staged: Staged::default(),
+            add_times: Default::default(),
+            committed: CommittedProof::default(),
+            is_info_changed: true,
+            unsaved_events: Vec::new(),
+        }
+    }
+
+    pub fn info(&self) -> &LinkInfo {
+        &self.info
+    }
+
+    pub fn channel(&self) -> &Channel {
+        &self.channel
+    }
+
+    pub fn settle_log(&self) -> &SettleLog {
+        &self.settle_log
+    }
+
+    pub fn scid(&self) -> Scid {
+        self.channel.scid
+    }
+
+    pub fn peer(&self) -> NodeId {
+        self.info.record.nodes[self.info.side.opposite().index()]
+    }
+
+    pub fn peer_policy(&self) -> ChannelPolicy {
+        self.info.record.policies[self.info.side.opposite().index()].unwrap_or_default()
+    }
+
+    pub fn slot_limit(&self) -> u32 {
+        self.info.policy.max_htlc_count.min(MAX_SLOT_COUNT).into()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.info.phase == LinkPhase::Open
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.info.phase, LinkPhase::Frozen(_) | LinkPhase::PaidOut)
+    }
+
+    /// The ledger has paid out, whether or not the node has booked that.
+    pub fn is_closed(&self) -> bool {
+        matches!(self.info.record.status, ChannelStatus::Closed { .. })
+    }
+
+    pub fn set_record(&mut self, record: ChannelRecord) {
+        if self.info.record == record {
+            return;
+        }
+        let info = self.info_mut();
+        // A stale disk has an old policy, and the ledger the current one.
+        let published_policy = record.policies[info.side.index()];
+        if let Some(policy) = published_policy.filter(|policy| info.is_policy_published || *policy == info.policy) {
+            (info.policy, info.is_policy_published) = (policy, true);
+        }
+        info.record = record;
+    }
+
+    pub fn set_policy(&mut self, policy: ChannelPolicy, now: NodeTime) {
+        if self.info.policy != policy {
+            let info = self.info_mut();
+            info.previous_policies.retain(|(_, grace_end)| now < *grace_end);
+            info.previous_policies.truncate(MAX_PREVIOUS_POLICY_COUNT - 1);
+            info.previous_policies.insert(0, (info.policy, now.add_ms(POLICY_GRACE_MS)));
+            (info.policy, info.is_policy_published) = (policy, false);
+        }
+    }
+
+    pub fn record_published_policy(&mut self, policy: ChannelPolicy) {
+        self.info_mut().is_policy_published = self.info.policy == policy;
+    }
+
+    pub fn record_usage(&mut self, usage: Usage) {
+        let peak = self.info.peak_usage;
+        if usage.htlc_count > peak.htlc_count || usage.amount > peak.amount {
+            self.info_mut().peak_usage =
+                Usage { htlc_count: usage.htlc_count.max(peak.htlc_count), amount: usage.amount.max(peak.amount) };
+        }
+    }
+
+    pub fn mark_rebuilt(&mut self) {
+        self.info_mut().was_rebuilt = true;
+    }
+
+    pub fn replace_channel(&mut self, channel: Channel) {
+        let mut settle_log = self.settle_log.clone();
+        if channel.outgoing.proof != self.channel.outgoing.proof {
+            // The adopted proof may supersede the unacknowledged ones.
+            settle_log.truncate_after(self.channel.acknowledged_sequence());
+        }
+        self.log_event(LinkEvent::Replaced(Box::new(channel), settle_log));
+    }
+
+    pub fn apply_event(&mut self, event: &LinkEvent) {
+        let channel = &mut self.channel;
+        match event {
+            &LinkEvent::UpdateSent { ref update, acknowledged_sequence } => {
+                for removal in &update.delta.removals {
+                    if let Some(opening) = removal.kind.opening()
+                        && let Some(htlc) = channel.outgoing.proof.find_htlc(removal.id)
+                    {
+                        let sequence = update.delta.header.body.sequence;
+                        self.settle_log.append_settle(sequence, SettledHtlc::new(htlc, opening), acknowledged_sequence);
+                    }
+                }
+                channel.acknowledge_sequence(acknowledged_sequence);
+                channel.apply_outgoing_update(update.clone());
+            }
+            LinkEvent::UpdateReceived(delta) => channel.apply_incoming_delta(delta),
+            LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),
+            LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
+            LinkEvent::Replaced(replacement, settle_log) => {
+                (*channel, self.settle_log) = (Channel::clone(replacement), settle_log.clone());
+            }
+        }
+    }
+
+    pub(super) fn info_mut(&mut self) -> &mut LinkInfo {
+        self.is_info_changed = true;
+        &mut self.info
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        self.is_info_changed || !self.unsaved_events.is_empty()
+    }
+
+    /// Returns what the next record must hold. Nothing that is signed so far leaves before that record is durable.
+    pub(super) fn take_changes(&mut self) -> (Option<&LinkInfo>, Vec<LinkEvent>) {
+        let header = &self.channel.outgoing.proof.header.body;
+        self.committed = CommittedProof { sequence: header.sequence, next_htlc_id: header.next_htlc_id };
+        (take(&mut self.is_info_changed).then_some(&self.info), take(&mut self.unsaved_events))
+    }
+
+    fn log_event(&mut self, event: LinkEvent) {
+        self.apply_event(&event);
+        self.unsaved_events.push(event);
+    }
+}

@@ -1,0 +1,207 @@
+//! The session of a link on one connection: its start, acknowledgements, and the timeout of a silent peer.
+
+use sablewire_proto::{
+    HtlcId,
+    channel::Channel,
+    onion::FailurePacket,
+    wire::{PeerMessage, Reestablish, RemovalKind, Update},
+};
+
+use super::{Link, Liveness, Session};
+use crate::{
+    circuit::{CircuitMap, HtlcKey, IncomingState},
+    clock::NodeTime,
+    context::Context,
+    outbox::Output,
+    waits::Task,
+};
+
+/// A peer with this many unacknowledged updates receives no new HTLCs.
+const MAX_UNACKNOWLEDGED_UPDATE_COUNT: usize = 4096;
+/// Keep a message within its size limit. The payer treats a missing failure as an unreadable one.
+pub(super) const MAX_RELEASE_FAILURE_COUNT: usize = 4000;
+const MAX_REESTABLISH_FAILURE_COUNT: usize = 800;
+/// The first, one for a peer that dropped it, and one with the recent settles. A peer must not be able to ask for more,
+/// because a `Reestablish` can be 50,000 times the size of a `Ping`.
+const MAX_REESTABLISH_COUNT: u8 = 3;
+
+fn needs_acknowledgement(update: &Update) -> bool {
+    !update.routing.is_empty() || update.delta.removals.iter().any(|removal| removal.kind == RemovalKind::Detached)
+}
+
+impl Link {
+    pub fn session(&self) -> Session {
+        self.session
+    }
+
+    pub fn is_active(&self) -> bool {
+        matches!(self.session, Session::Active { .. })
+    }
+
+    /// The session is active, and the node has every update that the peer signed before it.
+    pub fn has_caught_up(&self) -> bool {
+        matches!(self.session, Session::Active { retransmitted_sequence, .. }
+            if self.channel.incoming.sequence() >= retransmitted_sequence)
+    }
+
+    pub fn is_responsive(&self, now: NodeTime) -> bool {
+        self.is_active()
+            && !matches!(self.liveness, Liveness::Pinged { timeout_at } if timeout_at <= now)
+            && self.channel.unacknowledged_updates().len() < MAX_UNACKNOWLEDGED_UPDATE_COUNT
+    }
+
+    pub fn is_usable(&self, now: NodeTime) -> bool {
+        self.is_open() && self.is_responsive(now)
+    }
+
+    pub fn was_offline_since(&self, start: NodeTime, now: NodeTime) -> bool {
+        !self.is_responsive(now) || self.responsive_since > start
+    }
+
+    /// Sends `message` after this cycle's record, if the session is active. Otherwise the next session resends it.
+    pub fn send_message(&self, context: &mut Context, message: PeerMessage) {
+        if self.is_active() {
+            context.outbox.push_durable(Output::Message { peer: self.peer(), message });
+        }
+    }
+
+    /// Starts the session, or repeats its first message.
+    pub fn send_reestablish(&mut self, context: &mut Context, circuits: &CircuitMap, has_recent_settles: bool) {
+        self.session = match self.session {
+            Session::Inactive => Session::Reestablishing { sent_count: 1 },
+            Session::Reestablishing { sent_count } if sent_count < MAX_REESTABLISH_COUNT => {
+                Session::Reestablishing { sent_count: sent_count + 1 }
+            }
+            Session::Reestablishing { .. } | Session::Active { .. } => return,
+        };
+        let released_ids = &self.channel.incoming.release.body.htlc_ids;
+        let message = PeerMessage::Reestablish(Box::new(Reestablish {
+            scid: self.scid(),
+            evidence: self.channel.sign_evidence(&*context.keyring, &context.identity.network_id),
+            acknowledged_sequence: self.channel.acknowledged_sequence(),
+            has_agreed_to_close: self.has_agreed_to_close(),
+            failures: self.list_failures(circuits, released_ids, MAX_REESTABLISH_FAILURE_COUNT),
+            recent_settles: has_recent_settles.then(|| self.settle_log.list_settles()),
+        }));
+        context.outbox.push_durable(Output::Message { peer: self.peer(), message });
+    }
+
+    /// Returns whether this node lacks updates of the sender of `message` that it has acknowledged or spent. It must
+    /// then adopt the peer's proof, instead of waiting for a retransmission.
+    pub fn is_behind(&self, message: &Reestablish) -> bool {
+        let incoming = &self.channel.incoming;
+        incoming.sequence() < message.acknowledged_sequence
+            || !self.channel.is_direction_funded(
+                self.info.side,
+                &message.evidence[self.info.side.index()].proof,
+                &incoming.proof,
+            )
+    }
+
+    /// Returns what `is_behind` does at the sender of `message`.
+    pub fn is_peer_behind(&self, message: &Reestablish) -> bool {
+        let outgoing = &message.evidence[self.info.side.index()];
+        outgoing.sequence() < self.channel.acknowledged_sequence()
+            || !self.channel.is_direction_funded(
+                self.info.side.opposite(),
+                &self.channel.incoming.proof,
+                &outgoing.proof,
+            )
+    }
+
+    /// Accepts the peer's `message`, and retransmits the updates that it lacks.
+    pub fn activate_session(&mut self, context: &mut Context, message: &Reestablish) {
+        let side = self.info.side;
+        let retransmitted_sequence = message.evidence[side.opposite().index()].sequence();
+        self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: false };
+        self.responsive_since = context.now();
+        // A peer that is behind adopts the proof that it was just shown.
+        if !self.is_peer_behind(message) {
+            self.channel.acknowledge_sequence(message.evidence[side.index()].sequence());
+            for update in self.channel.unacknowledged_updates() {
+                self.send_message(context, PeerMessage::Update(Box::new(update.clone())));
+            }
+        }
+        self.await_acknowledgement(context);
+        self.resend_close_messages(context);
+    }
+
+    pub fn end_session(&mut self, context: &mut Context) {
+        (self.session, self.liveness) = (Session::Inactive, Liveness::Idle);
+        context.waits.cancel(Task::Ping(self.scid()));
+        self.staged.removals.clear();
+        self.staged.failed_ids.clear();
+    }
+
+    /// Acknowledges the updates through `sequence`, except those that are uncommitted and therefore unsent.
+    pub fn acknowledge_sequence(&mut self, context: &mut Context, sequence: u64) {
+        let sequence = sequence.min(self.committed.sequence);
+        self.apply_acknowledgement(context, |channel| channel.acknowledge_sequence(sequence));
+    }
+
+    /// Acknowledges the updates through the one that added `id`.
+    pub fn acknowledge_add(&mut self, context: &mut Context, id: HtlcId) {
+        if self.is_active() && id < self.committed.next_htlc_id {
+            self.apply_acknowledgement(context, |channel| channel.acknowledge_add(id));
+        }
+    }
+
+    pub fn is_add_acknowledged(&self, id: HtlcId) -> bool {
+        let mut adds = self.channel.unacknowledged_updates().iter().flat_map(|update| &update.delta.adds);
+        adds.next().is_none_or(|add| id < add.htlc.id)
+    }
+
+    pub fn has_unacknowledged_removal(&self, id: HtlcId) -> bool {
+        let mut deltas = self.channel.unacknowledged_updates().iter().map(|update| &update.delta);
+        deltas.any(|delta| delta.removals.binary_search_by_key(&id, |removal| removal.id).is_ok())
+    }
+
+    pub fn ping_peer(&mut self, context: &mut Context) {
+        if self.liveness == Liveness::Waiting {
+            self.liveness =
+                Liveness::Pinged { timeout_at: context.now().add_ms(context.config.peer_timeout_ms * 3 / 4) };
+            let message = PeerMessage::Ping { scid: self.scid() };
+            context.outbox.push_immediate(Output::Message { peer: self.peer(), message });
+        }
+    }
+
+    /// Starts the peer's timeout if it owes an acknowledgement. Fulfills and releases normally make a ping unnecessary.
+    pub(super) fn await_acknowledgement(&mut self, context: &mut Context) {
+        if self.liveness == Liveness::Idle
+            && self.is_active()
+            && self.channel.unacknowledged_updates().iter().rev().any(needs_acknowledgement)
+        {
+            self.liveness = Liveness::Waiting;
+            context.schedule_after(Task::Ping(self.scid()), context.config.peer_timeout_ms / 4);
+        }
+    }
+
+    /// Returns the failures of the last `limit` of `ids`.
+    pub(super) fn list_failures(
+        &self,
+        circuits: &CircuitMap,
+        ids: &[HtlcId],
+        limit: usize,
+    ) -> Vec<(HtlcId, FailurePacket)> {
+        let find_failure = |&id| match &circuits.get_incoming(HtlcKey { scid: self.scid(), id })?.state {
+            IncomingState::Failed(packet) => Some((id, packet.clone())),
+            _ => None,
+        };
+        ids[ids.len().saturating_sub(limit)..].iter().filter_map(find_failure).collect()
+    }
+
+    /// Applies an acknowledgement, and restarts the peer's timeout if it made progress.
+    fn apply_acknowledgement(&mut self, context: &mut Context, apply: impl FnOnce(&mut Channel)) {
+        let (previous_sequence, was_responsive) =
+            (self.channel.acknowledged_sequence(), self.is_responsive(context.now()));
+        apply(&mut self.channel);
+        if self.channel.acknowledged_sequence() > previous_sequence {
+            if !was_responsive {
+                self.responsive_since = context.now();
+            }
+            self.liveness = Liveness::Idle;
+            context.waits.cancel(Task::Ping(self.scid()));
+            self.await_acknowledgement(context);
+        }
+    }
+}

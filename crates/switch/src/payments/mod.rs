@@ -1,0 +1,320 @@
+//! The node's own payments: idempotency, attempts and results.
+
+mod attempt;
+mod record;
+mod route;
+mod send_window;
+
+use std::{collections::BTreeSet, mem::take};
+
+pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
+use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
+use sablewire_proto::{
+    LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Timestamp,
+    invoice::Invoice,
+    onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
+};
+use sablewire_routing::Router;
+
+use self::{
+    attempt::{MAX_ATTEMPT_COUNT, Step},
+    send_window::SendWindow,
+};
+use crate::{
+    circuit::Offer, context::Context, history::History, link::LinkTable, outbox::Output, recovery::LostPeriod,
+    waits::Task,
+};
+
+/// How long a payment waits for the ledger's graph changes.
+const GRAPH_TIMEOUT_MS: u64 = 1000;
+/// The most that a receiver's clock is assumed to be ahead of this node's.
+const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
+
+/// The expiry time and the hash of a paid invoice.
+pub(crate) type PaidInvoice = (Timestamp, PaymentHash);
+
+#[derive(Default)]
+pub(crate) struct OutboundPayments {
+    history: History<PaymentRecord>,
+    indices_by_key: foldhash::HashMap<String, u64>,
+    /// Paid invoices that have left `history` and have not expired.
+    paid_invoices: BTreeSet<PaidInvoice>,
+    active_count: usize,
+    /// Payments that wait for a newer graph.
+    waiting_indices: Vec<u64>,
+    window: SendWindow,
+}
+
+impl OutboundPayments {
+    pub fn history(&self) -> &History<PaymentRecord> {
+        &self.history
+    }
+
+    pub fn paid_invoices(&self) -> &BTreeSet<PaidInvoice> {
+        &self.paid_invoices
+    }
+
+    pub fn active_count(&self) -> usize {
+        self.active_count
+    }
+
+    pub fn find_by_key(&self, idempotency_key: &str) -> Option<&PaymentRecord> {
+        self.history.get(*self.indices_by_key.get(idempotency_key)?)
+    }
+
+    /// Returns the payment that an equal request has started.
+    pub fn find_earlier_payment(
+        &self,
+        invoice: &Invoice,
+        key: Option<&str>,
+    ) -> Result<Option<&PaymentRecord>, CommandError> {
+        let payment_hash = invoice.payment_hash;
+        let same_hash = self
+            .history
+            .find_by_hash(&payment_hash)
+            .filter(|record| !matches!(record.state, PaymentState::Failed { .. }));
+        let conflict = match (key.and_then(|key| self.find_by_key(key)), same_hash) {
+            (Some(record), _) if record.is_for_invoice(invoice) => return Ok(Some(record)),
+            (Some(record), _) => format!("idempotency_key {:?} belongs to another invoice", record.idempotency_key),
+            (None, Some(record)) if !record.is_for_invoice(invoice) => format!(
+                "another invoice with payment_hash {payment_hash} is paid or pending under idempotency_key {:?}",
+                record.idempotency_key
+            ),
+            (None, Some(record)) if key.is_none() => return Ok(Some(record)),
+            (None, Some(record)) => {
+                format!("the invoice is paid or pending under idempotency_key {:?}", record.idempotency_key)
+            }
+            (None, None) if self.paid_invoices.contains(&(invoice.expires_at_ms, payment_hash)) => {
+                format!("invoice {payment_hash} is already paid")
+            }
+            (None, None) => return Ok(None),
+        };
+        Err(CommandError::Conflict(conflict))
+    }
+
+    pub fn create_payment(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        invoice: Invoice,
+        mut options: PaymentOptions,
+    ) -> PaymentView {
+        self.evict_payments(context);
+        let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
+        let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| format!("{payment_hash}-{index}"));
+        let active = ActivePayment::new(invoice, options);
+        let is_admitted =
+            !active.is_windowed() || self.window.admit_payment(context.now(), index, active.terms.is_endorsed);
+        let record = PaymentRecord {
+            index,
+            idempotency_key: idempotency_key.clone(),
+            payment_hash,
+            receiver: Some(active.invoice.receiver),
+            amount: active.invoice.amount_msat,
+            invoice_expiry: active.invoice.expires_at_ms,
+            state: PaymentState::Active(Box::new(active)),
+            attempt_count: 0,
+            hop_count: 0,
+            upfront_fee: Msat::ZERO,
+            created_at: context.clock.wall_time(),
+            resolved_at: None,
+        };
+        let view = record.to_view();
+        self.history.insert(record);
+        self.indices_by_key.insert(idempotency_key, index);
+        self.active_count += 1;
+        let step = if is_admitted { Step::Attempt } else { Step::Fail(FailureCode::NodeOverloaded.as_str()) };
+        self.take_step(context, lost_period, index, step);
+        view
+    }
+
+    /// Returns the next attempt of the payment `index`. Pass it to `start_attempt` if its first hop is admitted, and call
+    /// `refuse_attempt` otherwise.
+    pub fn plan_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        links: &LinkTable,
+        router: &mut Router,
+    ) -> Option<(Offer, Attempt)> {
+        let upfront_fee = self.history.get(index)?.upfront_fee;
+        let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
+        context.waits.cancel(Task::Payment { index });
+        // The lost period may have reported a restored payment as failed.
+        let result = if index < lost_period.first_new_payment_index {
+            Err(Step::Fail(sablewire_api::OUTCOME_UNKNOWN))
+        } else {
+            active.plan_attempt(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee))
+        };
+        result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
+    }
+
+    pub fn start_attempt(&mut self, index: u64, attempt: Attempt, upfront_fee: Msat) {
+        let record = self.history.get_mut(index).expect("an active payment is retained");
+        record.attempt_count += 1;
+        record.hop_count = attempt.hops.len() as u32;
+        record.upfront_fee += upfront_fee;
+        self.get_active_mut(index).expect("the attempt was just planned").attempt = Some(attempt);
+    }
+
+    /// Handles this node's own refusal of a payment without an attempt. `scid` is the refused channel, if it matters.
+    pub fn refuse_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        scid: Scid,
+        error: &ForwardError,
+    ) {
+        if let Some(active) = self.get_active_mut(index).filter(|active| active.attempt.is_none()) {
+            let step = active.interpret_refusal(scid, error);
+            self.take_step(context, lost_period, index, step);
+        }
+    }
+
+    /// Handles the release of the current attempt, or its expiry if `packet` is `None`. A retry shares its WAL record
+    /// with that failure.
+    pub fn fail_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        router: &mut Router,
+        packet: Option<FailurePacket>,
+    ) {
+        let attempt_count = self.history.get(index).map_or(0, |record| record.attempt_count);
+        let Some(active) = self.get_active_mut(index) else { return };
+        let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
+        let expiry = Failure { hop_index: 0, code: Some(FailureCode::Expired) };
+        let failure = packet.map_or(expiry, |packet| packet.decrypt(&attempt.secrets));
+        // The other payment may be this node's own, under a forgotten idempotency key.
+        if matches!(failure.code, Some(FailureCode::InvoiceAlreadyPaid | FailureCode::InvoicePaymentPending))
+            && failure.hop_index + 1 == attempt.hops.len()
+            && may_predate_with_skew(&active.invoice, lost_period)
+        {
+            return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
+        }
+        let step = active.interpret_failure(context, router, &attempt, failure);
+        let is_last = active.terms.route.is_some() || attempt_count >= active.terms.max_attempt_count;
+        self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
+    }
+
+    /// Returns the amount and the success fee to book, or `None` if the payment was resolved before.
+    pub fn settle_payment(&mut self, context: &mut Context, index: u64, preimage: Preimage) -> Option<(Msat, Msat)> {
+        let record = self.history.get(index)?;
+        let attempt = record.active()?.attempt.as_ref().expect("a payment with an outgoing HTLC has an attempt");
+        if record.attempt_count == 1 && record.active()?.is_windowed() {
+            self.window.record_settle(context.now(), index, attempt.hops.len() as u64);
+        }
+        let (amount, success_fee) = (record.amount, attempt.success_fee);
+        self.resolve_payment(context, index, PaymentState::Settled { preimage, success_fee });
+        Some((amount, success_fee))
+    }
+
+    /// Gives an active payment its final `state`.
+    pub fn resolve_payment(&mut self, context: &mut Context, index: u64, state: PaymentState) {
+        let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };
+        (record.state, record.resolved_at) = (state, Some(context.clock.wall_time()));
+        context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
+        self.active_count -= 1;
+        self.window.finish_payment(index);
+    }
+
+    /// Continues the payments that wait for a newer graph.
+    pub fn wake_waiting_payments(&mut self, context: &mut Context) {
+        take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
+    }
+
+    pub fn restore_payment(&mut self, record: PaymentRecord) {
+        self.history.insert(record);
+    }
+
+    pub fn restore_paid_invoice(&mut self, invoice: PaidInvoice) {
+        self.paid_invoices.insert(invoice);
+    }
+
+    pub fn drain_changes(&mut self) -> impl Iterator<Item = &PaymentRecord> {
+        self.history.drain_changes()
+    }
+
+    pub fn resume_payments(&mut self) {
+        self.history.finish_recovery();
+        for record in self.history.iter_from(0) {
+            self.indices_by_key.insert(record.idempotency_key.clone(), record.index);
+            self.active_count += usize::from(record.active().is_some());
+            self.waiting_indices
+                .extend(record.active().filter(|active| active.attempt.is_none()).map(|_| record.index));
+        }
+    }
+
+    fn get_active_mut(&mut self, index: u64) -> Option<&mut ActivePayment> {
+        if let PaymentState::Active(active) = &mut self.history.get_mut(index)?.state { Some(active) } else { None }
+    }
+
+    fn take_step(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64, step: Step) {
+        let requested_at = self.history.get(index).expect("an active payment is retained").created_at;
+        let active = self.get_active_mut(index).expect("only an active payment takes a step");
+        match step {
+            Step::Attempt => context.waits.wake(Task::Payment { index }),
+            Step::RefreshGraph => {
+                active.has_refreshed_graph = true;
+                // Without the ledger, the timeout continues the payments and nothing else clears this list.
+                self.waiting_indices.truncate(self.active_count);
+                self.waiting_indices.push(index);
+                context.schedule_after(Task::Payment { index }, GRAPH_TIMEOUT_MS);
+                context.waits.wake(Task::Heartbeat);
+            }
+            Step::Fail(reason) => {
+                // An invoice from the future shows that the receiver's clock is ahead.
+                let created_at = active.invoice.created_at_ms;
+                let may_be_paid = created_at < lost_period.end
+                    || (created_at > requested_at && may_predate_with_skew(&active.invoice, lost_period));
+                let state = if may_be_paid || index < lost_period.first_new_payment_index {
+                    PaymentState::OutcomeUnknown
+                } else {
+                    PaymentState::Failed { reason: active.last_failure.take().unwrap_or_else(|| reason.into()) }
+                };
+                self.resolve_payment(context, index, state);
+            }
+        }
+    }
+
+    fn evict_payments(&mut self, context: &Context) {
+        for record in self.history.evict(context.config.history_limit, |record| record.active().is_none()) {
+            if self.indices_by_key.get(&record.idempotency_key) == Some(&record.index) {
+                self.indices_by_key.remove(&record.idempotency_key);
+            }
+            if !matches!(record.state, PaymentState::Failed { .. }) {
+                self.paid_invoices.insert((record.invoice_expiry, record.payment_hash));
+            }
+        }
+        while self.paid_invoices.first().is_some_and(|(expiry, _)| *expiry <= context.clock.retention_time()) {
+            self.paid_invoices.pop_first();
+        }
+    }
+}
+
+fn may_predate_with_skew(invoice: &Invoice, lost_period: LostPeriod) -> bool {
+    lost_period != LostPeriod::default() && invoice.created_at_ms < lost_period.end.add_ms(MAX_CLOCK_SKEW_MS)
+}
+
+pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> Result<(), String> {
+    if !(Msat(1)..=MAX_AMOUNT).contains(&invoice.amount_msat) {
+        return Err(format!("the invoice's amount_msat {} is outside 1 to {MAX_AMOUNT}", invoice.amount_msat));
+    }
+    LockHash::validate_plain(invoice.payment_hash)?;
+    options.idempotency_key.as_deref().map(validate_idempotency_key).transpose()?;
+    if let Some(count) = options.max_attempt_count.filter(|count| !(1..=MAX_ATTEMPT_COUNT).contains(count)) {
+        return Err(format!("max_attempt_count {count} is outside 1 to {MAX_ATTEMPT_COUNT}"));
+    }
+    match &options.route {
+        Some(route) if route.len() > MAX_HOP_COUNT => {
+            Err(format!("route has {} hops, and the limit is {MAX_HOP_COUNT}", route.len()))
+        }
+        Some(route) if route.last() != Some(&invoice.receiver) => {
+            Err(format!("route must end at the receiver {}", invoice.receiver))
+        }
+        _ => Ok(()),
+    }
+}

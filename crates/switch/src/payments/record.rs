@@ -1,0 +1,155 @@
+//! The stored form of a payment.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::Headroom;
+use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_proto::{
+    Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp, invoice::Invoice, lock::LockKind, onion::HopSecret,
+};
+
+use crate::history::HistoryEntry;
+
+const DEFAULT_ATTEMPT_COUNT: u32 = 8;
+const DEFAULT_BASE_FEE_LIMIT: Msat = Msat(50_000);
+/// A payment that the receiver will hold for longer is not endorsed by default.
+const MAX_ENDORSED_HOLD_MS: u64 = 1000;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentRecord {
+    pub index: u64,
+    pub idempotency_key: String,
+    pub payment_hash: PaymentHash,
+    /// `None` for a payment that finished under storage format 1.
+    pub receiver: Option<NodeId>,
+    pub amount: Msat,
+    pub invoice_expiry: Timestamp,
+    pub state: PaymentState,
+    pub attempt_count: u32,
+    /// Of the last attempt.
+    pub hop_count: u32,
+    pub upfront_fee: Msat,
+    pub created_at: Timestamp,
+    pub resolved_at: Option<Timestamp>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum PaymentState {
+    Active(Box<ActivePayment>),
+    Settled {
+        preimage: Preimage,
+        success_fee: Msat,
+    },
+    Failed {
+        reason: String,
+    },
+    /// A lost period may have paid the invoice.
+    OutcomeUnknown,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ActivePayment {
+    /// Its encoding omits its `lock_kind`.
+    pub invoice: Invoice,
+    pub lock_kind: LockKind,
+    pub terms: PaymentTerms,
+    pub excluded_channels: Vec<Scid>,
+    pub has_refreshed_graph: bool,
+    pub last_failure: Option<String>,
+    pub attempt: Option<Attempt>,
+}
+
+/// The request's options, with their defaults applied.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentTerms {
+    pub fee_limit: Msat,
+    pub is_endorsed: bool,
+    pub final_expiry: Option<Tick>,
+    pub route: Option<Vec<NodeId>>,
+    pub max_attempt_count: u32,
+    pub headroom: Headroom,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Attempt {
+    /// Each channel with its payee.
+    pub hops: Vec<(Scid, NodeId)>,
+    pub secrets: Vec<HopSecret>,
+    pub success_fee: Msat,
+}
+
+impl ActivePayment {
+    pub fn new(invoice: Invoice, options: PaymentOptions) -> Self {
+        let terms = PaymentTerms {
+            fee_limit: options.fee_limit_msat.unwrap_or(DEFAULT_BASE_FEE_LIMIT + Msat(invoice.amount_msat.0 / 100)),
+            is_endorsed: options.endorsed.unwrap_or(invoice.hold_ms <= MAX_ENDORSED_HOLD_MS),
+            final_expiry: options.expiry_tick,
+            route: options.route,
+            max_attempt_count: options.max_attempt_count.unwrap_or(DEFAULT_ATTEMPT_COUNT),
+            headroom: options.headroom.unwrap_or(Headroom::UNLIMITED),
+        };
+        Self {
+            lock_kind: invoice.lock_kind,
+            invoice: Invoice { description: String::new(), ..invoice },
+            terms,
+            excluded_channels: Vec::new(),
+            has_refreshed_graph: false,
+            last_failure: None,
+            attempt: None,
+        }
+    }
+
+    /// A given route is always attempted, and the latency of a held payment says nothing about load.
+    pub fn is_windowed(&self) -> bool {
+        self.terms.route.is_none() && self.invoice.hold_ms == 0
+    }
+}
+
+impl PaymentRecord {
+    pub fn active(&self) -> Option<&ActivePayment> {
+        if let PaymentState::Active(active) = &self.state { Some(active) } else { None }
+    }
+
+    /// Two invoices can share a payment hash.
+    pub fn is_for_invoice(&self, invoice: &Invoice) -> bool {
+        (self.payment_hash, self.amount, self.invoice_expiry)
+            == (invoice.payment_hash, invoice.amount_msat, invoice.expires_at_ms)
+            && self.receiver.is_none_or(|receiver| receiver == invoice.receiver)
+    }
+
+    pub fn to_view(&self) -> PaymentView {
+        let (status, preimage, success_fee_msat, failure_reason) = match &self.state {
+            PaymentState::Active(_) => (PaymentStatus::Pending, None, Msat::ZERO, None),
+            &PaymentState::Settled { preimage, success_fee } => {
+                (PaymentStatus::Settled, Some(preimage), success_fee, None)
+            }
+            PaymentState::Failed { reason } => (PaymentStatus::Failed, None, Msat::ZERO, Some(reason.clone())),
+            PaymentState::OutcomeUnknown => (PaymentStatus::Pending, None, Msat::ZERO, Some(OUTCOME_UNKNOWN.into())),
+        };
+        PaymentView {
+            index: self.index,
+            idempotency_key: self.idempotency_key.clone(),
+            payment_hash: self.payment_hash,
+            receiver: self.receiver,
+            amount_msat: self.amount,
+            status,
+            attempt_count: self.attempt_count,
+            hop_count: self.hop_count,
+            success_fee_msat,
+            upfront_fee_msat: self.upfront_fee,
+            preimage,
+            failure_reason,
+            created_at_ms: self.created_at,
+            resolved_at_ms: self.resolved_at,
+        }
+    }
+}
+
+impl HistoryEntry for PaymentRecord {
+    fn index(&self) -> u64 {
+        self.index
+    }
+
+    fn payment_hash(&self) -> PaymentHash {
+        self.payment_hash
+    }
+}

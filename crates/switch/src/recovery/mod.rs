@@ -1,0 +1,10 @@
+//! What a node does because its disk may be stale. docs/protocol.md has the state diagram.
+
+mod payout;
+mod rebuild;
+mod state;
+
+pub(crate) use payout::{is_loss_proven_by_payout, plan_payout};
+pub(crate) use rebuild::{Rebuild, plan_rebuild};
+pub use state::DiskState;
+pub(crate) use state::{LostPeriod, Recovery, RecoveryRecord};

@@ -1,0 +1,96 @@
+//! Plans the booking of a closed channel's payout. It changes no state.
+//!
+//! The ledger values each side's last proof, whether or not the other side has received it. A payout can therefore
+//! contain settles and upfront fees that this node never saw, and can lack some that it has signed.
+
+use sablewire_proto::{
+    HtlcId, Msat,
+    ledger::{ChannelStatus, PayoutAnswer},
+    lock::Opening,
+    proof::{Htlc, SettledHtlc},
+};
+
+use super::rebuild::select_funded_settles;
+use crate::link::Link;
+
+pub(crate) struct PayoutPlan {
+    /// The HTLCs of the outgoing proof that the ledger used, in ascending order of id.
+    pub outgoing_htlcs: Vec<Htlc>,
+    /// The outgoing HTLCs from this id on were not in that proof yet.
+    pub next_outgoing_id: HtlcId,
+    pub paid_outgoing: Vec<(HtlcId, Opening)>,
+    /// The incoming HTLCs that the payout contains, beyond what this node's own incoming proof has transferred.
+    pub settles: Vec<SettledHtlc>,
+    /// Of the adds that this node never received.
+    pub upfront_fees: Vec<Msat>,
+    /// The rest of the gain, such as the upfront fees of own adds that never reached the peer.
+    pub surplus: Msat,
+}
+
+/// Returns whether the peer's evidence has a proof or a release of this node that the disk lacks.
+pub(crate) fn is_loss_proven_by_payout(link: &Link, answer: &PayoutAnswer) -> bool {
+    answer.peer_state.received_sequence > link.channel().outgoing.sequence()
+        || answer.peer_state.received_release_rank > link.channel().incoming.release.body.rank()
+}
+
+pub(crate) fn plan_payout(link: &Link, is_stale: bool, answer: &PayoutAnswer) -> PayoutPlan {
+    let (channel, side, peer_state) = (link.channel(), link.info().side, &answer.peer_state);
+    let ChannelStatus::Closed { payouts, .. } = link.info().record.status else { unreachable!("the link is closed") };
+    let registrations: foldhash::HashMap<_, _> = answer
+        .registrations
+        .iter()
+        .map(|registration| (registration.opening.compute_lock_hash(), registration))
+        .collect();
+    let find_owed = |htlc: &Htlc| {
+        let registration =
+            registrations.get(&htlc.lock.hash).filter(|registration| registration.tick < htlc.lock.expiry)?;
+        Some(SettledHtlc::new(htlc, registration.opening))
+    };
+    let list_owed = |htlcs: &[Htlc], is_counted: &dyn Fn(HtlcId) -> bool| -> Vec<_> {
+        htlcs.iter().filter(|htlc| is_counted(htlc.id)).filter_map(find_owed).collect()
+    };
+    let [paid_outgoing, paid_incoming] = [side, side.opposite()].map(|payer| {
+        let proof = &answer.paid_proofs.as_ref()?[payer.index()];
+        Some((proof, list_owed(&proof.htlcs, &|id| proof.paid_ids.binary_search(&id).is_ok())))
+    });
+
+    // Without paid proofs, an intact disk has the outgoing one, and a stale disk knows nothing.
+    let own_proof = &channel.outgoing.proof;
+    let (header, outgoing_htlcs, paid_outgoing) = match paid_outgoing {
+        Some((proof, paid)) => (proof.header, proof.htlcs.clone(), paid),
+        None if is_stale => (own_proof.header.body, Vec::new(), Vec::new()),
+        None => {
+            let is_unreleased =
+                |id| !channel.outgoing.release.body.contains(id) && !peer_state.released_ids.contains(&id);
+            (own_proof.header.body, own_proof.htlcs.clone(), list_owed(&own_proof.htlcs, &is_unreleased))
+        }
+    };
+    let widen = |amount: Msat| i128::from(amount.0);
+    let sent = widen(header.transferred) + paid_outgoing.iter().map(|settle| widen(settle.amount)).sum::<i128>();
+    let known_proof = &channel.incoming.proof;
+    let gain = widen(payouts[side.index()]) - widen(channel.deposits[side.index()]) + sent
+        - widen(known_proof.header.body.transferred);
+
+    // The peer's proof pays at least what this node's copy is owed, whether or not the peer lists those settles.
+    let owed = list_owed(&known_proof.htlcs, &|id| !is_stale && !channel.incoming.release.body.contains(id));
+    let paid = paid_incoming.into_iter().flat_map(|(_, paid)| paid);
+    let claims = owed.into_iter().chain(paid).chain(peer_state.recent_updates.settles.iter().copied());
+    let (settles, mut surplus) = select_funded_settles(known_proof, claims, Msat(gain.try_into().unwrap_or(0)));
+    let mut upfront_fees = Vec::new();
+    for &(id, fee) in &peer_state.recent_updates.upfront_fees {
+        if id >= known_proof.header.body.next_htlc_id && (Msat(1)..=surplus).contains(&fee) {
+            surplus -= fee;
+            upfront_fees.push(fee);
+        }
+    }
+    let own_adds = channel.unacknowledged_updates().iter().flat_map(|update| &update.delta.adds);
+    let unpaid_fees = own_adds.filter(|add| add.htlc.id >= header.next_htlc_id).map(|add| add.upfront_fee);
+    PayoutPlan {
+        outgoing_htlcs,
+        next_outgoing_id: header.next_htlc_id,
+        paid_outgoing: paid_outgoing.iter().map(|settle| (settle.id, settle.opening)).collect(),
+        settles,
+        upfront_fees,
+        surplus: surplus.saturating_add(unpaid_fees.sum()),
+    }
+}

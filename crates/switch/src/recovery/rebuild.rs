@@ -1,0 +1,156 @@
+//! Plans the rebuild of a channel from the peer's `Reestablish`. It changes no state.
+
+use std::collections::BTreeSet;
+
+use sablewire_proto::{
+    MAX_PROOF_HTLC_COUNT, Msat,
+    channel::{Channel, Ordering},
+    proof::{DirectionEvidence, Proof, SettledHtlc},
+    wire::Reestablish,
+};
+
+use crate::{
+    circuit::{CircuitMap, Placement},
+    context::Context,
+    link::Link,
+    resolver::SyncState,
+};
+
+pub(crate) struct Rebuild {
+    pub channel: Channel,
+    /// The peer has shown this node's signature on something that the disk lacks.
+    pub is_loss_proven: bool,
+    /// The incoming HTLCs that the skipped updates have paid.
+    pub settles: Vec<SettledHtlc>,
+}
+
+/// Returns `None` if the peer shows nothing that a retransmission cannot supply. An error ends the connection.
+pub(crate) fn plan_rebuild(
+    context: &Context,
+    link: &Link,
+    circuits: &CircuitMap,
+    sync_state: SyncState,
+    message: &Reestablish,
+) -> Result<Option<Rebuild>, &'static str> {
+    let (current, scid, side) = (link.channel(), link.scid(), link.info().side);
+    let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
+    let (has_newer_proof, has_newer_release) =
+        (is_proof_forgotten(current, outgoing), is_release_forgotten(current, incoming));
+    let is_loss_proven = has_newer_proof || has_newer_release;
+    let has_gap = link.is_behind(message);
+    if !is_loss_proven && !has_gap {
+        return Ok(None);
+    }
+    let is_valid = |direction: &DirectionEvidence, payer| {
+        direction.is_valid(scid, payer, &link.info().record.nodes, &*context.keyring, &context.identity.network_id)
+    };
+    if !is_valid(outgoing, side) || !is_valid(incoming, side.opposite()) {
+        return Err("the reestablish message has invalid evidence");
+    }
+    let (mut channel, mut settles) = (current.clone(), Vec::new());
+    if has_newer_proof {
+        // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
+        let mut added =
+            circuits.list_outgoing(scid).filter(|(_, entry)| entry.is_added_since_start && entry.is_undecided());
+        if added.any(|(key, entry)| outgoing.proof.find_htlc(key.id) != Some(&entry.htlc)) {
+            return Err("the peer shows a proof that lacks an HTLC which was added since the last start");
+        }
+        channel.restore_outgoing_proof(outgoing.proof.clone());
+    }
+    if has_newer_release {
+        channel.incoming.release = incoming.release.clone();
+    }
+    if has_gap {
+        if !is_successor(&current.incoming.proof, &incoming.proof) {
+            return Err("the peer's proof contradicts an earlier one");
+        }
+        let is_gap_proven = is_loss_proven && sync_state != SyncState::Verified;
+        let listed = message.recent_settles.as_deref().unwrap_or_default();
+        let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];
+        settles = explain_gap(current, circuits, &incoming.proof, listed, is_gap_proven)?;
+        channel.incoming.proof = incoming.proof.clone();
+    }
+    if channel.incoming.release.body.sequence > channel.incoming.sequence()
+        || !channel.is_funded(&channel.outgoing.proof, &channel.incoming.proof)
+    {
+        return Err("the reestablish message has inconsistent evidence");
+    }
+    if channel.validate_outgoing_release(&outgoing.release.body) == Ok(Ordering::Next) {
+        channel.apply_outgoing_release(outgoing.release.clone());
+    }
+    Ok(Some(Rebuild { channel, is_loss_proven, settles }))
+}
+
+/// Returns those of the peer's `claims` that `funds` pay for, and the remaining funds. A claim must name an HTLC of
+/// `known_proof`, or a later one.
+pub(super) fn select_funded_settles(
+    known_proof: &Proof,
+    claims: impl Iterator<Item = SettledHtlc>,
+    mut funds: Msat,
+) -> (Vec<SettledHtlc>, Msat) {
+    let (mut settles, mut settled_ids) = (Vec::new(), BTreeSet::new());
+    for claim in claims {
+        let settle = match known_proof.find_htlc(claim.id) {
+            Some(htlc) if htlc.lock.hash == claim.opening.compute_lock_hash() => SettledHtlc::new(htlc, claim.opening),
+            None if claim.id >= known_proof.header.body.next_htlc_id => claim,
+            _ => continue,
+        };
+        if settle.amount <= funds && settled_ids.insert(settle.id) {
+            funds -= settle.amount;
+            settles.push(settle);
+        }
+    }
+    (settles, funds)
+}
+
+/// Returns the settles between the current incoming proof and `proof`. Unless the gap is proven, `proof` must first pay
+/// every HTLC that it omits and for which this node may have given value.
+fn explain_gap(
+    current: &Channel,
+    circuits: &CircuitMap,
+    proof: &Proof,
+    listed: &[SettledHtlc],
+    is_gap_proven: bool,
+) -> Result<Vec<SettledHtlc>, &'static str> {
+    let known_proof = &current.incoming.proof;
+    let funds = proof.header.body.transferred - known_proof.header.body.transferred;
+    let (settles, remaining_funds) = select_funded_settles(known_proof, listed.iter().copied(), funds);
+    let settled_ids: BTreeSet<_> = settles.iter().map(|settle| settle.id).collect();
+    let unpaid = circuits.list_incoming(current.scid).filter(|(key, incoming)| {
+        let is_omitted = incoming.placement == Placement::InChannel && proof.find_htlc(key.id).is_none();
+        is_omitted && incoming.is_exposed() && !settled_ids.contains(&key.id)
+    });
+    if !is_gap_proven && unpaid.map(|(_, incoming)| incoming.htlc.amount).sum::<Msat>() > remaining_funds {
+        return Err("the peer skips updates and removes HTLCs that it may owe");
+    }
+    Ok(settles)
+}
+
+fn is_proof_forgotten(current: &Channel, shown: &DirectionEvidence) -> bool {
+    // A backup can hold updates that were never delivered and were replaced after another loss.
+    let shown_header = &shown.proof.header.body;
+    let mut headers = current.unacknowledged_updates().iter().map(|update| &update.delta.header.body);
+    shown.sequence() > current.outgoing.sequence()
+        || headers.any(|header| header.sequence == shown_header.sequence && header != shown_header)
+}
+
+fn is_release_forgotten(current: &Channel, shown: &DirectionEvidence) -> bool {
+    let (known, shown_release) = (&current.incoming, &shown.release.body);
+    shown_release.is_newer_than(&known.release.body)
+        || shown_release
+            .htlc_ids
+            .iter()
+            .any(|&id| known.proof.find_htlc(id).is_some() && !known.release.body.contains(id))
+}
+
+/// Returns whether some series of updates can lead from `previous` to `proof`.
+fn is_successor(previous: &Proof, proof: &Proof) -> bool {
+    let (previous_header, header) = (&previous.header.body, &proof.header.body);
+    (previous_header.sequence + 1..u64::MAX / 2).contains(&header.sequence)
+        && header.transferred >= previous_header.transferred
+        && header.next_htlc_id >= previous_header.next_htlc_id
+        && proof
+            .htlcs
+            .iter()
+            .all(|htlc| htlc.id >= previous_header.next_htlc_id || previous.find_htlc(htlc.id) == Some(htlc))
+}

@@ -1,0 +1,72 @@
+//! The entries of the current format.
+
+use std::borrow::Cow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::Reputation;
+use sablewire_api::ForwardEvent;
+use sablewire_proto::{
+    Msat, NodeId, Scid,
+    proof::{HashLock, SettledHtlc},
+};
+
+use crate::{
+    books::TotalsRecord,
+    circuit::{HtlcKey, IncomingHtlc, OutgoingHtlc},
+    clock::NodeTime,
+    gate::GateEvent,
+    invoices::InvoiceRecord,
+    link::{LinkEvent, LinkInfo},
+    payments::{PaidInvoice, PaymentRecord},
+    recovery::RecoveryRecord,
+};
+
+/// The format that this release writes. It reads every earlier one.
+pub const STORAGE_VERSION: u16 = 2;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error("stored data has format version {0}, and this release reads versions up to {STORAGE_VERSION}")]
+    UnsupportedVersion(u16),
+    #[error("stored data belongs to node {stored}, but the seed is that of node {actual}")]
+    WrongNode { stored: NodeId, actual: NodeId },
+    #[error("stored data belongs to network {stored}, but ledger.network_id is {actual}")]
+    WrongNetwork { stored: NodeId, actual: NodeId },
+    #[error("stored data is malformed: {0}")]
+    Malformed(#[from] std::io::Error),
+}
+
+/// What the node last ran with.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settings {
+    pub node_id: NodeId,
+    pub network_id: NodeId,
+    /// The `AdmissionConfig`, as JSON, under which the following events are scored.
+    pub admission_config: String,
+    /// `None` until the ledger has answered once.
+    pub tick_ms: Option<u64>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Entry<'a> {
+    /// Starts each record, in every format. Since it is an entry, a concatenation of records is a record too.
+    Version(u16),
+    Progress(NodeTime, TotalsRecord),
+    Settings(Cow<'a, Settings>),
+    Link(Cow<'a, LinkInfo>),
+    LinkEvent(Scid, LinkEvent),
+    Incoming(HtlcKey, Option<Cow<'a, IncomingHtlc>>),
+    Outgoing(HtlcKey, Option<Cow<'a, OutgoingHtlc>>),
+    Invoice(Cow<'a, InvoiceRecord>),
+    Payment(Cow<'a, PaymentRecord>),
+    PaidInvoice(PaidInvoice),
+    GateEvent(GateEvent),
+    Reputation(Cow<'a, Reputation>),
+    Forward(ForwardEvent),
+    HistoryPosition {
+        next_forward_index: u64,
+        prebooked_fee: Msat,
+    },
+    Recovery(Cow<'a, RecoveryRecord>),
+    OrphanSettle(HashLock, Option<SettledHtlc>),
+}

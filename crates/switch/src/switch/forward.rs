@@ -1,0 +1,149 @@
+//! Takes an add from the peer, and forwards it or refuses it.
+
+use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
+use sablewire_proto::{
+    MAX_EXPIRY_TICKS, Msat, Scid, Tick,
+    onion::{HopPayload, PeeledOnion},
+    proof::HashLock,
+    wire::{Add, AddRouting},
+};
+
+use super::Switch;
+use crate::{
+    books::Counter,
+    circuit::{HtlcKey, HtlcRef, IncomingHtlc, Offer, OutgoingHtlc, Source, Successor},
+    gate::{GateEvent, GateInput, check_expiry},
+    waits::{Deadline, Task},
+};
+
+impl Switch {
+    /// Takes an add that is already part of the channel. Whatever happens to it, its upfront fee is earned.
+    pub(super) fn accept_add(
+        &mut self,
+        scid: Scid,
+        Add { htlc, upfront_fee }: Add,
+        routing: AddRouting,
+        onion: Option<PeeledOnion>,
+    ) {
+        let key = HtlcKey { scid, id: htlc.id };
+        let incoming = IncomingHtlc {
+            secret: onion.as_ref().map(|onion| onion.secret),
+            unbooked_fee: Some(upfront_fee),
+            is_endorsed: routing.is_endorsed,
+            ..IncomingHtlc::new(htlc, Successor::None, self.context.clock.wall_time())
+        };
+        self.state.circuits.replace_incoming(key, Some(incoming));
+        self.state.books.increment(Counter::IncomingAdd);
+        // Until the channel is verified, its adds are retransmissions, which a lost period may have forwarded.
+        let recovery = &self.state.recovery;
+        let (is_new, is_stale) = (recovery.is_verified(scid), recovery.is_channel_stale(scid));
+        let onion = match onion {
+            Some(onion) => onion,
+            None if is_new => return self.refuse_forward(key, None, ForwardError::InvalidOnion),
+            None => return self.orphan_incoming(key, None),
+        };
+        // A close waits at most `MAX_EXPIRY_TICKS` for an HTLC, so a later registration would not be paid.
+        if htlc.lock.expiry.ticks_since(self.context.tick()) > MAX_EXPIRY_TICKS
+            && let Err(error) = check_expiry(&self.context, htlc.lock.expiry, Tick(u64::MAX))
+        {
+            return self.refuse_forward(key, None, error);
+        }
+        let HopPayload::Forward { scid, amount, expiry, upfront_fee } = onion.payload else {
+            return self.receive_htlc(key, htlc, onion.payload);
+        };
+        let routing = AddRouting { onion: onion.next_packet, ..routing };
+        let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
+        if is_new { self.forward_htlc(key, offer) } else { self.orphan_incoming(key, (!is_stale).then_some(offer)) }
+    }
+
+    pub(super) fn forward_htlc(&mut self, key: HtlcKey, offer: Offer) {
+        let outgoing_scid = offer.scid;
+        if let Err(error) = self.try_forward(key, offer) {
+            self.refuse_forward(key, Some(outgoing_scid), error);
+        }
+    }
+
+    /// Stages an outgoing add for a forward or an own payment, or refuses it at once.
+    pub(super) fn offer_htlc(&mut self, source: Source, mut offer: Offer) -> Result<HtlcKey, ForwardError> {
+        let scid = offer.scid;
+        let link = self.state.links.find(scid).filter(|link| link.is_open()).ok_or(ForwardError::UnknownChannel)?;
+        if !self.ledger.has_recent_heartbeat(self.context.now()) {
+            return Err(ForwardError::LedgerUnreachable);
+        }
+        if link.needs_proof_before_add(offer.amount.saturating_add(offer.upfront_fee)) {
+            self.sign_updates(scid);
+        }
+        let Self { context, state, .. } = self;
+        let incoming_scid = if let Source::Forward(key) = source { Some(key.scid) } else { None };
+        let input = GateInput { context, links: &state.links, circuits: &state.circuits };
+        let grant = state.gate.admit_offer(input, incoming_scid, &offer)?;
+        (offer.routing.is_endorsed, offer.routing.headroom) = (grant.is_endorsed, grant.headroom.0);
+        let htlc = state.links.stage_add(offer);
+        let key = HtlcKey { scid, id: htlc.id };
+        state.circuits.replace_outgoing(key, Some(OutgoingHtlc::new(htlc, source, Some(grant), context.now())));
+        state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
+        state.books.increment(Counter::OutgoingAdd);
+        context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));
+        Ok(key)
+    }
+
+    pub(super) fn build_gate_input(&self) -> GateInput<'_> {
+        GateInput { context: &self.context, links: &self.state.links, circuits: &self.state.circuits }
+    }
+
+    /// Books the forward of `key` with `status`, and its upfront fee unless an earlier event has. `complete` can change
+    /// the event.
+    pub(super) fn book_forward(
+        &mut self,
+        key: HtlcKey,
+        status: ForwardStatus,
+        complete: impl FnOnce(&mut ForwardEvent),
+    ) {
+        let circuits = &mut self.state.circuits;
+        let upfront_fee = circuits.update_incoming(key, |incoming| incoming.unbooked_fee.take()).flatten();
+        let Some(incoming) = circuits.get_incoming(key) else { return };
+        let successor = circuits.find_successor(key, incoming);
+        let outgoing = match incoming.successor {
+            Successor::Prepaid { scid, amount } => Some((scid, amount)),
+            _ => successor.map(|(key, outgoing)| (key.scid, outgoing.htlc.amount)),
+        };
+        let paid_amount = outgoing.filter(|_| status == ForwardStatus::Settled).map(|(_, amount)| amount);
+        let grant = successor.and_then(|(_, outgoing)| outgoing.grant.as_ref());
+        let mut event = ForwardEvent {
+            outgoing_scid: outgoing.map(|(scid, _)| scid),
+            amount_msat: incoming.htlc.amount,
+            success_fee_msat: paid_amount.map_or(Msat::ZERO, |amount| incoming.htlc.amount - amount),
+            is_endorsed: incoming.is_endorsed,
+            bucket: grant.map(|grant| grant.bucket),
+            refusal: grant.and_then(|grant| grant.observed_refusal()).map(ForwardError::Admission),
+            ..ForwardEvent::new(status, key.scid, upfront_fee.unwrap_or_default(), incoming.received_at)
+        };
+        complete(&mut event);
+        self.state.books.book_forward(&mut self.context, event);
+    }
+
+    pub(super) fn book_refusal(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
+        self.book_forward(key, ForwardStatus::LocalFailed, |event| {
+            (event.outgoing_scid, event.refusal) = (outgoing_scid, Some(error))
+        });
+    }
+
+    fn refuse_forward(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
+        let code = error.failure_code();
+        self.book_refusal(key, outgoing_scid, error);
+        self.fail_incoming_with_code(key, code);
+    }
+
+    fn try_forward(&mut self, key: HtlcKey, offer: Offer) -> Result<(), ForwardError> {
+        let incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
+        let replay_key = self.state.gate.check_forward(self.build_gate_input(), key.scid, incoming, &offer)?;
+        let passed_fee = offer.upfront_fee;
+        let outgoing_key = self.offer_htlc(Source::Forward(key), offer)?;
+        self.state.gate.log_event(GateEvent::OnionForwarded(replay_key));
+        self.state.circuits.update_incoming(key, |incoming| {
+            incoming.successor = Successor::Forward(outgoing_key);
+            incoming.unbooked_fee = incoming.unbooked_fee.map(|fee| fee - passed_fee);
+        });
+        Ok(())
+    }
+}

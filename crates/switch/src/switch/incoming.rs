@@ -1,0 +1,293 @@
+//! The transitions of an incoming HTLC. Fulfills and failures travel upstream through it, and payment downstream.
+
+use sablewire_admission::Settlement;
+use sablewire_api::{ForwardError, ForwardStatus};
+use sablewire_proto::{
+    Tick,
+    lock::Opening,
+    onion::{FailureCode, FailurePacket},
+    proof::SettledHtlc,
+    wire::PeerMessage,
+};
+
+use super::Switch;
+use crate::{
+    books::Counter,
+    circuit::{
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress,
+        Source, Successor,
+    },
+    gate::GateEvent,
+    invoices::InvoiceState,
+    outbox::Output,
+    resolver::{Answer, Circuit, Decision, Downstream, View, compute_claim_delay_ms, resolve},
+    waits::{Deadline, Task},
+};
+
+impl Switch {
+    /// Does what the state of the incoming HTLC `key` requires. `open_tick` is set if the registry has just answered
+    /// that its lock was unregistered at that tick.
+    pub(super) fn advance_incoming(&mut self, key: HtlcKey, open_tick: Option<Tick>) {
+        self.forward_deferred_offer(key);
+        let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
+        let downstream = match incoming.state {
+            _ if incoming.placement == Placement::Detached => {
+                return if !self.may_be_paid_late(key, incoming) {
+                    self.delete_incoming(key)
+                };
+            }
+            IncomingState::Paid(_) => return self.close_if_stalled(key, incoming.htlc.lock.expiry),
+            IncomingState::Lapsed(_) => return,
+            IncomingState::Failed(_) => {
+                self.state.links.stage_release(key);
+                return self.cancel_expired_hold(key);
+            }
+            IncomingState::Fulfilled(_) => Downstream::Fulfilled,
+            IncomingState::Rejected(_) => Downstream::HiddenUntil(Tick(0)),
+            IncomingState::Pending => self.describe_downstream(key, incoming),
+        };
+        let circuit = Circuit {
+            view: View::Incoming(downstream),
+            expiry: incoming.htlc.lock.expiry,
+            sync_state: self.state.recovery.get_sync_state(key.scid),
+            is_endpoint: matches!(incoming.successor, Successor::Invoice { .. }),
+        };
+        let answer = incoming.registry.to_answer().or(open_tick.map(Answer::Open));
+        match (resolve(circuit, answer), incoming.registry.opening()) {
+            (decision @ (Decision::Settle | Decision::Wait), Some(opening)) => {
+                self.fulfill_incoming(key, opening);
+                if decision == Decision::Settle {
+                    self.credit_incoming(key, opening);
+                }
+                self.close_if_stalled(key, circuit.expiry);
+            }
+            (Decision::Fail, _) => self.expire_incoming(key),
+            (Decision::Ask(tick), _) if !self.delay_claim(key) => self.ask_registry(HtlcRef::Incoming(key), tick),
+            _ => {}
+        }
+    }
+
+    /// Reveals `opening` to the payer of an unanswered HTLC. A failed one ignores it.
+    pub(super) fn fulfill_incoming(&mut self, key: HtlcKey, opening: Opening) {
+        let Some(incoming) = self.state.circuits.get_incoming(key).filter(|incoming| incoming.is_unanswered()) else {
+            return;
+        };
+        let (link, message) =
+            (self.state.links.get(key.scid), PeerMessage::Fulfill { scid: key.scid, id: key.id, opening });
+        // A forwarded add was durable before its successor was sent, and the payee repeats a forgotten opening.
+        if matches!(incoming.successor, Successor::Forward(_)) && link.is_active() {
+            self.context.outbox.push_immediate(Output::Message { peer: link.peer(), message });
+        } else {
+            link.send_message(&mut self.context, message);
+        }
+        self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Fulfilled(opening));
+        self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+    }
+
+    /// Books an incoming HTLC as paid, whatever its state, and pays its successor.
+    pub(super) fn credit_incoming(&mut self, key: HtlcKey, opening: Opening) {
+        let Some(incoming) = self.state.circuits.get_incoming(key).filter(|incoming| !incoming.is_paid()) else {
+            return;
+        };
+        let (htlc, successor) = (incoming.htlc, incoming.successor.clone());
+        let outgoing_key = self.state.circuits.find_successor(key, incoming).map(|(outgoing_key, _)| outgoing_key);
+        self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Paid(opening));
+        match (successor, outgoing_key) {
+            (_, Some(outgoing_key)) => {
+                self.book_forward(key, ForwardStatus::Settled, |_| {});
+                self.settle_outgoing(outgoing_key, opening);
+                self.observe_settlement(key, outgoing_key, true);
+            }
+            (Successor::Prepaid { .. }, _) => self.book_forward(key, ForwardStatus::Settled, |_| {}),
+            (Successor::Invoice { index, .. }, _) if self.state.invoices.settle_invoice(&mut self.context, index) => {
+                self.state.books.book_receipt(htlc.amount);
+            }
+            (Successor::Unknown { .. }, _) => self.credit_orphan(key.scid, SettledHtlc::new(&htlc, opening)),
+            _ => self.state.books.book_surplus(htlc.amount),
+        }
+    }
+
+    pub(super) fn fail_incoming_with_code(&mut self, key: HtlcKey, code: FailureCode) {
+        let secret = self.state.circuits.get_incoming(key).and_then(|incoming| incoming.secret);
+        self.fail_incoming(
+            key,
+            secret.map_or_else(FailurePacket::unauthenticated, |secret| FailurePacket::new(&secret, code)),
+        );
+    }
+
+    /// Handles an incoming HTLC that has left its channel unpaid, but that a late settle can still pay.
+    pub(super) fn detach_incoming(&mut self, key: HtlcKey) {
+        let Some(incoming) =
+            self.state.circuits.get_incoming(key).filter(|incoming| incoming.placement == Placement::InChannel)
+        else {
+            return;
+        };
+        if let Successor::Forward(outgoing_key) = incoming.successor {
+            self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(outgoing_key)));
+        }
+        self.wake_orphans(incoming.htlc.lock.hash);
+        self.book_upfront_fee(key);
+        self.state.books.increment(Counter::IncomingRemoval);
+        self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
+        self.doubt_restored_hold(key);
+        self.advance_incoming(key, None);
+    }
+
+    /// Drops an incoming HTLC whose result is final.
+    pub(super) fn delete_incoming(&mut self, key: HtlcKey) {
+        self.book_upfront_fee(key);
+        // The lost period may have received the same removal, and then another payment of the invoice.
+        if self.state.recovery.is_channel_stale(key.scid) {
+            self.doubt_restored_hold(key);
+        }
+        let Some(incoming) = self.state.circuits.replace_incoming(key, None) else { return };
+        self.context.waits.cancel(Task::Htlc(HtlcRef::Incoming(key)));
+        if incoming.placement == Placement::InChannel {
+            self.state.books.increment(Counter::IncomingRemoval);
+        }
+        self.wake_orphans(incoming.htlc.lock.hash);
+        if let Some((outgoing_key, _)) = self.state.circuits.find_successor(key, &incoming) {
+            self.observe_settlement(key, outgoing_key, false);
+            self.state.circuits.update_outgoing(outgoing_key, |outgoing| outgoing.source = Source::None);
+            self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(outgoing_key)));
+        } else if let Successor::Invoice { index, .. } = incoming.successor
+            && self.state.invoices.is_accepted_for(index, key)
+        {
+            // A receiver that has revealed its preimage still wants to be paid.
+            let state = if incoming.opening().is_some() { InvoiceState::Open } else { InvoiceState::Cancelled };
+            self.state.invoices.set_state(&mut self.context, index, state);
+        }
+    }
+
+    fn describe_downstream(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Downstream {
+        match &incoming.successor {
+            Successor::Forward(_) | Successor::None => match self.state.circuits.find_successor(key, incoming) {
+                Some((_, outgoing)) if outgoing.is_undecided() => Downstream::Pending,
+                _ => Downstream::Failed,
+            },
+            Successor::Prepaid { .. } => Downstream::HiddenUntil(Tick(0)),
+            // A connected payer removes an expired HTLC itself.
+            Successor::Invoice { .. } if self.state.links.get(key.scid).is_active() => Downstream::Pending,
+            Successor::Invoice { .. } => Downstream::HiddenUntil(incoming.htlc.lock.expiry),
+            Successor::Unknown { offer } => {
+                Downstream::HiddenUntil(self.find_last_claim_tick(&incoming.htlc, offer.as_deref()))
+            }
+        }
+    }
+
+    fn may_be_paid_late(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
+        match incoming.successor {
+            _ if incoming.is_paid() => false,
+            Successor::Forward(_) => {
+                self.state.circuits.find_successor(key, incoming).is_some_and(|(_, outgoing)| outgoing.may_be_relayed())
+            }
+            Successor::Invoice { index, .. } => incoming.opening().is_some() || self.is_invoice_restored(index),
+            Successor::Prepaid { .. } => true,
+            Successor::None | Successor::Unknown { .. } => false,
+        }
+    }
+
+    /// Registers the opening of a fulfilled HTLC once its settle is overdue. Returns whether it waits for that time.
+    fn delay_claim(&mut self, key: HtlcKey) -> bool {
+        let Some(incoming @ &IncomingHtlc { state: IncomingState::Fulfilled(opening), .. }) =
+            self.state.circuits.get_incoming(key)
+        else {
+            return false;
+        };
+        // The lost period may have released the HTLC. If the payee can claim, its own registration protects this node.
+        if self.state.recovery.is_channel_stale(key.scid) && !matches!(incoming.successor, Successor::Invoice { .. }) {
+            return false;
+        }
+        let (now, htlc) = (self.context.now(), HtlcRef::Incoming(key));
+        let delay_ms =
+            compute_claim_delay_ms(&self.context, incoming.htlc.lock.expiry, self.ledger.has_recent_heartbeat(now));
+        let claim_time = now.add_ms(if self.state.links.get(key.scid).is_frozen() { 0 } else { delay_ms });
+        let claim_time = match incoming.registry {
+            RegistryProgress::Idle => claim_time,
+            RegistryProgress::ClaimDue(previous_time) => claim_time.min(previous_time),
+            _ => return false,
+        };
+        if claim_time <= now {
+            self.claim_htlc(htlc, opening);
+        } else if let Some((_, progress)) = self.state.circuits.get_progress_mut(htlc) {
+            *progress = RegistryProgress::ClaimDue(claim_time);
+            self.context.waits.schedule(Task::Htlc(htlc), Deadline::Time(claim_time));
+        }
+        claim_time > now
+    }
+
+    /// Carries out the decision to fail. A fulfilled HTLC is never released, and only lapses.
+    pub(super) fn expire_incoming(&mut self, key: HtlcKey) {
+        let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
+        let code = match (&incoming.state, &incoming.successor) {
+            (&IncomingState::Fulfilled(opening), _) => {
+                self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Lapsed(opening));
+                return;
+            }
+            (&IncomingState::Rejected(code), _) => code,
+            (IncomingState::Pending, Successor::Unknown { offer: None }) => FailureCode::NodeUnavailable,
+            (IncomingState::Pending, _) => FailureCode::Expired,
+            _ => return,
+        };
+        let successor = self.state.circuits.find_successor(key, incoming).map(|(_, outgoing)| &outgoing.state);
+        if successor.is_some() && self.context.tick() >= incoming.htlc.lock.expiry {
+            self.state.books.increment(Counter::LateFailure);
+        }
+        match (successor, incoming.secret) {
+            (Some(OutgoingState::Failed(Some(packet))), Some(secret)) => {
+                self.fail_incoming(key, packet.clone().add_layer(&secret))
+            }
+            _ => self.fail_incoming_with_code(key, code),
+        }
+    }
+
+    fn fail_incoming(&mut self, key: HtlcKey, packet: FailurePacket) {
+        // A lost period may have fulfilled the HTLC. Its removal then shows the outcome.
+        if !self.state.recovery.is_channel_stale(key.scid) {
+            self.book_upfront_fee(key);
+        }
+        self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Failed(packet));
+        self.advance_incoming(key, None);
+    }
+
+    /// Books what remains of an HTLC that has ended without paying a known successor.
+    fn book_upfront_fee(&mut self, key: HtlcKey) {
+        let Some(incoming @ &IncomingHtlc { unbooked_fee: Some(fee), .. }) = self.state.circuits.get_incoming(key)
+        else {
+            return;
+        };
+        // The outcome belongs to the lost period.
+        let is_hidden = self.state.recovery.is_channel_stale(key.scid);
+        match &incoming.successor {
+            Successor::Unknown { .. } if incoming.is_paid() => self.book_forward(key, ForwardStatus::Settled, |_| {}),
+            Successor::Unknown { offer: Some(offer) } => {
+                self.book_refusal(key, Some(offer.scid), ForwardError::PeerUnavailable)
+            }
+            Successor::Unknown { .. } if incoming.secret.is_none() && !is_hidden => {
+                self.book_refusal(key, None, ForwardError::InvalidOnion)
+            }
+            Successor::Forward(_) | Successor::Prepaid { .. } | Successor::Unknown { .. } if !is_hidden => {
+                self.book_forward(key, ForwardStatus::Failed, |_| {});
+            }
+            _ => {
+                self.state.circuits.update_incoming(key, |incoming| incoming.unbooked_fee = None);
+                self.state.books.book_surplus(fee);
+            }
+        }
+    }
+
+    fn observe_settlement(&mut self, key: HtlcKey, outgoing_key: HtlcKey, is_paid: bool) {
+        if let Some(&OutgoingHtlc { grant: Some(ref grant), fulfilled_at: Some(fulfilled_at), .. }) =
+            self.state.circuits.get_outgoing(outgoing_key)
+        {
+            let now = self.context.now();
+            let settlement = Settlement {
+                now_ms: now.0,
+                delay_ms: self.context.clock.measure_uptime_since(fulfilled_at),
+                is_paid,
+                was_peer_offline: self.state.links.get(key.scid).was_offline_since(fulfilled_at, now),
+            };
+            self.state.gate.log_event(GateEvent::SettlementObserved(grant.clone(), settlement));
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Dispatches the ledger's events, and passes the registry's answers to the HTLCs.
+
+use std::sync::Arc;
+
+use sablewire_proto::{
+    LockHash, Tick,
+    graph::GraphNode,
+    ledger::{
+        ChannelRules, Claim, Heartbeat, LateSettle, LedgerEvent, LedgerRequest, MAX_CLAIM_COUNT, Operation, Ownership,
+        Receipt, Registration, RegistryAnswer,
+    },
+    lock::Opening,
+};
+use sablewire_routing::{Graph, Router};
+
+use super::Switch;
+use crate::{
+    books::Counter,
+    circuit::{HtlcRef, RegistryProgress, Source},
+    clock::NodeTime,
+    ledger::Purpose,
+    outbox::Output,
+    waits::{Deadline, Task},
+};
+
+type Registrations = foldhash::HashMap<LockHash, Registration>;
+
+fn index_registrations(registrations: Vec<Registration>) -> Registrations {
+    registrations.into_iter().map(|registration| (registration.opening.compute_lock_hash(), registration)).collect()
+}
+
+impl Switch {
+    /// Reports a connection that is authenticated as the ledger's. It replaces any earlier one.
+    pub fn handle_ledger_connected(&mut self) {
+        self.handle_ledger_disconnected();
+        self.state.recovery.add_instance(self.ledger.instance_id());
+        self.ledger.handle_connected(&mut self.context);
+    }
+
+    pub fn handle_ledger_disconnected(&mut self) {
+        self.ledger.handle_disconnected(&mut self.context);
+        self.submissions.set_connected(&mut self.context, false);
+        self.registry.requeue_queries();
+    }
+
+    pub fn handle_ledger_event(&mut self, event: LedgerEvent) {
+        match event {
+            _ if self.ledger.is_refused() => {}
+            LedgerEvent::Ownership(ownership) => self.handle_ownership(ownership),
+            LedgerEvent::Challenge { challenger } => {
+                self.context.outbox.push_immediate(Output::Ledger(LedgerRequest::KeepNode { challenger }));
+            }
+            LedgerEvent::ChannelRules(rules) => self.publish_channel_rules(&rules),
+            LedgerEvent::Channels(records) => {
+                records.into_iter().for_each(|record| self.handle_channel_record(record));
+                self.state.recovery.complete_channel_list();
+                self.wake_all_orphans();
+            }
+            LedgerEvent::LateSettles { first_index, settles } => self.handle_late_settles(first_index, settles),
+            LedgerEvent::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat),
+            LedgerEvent::Receipt { nonce, receipt } => self.handle_receipt(nonce, receipt),
+            LedgerEvent::Registry(answer) => self.handle_registry_answer(answer),
+            LedgerEvent::Payout(answer) => {
+                self.book_payout(&answer);
+                self.request_heartbeat();
+            }
+            LedgerEvent::GraphSnapshot(snapshot) => {
+                self.ledger.set_graph_version(snapshot.version);
+                self.router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
+            }
+            LedgerEvent::GraphUpdates { version, updates } => {
+                self.ledger.set_graph_version(version);
+                updates.into_iter().for_each(|update| self.router.graph.apply_update(update));
+            }
+        }
+        self.run_ready_tasks();
+    }
+
+    /// Asks the ledger for the tick, the account and the graph changes now, unless a request is pending.
+    pub fn request_heartbeat(&mut self) {
+        self.ledger.request_heartbeat(&mut self.context);
+    }
+
+    /// Asks the registry about `htlc` once the ledger has reached `tick`.
+    pub(super) fn ask_registry(&mut self, htlc: HtlcRef, tick: Tick) {
+        if !self.ledger.is_ready() || self.context.tick() < tick {
+            self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(tick));
+        } else if let Some((lock, _)) = self.state.circuits.get_progress_mut(htlc) {
+            self.registry.queue_query(htlc, lock);
+        }
+    }
+
+    /// Registers `opening` for `htlc`, once: a payee can repeat its fulfill any number of times.
+    pub(super) fn claim_htlc(&mut self, htlc: HtlcRef, opening: Opening) {
+        if let Some((lock, progress @ (RegistryProgress::Idle | RegistryProgress::ClaimDue(_)))) =
+            self.state.circuits.get_progress_mut(htlc)
+        {
+            *progress = RegistryProgress::Claimed;
+            self.registry.queue_claim(htlc, Claim { opening, deadline: lock.expiry });
+        }
+    }
+
+    pub(super) fn send_registry_requests(&mut self) {
+        if self.ledger.is_ready() {
+            self.registry.send_queries(&mut self.context);
+            for batch in self.registry.take_claims().chunks(MAX_CLAIM_COUNT) {
+                let (htlcs, claims) = batch.iter().copied().unzip();
+                self.submissions.submit(
+                    &mut self.context,
+                    Purpose::Claims(htlcs),
+                    Operation::RegisterPreimages(claims),
+                );
+            }
+        }
+    }
+
+    pub(super) fn publish_channel_rules(&mut self, published_rules: &ChannelRules) {
+        let rules = &self.context.config.channel_rules;
+        if rules != published_rules {
+            let operation = Operation::SetChannelRules(rules.clone());
+            self.submissions.submit(&mut self.context, Purpose::ChannelRules, operation);
+        }
+    }
+
+    fn handle_ownership(&mut self, ownership: Ownership) {
+        self.ledger.handle_ownership(&mut self.context, ownership);
+        self.submissions.set_connected(&mut self.context, matches!(ownership, Ownership::Granted { .. }));
+        if let Ownership::Granted { previous_owner } = ownership
+            && self.state.recovery.record_grant(self.ledger.instance_id(), previous_owner)
+        {
+            self.report_stale_disk("another process has run this node since".into());
+        }
+    }
+
+    fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
+        // An unrequested heartbeat has an unknown age, so it only shows that the clock needs correcting.
+        let Some(requested_at) = heartbeat.requested_at else { return self.request_heartbeat() };
+        let Self { context, state, ledger, .. } = self;
+        let was_synced = ledger.is_ready() && ledger.has_recent_heartbeat(context.now());
+        ledger.handle_heartbeat(context, heartbeat, NodeTime(requested_at.0));
+        if state.tick_ms() != Some(context.ticks.tick_ms) {
+            state.apply_settings(context, Some(context.ticks.tick_ms));
+        }
+        state.gate.prune_onions(heartbeat.tick);
+        state.payments.wake_waiting_payments(context);
+        if !was_synced {
+            self.announce_node();
+            // Sessions can start, and registrations may be due earlier than the stopped clock showed.
+            self.state.links.list_scids().into_iter().for_each(|scid| self.wake_link(scid));
+        }
+    }
+
+    fn announce_node(&mut self) {
+        let context = &mut self.context;
+        let announcement = GraphNode {
+            node_id: context.node_id,
+            onion_key: context.keyring.onion_key(),
+            alias: context.identity.alias.clone(),
+            address: context.identity.address.clone(),
+        };
+        if self.router.graph.find_node(&context.node_id).as_ref() != Some(&announcement) {
+            self.submissions.submit(context, Purpose::Announcement, Operation::AnnounceNode(announcement));
+        }
+    }
+
+    fn handle_late_settles(&mut self, first_index: u64, settles: Vec<LateSettle>) {
+        let known_count = self.state.books.totals().received_late_settle_count.saturating_sub(first_index);
+        for LateSettle { scid, htlc } in settles.into_iter().skip(known_count as usize) {
+            self.state.books.increment(Counter::ReceivedLateSettle);
+            if self.state.links.find(scid).is_some() {
+                self.apply_settle(scid, htlc);
+            }
+        }
+        self.request_heartbeat();
+    }
+
+    fn handle_receipt(&mut self, nonce: u64, receipt: Receipt) {
+        let Some((purpose, operation)) = self.submissions.handle_receipt(&mut self.context, nonce, &receipt) else {
+            return;
+        };
+        // The transaction changed the account.
+        self.request_heartbeat();
+        match (purpose, operation, receipt) {
+            (Purpose::Command { .. }, _, receipt) => {
+                self.context.outbox.push_durable(Output::Receipt { nonce, receipt })
+            }
+            (Purpose::LateSettle(key), ..) => self.delete_outgoing(key),
+            (Purpose::Claims(htlcs), _, Receipt::Registered(registrations)) => {
+                let registrations = index_registrations(registrations);
+                htlcs.into_iter().for_each(|htlc| self.apply_registration(htlc, &registrations));
+            }
+            (_, Operation::UpdatePolicy { scid, policy }, _) => {
+                self.state.links.get_mut(scid).record_published_policy(policy);
+                self.context.waits.wake(Task::Link(scid));
+            }
+            (_, Operation::SetChannelRules(rules), _) => self.publish_channel_rules(&rules),
+            _ => {}
+        }
+    }
+
+    fn handle_registry_answer(&mut self, answer: RegistryAnswer) {
+        let Some(query) = self.registry.take_query(answer.request_id) else { return };
+        let now = self.context.now();
+        self.context.ticks.observe_tick(answer.tick, query.sent_at, now);
+        let (registrations, statement) = (index_registrations(answer.registrations), answer.statement.map(Arc::new));
+        for (htlc, queried_lock) in query.subjects {
+            self.apply_registration(htlc, &registrations);
+            // A rebuild during the request can assign the key to another HTLC.
+            let Some((lock, progress)) =
+                self.state.circuits.get_progress_mut(htlc).filter(|(lock, _)| *lock == queried_lock)
+            else {
+                continue;
+            };
+            if let Some(statement) = statement.as_ref().filter(|statement| statement.body.locks.contains(&lock)) {
+                *progress = RegistryProgress::Expired(statement.clone());
+            }
+            match htlc {
+                HtlcRef::Incoming(key) => self.advance_incoming(key, Some(answer.tick)),
+                HtlcRef::Outgoing(_) => self.context.waits.wake(Task::Htlc(htlc)),
+            }
+        }
+    }
+
+    /// Records a timely registration for `htlc`, and for the incoming HTLCs that pay for it. These expire later, so a
+    /// registration can be timely for them alone.
+    fn apply_registration(&mut self, htlc: HtlcRef, registrations: &Registrations) {
+        let circuits = &mut self.state.circuits;
+        let Some((lock, _)) = circuits.get_progress_mut(htlc) else { return };
+        let Some(&registration) = registrations.get(&lock.hash) else { return };
+        let source = if let HtlcRef::Outgoing(key) = htlc {
+            circuits.get_outgoing(key).map(|outgoing| outgoing.source)
+        } else {
+            None
+        };
+        let incoming = if let Some(Source::Forward(key)) = source { Some(HtlcRef::Incoming(key)) } else { None };
+        let orphans: Vec<_> = circuits.find_orphans(lock.hash).map(|(_, orphan)| orphan).collect();
+        for htlc in incoming.into_iter().chain(orphans).chain([htlc]) {
+            if let Some((_, progress)) =
+                circuits.get_progress_mut(htlc).filter(|(lock, _)| registration.tick < lock.expiry)
+            {
+                *progress = RegistryProgress::Owed(registration);
+                self.context.waits.wake(Task::Htlc(htlc));
+            }
+        }
+    }
+}

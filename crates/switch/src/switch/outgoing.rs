@@ -1,0 +1,257 @@
+//! The transitions of an outgoing HTLC.
+
+use sablewire_admission::Resolution;
+use sablewire_proto::{
+    ledger::{LateSettle, Operation},
+    lock::{LockKind, Opening},
+    onion::FailurePacket,
+    proof::SettledHtlc,
+    wire::RemovalKind,
+};
+
+use super::Switch;
+use crate::{
+    books::Counter,
+    circuit::{HtlcKey, HtlcRef, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source, Successor},
+    gate::GateEvent,
+    ledger::Purpose,
+    link::{LinkPhase, StagedRemoval},
+    resolver::{Answer, Circuit, Decision, SyncState, Upstream, View, resolve},
+    waits::{Deadline, Task},
+};
+
+/// A removal waits at most this fraction of the time to the HTLC's expiry, so that the settles of a whole route arrive
+/// before the receiver has to register.
+const REMOVAL_DELAY_DIVISOR: u64 = 20;
+
+impl Switch {
+    /// Does what the state of the outgoing HTLC `key` requires.
+    pub(super) fn advance_outgoing(&mut self, key: HtlcKey) {
+        self.pay_orphan(key);
+        let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
+        let (link, answer, expiry) =
+            (self.state.links.get(key.scid), outgoing.registry.to_answer(), outgoing.htlc.lock.expiry);
+        let is_released =
+            outgoing.placement == Placement::Detached || link.channel().outgoing.release.body.contains(key.id);
+        if outgoing.is_undecided() && (is_released || answer == Some(Answer::Expired)) {
+            return self.fail_outgoing(key, None);
+        }
+        let circuit = Circuit {
+            view: View::Outgoing { upstream: self.describe_upstream(key, outgoing), is_released },
+            expiry,
+            // The ledger may have a newer release than a frozen link.
+            sync_state: match self.state.recovery.get_sync_state(key.scid) {
+                SyncState::Verified if link.is_frozen() => SyncState::Unverified,
+                sync_state => sync_state,
+            },
+            is_endpoint: matches!(outgoing.source, Source::Payment { .. }),
+        };
+        match (resolve(circuit, answer), &outgoing.state) {
+            (Decision::Settle, &OutgoingState::Settling(opening)) => {
+                self.remove_outgoing(key, RemovalKind::settled(opening))
+            }
+            (Decision::Settle, _) => self.settle_outgoing(key, outgoing.registry.opening().expect("the HTLC is owed")),
+            (Decision::Fail, _) => {
+                self.remove_outgoing(key, if is_released { RemovalKind::Released } else { RemovalKind::Expired })
+            }
+            (Decision::Detach, _) => self.remove_outgoing(key, RemovalKind::Detached),
+            (Decision::Ask(tick), _) => self.ask_registry(HtlcRef::Outgoing(key), tick),
+            (Decision::Wait, _) => {
+                if !self.has_stalled(outgoing) {
+                    let stall_end = Deadline::Tick(self.context.compute_stall_end(expiry));
+                    self.context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), stall_end);
+                }
+                self.free_slot(key, false);
+            }
+        }
+    }
+
+    /// Handles the payee's `opening`.
+    pub(super) fn fulfill_outgoing(&mut self, key: HtlcKey, opening: Opening) {
+        let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
+        let (source, now) = (outgoing.source, self.context.now());
+        if source == Source::Unknown && outgoing.fulfilled_at.is_none() && !outgoing.holds_slot() {
+            // The fulfill shows which of several orphans with a plain lock was paid upstream.
+            self.state.circuits.update_outgoing(key, |outgoing| outgoing.fulfilled_at = Some(now));
+            return self.advance_outgoing(key);
+        }
+        if !outgoing.is_undecided() {
+            return;
+        }
+        self.free_slot(key, true);
+        match source {
+            Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, opening),
+            Source::Payment { index } if index >= self.state.recovery.lost_period().first_new_payment_index => {
+                self.settle_outgoing(key, opening)
+            }
+            // The lost period may have seen the HTLC expire, which only a timely registration rules out.
+            Source::Payment { .. } | Source::Unknown => {
+                self.claim_htlc(HtlcRef::Outgoing(key), opening);
+                self.advance_outgoing(key);
+            }
+            Source::None => {}
+        }
+    }
+
+    /// Handles the payee's release with `packet`, or the expiry if that is `None`.
+    pub(super) fn fail_outgoing(&mut self, key: HtlcKey, mut packet: Option<FailurePacket>) {
+        let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
+        if outgoing.is_undecided() {
+            let (mut source, hash) = (outgoing.source, outgoing.htlc.lock.hash);
+            if outgoing.holds_slot() && outgoing.registry.to_answer() == Some(Answer::Expired) {
+                self.state.books.increment(Counter::Expiry);
+            }
+            self.free_slot(key, false);
+            match source {
+                Source::Forward(incoming_key) => self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(incoming_key))),
+                Source::Payment { index } => {
+                    let lost_period = self.state.recovery.lost_period();
+                    self.state.payments.fail_attempt(
+                        &mut self.context,
+                        lost_period,
+                        index,
+                        &mut self.router,
+                        packet.take(),
+                    );
+                    source = Source::None;
+                }
+                Source::Unknown => self.wake_orphans(hash),
+                Source::None => {}
+            }
+            self.state.circuits.update_outgoing(key, |outgoing| {
+                (outgoing.state, outgoing.source) = (OutgoingState::Failed(packet), source)
+            });
+        }
+        self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+    }
+
+    /// Decides to pay an outgoing HTLC, even one that is released, expired or detached.
+    pub(super) fn settle_outgoing(&mut self, key: HtlcKey, opening: Opening) {
+        self.free_slot(key, true);
+        let Self { context, state, .. } = self;
+        let previous = state.circuits.update_outgoing(key, |outgoing| {
+            outgoing.state = OutgoingState::Settling(opening);
+            (std::mem::replace(&mut outgoing.source, Source::None), outgoing.htlc)
+        });
+        context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+        match previous {
+            Some((Source::Forward(incoming_key), htlc)) => {
+                let successor = Successor::Prepaid { scid: key.scid, amount: htlc.amount };
+                state.circuits.update_incoming(incoming_key, |incoming| incoming.successor = successor);
+                self.fulfill_incoming(incoming_key, opening);
+            }
+            Some((Source::Payment { index }, _)) => {
+                if let Some((amount, success_fee)) = state.payments.settle_payment(context, index, opening.preimage) {
+                    state.books.book_payment(amount, success_fee);
+                }
+            }
+            Some((Source::Unknown, htlc)) => self.wake_orphans(htlc.lock.hash),
+            Some((Source::None, _)) | None => {}
+        }
+    }
+
+    /// Handles an outgoing HTLC that has left its channel unpaid, but may still have to be paid.
+    pub(super) fn detach_outgoing(&mut self, key: HtlcKey) {
+        self.state.circuits.update_outgoing(key, |outgoing| outgoing.placement = Placement::Detached);
+        self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+    }
+
+    pub(super) fn delete_outgoing(&mut self, key: HtlcKey) {
+        self.state.circuits.replace_outgoing(key, None);
+        self.context.waits.cancel(Task::Htlc(HtlcRef::Outgoing(key)));
+    }
+
+    pub(super) fn free_slot(&mut self, key: HtlcKey, is_fulfilled: bool) {
+        let Some(outgoing) = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.holds_slot()) else {
+            return;
+        };
+        let now = self.context.now();
+        if let Some(grant) = outgoing.grant.clone() {
+            let resolution = Resolution {
+                now_ms: now.0,
+                hold_ms: self.context.clock.measure_uptime_since(outgoing.added_at),
+                is_fulfilled,
+                was_peer_offline: self.state.links.get(key.scid).was_offline_since(outgoing.added_at, now),
+            };
+            self.state.gate.log_event(GateEvent::SlotFreed(grant, resolution));
+        }
+        self.state.circuits.update_outgoing(key, |outgoing| {
+            (outgoing.state, outgoing.fulfilled_at) = (OutgoingState::Answered, is_fulfilled.then_some(now));
+        });
+    }
+
+    fn has_stalled(&self, outgoing: &OutgoingHtlc) -> bool {
+        self.context.tick() >= self.context.compute_stall_end(outgoing.htlc.lock.expiry)
+    }
+
+    fn describe_upstream(&self, key: HtlcKey, outgoing: &OutgoingHtlc) -> Upstream {
+        // An HTLC that stays in its channel keeps the funds for a late settle, but must not lock them forever.
+        let describe_undecided = |is_present: bool| {
+            if is_present && !self.has_stalled(outgoing) { Upstream::Undecided } else { Upstream::Absent }
+        };
+        match outgoing.source {
+            _ if matches!(outgoing.state, OutgoingState::Settling(_)) => Upstream::Paid,
+            Source::Forward(incoming_key) if outgoing.may_be_relayed() => {
+                let incoming = self.state.circuits.get_incoming(incoming_key);
+                describe_undecided(incoming.is_some_and(|incoming| incoming.placement == Placement::InChannel))
+            }
+            Source::Unknown => describe_undecided(self.may_have_orphan_source(&outgoing.htlc)),
+            Source::Payment { .. } if self.may_share_registration(key, outgoing) => Upstream::SharedLock,
+            Source::Forward(_) | Source::Payment { .. } | Source::None => Upstream::Unpaid,
+        }
+    }
+
+    /// Returns whether the registration of an own payment's plain lock is likely to be that of another payment. The
+    /// sender then waits for its payee or the payout. A forwarder has a deadline and cannot.
+    fn may_share_registration(&self, key: HtlcKey, outgoing: &OutgoingHtlc) -> bool {
+        let RegistryProgress::Owed(registration) = outgoing.registry else { return false };
+        let link = self.state.links.get(key.scid);
+        // A lower bound, because ticks stop while the ledger is down.
+        let age_ms = self.context.ticks.to_ms(self.context.tick().ticks_since(registration.tick).saturating_sub(1));
+        let is_older_than_add = age_ms > self.context.now().ms_since(outgoing.added_at);
+        outgoing.htlc.lock.hash.kind() == LockKind::Plain
+            && outgoing.fulfilled_at.is_none()
+            && (link.is_frozen()
+                || (!self.has_stalled(outgoing) && (is_older_than_add || !link.is_add_acknowledged(key.id))))
+    }
+
+    /// Takes an HTLC out of its channel, or pays a detached one through the ledger. Without a session it waits for the
+    /// next one, or for the payout.
+    fn remove_outgoing(&mut self, key: HtlcKey, kind: RemovalKind) {
+        let Self { context, state, .. } = self;
+        let (outgoing, link) =
+            (state.circuits.get_outgoing(key).expect("the HTLC was resolved"), state.links.get(key.scid));
+        match (outgoing.placement, kind.opening()) {
+            (Placement::InChannel, _) if link.is_active() => {
+                let config = &context.config;
+                let max_delay_ms =
+                    context.ticks.to_ms(outgoing.htlc.lock.expiry.ticks_since(context.tick())) / REMOVAL_DELAY_DIVISOR;
+                let is_late = outgoing
+                    .fulfilled_at
+                    .is_some_and(|time| context.now().ms_since(time) >= config.registration_timeout_ms / 2);
+                let delay_ms = if is_late { 0 } else { config.settle_delay_ms.min(max_delay_ms) };
+                let statement = match (&outgoing.registry, kind) {
+                    (RegistryProgress::Expired(statement), RemovalKind::Expired | RemovalKind::Detached) => {
+                        Some(statement.clone())
+                    }
+                    _ => None,
+                };
+                state.links.stage_removal(context, key, StagedRemoval { kind, statement }, delay_ms);
+            }
+            (Placement::InChannel, _) => {}
+            (Placement::Detached, None) if kind == RemovalKind::Detached => {}
+            (Placement::Detached, None) => self.delete_outgoing(key),
+            // While the payee lacks the removal, a backup of this node could settle the HTLC a second time.
+            (Placement::Detached, Some(opening)) => {
+                if link.info().phase == LinkPhase::PaidOut
+                    || (state.recovery.is_verified(key.scid) && !link.has_unacknowledged_removal(key.id))
+                {
+                    let settle = LateSettle { scid: key.scid, htlc: SettledHtlc::new(&outgoing.htlc, opening) };
+                    self.submissions.submit(context, Purpose::LateSettle(key), Operation::SettleLate(settle));
+                } else if link.is_active() {
+                    context.schedule_after(Task::Htlc(HtlcRef::Outgoing(key)), context.config.peer_timeout_ms / 4);
+                }
+            }
+        }
+    }
+}

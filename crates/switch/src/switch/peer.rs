@@ -1,0 +1,218 @@
+//! Peer connections and the messages that arrive on them.
+
+use sablewire_proto::{
+    HtlcId, NodeId, Scid,
+    channel::{Ordering, Violation},
+    ledger::CloseReason,
+    lock::Opening,
+    onion::{FailurePacket, PeeledOnion},
+    proof::{Release, Signed},
+    wire::{PeerMessage, Reestablish, RemovalKind, Update},
+};
+
+use super::Switch;
+use crate::{
+    circuit::HtlcKey,
+    codec::VerifiedMessage,
+    link::Session,
+    outbox::{Alert, Output},
+    recovery::plan_rebuild,
+};
+
+impl Switch {
+    /// Reports an authenticated connection. It replaces any earlier one, whose messages must no longer be delivered.
+    pub fn handle_peer_connected(&mut self, peer: NodeId) {
+        self.handle_peer_disconnected(peer);
+        self.state.links.set_connected(peer, true);
+        self.run_ready_tasks();
+    }
+
+    pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.context.outbox.discard_peer_outputs(&peer);
+        self.state.links.set_connected(peer, false);
+        for scid in self.state.links.list_peer_scids(&peer).to_vec() {
+            self.state.links.get_mut(scid).end_session(&mut self.context);
+            self.wake_link(scid);
+        }
+    }
+
+    pub fn handle_peer_message(&mut self, verified: VerifiedMessage) {
+        let scid = verified.message.scid();
+        if let Err(violation) = self.dispatch_message(verified) {
+            self.context.raise_alert(Alert::ProtocolViolation { scid, description: violation.to_string() });
+            self.freeze_link(scid, CloseReason::ProtocolViolation);
+        }
+        self.run_ready_tasks();
+    }
+
+    /// Sends the `Reestablish` once the peer is connected and the ledger shows the channel open.
+    pub(super) fn start_session(&mut self, scid: Scid) {
+        let link = self.state.links.get(scid);
+        let peer = link.peer();
+        if link.session() == Session::Inactive
+            && self.ledger.has_recent_heartbeat(self.context.now())
+            && let Some(connection) = self.state.links.find_connection_mut(&peer)
+        {
+            if connection.has_dropped_reestablish {
+                self.context.outbox.push_durable(Output::Message { peer, message: PeerMessage::Ping { scid } });
+            }
+            // Adds that were staged on the previous connection must be in the proof that the peer is shown.
+            self.sign_updates(scid);
+            self.send_reestablish(scid, false);
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        VerifiedMessage { peer, message, onions }: VerifiedMessage,
+    ) -> Result<(), Violation> {
+        let scid = message.scid();
+        let link = self.state.links.find(scid).filter(|link| link.peer() == peer);
+        match (link.map(|link| link.session()), message) {
+            // An opening authenticates itself, and is worth learning in any state.
+            (Some(_), PeerMessage::Fulfill { id, opening, .. }) => self.handle_fulfill(HtlcKey { scid, id }, opening),
+            (None | Some(Session::Inactive), PeerMessage::Reestablish(_)) => {
+                let connection = self.state.links.find_connection_mut(&peer);
+                connection.into_iter().for_each(|connection| connection.has_dropped_reestablish = true);
+            }
+            (None | Some(Session::Inactive), _) => {}
+            _ if !self.ledger.has_recent_heartbeat(self.context.now()) => {
+                self.disconnect_peer(scid, "the ledger heartbeat is too old")
+            }
+            (Some(Session::Reestablishing { .. }), PeerMessage::Reestablish(message)) => {
+                self.handle_reestablish(*message)
+            }
+            (Some(Session::Reestablishing { sent_count: 1 }), PeerMessage::Ping { .. }) => {
+                self.send_reestablish(scid, false)
+            }
+            (_, PeerMessage::Shutdown { .. }) => self.start_shutdown(scid, false),
+            (Some(Session::Reestablishing { .. }), _) | (_, PeerMessage::Reestablish(_)) => {}
+            (_, PeerMessage::Update(update)) => self.handle_update(*update, onions)?,
+            (_, PeerMessage::Release { release, failures }) => self.handle_release(scid, release, failures)?,
+            (_, PeerMessage::Ping { .. }) => {
+                let link = self.state.links.get(scid);
+                link.send_message(
+                    &mut self.context,
+                    PeerMessage::Ack { scid, sequence: link.channel().incoming.sequence() },
+                );
+            }
+            (_, PeerMessage::Ack { sequence, .. }) => {
+                self.state.links.get_mut(scid).acknowledge_sequence(&mut self.context, sequence)
+            }
+            (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(&agreement),
+        }
+        Ok(())
+    }
+
+    fn send_reestablish(&mut self, scid: Scid, has_recent_settles: bool) {
+        self.state.links.get_mut(scid).send_reestablish(&mut self.context, &self.state.circuits, has_recent_settles);
+    }
+
+    fn handle_reestablish(&mut self, message: Reestablish) {
+        let scid = message.scid;
+        if message.has_agreed_to_close {
+            self.start_shutdown(scid, false);
+        }
+        if self.state.links.get(scid).is_peer_behind(&message) {
+            self.send_reestablish(scid, true);
+        }
+        let link = self.state.links.get(scid);
+        if link.is_behind(&message) && message.recent_settles.is_none() {
+            return;
+        }
+        let shown_sequence = link.channel().outgoing.sequence();
+        match plan_rebuild(
+            &self.context,
+            link,
+            &self.state.circuits,
+            self.state.recovery.get_sync_state(scid),
+            &message,
+        ) {
+            Ok(rebuild) => self.rebuild_channel(scid, rebuild),
+            Err(reason) => return self.disconnect_peer(scid, reason),
+        }
+        let link = self.state.links.get_mut(scid);
+        // The peer would wait for the updates that this node has shown and now withdrawn.
+        if link.channel().outgoing.sequence() < shown_sequence {
+            return self.disconnect_peer(scid, "a proof of the restored disk was superseded");
+        }
+        link.activate_session(&mut self.context, &message);
+        let release = &message.evidence[link.info().side.index()].release;
+        if release.body.is_newer_than(&link.channel().outgoing.release.body)
+            && release.is_signed_by(&link.peer(), &*self.context.keyring, &self.context.identity.network_id)
+        {
+            // A peer that has lost data can show a release that contradicts a later one. That is no violation.
+            _ = self.handle_release(scid, release.clone(), message.failures);
+        }
+        let link = self.state.links.get(scid);
+        for (key, incoming) in self.state.circuits.list_incoming(scid) {
+            if let Some(opening) = incoming.opening() {
+                link.send_message(&mut self.context, PeerMessage::Fulfill { scid, id: key.id, opening });
+            }
+        }
+        self.wake_link(scid);
+        self.verify_if_caught_up(scid);
+    }
+
+    fn handle_update(&mut self, update: Update, onions: Vec<Option<PeeledOnion>>) -> Result<(), Violation> {
+        let scid = update.delta.header.body.scid;
+        match self.state.links.get_mut(scid).receive_update(&update)? {
+            Ordering::Next => self.apply_update(scid, update, onions),
+            Ordering::Duplicate => {}
+            Ordering::Gap => self.disconnect_peer(scid, "a proof is out of order"),
+        }
+        Ok(())
+    }
+
+    fn apply_update(&mut self, scid: Scid, update: Update, onions: Vec<Option<PeeledOnion>>) {
+        for removal in update.delta.removals {
+            let key = HtlcKey { scid, id: removal.id };
+            if let Some(opening) = removal.kind.opening() {
+                self.credit_incoming(key, opening);
+            }
+            if removal.kind == RemovalKind::Detached { self.detach_incoming(key) } else { self.delete_incoming(key) }
+        }
+        for ((add, routing), onion) in update.delta.adds.into_iter().zip(update.routing).zip(onions) {
+            self.accept_add(scid, add, routing, onion);
+        }
+        if !self.state.links.get(scid).is_open() {
+            self.state.links.request_flush(scid);
+        }
+        self.verify_if_caught_up(scid);
+    }
+
+    fn handle_fulfill(&mut self, key: HtlcKey, opening: Opening) {
+        let link = self.state.links.get_mut(key.scid);
+        // An add that is only staged has not reached the peer, so a fulfill for it is a guess.
+        if link
+            .channel()
+            .outgoing
+            .proof
+            .find_htlc(key.id)
+            .is_some_and(|htlc| htlc.lock.hash == opening.compute_lock_hash())
+        {
+            link.acknowledge_add(&mut self.context, key.id);
+            self.fulfill_outgoing(key, opening);
+        }
+    }
+
+    fn handle_release(
+        &mut self,
+        scid: Scid,
+        release: Signed<Release>,
+        failures: Vec<(HtlcId, FailurePacket)>,
+    ) -> Result<(), Violation> {
+        let mut failures: foldhash::HashMap<_, _> = failures.into_iter().collect();
+        for id in self.state.links.get_mut(scid).receive_release(&mut self.context, release)? {
+            let packet = failures.remove(&id).unwrap_or_else(FailurePacket::unauthenticated);
+            self.fail_outgoing(HtlcKey { scid, id }, Some(packet));
+        }
+        Ok(())
+    }
+
+    fn disconnect_peer(&mut self, scid: Scid, reason: &str) {
+        let peer = self.state.links.get(scid).peer();
+        self.handle_peer_disconnected(peer);
+        self.context.outbox.push_immediate(Output::Disconnect { peer, reason: format!("channel {scid}: {reason}") });
+    }
+}

@@ -1,0 +1,253 @@
+//! Read-only views of the node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sablewire_admission::Admission;
+use sablewire_api::{
+    ChannelState, ChannelView, HtlcState, HtlcView, InvoiceView, NodeInfo, PaymentView, PeerLimits, Totals,
+};
+use sablewire_proto::{
+    Msat, NodeId, PaymentHash, Scid, channel::Channel, graph::GraphNode, ledger::ChannelStatus, proof::Htlc,
+};
+
+use super::Switch;
+use crate::{
+    circuit::{IncomingState, OutgoingState, Placement, Source, Successor},
+    history::HistoryEntry,
+    invoices::InvoiceRecord,
+    link::{Link, LinkPhase},
+    payments::PaymentRecord,
+};
+
+impl Switch {
+    pub fn get_info(&self) -> NodeInfo {
+        let Self { context, state, .. } = self;
+        let links = state.links.iter();
+        let counters = links.clone().map(|link| state.circuits.get_counters(link.scid()));
+        NodeInfo {
+            node_id: context.node_id,
+            network_id: context.identity.network_id,
+            alias: context.identity.alias.clone(),
+            address: context.identity.address.clone(),
+            tick: context.tick(),
+            is_synced: self.ledger.has_recent_heartbeat(context.now()),
+            is_draining: state.gate.is_draining(),
+            is_stale: state.recovery.is_stale(),
+            has_lost_data: state.recovery.record().has_lost_data,
+            channel_count: links.clone().filter(|link| link.info().phase != LinkPhase::PaidOut).count(),
+            active_channel_count: links.clone().filter(|link| self.is_reported_active(link)).count(),
+            unconfirmed_channel_count: links.filter(|link| !self.is_balance_confirmed(link)).count(),
+            pending_htlc_count: counters.clone().map(|counters| counters.pending_count).sum(),
+            pending_payment_count: state.payments.active_count(),
+            account: self.ledger.account(),
+            fee_debt_msat: self.ledger.fee_debt(),
+            pending_late_settle_msat: counters.map(|counters| counters.late.amount).sum(),
+            totals: *self.totals(),
+        }
+    }
+
+    /// Another process runs this node. The driver must stop without dispatching any further output.
+    pub fn is_second_copy(&self) -> bool {
+        self.ledger.is_refused()
+    }
+
+    pub fn totals(&self) -> &Totals {
+        self.state.books.totals()
+    }
+
+    /// The index of the next `ForwardEvent`.
+    pub fn next_forward_index(&self) -> u64 {
+        self.state.books.next_forward_index()
+    }
+
+    pub fn admission(&self) -> &Admission {
+        self.state.gate.admission()
+    }
+
+    /// The `now_ms` for the views of [`Self::admission`]. It does not follow the wall clock.
+    pub fn admission_time_ms(&self) -> u64 {
+        self.context.now().0
+    }
+
+    pub fn peer_limits(&self) -> &BTreeMap<NodeId, PeerLimits> {
+        self.state.gate.peer_limits()
+    }
+
+    /// Returns a node's announcement, with its address and alias.
+    pub fn find_node(&self, node_id: &NodeId) -> Option<GraphNode> {
+        self.router.graph.find_node(node_id)
+    }
+
+    /// Returns the peers to which the node needs a connection, in order. It changes only on a ledger event, and is empty
+    /// until the ledger has ruled out a second copy, whose connections would replace those of the first.
+    pub fn list_channel_peers(&self) -> Vec<NodeId> {
+        let links = self
+            .state
+            .links
+            .iter()
+            .filter(|link| self.ledger.is_owner() && link.info().record.status == ChannelStatus::Open);
+        links.map(Link::peer).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns every channel, closed ones too, in order of scid.
+    pub fn list_channels(&self) -> impl Iterator<Item = ChannelView> {
+        self.state.links.iter().map(|link| self.describe_link(link))
+    }
+
+    pub fn find_channel(&self, scid: Scid) -> Option<ChannelView> {
+        self.state.links.find(scid).map(|link| self.describe_link(link))
+    }
+
+    /// Returns a channel's newest proofs and releases.
+    pub fn find_channel_state(&self, scid: Scid) -> Option<&Channel> {
+        self.state.links.find(scid).map(Link::channel)
+    }
+
+    pub fn find_invoice(&self, payment_hash: &PaymentHash) -> Option<InvoiceView> {
+        self.state.invoices.history().find_by_hash(payment_hash).map(InvoiceRecord::to_view)
+    }
+
+    /// Returns the retained invoices from `start_index` on, oldest first.
+    pub fn list_invoices(&self, start_index: u64) -> impl DoubleEndedIterator<Item = InvoiceView> {
+        self.state.invoices.history().iter_from(start_index).map(InvoiceRecord::to_view)
+    }
+
+    pub fn find_payment(&self, idempotency_key: &str) -> Option<PaymentView> {
+        self.state.payments.find_by_key(idempotency_key).map(PaymentRecord::to_view)
+    }
+
+    /// Returns the newest payment of a hash.
+    pub fn find_payment_by_hash(&self, payment_hash: &PaymentHash) -> Option<PaymentView> {
+        self.state.payments.history().find_by_hash(payment_hash).map(PaymentRecord::to_view)
+    }
+
+    /// Returns the retained payments from `start_index` on, oldest first.
+    pub fn list_payments(&self, start_index: u64) -> impl DoubleEndedIterator<Item = PaymentView> {
+        self.state.payments.history().iter_from(start_index).map(PaymentRecord::to_view)
+    }
+
+    pub fn list_htlcs(&self) -> impl Iterator<Item = HtlcView> {
+        self.state.links.iter().flat_map(|link| self.list_channel_htlcs(link.scid()))
+    }
+
+    pub fn list_channel_htlcs(&self, scid: Scid) -> impl Iterator<Item = HtlcView> {
+        let circuits = &self.state.circuits;
+        let incoming = circuits.list_incoming(scid).filter(|(_, incoming)| incoming.placement == Placement::InChannel);
+        let incoming = incoming.map(move |(_, incoming)| {
+            let state = match incoming.state {
+                IncomingState::Pending | IncomingState::Rejected(_) => HtlcState::Pending,
+                IncomingState::Fulfilled(_) | IncomingState::Lapsed(_) | IncomingState::Paid(_) => HtlcState::Fulfilled,
+                IncomingState::Failed(_) => HtlcState::Failed,
+            };
+            let (linked_scid, payment_hash) = match incoming.successor {
+                Successor::Forward(key) => (Some(key.scid), None),
+                Successor::Prepaid { scid, .. } => (Some(scid), None),
+                Successor::Invoice { index, .. } => {
+                    (None, self.state.invoices.history().get(index).map(HistoryEntry::payment_hash))
+                }
+                Successor::None | Successor::Unknown { .. } => (None, None),
+            };
+            HtlcView { is_incoming: true, ..self.describe_htlc(scid, &incoming.htlc, state, linked_scid, payment_hash) }
+        });
+        let outgoing = circuits.list_outgoing(scid).filter(|(_, outgoing)| outgoing.placement == Placement::InChannel);
+        incoming.chain(outgoing.map(move |(_, outgoing)| {
+            let state = match outgoing.state {
+                OutgoingState::Offered => HtlcState::Pending,
+                OutgoingState::Answered | OutgoingState::Settling(_) => HtlcState::Fulfilled,
+                OutgoingState::Failed(_) => HtlcState::Failed,
+            };
+            let (linked_scid, payment_hash) = match outgoing.source {
+                Source::Forward(key) => (Some(key.scid), None),
+                Source::Payment { index } => {
+                    (None, self.state.payments.history().get(index).map(HistoryEntry::payment_hash))
+                }
+                Source::None | Source::Unknown => (None, None),
+            };
+            self.describe_htlc(scid, &outgoing.htlc, state, linked_scid, payment_hash)
+        }))
+    }
+
+    /// Returns each channel on which forwards older than `min_age_ms` hold at least `min_slot_percent` of the slots,
+    /// with the incoming scid of each such forward.
+    pub fn list_held_channels(&self, min_slot_percent: u32, min_age_ms: u64) -> Vec<(Scid, Vec<Scid>)> {
+        let (circuits, now) = (&self.state.circuits, self.context.now());
+        let find_holders = |link: &Link| {
+            let min_count = (link.slot_limit() * min_slot_percent).div_ceil(100).max(1);
+            if circuits.get_counters(link.scid()).outgoing.htlc_count < min_count {
+                return None;
+            }
+            let incoming_scids: Vec<_> = (circuits.list_outgoing(link.scid()))
+                .filter(|(_, outgoing)| outgoing.holds_slot() && now.ms_since(outgoing.added_at) >= min_age_ms)
+                .filter_map(
+                    |(_, outgoing)| if let Source::Forward(key) = outgoing.source { Some(key.scid) } else { None },
+                )
+                .collect();
+            (incoming_scids.len() >= min_count as usize).then_some((link.scid(), incoming_scids))
+        };
+        self.state.links.iter().filter_map(find_holders).collect()
+    }
+
+    fn is_balance_confirmed(&self, link: &Link) -> bool {
+        (self.state.recovery.is_verified(link.scid()) && (!link.is_active() || link.has_caught_up()))
+            || link.is_closed()
+    }
+
+    fn is_reported_active(&self, link: &Link) -> bool {
+        link.is_usable(self.context.now()) && self.is_balance_confirmed(link)
+    }
+
+    fn describe_link(&self, link: &Link) -> ChannelView {
+        let (channel, info, counters) = (link.channel(), link.info(), self.state.circuits.get_counters(link.scid()));
+        let balances = [channel.local_balance(), channel.remote_balance(), channel.in_flight()];
+        let (state, [local_balance_msat, remote_balance_msat, in_flight_msat]) = match info.record.status {
+            ChannelStatus::Closed { payouts, .. } => {
+                (ChannelState::Closed, [payouts[info.side.index()], payouts[info.side.opposite().index()], Msat::ZERO])
+            }
+            _ if link.is_open() => (ChannelState::Open, balances),
+            _ => (ChannelState::Closing, balances),
+        };
+        ChannelView {
+            scid: channel.scid,
+            peer: link.peer(),
+            peer_alias: self.find_node(&link.peer()).map(|node| node.alias).unwrap_or_default(),
+            state,
+            is_active: self.is_reported_active(link),
+            is_confirmed: self.is_balance_confirmed(link),
+            capacity_msat: channel.capacity(),
+            local_balance_msat,
+            remote_balance_msat,
+            in_flight_msat,
+            outgoing_htlc_count: counters.outgoing.htlc_count,
+            incoming_htlc_count: counters.incoming.htlc_count,
+            peak_outgoing_htlc_count: info.peak_usage.htlc_count,
+            peak_outgoing_in_flight_msat: info.peak_usage.amount,
+            policy: info.policy,
+            close_reason: link.close_reason(),
+            is_close_initiator: link.is_close_initiator(),
+            was_rebuilt: info.was_rebuilt,
+        }
+    }
+
+    /// Describes `htlc` as an outgoing one.
+    fn describe_htlc(
+        &self,
+        scid: Scid,
+        htlc: &Htlc,
+        state: HtlcState,
+        linked_scid: Option<Scid>,
+        payment_hash: Option<PaymentHash>,
+    ) -> HtlcView {
+        HtlcView {
+            scid,
+            id: htlc.id,
+            is_incoming: false,
+            state,
+            amount_msat: htlc.amount,
+            payment_hash: payment_hash.unwrap_or(PaymentHash(htlc.lock.hash.0)),
+            lock_hash: htlc.lock.hash,
+            expiry_tick: htlc.lock.expiry,
+            linked_scid,
+            is_confirmed: self.is_balance_confirmed(self.state.links.get(scid)),
+        }
+    }
+}

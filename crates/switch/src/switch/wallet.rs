@@ -1,0 +1,266 @@
+//! Connects the node's own invoices and payments to their HTLCs.
+
+use sablewire_api::{CommandError, ForwardError, HoldAction, InvoiceRequest, InvoiceView, PaymentOptions, PaymentView};
+use sablewire_proto::{
+    LockHash, PaymentHash, Preimage, Scid, Tick,
+    invoice::Invoice,
+    lock::{LockKind, Opening},
+    onion::{FailureCode, HopPayload},
+    proof::Htlc,
+};
+
+use super::Switch;
+use crate::{
+    circuit::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Source, Successor},
+    gate::Load,
+    invoices::InvoiceState,
+    payments::validate_request,
+    recovery::LostPeriod,
+    resolver::Answer,
+    waits::{Deadline, Task},
+};
+
+/// How often a finished hold, or a payment from before the start, checks whether it can continue.
+const RETRY_INTERVAL_MS: u64 = 100;
+
+impl Switch {
+    /// Creates an invoice. `Invoice::encode` turns the view's `invoice` into the text for the payer.
+    pub fn create_invoice(&mut self, request: InvoiceRequest) -> Result<InvoiceView, CommandError> {
+        Ok(self.create_invoices(vec![request]).map_err(|(_, error)| error)?.remove(0))
+    }
+
+    /// Creates all invoices or none. The error has the index of the first refused request.
+    pub fn create_invoices(
+        &mut self,
+        requests: Vec<InvoiceRequest>,
+    ) -> Result<Vec<InvoiceView>, (usize, CommandError)> {
+        let tick_ms = self.state.tick_ms();
+        self.state.invoices.create_invoices(&mut self.context, requests, tick_ms)
+    }
+
+    /// Ends the hold of an accepted invoice. `preimage` is required if the invoice was created from a hash.
+    pub fn settle_invoice(
+        &mut self,
+        payment_hash: &PaymentHash,
+        preimage: Option<Preimage>,
+    ) -> Result<InvoiceView, CommandError> {
+        let record = self.state.invoices.find_record(payment_hash)?;
+        let Some(preimage) = preimage.or(record.preimage).filter(|preimage| preimage.compute_hash() == *payment_hash)
+        else {
+            return Err(CommandError::InvalidArgument(format!("preimage is missing or does not match {payment_hash}")));
+        };
+        let view = record.to_view();
+        match record.state {
+            InvoiceState::Accepted(key) => self.reveal_preimage(key, preimage)?,
+            InvoiceState::Settled => {}
+            _ => {
+                return Err(CommandError::Conflict(format!(
+                    "invoice {payment_hash} is {:?}, not Accepted",
+                    view.status
+                )));
+            }
+        }
+        Ok(view)
+    }
+
+    /// Cancels an invoice whose preimage has not been revealed, and fails its HTLC. An accepted one becomes `Cancelled`
+    /// once its payer has removed the HTLC or the HTLC has expired, because until then a backup could still settle it.
+    pub fn cancel_invoice(&mut self, payment_hash: &PaymentHash) -> Result<InvoiceView, CommandError> {
+        let record = self.state.invoices.find_record(payment_hash)?;
+        match record.state {
+            InvoiceState::Open => {
+                self.state.invoices.set_state(&mut self.context, record.index, InvoiceState::Cancelled)
+            }
+            InvoiceState::Accepted(key)
+                if self.state.circuits.get_incoming(key).and_then(IncomingHtlc::opening).is_none() =>
+            {
+                self.reject_hold(key)
+            }
+            InvoiceState::Cancelled => {}
+            InvoiceState::Accepted(_) | InvoiceState::Settled => {
+                return Err(CommandError::Conflict(format!("invoice {payment_hash} is already fulfilled")));
+            }
+            InvoiceState::OutcomeUnknown => {
+                return Err(CommandError::Conflict(format!(
+                    "invoice {payment_hash} may have been paid before a data loss"
+                )));
+            }
+        }
+        Ok(self.state.invoices.find_record(payment_hash)?.to_view())
+    }
+
+    /// Starts to pay a verified invoice, or returns the payment that an equal request started. If the returned
+    /// `resolved_at_ms` is `None`, an [`crate::Output::PaymentResolved`] with the same index follows.
+    pub fn send_payment(&mut self, invoice: Invoice, options: PaymentOptions) -> Result<PaymentView, CommandError> {
+        let state = &mut self.state;
+        if let Some(record) = state.payments.find_earlier_payment(&invoice, options.idempotency_key.as_deref())? {
+            return Ok(record.to_view());
+        }
+        validate_request(&invoice, &options).map_err(CommandError::InvalidArgument)?;
+        if state.gate.is_draining() {
+            return Err(CommandError::Unavailable("the node is draining".into()));
+        }
+        Ok(state.payments.create_payment(&mut self.context, state.recovery.lost_period(), invoice, options))
+    }
+
+    /// Starts the next attempt of the payment `index`, if it has none.
+    pub(super) fn advance_payment(&mut self, index: u64) {
+        let Self { context, state, .. } = self;
+        let (task, lost_period) = (Task::Payment { index }, state.recovery.lost_period());
+        // A payment from before the start gives the channels time to come up.
+        if index < state.payments.history().first_new_index() && !state.recovery.is_complete() {
+            match self.ledger.ready_since() {
+                None => return context.waits.schedule(task, Deadline::Tick(Tick(0))),
+                Some(since) if context.now().ms_since(since) < context.config.peer_timeout_ms => {
+                    return context.schedule_after(task, RETRY_INTERVAL_MS);
+                }
+                Some(_) => {}
+            }
+        }
+        if state.gate.load() == Load::Saturated {
+            return state.payments.refuse_attempt(
+                context,
+                lost_period,
+                index,
+                Scid::default(),
+                &ForwardError::Overloaded,
+            );
+        }
+        let Some((offer, attempt)) =
+            state.payments.plan_attempt(context, lost_period, index, &state.links, &mut self.router)
+        else {
+            return;
+        };
+        let (scid, upfront_fee) = (offer.scid, offer.upfront_fee);
+        match self.offer_htlc(Source::Payment { index }, offer) {
+            Ok(_) => {
+                self.state.books.book_attempt(upfront_fee);
+                self.state.payments.start_attempt(index, attempt, upfront_fee);
+            }
+            Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),
+        }
+    }
+
+    /// Matches the last hop's HTLC to an invoice.
+    pub(super) fn receive_htlc(&mut self, key: HtlcKey, htlc: Htlc, payload: HopPayload) {
+        let HopPayload::Receive { amount, expiry, payment_secret, payment_hash, attempt_secret } = payload else {
+            return;
+        };
+        let attempt_secret = (htlc.lock.hash.kind() == LockKind::Attempt).then_some(attempt_secret);
+        let is_intact = htlc.amount >= amount
+            && htlc.lock.expiry >= expiry
+            && htlc.lock.hash == LockHash::new(payment_hash, attempt_secret);
+        let limit_check = self.state.gate.check_incoming_limits(self.build_gate_input(), key.scid);
+        let Self { context, state, .. } = self;
+        // The lost period may have claimed a retransmitted add, for an invoice that is now missing or in doubt.
+        let is_retransmitted = !state.recovery.is_verified(key.scid);
+        let Some(record) = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret).filter(|_| is_intact) else {
+            let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
+            let may_be_lost = is_missing && state.recovery.lost_period() != LostPeriod::default();
+            let code = if may_be_lost { FailureCode::InvoiceOutcomeUnknown } else { FailureCode::PaymentRejected };
+            return self.reject_incoming(key, code, is_retransmitted && is_missing);
+        };
+        let index = record.index;
+        let may_be_claimed =
+            is_retransmitted && matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown);
+        let result = limit_check
+            .map_err(|error| error.failure_code())
+            .and_then(|()| state.invoices.accept_htlc(context, index, key, &htlc));
+        if result.is_ok() || may_be_claimed {
+            state
+                .circuits
+                .update_incoming(key, |incoming| incoming.successor = Successor::Invoice { index, attempt_secret });
+        }
+        if let Err(code) = result {
+            self.reject_incoming(key, code, may_be_claimed);
+        }
+    }
+
+    pub(super) fn end_hold(&mut self, index: u64) {
+        let Some(record) = self.state.invoices.history().get(index) else { return };
+        match (record.state, record.hold_action, record.preimage) {
+            (InvoiceState::Accepted(key), HoldAction::Settle, Some(preimage)) => {
+                if let Err(CommandError::Unavailable(_)) = self.reveal_preimage(key, preimage) {
+                    self.context.schedule_after(Task::Invoice { index }, RETRY_INTERVAL_MS);
+                }
+            }
+            (InvoiceState::Accepted(key), HoldAction::Fail, _) => self.reject_hold(key),
+            _ => {}
+        }
+    }
+
+    /// The lost period may have revealed the preimage of such an invoice.
+    pub(super) fn is_invoice_restored(&self, index: u64) -> bool {
+        index < self.state.recovery.lost_period().first_new_invoice_index
+    }
+
+    /// Gives up on a restored invoice whose HTLC `key` has left the channel with an unknown result.
+    pub(super) fn doubt_restored_hold(&mut self, key: HtlcKey) {
+        if let Some((index, _)) = self.find_hold(key).filter(|(index, _)| self.is_invoice_restored(*index)) {
+            self.state.invoices.set_state(&mut self.context, index, InvoiceState::OutcomeUnknown);
+        }
+    }
+
+    /// Cancels the invoice of the failed HTLC `key` at its expiry, if no payer is connected to remove it.
+    pub(super) fn cancel_expired_hold(&mut self, key: HtlcKey) {
+        let is_waiting = |index| !self.is_invoice_restored(index) && !self.state.links.get(key.scid).is_active();
+        let Some((index, incoming)) = self.find_hold(key).filter(|(index, _)| is_waiting(*index)) else { return };
+        match incoming.registry.to_answer() {
+            Some(Answer::Expired) => self.state.invoices.set_state(&mut self.context, index, InvoiceState::Cancelled),
+            Some(_) => {}
+            None => self.ask_registry(HtlcRef::Incoming(key), incoming.htlc.lock.expiry),
+        }
+    }
+
+    /// Returns the index of the invoice that has accepted the HTLC `key`.
+    fn find_hold(&self, key: HtlcKey) -> Option<(u64, &IncomingHtlc)> {
+        let incoming = self.state.circuits.get_incoming(key)?;
+        let Successor::Invoice { index, .. } = incoming.successor else { return None };
+        self.state.invoices.is_accepted_for(index, key).then_some((index, incoming))
+    }
+
+    /// Fulfills the HTLC unless it is too late to register the preimage, which the payer would then get for free.
+    fn reveal_preimage(&mut self, key: HtlcKey, preimage: Preimage) -> Result<(), CommandError> {
+        let incoming = self.state.circuits.get_incoming(key).filter(|incoming| incoming.opening().is_none());
+        let Some(incoming @ &IncomingHtlc { successor: Successor::Invoice { attempt_secret, .. }, .. }) = incoming
+        else {
+            return Ok(());
+        };
+        if !matches!(incoming.state, IncomingState::Pending) {
+            return Err(CommandError::Conflict(format!("the HTLC of invoice {} has failed", preimage.compute_hash())));
+        }
+        if !self.ledger.has_recent_heartbeat(self.context.now()) {
+            return Err(CommandError::Unavailable("the ledger is unreachable".into()));
+        }
+        if self.state.recovery.is_channel_stale(key.scid) {
+            return Err(CommandError::Unavailable(format!(
+                "channel {} has not been rebuilt since the restore",
+                key.scid
+            )));
+        }
+        let expiry = incoming.htlc.lock.expiry;
+        if expiry.ticks_since(self.context.tick()) < MIN_EXPIRY_TICKS - 1 {
+            self.reject_hold(key);
+            return Err(CommandError::Conflict(format!("the HTLC expires at tick {expiry}, too soon to be claimed")));
+        }
+        self.fulfill_incoming(key, Opening { preimage, attempt_secret });
+        Ok(())
+    }
+
+    fn reject_hold(&mut self, key: HtlcKey) {
+        if let Some((index, IncomingHtlc { state: IncomingState::Pending, .. })) = self.find_hold(key) {
+            let is_stored = index < self.state.invoices.history().first_new_index();
+            self.reject_incoming(key, FailureCode::PaymentRejected, is_stored);
+        }
+    }
+
+    /// Fails the last hop `key` with `code`. If it `may_be_claimed` in a lost period, the registry is asked first.
+    fn reject_incoming(&mut self, key: HtlcKey, code: FailureCode, may_be_claimed: bool) {
+        if may_be_claimed {
+            self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Rejected(code));
+            self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+        } else {
+            self.fail_incoming_with_code(key, code);
+        }
+    }
+}
