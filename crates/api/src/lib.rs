@@ -9,6 +9,7 @@ mod node;
 mod operations;
 mod payments;
 mod requests;
+mod tls;
 
 pub use error::*;
 pub use forwards::*;
@@ -19,3 +20,4 @@ pub use operations::*;
 pub use payments::*;
 pub use requests::*;
 pub use sablewire_admission::Bucket;
+pub use tls::create_tls_provider;

@@ -25,7 +25,6 @@ use tokio_rustls::{
     TlsConnector,
     rustls::{
         ClientConfig, RootCertStore,
-        crypto::{CryptoProvider, ring},
         pki_types::{CertificateDer, ServerName, pem::PemObject},
     },
 };
@@ -166,16 +165,10 @@ pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConne
     if roots.is_empty() {
         return Err(io::Error::other("the file holds no PEM certificate"));
     }
-    let builder = ClientConfig::builder_with_provider(create_tls_provider())
+    let builder = ClientConfig::builder_with_provider(sablewire_api::create_tls_provider())
         .with_safe_default_protocol_versions()
         .map_err(io::Error::other)?;
     Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
-}
-
-/// The TLS algorithms of both the client and the server.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, and neither has the peer protocol")]
-pub fn create_tls_provider() -> Arc<CryptoProvider> {
-    ring::default_provider().into()
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ mod pipeline;
 mod streams;
 
 pub use client::Client;
-pub use connection::create_tls_provider;
+
 pub use error::ClientError;
 pub use pipeline::Pipeline;
 pub use sablewire_api as types;

@@ -19,8 +19,7 @@ use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Context;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use sablewire_api::ApiError;
-use sablewire_client::create_tls_provider;
+use sablewire_api::{ApiError, create_tls_provider};
 use sablewire_proto::{
     NodeId,
     crypto::{Keys, Seed},
