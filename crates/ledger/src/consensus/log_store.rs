@@ -9,10 +9,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use openraft::{
-    AnyError, LogIdOptionExt, LogState, RaftLogReader, StorageError, StorageIOError,
+    AnyError, EntryPayload, LogIdOptionExt, LogState, RaftLogReader, StorageError, StorageIOError,
     storage::{LogFlushed, RaftLogStorage},
 };
-use sablewire_proto::{NodeId, encode};
+use sablewire_proto::{NodeId, encode, ledger::format_1};
 use sablewire_store::{Wal, WalOptions};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -21,7 +21,7 @@ use super::{Entry, LogId, SnapshotMeta, StorageResult, TypeConfig, Vote, encode_
 use crate::{LedgerConfig, LedgerError};
 
 /// Covers [`Image`], [`Record`] and the encodings of the state and the blocks in them.
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StoredSnapshot {
@@ -66,12 +66,32 @@ impl Image {
 
     fn recover(bytes: &[u8], records: &[Vec<u8>]) -> anyhow::Result<Self> {
         let (version, bytes) = postcard::take_from_bytes::<u16>(bytes)?;
-        ensure!(version == FORMAT_VERSION, "format version {version} differs from supported version {FORMAT_VERSION}");
+        ensure!(
+            (1..=FORMAT_VERSION).contains(&version),
+            "format version {version} is outside the supported range 1 to {FORMAT_VERSION}"
+        );
         let mut image: Self = postcard::from_bytes(bytes)?;
         for record in records {
             image.apply_record(postcard::from_bytes(record)?);
         }
+        if version == 1 {
+            image.convert_from_format_1()?;
+        }
         Ok(image)
+    }
+
+    /// Converts the entries instead of applying them, because a replica does not know which of them are committed.
+    fn convert_from_format_1(&mut self) -> anyhow::Result<()> {
+        let state = format_1::decode_state(&self.snapshot.state).context("cannot decode the format 1 snapshot")?;
+        self.snapshot.state = encode(&state).into();
+        for (index, entry) in &mut self.entries {
+            if let EntryPayload::Normal(bytes) = &mut entry.payload {
+                let block =
+                    format_1::decode_block(bytes).with_context(|| format!("cannot decode format 1 block {index}"))?;
+                *bytes = encode(&block).into();
+            }
+        }
+        Ok(())
     }
 
     fn apply_record(&mut self, record: Record) {
@@ -119,14 +139,14 @@ impl LogStore {
         let describe_directory = || format!("data_directory {}", directory.display());
         let (wal, recovered) = Wal::open(directory, WalOptions::default()).with_context(describe_directory)?;
         let Some(bytes) = recovered.snapshot else {
-            let state = encode(&config.build_genesis_state()?);
+            let state = config.build_genesis_state()?;
             let identity = ClusterIdentity {
                 network_id,
                 replica_count,
                 parameters,
-                genesis_hash: blake3::hash(&state).to_string(),
+                genesis_hash: blake3::hash(&format_1::encode_genesis(&state)).to_string(),
             };
-            let snapshot = StoredSnapshot { meta: SnapshotMeta::default(), state: state.into() };
+            let snapshot = StoredSnapshot { meta: SnapshotMeta::default(), state: encode(&state).into() };
             let mut durable =
                 DurableImage { wal, image: Image { identity, vote: None, snapshot, entries: BTreeMap::new() } };
             durable.write_image().with_context(describe_directory)?;
@@ -138,7 +158,10 @@ impl LogStore {
             let reason = format!("{difference}; key_file, the replica count and parameters cannot change");
             return Err(LedgerError::in_file(directory, reason));
         }
-        Ok(Self(Arc::new(Mutex::new(DurableImage { wal, image }))))
+        let mut durable = DurableImage { wal, image };
+        // Records have the format of the image that precedes them.
+        durable.write_image().with_context(describe_directory)?;
+        Ok(Self(Arc::new(Mutex::new(durable))))
     }
 
     pub fn should_snapshot(&self) -> bool {

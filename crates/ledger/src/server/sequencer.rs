@@ -36,12 +36,18 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_millis(10);
 const QUORUM_TIMEOUT_FACTOR: u32 = 5;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The sequencer's end of a session. Dropping it ends the session at once, even during a blocked write.
+pub(super) struct EventSender {
+    pub queue: mpsc::Sender<Vec<u8>>,
+    pub _close_guard: oneshot::Sender<Infallible>,
+}
+
 pub(super) enum Input {
     /// `is_funded_sender` receives whether `node_id` has a balance or an unclosed channel.
     Open {
         connection_id: ConnectionId,
         node_id: NodeId,
-        event_sender: mpsc::Sender<Vec<u8>>,
+        event_sender: EventSender,
         is_funded_sender: oneshot::Sender<bool>,
     },
     /// `done_sender` fires once the immediate answers are in the connection's event queue.
@@ -65,7 +71,7 @@ pub(super) struct Sequencer {
     tick_interval: Duration,
     /// How long the leader waits for a quorum before it disconnects its clients.
     quorum_timeout: Duration,
-    event_senders: HashMap<ConnectionId, mpsc::Sender<Vec<u8>>>,
+    event_senders: HashMap<ConnectionId, EventSender>,
 }
 
 impl Sequencer {
@@ -192,10 +198,11 @@ impl Sequencer {
         match input {
             Input::Open { connection_id, node_id, event_sender, is_funded_sender } => {
                 // This message accepts the session.
-                if event_sender.try_send(encode(&self.hints.replica_index)).is_ok() {
+                if event_sender.queue.try_send(encode(&self.hints.replica_index)).is_ok() {
                     self.event_senders.insert(connection_id, event_sender);
                     self.service.lock().open_connection(connection_id, node_id);
                     let _ = is_funded_sender.send(self.service.lock().state().is_funded(&node_id));
+                    self.dispatch_events();
                 }
             }
             Input::Requests { connection_id, requests, done_sender } => {
@@ -208,6 +215,7 @@ impl Sequencer {
             Input::Close(connection_id) => {
                 self.event_senders.remove(&connection_id);
                 self.service.lock().close_connection(connection_id);
+                self.dispatch_events();
             }
             Input::Admin { request, response_sender } => {
                 if matches!(request, AdminRequest::StartClock) && !self.service.lock().state().is_ticking() {
@@ -253,14 +261,14 @@ impl Sequencer {
 }
 
 /// A connection whose queue is full is closed, because it must not continue after a missed event.
-pub(super) fn dispatch_events(
-    service: &mut LedgerService,
-    event_senders: &mut HashMap<ConnectionId, mpsc::Sender<Vec<u8>>>,
-) {
+pub(super) fn dispatch_events(service: &mut LedgerService, event_senders: &mut HashMap<ConnectionId, EventSender>) {
     while let Some((connection_id, event)) = service.poll_event() {
-        if event_senders.get(&connection_id).is_some_and(|sender| sender.try_send(encode(&event)).is_err()) {
+        if event_senders.get(&connection_id).is_some_and(|sender| sender.queue.try_send(encode(&event)).is_err()) {
             event_senders.remove(&connection_id);
             service.close_connection(connection_id);
         }
+    }
+    while let Some(connection_id) = service.poll_evicted_connection() {
+        event_senders.remove(&connection_id);
     }
 }

@@ -20,7 +20,10 @@ use tokio::{
     time::timeout,
 };
 
-use super::{SharedHints, sequencer::Input};
+use super::{
+    SharedHints,
+    sequencer::{EventSender, Input},
+};
 use crate::protocol::{AdminRequest, SessionRequest};
 
 pub(super) const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
@@ -76,7 +79,7 @@ impl Frontend {
         }
     }
 
-    pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, mut slot: ConnectionSlot) -> anyhow::Result<()> {
+    pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
         let (connection, request) = slot.run_until_evicted(self.accept_session(stream)).await?;
         if let SessionRequest::Admin(request) = request {
             if connection.remote_id == self.transport.network_id {
@@ -84,7 +87,6 @@ impl Frontend {
             }
             return slot.run_until_evicted(self.serve_admin(connection, request)).await;
         }
-        slot.claim_identity(connection.remote_id);
         let connection_id = ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed));
         let result = slot.run_until_evicted(self.serve_node(connection_id, connection, &slot)).await;
         self.input_sender.send(Input::Close(connection_id)).await?;
@@ -130,8 +132,10 @@ impl Frontend {
         connection: Connection,
         slot: &ConnectionSlot,
     ) -> anyhow::Result<()> {
-        let Connection { remote_id: node_id, mut reader, mut writer } = connection;
-        let (event_sender, mut event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
+        let node_id = connection.remote_id;
+        let (queue, event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
+        let (close_guard, close_receiver) = oneshot::channel();
+        let event_sender = EventSender { queue, _close_guard: close_guard };
         let (is_funded_sender, is_funded_receiver) = oneshot::channel();
         self.input_sender.send(Input::Open { connection_id, node_id, event_sender, is_funded_sender }).await?;
         let download_permits = if is_funded_receiver.await? {
@@ -140,6 +144,20 @@ impl Frontend {
         } else {
             &self.unfunded_download_permits
         };
+        tokio::select! {
+        biased;
+        _ = close_receiver => bail!("the sequencer closed the session"),
+        result = self.relay_messages(connection_id, connection, event_receiver, download_permits) => result,
+        }
+    }
+
+    async fn relay_messages(
+        &self,
+        connection_id: ConnectionId,
+        Connection { mut reader, mut writer, .. }: Connection,
+        mut event_receiver: mpsc::Receiver<Vec<u8>>,
+        download_permits: &Semaphore,
+    ) -> anyhow::Result<()> {
         loop {
             let mut download_permit = None;
             tokio::select! {

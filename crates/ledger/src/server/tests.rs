@@ -11,7 +11,7 @@ use sablewire_transport::Connection;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
-    sequencer::{Input, dispatch_events},
+    sequencer::{EventSender, Input, dispatch_events},
     session::{
         MAX_BATCH_REQUEST_COUNT, MAX_GRAPH_DOWNLOAD_COUNT, MAX_QUEUED_EVENT_COUNT, MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT,
         Timeouts,
@@ -76,11 +76,11 @@ impl Harness {
         (requests, done_sender)
     }
 
-    async fn open_session(&mut self) -> mpsc::Sender<Vec<u8>> {
+    async fn open_session(&mut self) -> EventSender {
         self.open_session_as(true).await
     }
 
-    async fn open_session_as(&mut self, is_funded: bool) -> mpsc::Sender<Vec<u8>> {
+    async fn open_session_as(&mut self, is_funded: bool) -> EventSender {
         self.hints.is_leader.send_replace(true);
         self.client.writer.send_value(&SessionRequest::Node).await.unwrap();
         let Input::Open { event_sender, is_funded_sender, .. } = self.receive_input().await else {
@@ -117,16 +117,25 @@ async fn idle_session_and_idle_standby_connection_are_closed() {
 async fn blocked_write_closes_the_session() {
     let mut harness = Harness::connect(Timeouts { write: SHORT_TIMEOUT, ..LONG_TIMEOUTS }).await;
     let event_sender = harness.open_session().await;
-    event_sender.try_send(vec![0; 32 << 20]).unwrap();
+    event_sender.queue.try_send(vec![0; 32 << 20]).unwrap();
+    assert!(matches!(harness.receive_input().await, Input::Close(_)));
+}
+
+#[tokio::test]
+async fn eviction_interrupts_a_blocked_write() {
+    let mut harness = Harness::connect(LONG_TIMEOUTS).await;
+    let event_sender = harness.open_session().await;
+    event_sender.queue.try_send(vec![0; 32 << 20]).unwrap();
+    // The queue is empty once the session has started the write.
+    drop(event_sender.queue.reserve_many(MAX_QUEUED_EVENT_COUNT).await.unwrap());
+    drop(event_sender);
     assert!(matches!(harness.receive_input().await, Input::Close(_)));
 }
 
 #[tokio::test]
 async fn only_a_request_above_the_size_limit_closes_the_session() {
-    let lock = sablewire_proto::proof::HashLock {
-        payment_hash: sablewire_proto::PaymentHash([0; 32]),
-        expiry: sablewire_proto::Tick(0),
-    };
+    let lock =
+        sablewire_proto::proof::HashLock { hash: sablewire_proto::LockHash([0; 32]), expiry: sablewire_proto::Tick(0) };
     let max_lock_count =
         (MAX_MESSAGE_BYTES - borsh::object_length(&QUERY).unwrap()) / borsh::object_length(&lock).unwrap();
     for (lock_count, expected_close) in [(max_lock_count, false), (max_lock_count + 1, true)] {

@@ -2,7 +2,7 @@
 
 use sablewire_ledger::ReplicationConfig;
 use sablewire_proto::{
-    PaymentHash,
+    InstanceId, LockHash,
     graph::GraphNode,
     proof::{HashLock, MAX_STATEMENT_LOCK_COUNT},
 };
@@ -24,10 +24,14 @@ async fn open_node_session(seed: u8, address: SocketAddr) -> Connection {
     connection
 }
 
+async fn receive_session_event(connection: &mut Connection) -> LedgerEvent {
+    timeout(TIMEOUT, connection.reader.receive_value()).await.expect("the ledger sends an event").unwrap()
+}
+
 async fn download_graph(connection: &mut Connection) {
     connection.writer.send_value(&GRAPH_REQUEST).await.unwrap();
-    assert!(matches!(connection.reader.receive_value().await, Ok(LedgerEvent::GraphSnapshot(_))));
-    assert!(matches!(connection.reader.receive_value().await, Ok(LedgerEvent::Heartbeat(_))));
+    assert!(matches!(receive_session_event(connection).await, LedgerEvent::GraphSnapshot(_)));
+    assert!(matches!(receive_session_event(connection).await, LedgerEvent::Heartbeat(_)));
 }
 
 async fn assert_closed(connection: &mut Connection) {
@@ -57,16 +61,31 @@ async fn full_ledger_evicts_the_oldest_unauthenticated_or_unfunded_connection() 
 }
 
 #[tokio::test]
-async fn new_session_replaces_the_previous_one_of_its_identity() {
+async fn sessions_of_one_identity_are_bounded_and_only_its_own_instance_replaces_the_owner() {
     let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
     let (_server, admin) = start_server(create_config(directory.path(), address)).await;
-    let mut session = open_node_session(NODE_SEED, address).await;
-    for _ in 0..2 {
-        let mut previous = std::mem::replace(&mut session, open_node_session(NODE_SEED, address).await);
-        assert_closed(&mut previous).await;
-        wait_until(async || admin.get_status().await.unwrap().connection_count == 1).await;
+    let acquire_node = async |instance_id, expected| {
+        let mut session = open_node_session(NODE_SEED, address).await;
+        let request = LedgerRequest::AcquireNode { instance_id: InstanceId(instance_id), is_forced: false };
+        session.writer.send_value(&request).await.unwrap();
+        assert_eq!(receive_session_event(&mut session).await, LedgerEvent::Ownership(expected));
+        session
+    };
+    let mut owner = acquire_node(1, Ownership::Granted { previous_owner: None }).await;
+    let mut sessions = Vec::new();
+    for _ in 0..MAX_CONNECTIONS_PER_IDENTITY {
+        sessions.push(open_node_session(NODE_SEED, address).await);
     }
-    download_graph(&mut session).await;
+    assert_closed(&mut sessions[0]).await;
+    assert_eq!(admin.get_status().await.unwrap().connection_count, MAX_CONNECTIONS_PER_IDENTITY as u64);
+    download_graph(&mut owner).await;
+
+    let granted = Ownership::Granted { previous_owner: Some(InstanceId(1)) };
+    let reconnected_owner = acquire_node(1, granted).await;
+    assert_closed(&mut owner).await;
+    let mut challenger = acquire_node(2, Ownership::Contested).await;
+    drop(reconnected_owner);
+    assert_eq!(receive_session_event(&mut challenger).await, LedgerEvent::Ownership(granted));
 }
 
 #[tokio::test]
@@ -101,9 +120,9 @@ async fn registry_query_ignores_the_locks_beyond_its_limit() {
     let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
     let _server = start_server(create_config(directory.path(), address)).await;
     let mut session = open_node_session(NODE_SEED, address).await;
-    let locks = vec![HashLock { payment_hash: PaymentHash([0; 32]), expiry: Tick(0) }; MAX_STATEMENT_LOCK_COUNT + 1];
+    let locks = vec![HashLock { hash: LockHash([0; 32]), expiry: Tick(0) }; MAX_STATEMENT_LOCK_COUNT + 1];
     session.writer.send_value(&LedgerRequest::QueryRegistry { request_id: 1, locks }).await.unwrap();
-    let Ok(LedgerEvent::Registry(answer)) = session.reader.receive_value().await else { panic!("expected an answer") };
+    let LedgerEvent::Registry(answer) = receive_session_event(&mut session).await else { panic!("expected an answer") };
     assert_eq!(answer.statement.unwrap().body.locks.len(), MAX_STATEMENT_LOCK_COUNT);
 }
 

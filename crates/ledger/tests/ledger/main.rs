@@ -24,6 +24,7 @@ const TIMEOUT: Duration = Duration::from_secs(90);
 const LEDGER_SEED: u8 = 1;
 const NODE_SEED: u8 = 2;
 const BALANCE: Msat = Msat(1_000_000_000);
+const MIN_CAPACITY_MSAT: u64 = 1_000_000;
 
 fn create_keys(seed: u8) -> Arc<Keys> {
     Arc::new(Keys::from_seed(&[seed; 32]))
@@ -87,12 +88,13 @@ async fn assert_invalid_input(server: &mut LedgerServer, expected: &str) {
     assert!(matches!(&error, LedgerError::InvalidInput(message) if message.contains(expected)), "{error}");
 }
 
-/// The channel's capacity equals `nonce`.
+/// The channel's capacity is `MIN_CAPACITY_MSAT` plus `nonce`.
 fn create_open_request(nonce: u64) -> LedgerRequest {
     let keys = create_keys(NODE_SEED);
     let operation = Operation::OpenChannel {
         peer: NodeId([7; 32]),
-        capacity: Msat(nonce),
+        capacity: Msat(MIN_CAPACITY_MSAT + nonce),
+        allows_unknown_peer: false,
         push: Msat::ZERO,
         policy: ChannelPolicy::default(),
     };
@@ -120,9 +122,12 @@ async fn open_channel(client: &mut LedgerClient, nonce: u64) -> Scid {
 async fn assert_channels(admin: &AdminClient, channel_count: u64) {
     let channels = admin.list_channels().await.unwrap();
     let actual: Vec<_> = channels.iter().map(|channel| (channel.scid.0, channel.capacity().0)).collect();
-    assert_eq!(actual, (1..=channel_count).map(|nonce| (nonce, nonce)).collect::<Vec<_>>());
+    assert_eq!(actual, (1..=channel_count).map(|nonce| (nonce, MIN_CAPACITY_MSAT + nonce)).collect::<Vec<_>>());
     let account = admin.get_account(create_keys(NODE_SEED).node_id()).await.unwrap();
-    assert_eq!(account.balance_msat, BALANCE - (1..=channel_count).map(|nonce| Msat(2000 + nonce)).sum());
+    assert_eq!(
+        account.balance_msat,
+        BALANCE - (1..=channel_count).map(|nonce| Msat(2000 + MIN_CAPACITY_MSAT + nonce)).sum()
+    );
 }
 
 /// Waits for enough blocks that the WAL is compacted and the log is purged. Returns the last observed tick.

@@ -34,6 +34,10 @@ async fn clock_is_held_until_the_ledger_key_starts_it() {
     let server = LedgerServer::start(configs[0].clone()).unwrap();
     open_channel(&mut client, 1).await;
     client.send_request(&LedgerRequest::Subscribe { node_id: create_keys(NODE_SEED).node_id() });
+    assert_eq!(
+        receive_event(&mut client).await,
+        ClientEvent::Event(LedgerEvent::ChannelRules(ChannelRules::default()))
+    );
     assert!(
         matches!(receive_event(&mut client).await, ClientEvent::Event(LedgerEvent::Channels(channels)) if channels.len() == 1)
     );

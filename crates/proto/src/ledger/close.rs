@@ -1,11 +1,13 @@
 //! The end of a channel: the evidence of a dispute, the wait for its HTLCs, and the payout.
 
+use std::collections::BTreeSet;
+
 use super::{
-    ChannelStatus, CloseReason, FinalStateAnswer, LedgerState, RecentUpdates,
-    payout::{compute_payouts, find_claimable_htlcs},
+    ChannelStatus, CloseReason, LedgerState, PayoutAnswer, RecentUpdates, RuleSet,
+    payout::{compute_payouts, find_claimable_htlcs, select_paid_proof},
 };
 use crate::{
-    MAX_EXPIRY_TICKS, Msat, NodeId, Scid, Side, Tick,
+    LockHash, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
     graph::GraphUpdate,
     proof::{ChannelEvidence, DirectionEvidence},
 };
@@ -49,17 +51,31 @@ impl LedgerState {
         final_state.received_sequence = incoming.sequence();
     }
 
-    pub(super) fn answer_final_state_query(&self, scid: Scid, side: Side) -> FinalStateAnswer {
-        let status = self.channels.get(&scid).map(|channel| channel.status);
-        FinalStateAnswer {
-            scid,
-            is_closed: matches!(status, Some(ChannelStatus::Closed { .. })),
-            state: self.final_states.get(&(scid, side)).cloned().unwrap_or_default(),
+    /// Returns `None` unless the channel `scid` is closed and `node_id` is one of its ends.
+    pub(super) fn answer_payout_query(
+        &self,
+        node_id: &NodeId,
+        scid: Scid,
+        lock_hashes: &[LockHash],
+    ) -> Option<PayoutAnswer> {
+        let (channel, side) = self.find_own_channel(node_id, scid).ok()?;
+        let ChannelStatus::Closed { .. } = channel.status else { return None };
+        let paid_proofs = self.paid_proofs.get(&scid).map(|proofs| (**proofs).clone());
+        let mut lock_hashes: BTreeSet<_> = lock_hashes.iter().take(2 * MAX_PROOF_HTLC_COUNT).copied().collect();
+        for proof in paid_proofs.iter().flatten() {
+            let paid_htlcs = proof.htlcs.iter().filter(|htlc| proof.paid_ids.binary_search(&htlc.id).is_ok());
+            lock_hashes.extend(paid_htlcs.map(|htlc| htlc.lock.hash));
         }
+        Some(PayoutAnswer {
+            scid,
+            peer_state: self.final_states.get(&(scid, side.opposite())).cloned().unwrap_or_default(),
+            paid_proofs,
+            registrations: lock_hashes.iter().filter_map(|lock_hash| self.get_registration(lock_hash)).collect(),
+        })
     }
 
     /// Pays out a closing channel and returns its scid, or schedules another attempt while an HTLC is unresolved.
-    pub(super) fn settle_dispute(&mut self, scid: Scid) -> Option<Scid> {
+    pub(super) fn settle_dispute(&mut self, scid: Scid, rule_set: RuleSet) -> Option<Scid> {
         let channel = &self.channels[&scid];
         let ChannelStatus::Closing { initiator, reason, dispute_end, .. } = channel.status else { return None };
         let submissions = &*self.disputes[&scid];
@@ -77,19 +93,34 @@ impl LedgerState {
             return None;
         }
         let payouts = compute_payouts(channel.deposits, submissions, |lock| self.is_registered_in_time(lock));
-        self.close_channel(scid, initiator, reason, payouts);
+        if rule_set != RuleSet::Format1 {
+            let proofs = Side::BOTH
+                .map(|payer| select_paid_proof(submissions, payer, |lock| self.is_registered_in_time(lock)).1);
+            self.paid_proofs.insert(scid, Box::new(proofs));
+        }
+        self.close_channel(scid, initiator, reason, payouts, rule_set);
         Some(scid)
     }
 
-    pub(super) fn close_channel(&mut self, scid: Scid, initiator: Side, reason: CloseReason, payouts: [Msat; 2]) {
+    pub(super) fn close_channel(
+        &mut self,
+        scid: Scid,
+        initiator: Side,
+        reason: CloseReason,
+        payouts: [Msat; 2],
+        rule_set: RuleSet,
+    ) {
+        let has_storage_fees = rule_set != RuleSet::Format1 && self.disputes.contains_key(&scid);
+        let storage_fees = if has_storage_fees { self.compute_storage_fees(scid) } else { [Msat::ZERO; 2] };
         let channel = self.channels.get_mut(&scid).expect("the caller found the channel");
         let has_submitted =
             if let ChannelStatus::Closing { has_submitted, .. } = channel.status { has_submitted } else { [true; 2] };
         channel.status = ChannelStatus::Closed { initiator, reason, tick: self.tick, payouts, has_submitted };
-        for (node_id, payout) in channel.nodes.into_iter().zip(payouts) {
+        for ((node_id, payout), storage_fee) in channel.nodes.into_iter().zip(payouts).zip(storage_fees) {
             let account = self.accounts.entry(node_id).or_default();
             account.credit_limit -= channel.capacity();
             account.deposit(payout);
+            account.charge_fee(storage_fee);
         }
         // A disputed channel left the graph when its dispute began.
         if self.disputes.remove(&scid).is_none() {

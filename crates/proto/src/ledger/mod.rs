@@ -1,21 +1,25 @@
 //! The settlement service's messages and rules.
 //!
 //! [`LedgerState`] is a deterministic function of the genesis and the blocks. [`LedgerService`] adds the volatile
-//! parts: connections, subscriptions and the mempool.
+//! parts: connections, subscriptions, node ownership and the mempool.
 
 mod close;
+pub mod format_1;
 mod genesis;
 mod mempool;
 mod messages;
 mod operations;
+mod ownership;
 mod payout;
 mod service;
 mod state;
+mod storage_fee;
 #[cfg(test)]
 mod tests;
 
 pub use genesis::{GenesisError, LedgerParameters};
 pub use messages::*;
+pub use ownership::{ConnectionId, MAX_CONNECTIONS_PER_IDENTITY};
 pub use payout::compute_payouts;
-pub use service::{ConnectionId, LedgerService};
-pub use state::{AccountRecord, Block, ClockAction, LedgerState, TransactionCounts};
+pub use service::LedgerService;
+pub use state::{AccountRecord, Block, ClockAction, LedgerState, RuleSet, TransactionCounts};

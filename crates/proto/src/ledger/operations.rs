@@ -3,18 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    Block, ChannelRecord, ChannelStatus, Claim, ClockAction, CloseReason, LedgerState, MAX_CLAIM_COUNT, Operation,
-    Receipt, Registration, Transaction, close::merge_evidence,
+    Block, ChannelRecord, ChannelStatus, Claim, ClockAction, CloseReason, LedgerState, MAX_ALLOWED_PEER_COUNT,
+    MAX_CLAIM_COUNT, Operation, Receipt, Registration, RuleSet, Transaction, close::merge_evidence,
 };
 use crate::{
-    MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, PaymentHash, Scid, Side, Tick,
+    LockHash, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
     graph::{GraphNode, GraphUpdate, MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
 };
 
+#[derive(Default)]
 pub(super) struct BlockOutcome {
     /// One for each transaction.
     pub receipts: Vec<Receipt>,
     pub changed_scids: BTreeSet<Scid>,
+    /// The index of the first new late settle of each payee.
+    pub first_settle_indexes: BTreeMap<NodeId, usize>,
 }
 
 pub(super) fn validate_announcement(node: &GraphNode) -> Result<(), String> {
@@ -31,8 +34,12 @@ pub(super) fn validate_channel(nodes: &[NodeId; 2], capacity: Msat) -> Result<()
     if nodes[0] == nodes[1] {
         return Err(format!("both ends of the channel are node {}", nodes[0]));
     }
-    if capacity == Msat::ZERO || capacity > MAX_AMOUNT {
-        return Err(format!("capacity {capacity} msat is outside the range 1 to {MAX_AMOUNT} msat"));
+    validate_amount("capacity", capacity)
+}
+
+fn validate_amount(field: &str, amount: Msat) -> Result<(), String> {
+    if amount == Msat::ZERO || amount > MAX_AMOUNT {
+        return Err(format!("{field} {amount} msat is outside the range 1 to {MAX_AMOUNT} msat"));
     }
     Ok(())
 }
@@ -44,39 +51,44 @@ impl LedgerState {
             self.tick = self.tick.saturating_add(1);
         }
         self.is_ticking |= block.clock != ClockAction::Hold;
-        let mut changed_scids = BTreeSet::new();
-        let mut receipts = Vec::new();
+        let mut outcome = BlockOutcome::default();
         for transaction in &block.transactions {
-            receipts.push(match self.check_transaction(transaction, self.tick) {
+            let receipt = match self.check_transaction(transaction, self.tick, block.rule_set) {
                 Ok(fee) => {
-                    changed_scids.extend(self.apply_transaction(transaction, fee));
+                    self.apply_transaction(transaction, fee, block.rule_set, &mut outcome);
                     self.build_receipt(transaction)
                 }
                 Err(receipt) => receipt,
-            });
+            };
+            outcome.receipts.push(receipt);
         }
         while let Some(&(tick, scid)) = self.payout_schedule.first()
             && tick <= self.tick
         {
             self.payout_schedule.pop_first();
-            changed_scids.extend(self.settle_dispute(scid));
+            outcome.changed_scids.extend(self.settle_dispute(scid, block.rule_set));
         }
-        BlockOutcome { receipts, changed_scids }
+        outcome
     }
 
-    /// The tick at which the next block's transactions apply.
-    pub(super) fn next_block_tick(&self) -> Tick {
-        self.tick.saturating_add(self.is_ticking.into())
+    /// Returns the receipt of `transaction` if the next block would not apply it. Does not verify signatures.
+    pub(super) fn check_pending_transaction(&self, transaction: &Transaction) -> Result<(), Receipt> {
+        let next_tick = self.tick.saturating_add(self.is_ticking.into());
+        self.check_transaction(transaction, next_tick, RuleSet::default()).map(drop)
     }
 
     /// Returns the fee for applying `transaction` at `tick`, or its receipt if it is a repeat, has no effect or is
     /// invalid. Does not verify signatures.
-    pub(super) fn check_transaction(&self, transaction: &Transaction, tick: Tick) -> Result<Msat, Receipt> {
+    fn check_transaction(&self, transaction: &Transaction, tick: Tick, rule_set: RuleSet) -> Result<Msat, Receipt> {
         let is_repeat = self.accounts.get(&transaction.author).is_some_and(|account| {
             account.recent_nonces.contains(&transaction.nonce)
                 || account.opened_channels.contains_key(&transaction.nonce)
-        });
-        let fee = if is_repeat { None } else { self.check_operation(transaction, tick).map_err(Receipt::Rejected)? };
+        }) || self.transfer_nonces.contains(&(transaction.author, transaction.nonce));
+        let fee = if is_repeat {
+            None
+        } else {
+            self.check_operation(transaction, tick, rule_set).map_err(Receipt::Rejected)?
+        };
         fee.ok_or_else(|| self.build_receipt(transaction))
     }
 
@@ -96,7 +108,12 @@ impl LedgerState {
     }
 
     /// Returns the fee, or `None` if the operation can never have an effect.
-    fn check_operation(&self, transaction: &Transaction, tick: Tick) -> Result<Option<Msat>, String> {
+    fn check_operation(
+        &self,
+        transaction: &Transaction,
+        tick: Tick,
+        rule_set: RuleSet,
+    ) -> Result<Option<Msat>, String> {
         let (author, base_fee) = (&transaction.author, self.parameters.transaction_fee_msat);
         match &transaction.operation {
             Operation::AnnounceNode(node) => {
@@ -106,18 +123,24 @@ impl LedgerState {
                 }
                 self.check_credit(author, if self.nodes.get(author) == Some(node) { Msat::ZERO } else { base_fee })
             }
-            Operation::OpenChannel { peer, capacity, push, .. } => {
+            Operation::OpenChannel { peer, capacity, push, allows_unknown_peer, .. } => {
                 validate_channel(&[*author, *peer], *capacity)?;
                 if push > capacity {
                     return Err(format!("push {push} msat exceeds capacity {capacity} msat"));
                 }
-                // The opener prepays the peer's first policy, so an unsolicited channel costs the peer nothing.
-                let (balance, fee) = (self.get_account(*author).balance_msat, base_fee + base_fee);
-                if balance < *capacity + fee {
+                if *push > Msat::ZERO && !allows_unknown_peer && !self.nodes.contains_key(peer) && !self.is_funded(peer)
+                {
                     return Err(format!(
-                        "account balance {balance} msat is below capacity {capacity} msat plus fee {fee} msat"
+                        "peer {peer} has no announcement, balance or channel, so push {push} msat is lost if the id is \
+                         mistyped; set allow_unknown_peer to open the channel regardless"
                     ));
                 }
+                if rule_set != RuleSet::Format1 {
+                    self.check_channel_rules(author, peer, *capacity)?;
+                }
+                // The opener prepays the peer's first policy, so an unsolicited channel costs the peer nothing.
+                let fee = base_fee + base_fee;
+                self.check_balance(author, "capacity", *capacity, fee)?;
                 Ok(Some(fee))
             }
             Operation::UpdatePolicy { scid, policy } => {
@@ -141,7 +164,7 @@ impl LedgerState {
                 if *reason == CloseReason::Cooperative {
                     return Err(format!("the force-close of channel {scid} cannot have the reason cooperative"));
                 }
-                let entry_count = recent_updates.settles.len().max(recent_updates.upfront_fees.len());
+                let entry_count = recent_updates.settles.htlcs.len().max(recent_updates.upfront_fees.len());
                 if entry_count > MAX_PROOF_HTLC_COUNT {
                     return Err(format!(
                         "recent_updates has {entry_count} entries, and the limit is {MAX_PROOF_HTLC_COUNT}"
@@ -174,7 +197,73 @@ impl LedgerState {
                     }
                 }
             }
+            Operation::SettleLate(settle) => {
+                let (_, payer) = self.find_own_channel(author, settle.scid)?;
+                if self.late_settle_keys.contains(&(settle.scid, payer, settle.htlc.id)) {
+                    return Ok(None);
+                }
+                validate_amount("amount", settle.htlc.amount)?;
+                // The fee may become a debt, so that a forwarder that has only the amount can pass it on.
+                self.check_balance(author, "amount", settle.htlc.amount, Msat::ZERO)?;
+                Ok(Some(base_fee))
+            }
+            Operation::Transfer { payee, amount } => {
+                if payee == author {
+                    return Err(format!("payee {payee} is the author of the transfer"));
+                }
+                validate_amount("amount", *amount)?;
+                self.check_balance(author, "amount", *amount, base_fee)?;
+                Ok(Some(base_fee))
+            }
+            Operation::SetChannelRules(rules) => {
+                let peer_count = rules.allowed_peers.as_ref().map_or(0, Vec::len);
+                if peer_count > MAX_ALLOWED_PEER_COUNT {
+                    return Err(format!(
+                        "allowed_peers has {peer_count} entries, and the limit is {MAX_ALLOWED_PEER_COUNT}"
+                    ));
+                }
+                if self.get_channel_rules(author) == *rules {
+                    // It still enters a block, to follow a pending change. An unfunded author can pay for none.
+                    return Ok(self.is_funded(author).then_some(Msat::ZERO));
+                }
+                self.check_credit(author, base_fee)
+            }
         }
+    }
+
+    fn check_channel_rules(&self, opener: &NodeId, peer: &NodeId, capacity: Msat) -> Result<(), String> {
+        let rules = self.get_channel_rules(peer);
+        if rules.allowed_peers.is_some_and(|allowed_peers| !allowed_peers.contains(opener)) {
+            return Err(format!("node {opener} is not in allowed_peers of peer {peer}"));
+        }
+        if capacity < rules.min_capacity_msat {
+            return Err(format!(
+                "capacity {capacity} msat is below min_capacity_msat {} of peer {peer}",
+                rules.min_capacity_msat
+            ));
+        }
+        let opened_scids = self.accounts.get(opener).into_iter().flat_map(|account| account.opened_channels.values());
+        let channel_count = opened_scids
+            .map(|scid| &self.channels[scid])
+            .filter(|channel| channel.nodes[1] == *peer && !matches!(channel.status, ChannelStatus::Closed { .. }))
+            .count();
+        if channel_count >= rules.max_channels_per_peer as usize {
+            return Err(format!(
+                "node {opener} has opened {channel_count} unclosed channels to peer {peer}, whose \
+                 max_channels_per_peer is {}",
+                rules.max_channels_per_peer
+            ));
+        }
+        Ok(())
+    }
+
+    fn check_balance(&self, author: &NodeId, field: &str, amount: Msat, fee: Msat) -> Result<(), String> {
+        let balance = self.get_account(*author).balance_msat;
+        if balance < amount + fee {
+            let fee_text = if fee == Msat::ZERO { String::new() } else { format!(" plus fee {fee} msat") };
+            return Err(format!("account balance {balance} msat is below {field} {amount} msat{fee_text}"));
+        }
+        Ok(())
     }
 
     fn check_credit(&self, author: &NodeId, fee: Msat) -> Result<Option<Msat>, String> {
@@ -189,32 +278,47 @@ impl LedgerState {
         ))
     }
 
-    fn find_new_registrations(&self, claims: &[Claim], tick: Tick) -> BTreeMap<PaymentHash, Registration> {
+    fn find_new_registrations(&self, claims: &[Claim], tick: Tick) -> BTreeMap<LockHash, Registration> {
         let timely_claims = claims.iter().filter(|claim| tick < claim.deadline);
         timely_claims
-            .map(|claim| (claim.preimage.compute_hash(), Registration { preimage: claim.preimage, tick }))
-            .filter(|(payment_hash, _)| !self.registry.contains_key(payment_hash))
+            .map(|claim| (claim.opening.compute_lock_hash(), Registration { opening: claim.opening, tick }))
+            .filter(|(lock_hash, _)| !self.registry.contains_key(lock_hash))
             .collect()
     }
 
     fn build_receipt(&self, transaction: &Transaction) -> Receipt {
         if let Operation::RegisterPreimages(claims) = &transaction.operation {
-            let hashes = claims.iter().take(MAX_CLAIM_COUNT).map(|claim| claim.preimage.compute_hash());
-            return Receipt::Registered(
-                hashes.filter_map(|payment_hash| self.get_registration(&payment_hash)).collect(),
-            );
+            let hashes = claims.iter().take(MAX_CLAIM_COUNT).map(|claim| claim.opening.compute_lock_hash());
+            return Receipt::Registered(hashes.filter_map(|lock_hash| self.get_registration(&lock_hash)).collect());
         }
         let account = self.accounts.get(&transaction.author);
         let scid = account.and_then(|account| account.opened_channels.get(&transaction.nonce));
         scid.map_or(Receipt::Applied, |scid| Receipt::ChannelOpened(*scid))
     }
 
-    /// Applies a transaction that passed `check_transaction`, and returns the channel that it changed.
-    fn apply_transaction(&mut self, transaction: &Transaction, fee: Msat) -> Option<Scid> {
-        let author = transaction.author;
-        let account = self.accounts.entry(author).or_default();
+    /// Applies a transaction that passed `check_transaction`.
+    fn apply_transaction(
+        &mut self,
+        transaction: &Transaction,
+        fee: Msat,
+        rule_set: RuleSet,
+        outcome: &mut BlockOutcome,
+    ) {
+        let changed_scid = self.apply_operation(transaction, rule_set, outcome);
+        outcome.changed_scids.extend(changed_scid);
+        let account = self.accounts.entry(transaction.author).or_default();
         account.charge_fee(fee);
         account.record_nonce(transaction.nonce);
+    }
+
+    /// Returns the channel whose record changed.
+    fn apply_operation(
+        &mut self,
+        transaction: &Transaction,
+        rule_set: RuleSet,
+        outcome: &mut BlockOutcome,
+    ) -> Option<Scid> {
+        let author = transaction.author;
         match &transaction.operation {
             Operation::AnnounceNode(node) => {
                 if self.nodes.insert(author, node.clone()).as_ref() != Some(node) {
@@ -223,10 +327,11 @@ impl LedgerState {
                 }
                 None
             }
-            &Operation::OpenChannel { peer, capacity, push, policy } => {
+            &Operation::OpenChannel { peer, capacity, push, policy, .. } => {
                 let mut candidates = (self.last_assigned_scid.0 + 1..u64::MAX).map(Scid);
                 let scid = candidates.find(|scid| !self.channels.contains_key(scid)).expect("an scid is unassigned");
                 self.last_assigned_scid = scid;
+                let account = self.accounts.entry(author).or_default();
                 account.funds.balance_msat -= capacity;
                 account.opened_channels.insert(transaction.nonce, scid);
                 let channel = ChannelRecord {
@@ -254,7 +359,7 @@ impl LedgerState {
             Operation::CooperativeClose { agreement, .. } => {
                 let (_, side) = self.get_checked_channel(&author, agreement.scid);
                 self.transaction_counts.cooperative_close += 1;
-                self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts);
+                self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts, rule_set);
                 Some(agreement.scid)
             }
             Operation::ForceClose { scid, reason, evidence, recent_updates } => {
@@ -266,7 +371,36 @@ impl LedgerState {
                 self.registry.extend(self.find_new_registrations(claims, self.tick));
                 None
             }
+            Operation::SettleLate(settle) => {
+                let (channel, payer) = self.get_checked_channel(&author, settle.scid);
+                let payee = channel.nodes[payer.opposite().index()];
+                self.transaction_counts.settle_late += 1;
+                self.late_settle_keys.insert((settle.scid, payer, settle.htlc.id));
+                let settles = self.late_settles.entry(payee).or_default();
+                outcome.first_settle_indexes.entry(payee).or_insert(settles.len());
+                settles.push(*settle);
+                self.transfer_funds(author, payee, settle.htlc.amount);
+                None
+            }
+            &Operation::Transfer { payee, amount } => {
+                self.transaction_counts.transfer += 1;
+                self.transfer_nonces.insert((author, transaction.nonce));
+                self.transfer_funds(author, payee, amount);
+                None
+            }
+            Operation::SetChannelRules(rules) => {
+                if self.get_channel_rules(&author) != *rules {
+                    self.transaction_counts.set_channel_rules += 1;
+                    self.channel_rules.insert(author, rules.clone());
+                }
+                None
+            }
         }
+    }
+
+    fn transfer_funds(&mut self, payer: NodeId, payee: NodeId, amount: Msat) {
+        self.accounts.entry(payer).or_default().funds.balance_msat -= amount;
+        self.accounts.entry(payee).or_default().deposit(amount);
     }
 
     pub(super) fn get_checked_channel(&mut self, author: &NodeId, scid: Scid) -> (&mut ChannelRecord, Side) {

@@ -1,5 +1,6 @@
 //! The valuation of a force-closed channel.
 
+use super::PaidProof;
 use crate::{
     Msat, Side,
     proof::{ChannelEvidence, HashLock, Htlc},
@@ -24,6 +25,29 @@ pub(super) fn find_claimable_htlcs<'a>(
     })
 }
 
+/// Returns the value that `payer` owes and the proof that has it. Among proofs of equal value, the one with the higher
+/// sequence is chosen, and then the payee's copy.
+pub(super) fn select_paid_proof(
+    submissions: &[ChannelEvidence; 2],
+    payer: Side,
+    is_registered_in_time: impl Fn(&HashLock) -> bool,
+) -> (i128, PaidProof) {
+    let [payer_copy, payee_copy] = [payer, payer.opposite()].map(|submitter| {
+        let submission = &submissions[submitter.index()];
+        let proof = &submission[payer.index()].proof;
+        let (mut value, mut paid_ids) = (i128::from(proof.header.body.transferred.0), Vec::new());
+        for htlc in
+            find_claimable_htlcs(submissions, submission, payer).filter(|htlc| is_registered_in_time(&htlc.lock))
+        {
+            value += i128::from(htlc.amount.0);
+            paid_ids.push(htlc.id);
+        }
+        ((value, proof.header.body.sequence), proof, paid_ids)
+    });
+    let ((value, _), proof, paid_ids) = if payer_copy.0 > payee_copy.0 { payer_copy } else { payee_copy };
+    (value, PaidProof { header: proof.header.body, htlcs: proof.htlcs.clone(), paid_ids })
+}
+
 /// Splits a channel's capacity according to the evidence that each side submitted.
 ///
 /// Each proof is valued separately, and a payee is owed the greater value. A proof can therefore only raise what its
@@ -33,15 +57,8 @@ pub fn compute_payouts(
     submissions: &[ChannelEvidence; 2],
     is_registered_in_time: impl Fn(&HashLock) -> bool,
 ) -> [Msat; 2] {
-    let [owed_by_first, owed_by_second] = Side::BOTH.map(|payer| {
-        let [first_value, second_value] = submissions.each_ref().map(|submission| {
-            let owed_htlcs =
-                find_claimable_htlcs(submissions, submission, payer).filter(|htlc| is_registered_in_time(&htlc.lock));
-            let transferred = submission[payer.index()].proof.header.body.transferred;
-            i128::from(transferred.0) + owed_htlcs.map(|htlc| i128::from(htlc.amount.0)).sum::<i128>()
-        });
-        first_value.max(second_value)
-    });
+    let [owed_by_first, owed_by_second] =
+        Side::BOTH.map(|payer| select_paid_proof(submissions, payer, &is_registered_in_time).0);
     let capacity = deposits[0] + deposits[1];
     let first_balance = i128::from(deposits[0].0) - owed_by_first + owed_by_second;
     let first_payout = Msat(first_balance.clamp(0, capacity.0.into()) as u64);

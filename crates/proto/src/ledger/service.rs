@@ -7,18 +7,15 @@ use std::{
 
 use super::{
     Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, Operation, Receipt,
-    RegistryAnswer, Transaction,
+    RegistryAnswer, RuleSet, Transaction,
     mempool::{Mempool, TransactionClass},
+    ownership::{ConnectionId, EventQueue, OwnershipTable},
 };
 use crate::{
     NodeId, Side, Timestamp,
     crypto::{Keyring, Signable},
     proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
 };
-
-/// Chosen by the driver, and never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
 
 #[derive(Clone)]
 struct Connection {
@@ -40,15 +37,27 @@ pub struct LedgerService {
     subscriptions: BTreeSet<(NodeId, ConnectionId)>,
     /// The connections that await the receipt of each pending `(author, nonce)`.
     submitters: BTreeMap<(NodeId, u64), Vec<ConnectionId>>,
-    events: VecDeque<(ConnectionId, LedgerEvent)>,
+    ownership: OwnershipTable,
+    events: EventQueue,
+    evicted_connections: VecDeque<ConnectionId>,
     is_start_requested: bool,
 }
 
 impl LedgerService {
     /// The node id of `keyring` is the network id.
     pub fn new(state: LedgerState, keyring: Arc<dyn Keyring>) -> Self {
-        let (mempool, connections, subscriptions, submitters, events) = Default::default();
-        Self { state, keyring, mempool, connections, subscriptions, submitters, events, is_start_requested: false }
+        Self {
+            state,
+            keyring,
+            mempool: Mempool::default(),
+            connections: BTreeMap::new(),
+            subscriptions: BTreeSet::new(),
+            submitters: BTreeMap::new(),
+            ownership: OwnershipTable::default(),
+            events: EventQueue::new(),
+            evicted_connections: VecDeque::new(),
+            is_start_requested: false,
+        }
     }
 
     pub fn state(&self) -> &LedgerState {
@@ -71,13 +80,29 @@ impl LedgerService {
     /// Registers a connection whose remote end has authenticated as `node_id`.
     pub fn open_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
         self.connections.insert(connection_id, Connection { node_id, subscription: None });
+        self.ownership.prune_last_owners(|node_id| self.state.is_funded(node_id));
+        if let Some(evicted_id) = self.ownership.add_connection(node_id, connection_id) {
+            self.evict_connection(evicted_id);
+        }
     }
 
-    /// Transactions that the connection submitted stay in the mempool.
+    /// Can emit events for other connections. Transactions that the connection submitted stay in the mempool.
     pub fn close_connection(&mut self, connection_id: ConnectionId) {
-        if let Some(Connection { subscription: Some(node_id), .. }) = self.connections.remove(&connection_id) {
+        let Some(connection) = self.connections.remove(&connection_id) else { return };
+        if let Some(node_id) = connection.subscription {
             self.subscriptions.remove(&(node_id, connection_id));
         }
+        self.ownership.remove_connection(connection.node_id, connection_id, &mut self.events);
+    }
+
+    /// Returns a connection that a newer one of its identity has replaced. The driver closes its socket.
+    pub fn poll_evicted_connection(&mut self) -> Option<ConnectionId> {
+        self.evicted_connections.pop_front()
+    }
+
+    fn evict_connection(&mut self, connection_id: ConnectionId) {
+        self.close_connection(connection_id);
+        self.evicted_connections.push_back(connection_id);
     }
 
     /// Ignores requests of a connection that is not open.
@@ -85,27 +110,42 @@ impl LedgerService {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
         let remote_id = connection.node_id;
         let event = match request {
+            LedgerRequest::AcquireNode { instance_id, is_forced } => {
+                if let Some(evicted_id) =
+                    self.ownership.acquire_node(remote_id, connection_id, instance_id, is_forced, &mut self.events)
+                {
+                    self.evict_connection(evicted_id);
+                }
+                None
+            }
+            LedgerRequest::KeepNode { challenger } => {
+                self.ownership.keep_node(remote_id, connection_id, challenger, &mut self.events);
+                None
+            }
             LedgerRequest::Subscribe { node_id } => {
                 if let Some(previous_id) = connection.subscription.replace(node_id) {
                     self.subscriptions.remove(&(previous_id, connection_id));
                 }
                 self.subscriptions.insert((node_id, connection_id));
-                LedgerEvent::Channels(self.state.find_channels(node_id).cloned().collect())
+                let rules = LedgerEvent::ChannelRules(self.state.get_channel_rules(&node_id));
+                let channels = LedgerEvent::Channels(self.state.find_channels(node_id).cloned().collect());
+                self.events.extend([(connection_id, rules), (connection_id, channels)]);
+                build_late_settles(&self.state, node_id, 0)
             }
             LedgerRequest::Heartbeat { sent_at, graph_version } => {
                 self.events.extend(self.state.build_graph_event(graph_version).map(|event| (connection_id, event)));
-                build_heartbeat(&self.state, remote_id, Some(sent_at))
+                Some(build_heartbeat(&self.state, remote_id, Some(sent_at)))
             }
             LedgerRequest::Submit(transaction) => match self.check_submission(remote_id, &transaction) {
                 Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
-                Err(receipt) => LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt },
+                Err(receipt) => Some(LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt }),
             },
-            LedgerRequest::QueryRegistry { request_id, locks } => self.answer_registry_query(request_id, locks),
-            LedgerRequest::QueryFinalState { scid, side } => {
-                LedgerEvent::FinalState(self.state.answer_final_state_query(scid, side))
+            LedgerRequest::QueryRegistry { request_id, locks } => Some(self.answer_registry_query(request_id, locks)),
+            LedgerRequest::QueryPayout { scid, lock_hashes } => {
+                self.state.answer_payout_query(&remote_id, scid, &lock_hashes).map(Box::new).map(LedgerEvent::Payout)
             }
         };
-        self.events.push_back((connection_id, event));
+        self.events.extend(event.map(|event| (connection_id, event)));
     }
 
     /// Makes the next block end `wait_for_start`.
@@ -122,28 +162,37 @@ impl LedgerService {
         };
         let mut early_receipts = Vec::new();
         let transactions = self.mempool.select_transactions(self.state.parameters.block_capacity, |transaction| {
-            let result = self.state.check_transaction(transaction, self.state.next_block_tick());
+            let result = self.state.check_pending_transaction(transaction);
             result.map_err(|receipt| early_receipts.push((transaction.author, transaction.nonce, receipt))).is_ok()
         });
         for (author, nonce, receipt) in early_receipts {
             self.deliver_receipt(author, nonce, receipt);
         }
-        (clock != ClockAction::Hold || !transactions.is_empty()).then_some(Block { clock, transactions })
+        (clock != ClockAction::Hold || !transactions.is_empty()).then_some(Block {
+            rule_set: RuleSet::default(),
+            clock,
+            transactions,
+        })
     }
 
-    /// Applies a block that is durable, and emits its channel changes and receipts.
+    /// Applies a block that is durable, and emits its channel changes, late settles and receipts, in that order.
     pub fn apply_block(&mut self, block: &Block) {
         let outcome = self.state.apply_block(block);
         let mut changes = BTreeMap::<ConnectionId, Vec<_>>::new();
         for channel in outcome.changed_scids.iter().map(|scid| &self.state.channels[scid]) {
             for node_id in channel.nodes {
-                let range = (node_id, ConnectionId(0))..=(node_id, ConnectionId(u64::MAX));
-                for (_, connection_id) in self.subscriptions.range(range) {
-                    changes.entry(*connection_id).or_default().push(channel.clone());
+                for connection_id in find_subscribers(&self.subscriptions, node_id) {
+                    changes.entry(connection_id).or_default().push(channel.clone());
                 }
             }
         }
         self.events.extend(changes.into_iter().map(|(id, channels)| (id, LedgerEvent::Channels(channels))));
+        for (payee, first_index) in outcome.first_settle_indexes {
+            for connection_id in find_subscribers(&self.subscriptions, payee) {
+                self.events
+                    .extend(build_late_settles(&self.state, payee, first_index).map(|event| (connection_id, event)));
+            }
+        }
         for (transaction, receipt) in block.transactions.iter().zip(outcome.receipts) {
             self.deliver_receipt(transaction.author, transaction.nonce, receipt);
         }
@@ -177,7 +226,7 @@ impl LedgerService {
         if submitter != author && !self.state.is_dispute_response(transaction) {
             return Err(Receipt::Rejected(format!("submitter {submitter} differs from author {author}")));
         }
-        self.state.check_transaction(transaction, self.state.next_block_tick())?;
+        self.state.check_pending_transaction(transaction)?;
         self.verify_signatures(signed).map_err(Receipt::Rejected)
     }
 
@@ -237,12 +286,24 @@ impl LedgerService {
     fn answer_registry_query(&self, request_id: u64, mut locks: Vec<HashLock>) -> LedgerEvent {
         let tick = self.state.tick;
         locks.truncate(MAX_STATEMENT_LOCK_COUNT);
-        let registrations = locks.iter().filter_map(|lock| self.state.get_registration(&lock.payment_hash)).collect();
+        let registrations = locks.iter().filter_map(|lock| self.state.get_registration(&lock.hash)).collect();
         locks.retain(|lock| lock.expiry <= tick && !self.state.is_registered_in_time(lock));
         let statement = (!locks.is_empty())
             .then(|| Signed::new(ExpiryStatement { locks }, &*self.keyring, &self.keyring.node_id()));
         LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement })
     }
+}
+
+fn find_subscribers(
+    subscriptions: &BTreeSet<(NodeId, ConnectionId)>,
+    node_id: NodeId,
+) -> impl Iterator<Item = ConnectionId> {
+    subscriptions.range((node_id, ConnectionId(0))..=(node_id, ConnectionId(u64::MAX))).map(|(_, id)| *id)
+}
+
+fn build_late_settles(state: &LedgerState, payee: NodeId, first_index: usize) -> Option<LedgerEvent> {
+    let settles = state.late_settles(payee)[first_index..].to_vec();
+    (!settles.is_empty()).then_some(LedgerEvent::LateSettles { first_index: first_index as u64, settles })
 }
 
 fn build_heartbeat(state: &LedgerState, node_id: NodeId, requested_at: Option<Timestamp>) -> LedgerEvent {
@@ -254,5 +315,6 @@ fn build_heartbeat(state: &LedgerState, node_id: NodeId, requested_at: Option<Ti
         is_ticking: state.is_ticking,
         dispute_window_ticks: state.parameters.dispute_window_ticks,
         account: Account { balance_msat: account.balance_msat, fee_paid_msat: account.fee_paid_msat },
+        fee_debt: account.fee_debt_msat,
     })
 }

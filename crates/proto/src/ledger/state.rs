@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Account, ChannelRecord, ChannelStatus, FinalState, LedgerEvent, LedgerParameters, Registration, Transaction,
+    Account, ChannelRecord, ChannelRules, ChannelStatus, FinalState, LateSettle, LedgerEvent, LedgerParameters,
+    PaidProof, Registration, Transaction,
 };
 use crate::{
-    Msat, NodeId, PaymentHash, Scid, Side, Tick,
+    HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
     graph::{GraphChannel, GraphNode, GraphSnapshot, GraphUpdate},
     proof::{ChannelEvidence, HashLock},
 };
@@ -29,9 +30,19 @@ pub enum ClockAction {
     Advance,
 }
 
+/// The rules under which a block was first applied, and under which it must be replayed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RuleSet {
+    /// Has no channel rules, paid proofs or storage fees.
+    Format1,
+    #[default]
+    Format2,
+}
+
 /// One step of the state machine. The mempool has already verified every signature in it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
+    pub rule_set: RuleSet,
     pub clock: ClockAction,
     pub transactions: Vec<Transaction>,
 }
@@ -46,12 +57,19 @@ pub struct TransactionCounts {
     pub force_close: u64,
     pub dispute_response: u64,
     pub register_preimages: u64,
+    #[serde(default)]
+    pub settle_late: u64,
+    #[serde(default)]
+    pub transfer: u64,
+    #[serde(default)]
+    pub set_channel_rules: u64,
 }
 
 impl TransactionCounts {
     pub fn total(&self) -> u64 {
         let close_count = self.cooperative_close + self.force_close + self.dispute_response;
-        self.announce_node + self.open_channel + self.update_policy + close_count + self.register_preimages
+        let setting_count = self.announce_node + self.update_policy + self.set_channel_rules;
+        setting_count + self.open_channel + close_count + self.register_preimages + self.settle_late + self.transfer
     }
 }
 
@@ -119,10 +137,19 @@ pub struct LedgerState {
     pub(super) final_states: BTreeMap<(Scid, Side), FinalState>,
     /// The tick at which each closing channel is next considered for its payout.
     pub(super) payout_schedule: BTreeSet<(Tick, Scid)>,
-    pub(super) registry: BTreeMap<PaymentHash, Registration>,
+    pub(super) registry: BTreeMap<LockHash, Registration>,
     pub(super) graph_version: u64,
     pub(super) graph_updates: VecDeque<GraphUpdate>,
     pub(super) transaction_counts: TransactionCounts,
+    /// Of each channel that a dispute has paid out, indexed by the payer's side.
+    pub(super) paid_proofs: BTreeMap<Scid, Box<[PaidProof; 2]>>,
+    /// By payee, in the order of their application.
+    pub(super) late_settles: BTreeMap<NodeId, Vec<LateSettle>>,
+    /// The channel, payer and HTLC id of each entry of `late_settles`.
+    pub(super) late_settle_keys: BTreeSet<(Scid, Side, HtlcId)>,
+    pub(super) transfer_nonces: BTreeSet<(NodeId, u64)>,
+    /// A node without an entry has the default rules.
+    pub(super) channel_rules: BTreeMap<NodeId, ChannelRules>,
 }
 
 impl ChannelRecord {
@@ -191,8 +218,17 @@ impl LedgerState {
         self.accounts.get(&node_id).into_iter().flat_map(|account| &account.scids).map(|scid| &self.channels[scid])
     }
 
-    pub fn get_registration(&self, payment_hash: &PaymentHash) -> Option<Registration> {
-        self.registry.get(payment_hash).copied()
+    pub fn get_channel_rules(&self, node_id: &NodeId) -> ChannelRules {
+        self.channel_rules.get(node_id).cloned().unwrap_or_default()
+    }
+
+    /// Every late settle that has paid `payee`, oldest first.
+    pub fn late_settles(&self, payee: NodeId) -> &[LateSettle] {
+        self.late_settles.get(&payee).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_registration(&self, lock_hash: &LockHash) -> Option<Registration> {
+        self.registry.get(lock_hash).copied()
     }
 
     pub fn registrations(&self) -> impl ExactSizeIterator<Item = &Registration> {
@@ -200,7 +236,7 @@ impl LedgerState {
     }
 
     pub fn is_registered_in_time(&self, lock: &HashLock) -> bool {
-        self.registry.get(&lock.payment_hash).is_some_and(|registration| registration.tick < lock.expiry)
+        self.registry.get(&lock.hash).is_some_and(|registration| registration.tick < lock.expiry)
     }
 
     pub fn build_graph_snapshot(&self) -> GraphSnapshot {

@@ -1,16 +1,24 @@
+mod channel_rules;
 mod closes;
 mod congestion;
+mod node_ownership;
+mod payouts;
 mod transactions;
+mod transfers;
 
 use std::sync::Arc;
 
 use super::*;
 use crate::{
-    HtlcId, Msat, NodeId, Preimage, Scid, Side, Tick,
+    AttemptSecret, HtlcId, Msat, NodeId, Preimage, Scid, Side, Tick,
     crypto::{Keyring, Keys, Signable},
     encode,
-    graph::ChannelPolicy,
-    proof::{ChannelEvidence, DirectionEvidence, HashLock, Htlc, Proof, ProofHeader, Release, Signed, hash_htlcs},
+    graph::{ChannelPolicy, GraphNode},
+    lock::Opening,
+    proof::{
+        ChannelEvidence, DirectionEvidence, HashLock, Htlc, Proof, ProofHeader, Release, SettledHtlc, Signed,
+        hash_htlcs,
+    },
 };
 
 /// Node indexes. A is the first side of every genesis channel and B the second. C and D have no account.
@@ -22,6 +30,7 @@ const SCID: Scid = Scid(1);
 const BALANCE: Msat = Msat(1_000_000_000);
 const DEPOSIT: u64 = 1000;
 const WINDOW: u64 = 20;
+const LEDGER_SEED: [u8; 32] = [0; 32];
 
 struct Harness {
     service: LedgerService,
@@ -30,12 +39,30 @@ struct Harness {
     last_nonce: u64,
 }
 
-fn create_preimage(index: u64) -> Preimage {
-    Preimage(blake3::hash(&index.to_le_bytes()).into())
+/// Odd indexes open an attempt lock, and even ones a plain lock.
+fn create_opening(index: u64) -> Opening {
+    Opening {
+        preimage: Preimage(blake3::hash(&index.to_le_bytes()).into()),
+        attempt_secret: (index % 2 == 1).then_some(AttemptSecret([7; 16])),
+    }
+}
+
+fn create_open(peer: NodeId, capacity: u64, push: u64) -> Operation {
+    let (capacity, push) = (Msat(capacity), Msat(push));
+    Operation::OpenChannel { peer, capacity, push, policy: ChannelPolicy::default(), allows_unknown_peer: true }
+}
+
+fn create_announcement(keys: &Keys, alias: &str) -> Operation {
+    let (node_id, onion_key) = (keys.node_id(), keys.onion_key());
+    Operation::AnnounceNode(GraphNode { node_id, onion_key, alias: alias.into(), address: String::new() })
+}
+
+fn create_settled_htlc(id: u64, amount: u64) -> SettledHtlc {
+    SettledHtlc::new(&create_htlc(id, amount, 10), create_opening(id))
 }
 
 fn create_lock(index: u64, expiry: u64) -> HashLock {
-    HashLock { payment_hash: create_preimage(index).compute_hash(), expiry: Tick(expiry) }
+    HashLock { hash: create_opening(index).compute_lock_hash(), expiry: Tick(expiry) }
 }
 
 fn create_htlc(id: u64, amount: u64, expiry: u64) -> Htlc {
@@ -43,7 +70,7 @@ fn create_htlc(id: u64, amount: u64, expiry: u64) -> Htlc {
 }
 
 fn create_registration(indexes: std::ops::Range<u64>, deadline: u64) -> Operation {
-    let claims = indexes.map(|index| Claim { preimage: create_preimage(index), deadline: Tick(deadline) });
+    let claims = indexes.map(|index| Claim { opening: create_opening(index), deadline: Tick(deadline) });
     Operation::RegisterPreimages(claims.collect())
 }
 
@@ -61,6 +88,16 @@ fn create_force_close(evidence: ChannelEvidence) -> Operation {
     }
 }
 
+/// Each node's connection id is its index.
+fn create_service(state: &LedgerState, keys: &[Keys]) -> LedgerService {
+    let mut service =
+        LedgerService::new(borsh::from_slice(&encode(state)).unwrap(), Arc::new(Keys::from_seed(&LEDGER_SEED)));
+    for (index, keys) in keys.iter().enumerate() {
+        service.open_connection(ConnectionId(index as u64), keys.node_id());
+    }
+    service
+}
+
 impl Harness {
     fn new(channel_count: u64) -> Self {
         let keys: Vec<_> = (1..=4).map(|seed| Keys::from_seed(&[seed; 32])).collect();
@@ -74,13 +111,22 @@ impl Harness {
                 .collect(),
         };
         let parameters = LedgerParameters { dispute_window_ticks: WINDOW, ..LedgerParameters::default() };
-        let ledger_keys = Arc::new(Keys::from_seed(&[0; 32]));
-        let mut service =
-            LedgerService::new(LedgerState::from_genesis(&genesis, parameters).unwrap(), ledger_keys.clone());
-        for (index, keys) in keys.iter().enumerate() {
-            service.open_connection(ConnectionId(index as u64), keys.node_id());
-        }
-        Self { service, network_id: ledger_keys.node_id(), keys, last_nonce: 0 }
+        let service = create_service(&LedgerState::from_genesis(&genesis, parameters).unwrap(), &keys);
+        Self { service, network_id: Keys::from_seed(&LEDGER_SEED).node_id(), keys, last_nonce: 0 }
+    }
+
+    /// Has no channel, and no node has a minimum capacity.
+    fn without_min_capacity() -> Self {
+        let mut harness = Self::new(0);
+        let mut state = harness.service.state().clone();
+        let rules = ChannelRules { min_capacity_msat: Msat::ZERO, ..ChannelRules::default() };
+        state.channel_rules.extend(harness.keys.iter().map(|keys| (keys.node_id(), rules.clone())));
+        harness.service = create_service(&state, &harness.keys);
+        harness
+    }
+
+    fn restart_service(&mut self) {
+        self.service = create_service(self.service.state(), &self.keys);
     }
 
     fn sign<T: Signable>(&self, signer: usize, body: T) -> Signed<T> {

@@ -1,17 +1,8 @@
 use super::*;
-use crate::{Timestamp, graph::GraphNode};
-
-fn create_open(peer: NodeId, capacity: u64, push: u64) -> Operation {
-    Operation::OpenChannel { peer, capacity: Msat(capacity), push: Msat(push), policy: ChannelPolicy::default() }
-}
+use crate::Timestamp;
 
 fn create_policy_update(scid: Scid, fee_rate_ppm: u32) -> Operation {
     Operation::UpdatePolicy { scid, policy: ChannelPolicy { fee_rate_ppm, ..ChannelPolicy::default() } }
-}
-
-fn create_announcement(keys: &Keys, alias: &str) -> Operation {
-    let (node_id, onion_key) = (keys.node_id(), keys.onion_key());
-    Operation::AnnounceNode(GraphNode { node_id, onion_key, alias: alias.into(), address: String::new() })
 }
 
 #[test]
@@ -31,7 +22,7 @@ fn invalid_transactions_are_rejected_without_a_fee() {
     ] {
         assert_rejected(harness.execute_operation(A, operation), expected_text);
     }
-    let mut transaction = harness.create_transaction(A, create_open(peer, 10, 0));
+    let mut transaction = harness.create_transaction(A, create_open(peer, 1_000_000, 0));
     transaction.body.nonce += 1;
     assert_rejected(harness.execute_transaction(A, &transaction), "invalid transaction signature");
     assert_eq!(harness.get_account(A).balance_msat, BALANCE);
@@ -41,12 +32,16 @@ fn invalid_transactions_are_rejected_without_a_fee() {
 fn nothing_is_reported_before_its_block_is_applied() {
     let mut harness = Harness::new(1);
     harness.send_request(A, LedgerRequest::Subscribe { node_id: harness.keys[A].node_id() });
-    harness.submit_operation(A, create_open(harness.keys[C].node_id(), 10, 0));
+    harness.submit_operation(A, create_open(harness.keys[C].node_id(), 1_000_000, 0));
     let block = harness.service.propose_block().unwrap();
     harness.send_request(A, LedgerRequest::Heartbeat { sent_at: Timestamp(5), graph_version: 1 });
     assert!(matches!(
         harness.drain_events()[..],
-        [LedgerEvent::Channels(_), LedgerEvent::Heartbeat(Heartbeat { tick: Tick(0), .. })]
+        [
+            LedgerEvent::ChannelRules(_),
+            LedgerEvent::Channels(_),
+            LedgerEvent::Heartbeat(Heartbeat { tick: Tick(0), .. })
+        ]
     ));
     harness.service.apply_block(&block);
     harness.send_request(A, LedgerRequest::Heartbeat { sent_at: Timestamp(6), graph_version: 1 });
@@ -64,7 +59,7 @@ fn nothing_is_reported_before_its_block_is_applied() {
 #[test]
 fn replay_after_pruning_opens_no_channel_and_reverts_no_policy() {
     let mut harness = Harness::new(1);
-    let open = harness.create_transaction(A, create_open(harness.keys[B].node_id(), 10, 0));
+    let open = harness.create_transaction(A, create_open(harness.keys[B].node_id(), 1_000_000, 0));
     let old_policy = harness.create_transaction(A, create_policy_update(SCID, 1));
     harness.execute_transaction(A, &open);
     harness.execute_transaction(A, &old_policy);
@@ -78,7 +73,11 @@ fn replay_after_pruning_opens_no_channel_and_reverts_no_policy() {
         nonce: index.into(),
         operation: create_policy_update(SCID, index),
     });
-    harness.service.apply_block(&Block { clock: ClockAction::Advance, transactions: transactions.collect() });
+    harness.service.apply_block(&Block {
+        clock: ClockAction::Advance,
+        transactions: transactions.collect(),
+        ..Block::default()
+    });
     let expected: LedgerState = borsh::from_slice(&encode(harness.service.state())).unwrap();
     assert_eq!(expected.accounts[&author].recent_nonces.len(), state::MAX_NONCE_COUNT);
     assert!(matches!(expected.build_graph_event(3), Some(LedgerEvent::GraphSnapshot(_))));
@@ -92,7 +91,7 @@ fn replay_after_pruning_opens_no_channel_and_reverts_no_policy() {
 
 #[test]
 fn channel_party_with_an_empty_account_pays_fees_from_its_payout() {
-    let mut harness = Harness::new(0);
+    let mut harness = Harness::without_min_capacity();
     assert_rejected(harness.execute_operation(D, create_announcement(&harness.keys[D], "d")), "credit limit of 0");
     harness.execute_operation(A, create_open(harness.keys[C].node_id(), 100_000, 50_000));
     for operation in [
@@ -112,7 +111,7 @@ fn channel_party_with_an_empty_account_pays_fees_from_its_payout() {
 
 #[test]
 fn opener_prepays_only_the_first_policy_of_the_peer() {
-    let mut harness = Harness::new(0);
+    let mut harness = Harness::without_min_capacity();
     harness.execute_operation(A, create_open(harness.keys[B].node_id(), 1, 0));
     for (author, fee_rate_ppm, expected_fees) in [(B, 1, [2000, 0]), (B, 2, [2000, 1000]), (A, 1, [3000, 1000])] {
         assert_eq!(harness.execute_operation(author, create_policy_update(SCID, fee_rate_ppm)), Receipt::Applied);
@@ -122,7 +121,7 @@ fn opener_prepays_only_the_first_policy_of_the_peer() {
 
 #[test]
 fn node_is_funded_while_it_has_a_balance_or_an_unclosed_channel() {
-    let mut harness = Harness::new(0);
+    let mut harness = Harness::without_min_capacity();
     let list_funded =
         |harness: &Harness| [B, C, D].map(|node| harness.service.state().is_funded(&harness.keys[node].node_id()));
     harness.execute_operation(A, create_open(harness.keys[C].node_id(), 1, 0));
@@ -134,7 +133,7 @@ fn node_is_funded_while_it_has_a_balance_or_an_unclosed_channel() {
 
 #[test]
 fn debt_is_bounded_by_channel_capacity_but_never_blocks_a_close() {
-    let mut harness = Harness::new(0);
+    let mut harness = Harness::without_min_capacity();
     harness.execute_operation(A, create_open(harness.keys[C].node_id(), 1000, 0));
     assert_eq!(harness.execute_operation(C, create_policy_update(SCID, 1)), Receipt::Applied);
     assert_eq!(harness.execute_operation(C, create_policy_update(SCID, 2)), Receipt::Applied);
@@ -144,8 +143,8 @@ fn debt_is_bounded_by_channel_capacity_but_never_blocks_a_close() {
 
 #[test]
 fn statement_names_exactly_the_locks_that_expired_unregistered() {
-    let mut harness = Harness::new(0);
-    let registration = Registration { preimage: create_preimage(0), tick: Tick(1) };
+    let mut harness = Harness::without_min_capacity();
+    let registration = Registration { opening: create_opening(0), tick: Tick(1) };
     assert_eq!(harness.execute_operation(A, create_registration(0..1, 2)), Receipt::Registered(vec![registration]));
     assert_eq!(harness.execute_operation(B, create_registration(0..2, 2)), Receipt::Registered(vec![registration]));
     assert_eq!([A, B].map(|node| harness.get_account(node).fee_paid_msat), [Msat(1100), Msat::ZERO]);
