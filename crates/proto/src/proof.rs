@@ -53,15 +53,6 @@ pub struct SettledHtlc {
     pub opening: Opening,
 }
 
-/// A payer's last settles in one direction. They explain a proof to a payee that has not seen, or has lost, the updates.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct RecentSettles {
-    /// A removed HTLC with this or a higher id is unpaid unless it is in `htlcs`.
-    pub complete_from_id: HtlcId,
-    /// At most `MAX_PROOF_HTLC_COUNT`.
-    pub htlcs: Vec<SettledHtlc>,
-}
-
 /// The state of one direction of a channel, signed by its payer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ProofHeader {

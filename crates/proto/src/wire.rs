@@ -8,7 +8,7 @@ use crate::{
     AttemptSecret, HtlcId, Msat, Preimage, Scid,
     lock::Opening,
     onion::{FailurePacket, OnionPacket},
-    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, RecentSettles, Release, Signed},
+    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, Release, SettledHtlc, Signed},
 };
 
 /// The version of the peer and ledger protocols, which the handshake compares.
@@ -102,7 +102,7 @@ pub struct Reestablish {
     /// For the HTLCs in the sender's release.
     pub failures: Vec<(HtlcId, FailurePacket)>,
     /// Present only when the sender repeats the message because the peer's own shows that it has lost data.
-    pub recent_settles: Option<RecentSettles>,
+    pub recent_settles: Option<Vec<SettledHtlc>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,7 @@
 //! The requests that the receiver's and the sender's wallet make for a row.
 
 use sablewire_api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
-use sablewire_proto::{MAX_AMOUNT, NodeId};
+use sablewire_proto::{MAX_AMOUNT, MAX_HOLD_TICKS, NodeId};
 
 use crate::{Outcome, Payment, PaymentClass};
 
@@ -24,8 +24,11 @@ impl Payment {
         self.endorsed.unwrap_or(self.class != PaymentClass::Swap)
     }
 
-    pub fn build_invoice_request(&self) -> InvoiceRequest {
+    /// A hold that outlasts every expiry becomes a timeout.
+    pub fn build_invoice_request(&self, tick_ms: u64) -> InvoiceRequest {
+        let duration_ms = self.hold_ms.min(MAX_HOLD_TICKS * tick_ms);
         let action = match self.outcome {
+            _ if duration_ms < self.hold_ms => HoldAction::Wait,
             Outcome::Settle => HoldAction::Settle,
             Outcome::Fail => HoldAction::Fail,
             Outcome::Timeout => HoldAction::Wait,
@@ -34,7 +37,7 @@ impl Payment {
         InvoiceRequest {
             amount_msat: self.amount_msat,
             expiry_ms: Some(self.time_ms + INVOICE_VALIDITY_MS),
-            hold: is_held.then_some(Hold { duration_ms: self.hold_ms, action }),
+            hold: is_held.then_some(Hold { duration_ms, action }),
             ..InvoiceRequest::default()
         }
     }

@@ -3,7 +3,7 @@
 //! Each function panics if a property is violated, and returns whether the decoder accepted the input.
 
 use sablewire_proto::{
-    Msat, PaymentHash, Side,
+    LockHash, Msat, Side,
     channel::{Channel, Ordering},
     crypto::Keyring,
     encode,
@@ -44,17 +44,17 @@ pub fn check_wire_decoder(bytes: &[u8]) -> bool {
 /// XORs `mask` onto a valid packet, which must then peel exactly when it is unchanged. Also decrypts `mask` as a
 /// failure packet, which must not authenticate.
 pub fn check_onion_decoder(mask: &[u8]) -> bool {
-    let (keyring, payment_hash) = (HashKeyring::from_seed(&[0; 32]), PaymentHash([1; 32]));
+    let (keyring, lock_hash) = (HashKeyring::from_seed(&[0; 32]), LockHash([1; 32]));
     let payload =
         HopPayload::Forward { scid: <_>::default(), amount: Msat(1), expiry: <_>::default(), upfront_fee: Msat(1) };
     let hops = vec![(keyring.onion_key(), payload); 1 + mask.len() % MAX_HOP_COUNT];
-    let (original, secrets) = OnionPacket::build(&keyring, &[2; 32], &payment_hash, &hops).expect("the keys are valid");
+    let (original, secrets) = OnionPacket::build(&keyring, &[2; 32], &lock_hash, &hops).expect("the keys are valid");
     let (mut packet, mut failure) = (original.clone(), FailurePacket::unauthenticated());
     for target in [&mut packet.0[..], &mut failure.0[..]] {
         target.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
     }
     assert_eq!(failure.decrypt(&secrets).code, None);
-    let is_accepted = packet.peel(&keyring, &payment_hash).is_some();
+    let is_accepted = packet.peel(&keyring, &lock_hash).is_some();
     assert_eq!(is_accepted, packet == original);
     is_accepted
 }

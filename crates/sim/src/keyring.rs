@@ -51,10 +51,6 @@ impl Keyring for HashKeyring {
         Some((OnionKey(*entropy), compute_shared_secret(&OnionKey(*entropy), remote_key)))
     }
 
-    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
-        OnionKey(*entropy)
-    }
-
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
         PaymentSecret(std::array::from_fn(|index| self.0.0[index] ^ payment_hash.0[index]))
     }

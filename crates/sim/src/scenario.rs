@@ -115,8 +115,9 @@ impl Player<'_> {
 
     fn start_payment(&mut self, row_index: usize) -> Result<(), &'static str> {
         let row = &self.scenario.payments[row_index];
-        let answer =
-            self.world.execute_command(row.receiver, |switch| switch.create_invoice(row.build_invoice_request()));
+        let answer = self.world.execute_command(row.receiver, |switch| {
+            switch.create_invoice(row.build_invoice_request(self.scenario.tick_ms))
+        });
         let invoice = answer.ok_or("receiver_down")?.map_err(|_| "invoice_refused")?.invoice;
         self.payment_hashes[row_index] = Some(invoice.payment_hash);
         let options = row.build_payment_options(row_index, &self.world.plan.node_ids);
@@ -139,7 +140,7 @@ impl Player<'_> {
         let read_unresolved_row = |row_index: usize| {
             let row = &scenario.payments[row_index];
             let view = world.find_switch(row.sender)?.find_payment(&format_idempotency_key(row_index))?;
-            view.resolved_at_ms.is_none().then(|| PaymentResult::from_view(view, world.now_ms() - row.time_ms))
+            view.resolved_at_ms.is_none().then(|| PaymentResult::from_view(&view, world.now_ms() - row.time_ms))
         };
         let results = results.into_iter().enumerate().map(|(row_index, result)| {
             result.or_else(|| read_unresolved_row(row_index)).unwrap_or_else(PaymentResult::unknown)

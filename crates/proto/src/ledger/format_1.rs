@@ -15,7 +15,7 @@ use crate::{
     HtlcId, LockHash, Msat, NodeId, Preimage, Scid, Side, Signature, Tick, encode,
     graph::{ChannelPolicy, GraphNode, GraphUpdate},
     lock::Opening,
-    proof::{ChannelEvidence, CloseAgreement, RecentSettles, SettledHtlc},
+    proof::{ChannelEvidence, CloseAgreement, SettledHtlc},
 };
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -145,11 +145,7 @@ impl From<RecentUpdates> for super::RecentUpdates {
         let convert_settle =
             |(id, preimage)| SettledHtlc { id, amount: Msat::ZERO, expiry: Tick(0), opening: Opening::plain(preimage) };
         let htlcs = settles.into_iter().map(convert_settle).collect();
-        Self {
-            acknowledged_sequence,
-            settles: RecentSettles { complete_from_id: HtlcId(u64::MAX), htlcs },
-            upfront_fees,
-        }
+        Self { acknowledged_sequence, settles: htlcs, upfront_fees }
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) fn compute_weight(operation: &Operation) -> u64 {
         Operation::ForceClose { evidence, recent_updates, .. } => {
             let counts =
                 evidence.iter().map(|direction| direction.proof.htlcs.len() + direction.release.body.htlc_ids.len());
-            let update_count = recent_updates.settles.htlcs.len() + recent_updates.upfront_fees.len();
+            let update_count = recent_updates.settles.len() + recent_updates.upfront_fees.len();
             16 + (counts.sum::<usize>() + update_count) as u64 / 16
         }
         Operation::SetChannelRules(rules) => 4 + rules.allowed_peers.as_ref().map_or(0, Vec::len) as u64 / 16,

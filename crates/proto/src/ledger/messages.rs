@@ -8,10 +8,7 @@ use crate::{
     crypto::Signable,
     graph::{ChannelPolicy, GraphNode, GraphSnapshot, GraphUpdate},
     lock::Opening,
-    proof::{
-        ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, RecentSettles, SettledHtlc,
-        Signed,
-    },
+    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, SettledHtlc, Signed},
 };
 
 /// The most claims in one [`Operation::RegisterPreimages`].
@@ -137,7 +134,8 @@ pub struct FinalState {
 pub struct RecentUpdates {
     /// A payee whose newest proof is older has lost data.
     pub acknowledged_sequence: u64,
-    pub settles: RecentSettles,
+    /// The payer's last settles, newest first, at most `MAX_PROOF_HTLC_COUNT`.
+    pub settles: Vec<SettledHtlc>,
     /// Of the newest unacknowledged adds, at most `MAX_PROOF_HTLC_COUNT`.
     pub upfront_fees: Vec<(HtlcId, Msat)>,
 }

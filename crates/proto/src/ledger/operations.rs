@@ -164,7 +164,7 @@ impl LedgerState {
                 if *reason == CloseReason::Cooperative {
                     return Err(format!("the force-close of channel {scid} cannot have the reason cooperative"));
                 }
-                let entry_count = recent_updates.settles.htlcs.len().max(recent_updates.upfront_fees.len());
+                let entry_count = recent_updates.settles.len().max(recent_updates.upfront_fees.len());
                 if entry_count > MAX_PROOF_HTLC_COUNT {
                     return Err(format!(
                         "recent_updates has {entry_count} entries, and the limit is {MAX_PROOF_HTLC_COUNT}"

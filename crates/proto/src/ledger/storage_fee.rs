@@ -24,7 +24,7 @@ impl LedgerState {
             }
             let Some(final_state) = self.final_states.get(&(scid, side)) else { continue };
             let updates = &final_state.recent_updates;
-            byte_counts[side.index()] += count_bytes(&updates.settles.htlcs) + count_bytes(&updates.upfront_fees);
+            byte_counts[side.index()] += count_bytes(&updates.settles) + count_bytes(&updates.upfront_fees);
             let peer_proof = &self.disputes[&scid][side.index()][side.opposite().index()].proof;
             for &id in &final_state.released_ids {
                 let charged_side = if peer_proof.find_htlc(id).is_some() { side.opposite() } else { side };

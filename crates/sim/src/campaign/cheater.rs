@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, ops::Range};
 use rand::{Rng, seq::IndexedRandom};
 use sablewire_api::PaymentOptions;
 use sablewire_proto::{
-    HtlcId, MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage, Scid, Side, Tick, Timestamp,
+    HtlcId, LockHash, MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage, Scid, Side, Tick, Timestamp,
     channel::Channel,
     crypto::Signable,
     invoice::Invoice,
-    ledger::{Claim, CloseReason, LedgerEvent, LedgerRequest, Operation, RecentUpdates, SettledHtlc, Transaction},
+    ledger::{Claim, CloseReason, LedgerEvent, LedgerRequest, Operation, RecentUpdates, Transaction},
+    lock::{LockKind, Opening},
     onion::OnionPacket,
-    proof::{ChannelEvidence, DirectionEvidence, Htlc, Signed},
+    proof::{ChannelEvidence, DirectionEvidence, Htlc, SettledHtlc, Signed},
     wire::{PeerMessage, Removal, RemovalKind, Update},
 };
 use sablewire_scenario::{FaultAction, NodeIndex};
@@ -74,7 +75,7 @@ struct Cheater {
     evidence_history: BTreeMap<Scid, Vec<ChannelEvidence>>,
     closed_scids: Vec<Scid>,
     sent_messages: Vec<PeerMessage>,
-    recorded_onions: BTreeMap<(NodeIndex, PaymentHash), OnionPacket>,
+    recorded_onions: BTreeMap<(NodeIndex, LockHash), OnionPacket>,
 }
 
 /// Makes `node` cheat at each opportunity during `period_ms`. It withholds settles beyond the end of that period.
@@ -110,8 +111,8 @@ pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelE
     // The cheater claims to have settled each HTLC whose preimage is public, and to have paid the largest upfront fee.
     let htlcs = evidence.iter().flat_map(|direction| &direction.proof.htlcs);
     let settles = htlcs.filter_map(|htlc| {
-        let registration = world.get_ledger_state().get_registration(&htlc.lock.payment_hash)?;
-        Some(SettledHtlc { id: htlc.id, preimage: registration.preimage })
+        let registration = world.get_ledger_state().get_registration(&htlc.lock.hash)?;
+        Some(SettledHtlc::new(htlc, registration.opening))
     });
     let upfront_fees = vec![(HtlcId(u64::MAX), Msat(u64::MAX)); 2];
     let recent_updates = RecentUpdates { acknowledged_sequence: u64::MAX, settles: settles.collect(), upfront_fees };
@@ -119,7 +120,11 @@ pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelE
 }
 
 pub fn register_preimages(world: &mut World, node: NodeIndex, preimages: impl IntoIterator<Item = Preimage>) {
-    let claims = preimages.into_iter().map(|preimage| Claim { preimage, deadline: Tick(u64::MAX) });
+    register_openings(world, node, preimages.into_iter().map(Opening::plain));
+}
+
+pub fn register_openings(world: &mut World, node: NodeIndex, openings: impl IntoIterator<Item = Opening>) {
+    let claims = openings.into_iter().map(|opening| Claim { opening, deadline: Tick(u64::MAX) });
     submit_operation(world, node, Operation::RegisterPreimages(claims.collect()));
 }
 
@@ -190,19 +195,20 @@ impl Cheater {
                 self.close_with_old_evidence(world, &channel);
             }
             (Cheat::ExpireEarly, PeerMessage::Update(_)) if !channel.outgoing.proof.htlcs.is_empty() => {
-                let kind = choose_value(&mut world.rng, &[RemovalKind::Expired, RemovalKind::Released]);
+                let kind =
+                    choose_value(&mut world.rng, &[RemovalKind::Expired, RemovalKind::Released, RemovalKind::Detached]);
                 let update = forge_removal(world, node, &channel, kind);
                 send_next(world, PeerMessage::Update(Box::new(update)));
             }
             (Cheat::WithholdSettle, PeerMessage::Update(update)) => {
-                return !update.delta.removals.iter().any(|removal| matches!(removal.kind, RemovalKind::Settled(_)));
+                return !update.delta.removals.iter().any(|removal| removal.kind.opening().is_some());
             }
-            (Cheat::RegisterAtLastTick, &mut PeerMessage::Fulfill { id, preimage, .. }) => {
+            (Cheat::RegisterAtLastTick, &mut PeerMessage::Fulfill { id, opening, .. }) => {
                 let expiry = channel.incoming.proof.find_htlc(id).map_or(Tick(0), |htlc| htlc.lock.expiry);
                 let tick_count =
                     expiry.ticks_since(world.get_ledger_state().tick()).saturating_sub(world.rng.random_range(1..=3));
                 world.schedule_action(tick_count * world.config.ledger.tick_ms, move |world| {
-                    register_preimages(world, node, [preimage])
+                    register_openings(world, node, [opening])
                 });
                 return false;
             }
@@ -275,7 +281,7 @@ impl Cheater {
     fn replay_onions(&mut self, world: &mut World, peer: NodeIndex, update: &mut Update) {
         for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
             let (node, htlc) = (self.node, add.htlc);
-            let recorded_onion = self.recorded_onions.entry((peer, htlc.lock.payment_hash)).or_insert_with(|| {
+            let recorded_onion = self.recorded_onions.entry((peer, htlc.lock.hash)).or_insert_with(|| {
                 let delay_ms = world.rng.random_range(0..1500);
                 world.schedule_action(delay_ms, move |world| send_payment_for_replay(world, node, peer, htlc));
                 routing.onion.clone()
@@ -290,13 +296,14 @@ fn send_payment_for_replay(world: &mut World, node: NodeIndex, peer: NodeIndex, 
     let [peer_id, node_id] = [peer, node].map(|index| world.plan.node_ids[index as usize]);
     let invoice = Invoice {
         receiver: node_id,
-        payment_hash: htlc.lock.payment_hash,
+        payment_hash: PaymentHash(htlc.lock.hash.0),
         payment_secret: PaymentSecret([0; 16]),
         amount_msat: htlc.amount + Msat(1),
         created_at_ms: Timestamp(0),
         expires_at_ms: Timestamp(u64::MAX),
         hold_ms: 0,
         description: String::new(),
+        lock_kind: LockKind::Plain,
     };
     let options = PaymentOptions {
         fee_limit_msat: Some(MAX_AMOUNT),

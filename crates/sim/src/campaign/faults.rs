@@ -12,6 +12,8 @@ use crate::{LEDGER, World};
 
 const DATA_LOSS_ACTIONS: [FaultAction; 3] = [FaultAction::StaleDisk, FaultAction::StaleDisk, FaultAction::EmptyDisk];
 const MAX_CLOCK_STEP_MS: u64 = 4000;
+/// 3 s, 2 h and 30 days.
+const WALL_CLOCK_STEPS_MS: [i64; 3] = [3000, 7_200_000, 2_592_000_000];
 const MAX_CLOCK_OFFSET_MS: i64 = 600_000;
 const MAX_CLOCK_DRIFT_MS_PER_SECOND: i64 = 20;
 
@@ -40,17 +42,17 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
                 _ => world.rng.random_range(0..node_count),
             };
             let times_ms = [sample_time_ms(world), sample_time_ms(world)];
-            let action = choose_value(&mut world.rng, &DATA_LOSS_ACTIONS);
             world.schedule_action(times_ms[0].min(times_ms[1]), move |world| world.back_up_disk(node));
-            world.schedule_action(times_ms[0].max(times_ms[1]), move |world| {
-                let duration_ms = sample_duration_ms(world);
-                if world.can_rebuild_from_peers(node) {
-                    world.inject_fault(node, action, duration_ms);
-                }
-            });
+            world.schedule_action(times_ms[0].max(times_ms[1]), move |world| inject_data_loss(world, node));
         }
     }
-    if let ScheduleKind::Closes | ScheduleKind::DataLossAndCloses | ScheduleKind::HiddenDataLossAndCloses = kind {
+    if kind == ScheduleKind::SecondCopies {
+        for _ in 0..world.rng.random_range(1..=5) {
+            let time_ms = sample_time_ms(world);
+            world.schedule_action(time_ms, move |world| world.start_second_copy(node, 5000));
+        }
+    }
+    if kind.has_closes() {
         for _ in 0..world.rng.random_range(1..=3) {
             let channel = topology.channels.choose(&mut world.rng).expect("the topology has channels");
             let (scid, node, is_forced) =
@@ -65,7 +67,7 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
         let lost_period_ms = times_ms[0].min(times_ms[1])..times_ms[0].max(times_ms[1]);
         schedule_data_loss_at_both_ends(world, topology, channel.nodes, lost_period_ms);
     }
-    if kind == ScheduleKind::LongOutages {
+    if kind.has_long_outages() {
         world.allow_long_outages();
     }
     if let ScheduleKind::Cheater(cheat) | ScheduleKind::CheaterAndDataLoss(cheat) = kind {
@@ -89,10 +91,50 @@ pub(super) fn schedule_hidden_data_loss(world: &mut World, node: NodeIndex) {
         let (outage_ms, silence_ms) =
             (sample_duration_ms(world), world.rng.random_range(0..FAULT_END_MS - world.now_ms()));
         if world.can_rebuild_from_peers(node) {
-            world.inject_fault(node, FaultAction::StaleDisk, outage_ms);
+            if world.rng.random() {
+                world.roll_back_disk(node, outage_ms);
+            } else {
+                world.inject_fault(node, FaultAction::StaleDisk, outage_ms);
+            }
             world.partition_hosts(node, silent_neighbor, silence_ms);
         }
     });
+}
+
+/// Takes the end of `path` down within a round trip, for long enough that a payment which its sender has just settled
+/// expires unregistered. Meanwhile, `kind` can close channels of the path and take the disk of one of its nodes.
+pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind: ScheduleKind) {
+    let hop_time_ms = compute_round_trip_ms(world) / 8 + 1;
+    let max_delay_ms = 2 * hop_time_ms * path.len() as u64 + world.config.switch.settle_delay_ms / 4;
+    let delay_ms = world.rng.random_range(max_delay_ms / 3..=max_delay_ms);
+    world.schedule_action(delay_ms, move |world| {
+        let max_outage_ms = FAULT_END_MS - world.now_ms();
+        for &node in &path[world.rng.random_range(1..path.len())..] {
+            let outage_ms = world.rng.random_range(max_outage_ms / 3..max_outage_ms);
+            world.inject_fault(node, FaultAction::PowerLoss, outage_ms);
+        }
+        let node = choose_value(&mut world.rng, &path);
+        if matches!(kind, ScheduleKind::DataLoss | ScheduleKind::DataLossAndCloses) {
+            let delay_ms = world.rng.random_range(0..2000);
+            world.schedule_action(delay_ms, move |world| inject_data_loss(world, node));
+        }
+        for &node in path.iter().filter(|_| kind.has_closes()) {
+            let scids: Vec<_> = world
+                .get_ledger_state()
+                .find_channels(world.plan.node_ids[node as usize])
+                .map(|record| record.scid)
+                .collect();
+            let (scid, delay_ms) = (choose_value(&mut world.rng, &scids), world.rng.random_range(0..max_outage_ms));
+            world.schedule_action(delay_ms, move |world| world.close_channel(node, scid, true));
+        }
+    });
+}
+
+fn inject_data_loss(world: &mut World, node: NodeIndex) {
+    let (action, duration_ms) = (choose_value(&mut world.rng, &DATA_LOSS_ACTIONS), sample_duration_ms(world));
+    if world.can_rebuild_from_peers(node) {
+        world.inject_fault(node, action, duration_ms);
+    }
 }
 
 /// Neither of `nodes` can rebuild the other, so both may contradict what they signed. They count as cheaters.
@@ -136,7 +178,7 @@ fn inject_random_fault(world: &mut World) {
         let drift = world.rng.random_range(-MAX_CLOCK_DRIFT_MS_PER_SECOND..=MAX_CLOCK_DRIFT_MS_PER_SECOND);
         world.set_clock_skew(host, offset_ms, drift);
     }
-    match world.rng.random_range(0..14) {
+    match world.rng.random_range(0..15) {
         0 => world.inject_fault(host, FaultAction::Kill, duration_ms),
         1 => world.inject_fault(host, FaultAction::PowerLoss, duration_ms),
         2 => world.inject_fault(host, FaultAction::Pause, duration_ms),
@@ -168,6 +210,11 @@ fn inject_random_fault(world: &mut World) {
                 let staggered_duration_ms = world.rng.random_range(duration_ms / 2..=duration_ms);
                 world.inject_fault(node, FaultAction::PowerLoss, staggered_duration_ms);
             }
+        }
+        10 if host != LEDGER => {
+            let step_ms = choose_value(&mut world.rng, &WALL_CLOCK_STEPS_MS) * choose_value(&mut world.rng, &[1, -1]);
+            world.step_wall_clock(host, step_ms);
+            world.schedule_action(duration_ms, move |world| world.step_wall_clock(host, -step_ms));
         }
         // A crash at one of the next write boundaries.
         _ => {

@@ -40,11 +40,16 @@ pub enum ScheduleKind {
     /// `max_stall_ticks` is shorter than the outages.
     LongOutages,
     Closes,
+    /// The dispute window can be shorter than the outages too.
+    ClosesAndLongOutages,
+    /// Copies of one node are started while it runs, or while it is unreachable.
+    SecondCopies,
     /// Up to three times, a node whose peers have their data returns with a stale or empty disk.
     DataLoss,
     DataLossAndCloses,
     Cheater(Cheat),
-    /// Nodes return with a backup from the start of a payment, and a peer that could show the loss is silent.
+    /// Nodes return with a backup from the start of a payment, and a peer that could show the loss is silent. Half of
+    /// them cannot tell at the start that their disk is stale.
     HiddenDataLoss,
     HiddenDataLossAndCloses,
     /// The cheater keeps its disk. Any other node may lose it.
@@ -54,30 +59,32 @@ pub enum ScheduleKind {
 }
 
 impl ScheduleKind {
-    pub fn from_seed(seed: u64) -> Self {
-        match (Self::from_seed_without_variants(seed), seed % 2) {
-            (Self::DataLoss, 1) => Self::HiddenDataLoss,
-            (Self::DataLossAndCloses, 1) => Self::HiddenDataLossAndCloses,
-            (Self::Cheater(_), 1) if seed % 8 == 7 => Self::DataLossAtBothEnds,
-            (Self::Cheater(cheat), 1) => Self::CheaterAndDataLoss(cheat),
-            (kind, _) => kind,
-        }
-    }
-
-    /// Returns the kind of which an odd `seed` runs a variant. Regression tests name their schedules by it.
-    pub fn from_seed_without_variants(seed: u64) -> Self {
-        Self::sample_kind(&mut ChaCha8Rng::seed_from_u64(seed))
-    }
-
     fn sample_kind(rng: &mut ChaCha8Rng) -> Self {
-        match rng.random_range(0..12) {
-            0..3 => Self::Outages,
-            3 => Self::LongOutages,
-            4..6 => Self::Closes,
-            6..8 => Self::DataLoss,
-            8 => Self::DataLossAndCloses,
-            _ => Self::Cheater(choose_value(rng, &Cheat::ALL)),
+        match rng.random_range(0..32) {
+            0..5 => Self::Outages,
+            5..7 => Self::LongOutages,
+            7..10 => Self::Closes,
+            10..14 => Self::ClosesAndLongOutages,
+            14 => Self::SecondCopies,
+            15..18 => Self::DataLoss,
+            18..20 => Self::DataLossAndCloses,
+            20..23 => Self::HiddenDataLoss,
+            23 => Self::HiddenDataLossAndCloses,
+            24..28 => Self::Cheater(choose_value(rng, &Cheat::ALL)),
+            28..31 => Self::CheaterAndDataLoss(choose_value(rng, &Cheat::ALL)),
+            _ => Self::DataLossAtBothEnds,
         }
+    }
+
+    fn has_long_outages(self) -> bool {
+        matches!(self, Self::LongOutages | Self::ClosesAndLongOutages)
+    }
+
+    fn has_closes(self) -> bool {
+        matches!(
+            self,
+            Self::Closes | Self::ClosesAndLongOutages | Self::DataLossAndCloses | Self::HiddenDataLossAndCloses
+        )
     }
 
     fn has_hidden_data_loss(self) -> bool {
@@ -95,6 +102,10 @@ pub struct Coverage {
     pub expired_htlc_count: u64,
     pub registration_count: u64,
     pub close_count: u64,
+    pub late_settle_count: u64,
+    /// Payments that failed because another payer had the invoice.
+    pub second_payer_count: u64,
+    pub stopped_copy_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,6 +123,7 @@ impl Coverage {
         let count_payments =
             |status| world.resolved_payments.iter().filter(|(_, _, view)| view.status == status).count();
         let switches = world.list_nodes().filter_map(|node| world.find_switch(node));
+        let reasons = world.resolved_payments.iter().filter_map(|(_, _, view)| view.failure_reason.as_deref());
         let ledger = world.get_ledger_state();
         Self {
             message_count: world.message_count,
@@ -121,6 +133,16 @@ impl Coverage {
             expired_htlc_count: switches.map(|switch| switch.totals().expired_htlc_count).sum(),
             registration_count: ledger.registrations().len() as u64,
             close_count: ledger.transaction_counts().force_close + ledger.transaction_counts().cooperative_close,
+            late_settle_count: world
+                .plan
+                .node_ids
+                .iter()
+                .map(|node_id| ledger.late_settles(*node_id).len() as u64)
+                .sum(),
+            second_payer_count: reasons
+                .filter(|reason| ["invoice_already_paid", "invoice_payment_pending"].contains(reason))
+                .count() as u64,
+            stopped_copy_count: world.stopped_copy_count,
         }
     }
 }
@@ -134,6 +156,9 @@ impl std::ops::AddAssign for Coverage {
         self.expired_htlc_count += other.expired_htlc_count;
         self.registration_count += other.registration_count;
         self.close_count += other.close_count;
+        self.late_settle_count += other.late_settle_count;
+        self.second_payer_count += other.second_payer_count;
+        self.stopped_copy_count += other.stopped_copy_count;
     }
 }
 
@@ -159,20 +184,17 @@ pub fn run_schedules(seeds: Range<u64>, is_traced: bool, handle_report: impl FnM
 }
 
 pub fn run_schedule(seed: u64, is_traced: bool) -> ScheduleReport {
-    run_schedule_of_kind(seed, ScheduleKind::from_seed(seed), is_traced)
-}
-
-/// Runs the network and the settings of `seed` with the faults of `kind`.
-pub fn run_schedule_of_kind(seed: u64, kind: ScheduleKind, is_traced: bool) -> ScheduleReport {
     CURRENT_SEED.set(Some(seed));
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    // The first values of the stream belong to the kind.
-    ScheduleKind::sample_kind(rng);
+    let kind = ScheduleKind::sample_kind(rng);
     let scenario =
         Scenario { seed: rng.random(), tick_ms: TICK_MS, topology: generate_topology(rng), ..Scenario::default() };
     let mut config = WorldConfig { is_traced, ..generate_config(rng) };
-    if kind == ScheduleKind::LongOutages {
+    if kind.has_long_outages() {
         config.switch.max_stall_ticks = rng.random_range(10..100);
+    }
+    if kind == ScheduleKind::ClosesAndLongOutages {
+        config.ledger.dispute_window_ticks = choose_value(rng, &[40, 100, DISPUTE_WINDOW_TICKS]);
     }
     let mut world = World::new(&scenario, config).expect("the generated genesis is valid");
     world.trace_event(format_args!("{kind:?}, {:?}, {:?}", world.config, scenario.topology));

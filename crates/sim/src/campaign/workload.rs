@@ -2,10 +2,13 @@
 
 use rand::Rng;
 use sablewire_api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
-use sablewire_proto::{MAX_AMOUNT, Msat, Preimage};
+use sablewire_proto::{MAX_AMOUNT, Msat, Preimage, invoice::Invoice};
 use sablewire_scenario::NodeIndex;
 
-use super::{LOAD_DURATION_MS, ScheduleKind, choose_value, faults::schedule_hidden_data_loss};
+use super::{
+    LOAD_DURATION_MS, ScheduleKind, choose_value,
+    faults::{schedule_hidden_data_loss, schedule_late_settle},
+};
 use crate::{LEDGER, World};
 
 const BURST_COUNT: u8 = 8;
@@ -23,10 +26,18 @@ pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u6
     // With fewer payments, fewer channels can show a loss.
     let payment_count =
         if kind.has_hidden_data_loss() { choose_value(&mut world.rng, &[8, 16, 40]) } else { usize::MAX };
+    let late_payment_index = world.rng.random_range(0..3 * BURST_COUNT * PAYMENTS_PER_BURST);
     for (preimage, burst_time_ms) in list_swap_preimages().zip(burst_times_ms.iter().cycle()).take(payment_count) {
         let has_data_loss = kind.has_hidden_data_loss() && world.rng.random_ratio(3, payment_count as u32);
         let delay_ms = burst_time_ms + world.rng.random_range(0..BURST_DURATION_MS);
-        world.schedule_action(delay_ms, move |world| start_payment(world, preimage, has_data_loss));
+        world.schedule_action(delay_ms, move |world| {
+            let path = generate_path(world);
+            let is_late = preimage.0[0] == late_payment_index;
+            start_payment(world, &path, preimage, has_data_loss, is_late);
+            if is_late {
+                schedule_late_settle(world, path, kind);
+            }
+        });
     }
     burst_times_ms
 }
@@ -46,8 +57,21 @@ fn generate_path(world: &mut World) -> Vec<NodeIndex> {
     path
 }
 
-fn start_payment(world: &mut World, swap_preimage: Preimage, has_data_loss: bool) {
-    let path = generate_path(world);
+/// Lets up to two other nodes pay `invoice` too.
+fn share_invoice(world: &mut World, invoice: &Invoice) {
+    for _ in 0..world.rng.random_range(1..=2) {
+        let (payer, invoice) = (world.rng.random_range(world.list_nodes()), invoice.clone());
+        let options = PaymentOptions { fee_limit_msat: Some(MAX_AMOUNT), ..PaymentOptions::default() };
+        let max_delay_ms = choose_value(&mut world.rng, &[1, 300, 4000]);
+        let delay_ms = world.rng.random_range(0..max_delay_ms);
+        world.schedule_action(delay_ms, move |world| {
+            world.execute_command(payer, |switch| switch.send_payment(invoice, options));
+        });
+    }
+}
+
+/// A payment that `is_prompt` is settled without a hold.
+fn start_payment(world: &mut World, path: &[NodeIndex], swap_preimage: Preimage, has_data_loss: bool, is_prompt: bool) {
     let (sender, receiver, rng) = (path[0], path[path.len() - 1], &mut world.rng);
     let max_hold_ms = choose_value(rng, &[0, 0, 300, 5000]);
     let duration_ms = rng.random_range(0..=max_hold_ms);
@@ -55,10 +79,12 @@ fn start_payment(world: &mut World, swap_preimage: Preimage, has_data_loss: bool
         rng,
         &[HoldAction::Settle, HoldAction::Settle, HoldAction::Settle, HoldAction::Fail, HoldAction::Wait],
     );
+    let (duration_ms, action) = if is_prompt { (0, HoldAction::Settle) } else { (duration_ms, action) };
+    let is_swap = action != HoldAction::Settle && rng.random_bool(0.7);
     let request = InvoiceRequest {
         amount_msat: Msat(rng.random_range(100_000..1_000_000)),
         hold: Some(Hold { duration_ms, action }),
-        payment_hash: (action != HoldAction::Settle).then(|| swap_preimage.compute_hash()),
+        payment_hash: is_swap.then(|| swap_preimage.compute_hash()),
         ..InvoiceRequest::default()
     };
     let route = path[1..].iter().map(|node| world.plan.node_ids[*node as usize]).collect();
@@ -70,12 +96,21 @@ fn start_payment(world: &mut World, swap_preimage: Preimage, has_data_loss: bool
     };
     let Some(Ok(view)) = world.execute_command(receiver, |switch| switch.create_invoice(request)) else { return };
     let payment_hash = view.invoice.payment_hash;
+    if world.rng.random_bool(0.15) {
+        share_invoice(world, &view.invoice);
+    }
+    if world.rng.random_bool(0.1) {
+        let delay_ms = world.rng.random_range(0..3000);
+        world.schedule_action(delay_ms, move |world| {
+            world.execute_command(receiver, |switch| switch.cancel_invoice(&payment_hash));
+        });
+    }
     let send_payment = move |world: &mut World| {
         world.execute_command(sender, |switch| switch.send_payment(view.invoice.clone(), options.clone()));
     };
     send_payment(world);
     if has_data_loss {
-        let node = if world.rng.random() { sender } else { choose_value(&mut world.rng, &path) };
+        let node = if world.rng.random() { sender } else { choose_value(&mut world.rng, path) };
         schedule_hidden_data_loss(world, node);
     }
     // A client that is unsure whether its request arrived repeats it.
@@ -88,7 +123,9 @@ fn start_payment(world: &mut World, swap_preimage: Preimage, has_data_loss: bool
         let expiry_ms = duration_ms + world.config.switch.final_expiry_ticks * super::TICK_MS;
         let delay_ms = expiry_ms - world.rng.random_range(0..500);
         world.schedule_action(delay_ms, move |world| {
-            world.execute_command(receiver, |switch| switch.settle_invoice(&payment_hash, Some(swap_preimage)));
+            world.execute_command(receiver, |switch| {
+                switch.settle_invoice(&payment_hash, is_swap.then_some(swap_preimage))
+            });
         });
     }
 }

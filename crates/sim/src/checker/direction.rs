@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sablewire_proto::{
-    HtlcId, MAX_SLOT_COUNT, Msat, Scid, Side,
+    HtlcId, MAX_SLOT_COUNT, Msat, PaymentHash, Scid, Side,
     graph::ChannelPolicy,
     onion::{HopPayload, OnionPacket},
     proof::{DirectionEvidence, Htlc, Proof, ProofHeader, hash_htlcs},
@@ -16,6 +16,8 @@ use crate::World;
 
 /// An onion's MAC, which is unique to one hop of one attempt.
 pub type OnionId = [u8; 16];
+/// That of an undelivered add of a stale node.
+pub const ERASED_ONION_ID: OnionId = [0; 16];
 
 pub fn get_onion_id(packet: &OnionPacket) -> OnionId {
     std::array::from_fn(|index| packet.0[size_of::<sablewire_proto::OnionKey>() + index])
@@ -23,13 +25,30 @@ pub fn get_onion_id(packet: &OnionPacket) -> OnionId {
 
 /// Returns the onion that `packet` asks `payee` to forward.
 pub fn peel_next_onion_id(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<OnionId> {
-    let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.payment_hash)?;
+    let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
     matches!(peeled.payload, HopPayload::Forward { .. }).then(|| get_onion_id(&peeled.next_packet))
+}
+
+/// Returns the hash of the invoice at the end of the route in `packet`.
+fn peel_payment_hash(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<PaymentHash> {
+    let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
+    match peeled.payload {
+        HopPayload::Receive { payment_hash, .. } => Some(payment_hash),
+        HopPayload::Forward { scid, .. } => {
+            let ends = world.get_ledger_state().get_channel(scid)?.nodes;
+            let next_payee = world
+                .list_nodes()
+                .find(|node| *node != payee && ends.contains(&world.plan.node_ids[*node as usize]))?;
+            peel_payment_hash(world, next_payee, htlc, &peeled.next_packet)
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct HtlcRecord {
     pub htlc: Htlc,
+    /// `None` if the onion is invalid.
+    pub payment_hash: Option<PaymentHash>,
     pub upfront_fee: Msat,
     pub onion_id: OnionId,
     /// `None` at the last hop.
@@ -40,6 +59,12 @@ pub struct HtlcRecord {
     pub add_sequence: u64,
     pub removal_sequence: Option<u64>,
     pub is_paid: bool,
+    /// It was paid through the ledger, after it had left the channel unpaid.
+    pub is_paid_late: bool,
+    /// A removal or a close has left it open to a late settle.
+    pub is_detached: bool,
+    /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
+    pub is_void: bool,
     /// A forked final proof settles the HTLC, but lacks other settles. The payout then covers only part of their sum.
     pub is_partly_paid: bool,
     /// The payee has sent a fulfill.
@@ -109,8 +134,10 @@ impl Direction {
         let mut adds = update.delta.adds.iter().zip(&update.routing);
         self.contains_header(header)
             && (header.sequence <= self.received_sequence
-                || adds
-                    .all(|(add, routing)| self.htlcs[add.htlc.id.0 as usize].onion_id == get_onion_id(&routing.onion)))
+                || adds.all(|(add, routing)| {
+                    [self.htlcs[add.htlc.id.0 as usize].onion_id, ERASED_ONION_ID]
+                        .contains(&get_onion_id(&routing.onion))
+                }))
     }
 
     pub fn find_htlc_mut(&mut self, id: HtlcId) -> Option<&mut HtlcRecord> {
@@ -157,6 +184,15 @@ impl Direction {
         self.index_pending_htlcs();
     }
 
+    /// Ends the history with the proof `sequence`, by which the channel was paid out.
+    pub fn close_history(&mut self, sequence: u64) {
+        let later_htlcs = self.htlcs.split_off(self.htlcs.partition_point(|record| record.add_sequence <= sequence));
+        self.truncate_history(sequence);
+        let void_htlc =
+            |record| HtlcRecord { is_void: true, is_paid: false, removal_sequence: Some(sequence), ..record };
+        self.htlcs.extend(later_htlcs.into_iter().map(void_htlc));
+    }
+
     fn index_pending_htlcs(&mut self) {
         self.pending_indices =
             (0..self.htlcs.len()).filter(|index| self.htlcs[*index].removal_sequence.is_none()).collect();
@@ -165,7 +201,7 @@ impl Direction {
     /// Returns whether `delta` is based on the last recorded proof.
     pub fn is_extended_by(&self, delta: &ProofDelta) -> bool {
         let (previous, header) = (self.proofs[self.proofs.len() - 1].0, delta.header.body);
-        let settles = delta.removals.iter().filter(|removal| matches!(removal.kind, RemovalKind::Settled(_)));
+        let settles = delta.removals.iter().filter(|removal| removal.kind.opening().is_some());
         let amounts = settles.map(|removal| self.htlcs[removal.id.0 as usize].htlc.amount);
         let pending_htlcs = self.pending_indices.iter().map(|index| self.htlcs[*index].htlc);
         let kept_htlcs = pending_htlcs.filter(|htlc| delta.removals.iter().all(|removal| removal.id != htlc.id));
@@ -188,8 +224,9 @@ impl Direction {
             let index = removal.id.0 as usize;
             ensure!(self.pending_indices.remove(&index), "conservation", "channel {scid} removes HTLC {index} twice");
             let record = &mut self.htlcs[index];
-            record.removal_sequence = Some(header.sequence);
-            record.is_paid = matches!(removal.kind, RemovalKind::Settled(_));
+            (record.removal_sequence, record.is_detached) =
+                (Some(header.sequence), removal.kind == RemovalKind::Detached);
+            record.is_paid = removal.kind.opening().is_some();
             in_flight -= record.htlc.amount;
             if record.is_paid {
                 transferred += record.htlc.amount;
@@ -199,6 +236,7 @@ impl Direction {
             self.pending_indices.insert(self.htlcs.len());
             self.htlcs.push(HtlcRecord {
                 htlc: add.htlc,
+                payment_hash: peel_payment_hash(world, self.payee, &add.htlc, &routing.onion),
                 upfront_fee: add.upfront_fee,
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: peel_next_onion_id(world, self.payee, &add.htlc, &routing.onion),
@@ -207,6 +245,9 @@ impl Direction {
                 add_sequence: header.sequence,
                 removal_sequence: None,
                 is_paid: false,
+                is_paid_late: false,
+                is_detached: false,
+                is_void: false,
                 is_partly_paid: false,
                 is_fulfilled: false,
                 is_released: false,
@@ -241,7 +282,7 @@ impl Direction {
 
 impl HtlcRecord {
     pub fn is_registered_in_time(&self, world: &World) -> bool {
-        let registration = world.get_ledger_state().get_registration(&self.htlc.lock.payment_hash);
+        let registration = world.get_ledger_state().get_registration(&self.htlc.lock.hash);
         registration.is_some_and(|registration| registration.tick < self.htlc.lock.expiry)
     }
 

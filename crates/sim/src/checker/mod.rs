@@ -15,6 +15,7 @@ macro_rules! ensure {
 
 mod direction;
 mod driver;
+mod exceptions;
 mod outcome;
 mod reports;
 mod step;
@@ -24,8 +25,8 @@ use std::{
     hash::BuildHasher,
 };
 
-use sablewire_api::{ForwardEvent, InvoiceStatus, InvoiceView};
-use sablewire_proto::{HtlcId, Scid, Side, Tick};
+use sablewire_api::{ForwardEvent, InvoiceView};
+use sablewire_proto::{HtlcId, PaymentHash, Scid, Side, Tick, Timestamp};
 use sablewire_scenario::{NodeIndex, Topology};
 use sablewire_switch::Output;
 
@@ -50,7 +51,17 @@ struct NodeRecord {
     outgoing_directions: Vec<DirectionId>,
     is_cheater: bool,
     last_data_loss_ms: Option<u64>,
-    resolved_invoices: Vec<InvoiceView>,
+    /// The disk was rolled back, and nothing has shown that to the node yet.
+    is_loss_hidden: bool,
+    /// The invoices that the node has paid, accepted or reported on.
+    handled_hashes: BTreeSet<PaymentHash>,
+    /// Those of them from before a hidden loss.
+    rolled_back_hashes: BTreeSet<PaymentHash>,
+    /// Those that it handled again while that loss was hidden.
+    repeated_hashes: BTreeSet<PaymentHash>,
+    /// The least value that its wall clock can give for a start after a loss.
+    recovery_time: Option<Timestamp>,
+    invoice_updates: Vec<InvoiceView>,
     /// By index, because a restart repeats the events since the last snapshot.
     forward_events: BTreeMap<u64, ForwardEvent>,
 }
@@ -98,21 +109,41 @@ impl Checker {
     }
 
     pub fn record_invoice_update(&mut self, node: NodeIndex, view: &InvoiceView) {
-        if view.resolved_at_ms.is_some() {
-            self.nodes[node as usize].resolved_invoices.push(view.clone());
+        self.nodes[node as usize].invoice_updates.push(view.clone());
+        self.record_action(node, view.invoice.payment_hash);
+    }
+
+    /// Records that `node` has paid, accepted, fulfilled or reported on the invoice of `payment_hash`.
+    pub fn record_action(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
+        let record = &mut self.nodes[node as usize];
+        record.handled_hashes.insert(payment_hash);
+        if record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash) {
+            record.repeated_hashes.insert(payment_hash);
         }
     }
 
+    pub fn record_start(&mut self, node: NodeIndex, wall_time: Timestamp) {
+        if self.has_lost_data(node) {
+            let time = self.nodes[node as usize].recovery_time.get_or_insert(wall_time);
+            *time = wall_time.min(*time);
+        }
+    }
+
+    pub fn record_clock_step(&mut self, node: NodeIndex, step_ms: i64) {
+        if let Some(time) = &mut self.nodes[node as usize].recovery_time {
+            time.0 = time.0.saturating_add_signed(step_ms.min(0));
+        }
+    }
+
+    /// Follows [`Self::record_data_loss`] if the node cannot notice the loss at its start.
+    pub fn hide_data_loss(&mut self, node: NodeIndex) {
+        let record = &mut self.nodes[node as usize];
+        (record.is_loss_hidden, record.rolled_back_hashes) = (true, record.handled_hashes.clone());
+    }
+
     pub fn record_data_loss(&mut self, node: NodeIndex, time_ms: u64) {
-        self.nodes[node as usize].last_data_loss_ms = Some(time_ms);
-        // The node may forget that it cancelled an invoice, and settle it. Cancelling a fulfilled one stays a violation.
-        let received =
-            self.directions.values().filter(|direction| direction.payee == node).flat_map(|direction| &direction.htlcs);
-        let fulfilled_hashes: BTreeSet<_> =
-            received.filter(|record| record.is_fulfilled).map(|record| record.htlc.lock.payment_hash).collect();
-        self.nodes[node as usize].resolved_invoices.retain(|view| {
-            view.status != InvoiceStatus::Cancelled || fulfilled_hashes.contains(&view.invoice.payment_hash)
-        });
+        let record = &mut self.nodes[node as usize];
+        (record.last_data_loss_ms, record.is_loss_hidden) = (Some(time_ms), false);
         for direction in self.directions.values_mut().filter(|direction| direction.payer == node) {
             direction.is_diverged = true;
             direction.diverged_headers.clear();

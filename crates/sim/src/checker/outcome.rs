@@ -44,6 +44,7 @@ impl Checker {
                 self.check_final_balances(world, record)?;
             }
         }
+        self.record_late_settles(world)?;
         self.check_circuits(world)?;
         self.check_payment_sums(world)?;
         self.check_payment_statuses(world)?;
@@ -64,10 +65,22 @@ impl Checker {
         !self.has_lost_data(node) && self.has_honest_channels(node)
     }
 
-    /// A cheater that registers a leaked preimage can make an honest node pay an HTLC that its peer has refused.
-    pub(super) fn may_be_leaked(&self, world: &World, payment_hash: &PaymentHash) -> bool {
-        self.nodes.iter().any(|node| node.is_cheater)
-            && world.get_ledger_state().get_registration(payment_hash).is_some()
+    /// Counts the HTLCs that the ledger paid after they had left their channel, each of which must have been unpaid.
+    fn record_late_settles(&mut self, world: &World) -> CheckResult {
+        let honest_ids: Vec<_> =
+            self.directions.keys().copied().filter(|(scid, _)| self.are_ends_honest(*scid)).collect();
+        for id in honest_ids {
+            let direction = self.get_direction_mut(id);
+            let settles = world.get_ledger_state().late_settles(world.plan.node_ids[direction.payee as usize]);
+            for settle in settles.iter().filter(|settle| settle.scid == id.0) {
+                let record = direction
+                    .find_htlc_mut(settle.htlc.id)
+                    .filter(|record| record.htlc == settle.htlc.to_htlc() && !record.is_paid);
+                let is_unpaid = record.map(|record| (record.is_paid, record.is_paid_late) = (true, true)).is_some();
+                ensure!(is_unpaid, "paid once", "{settle:?} pays an HTLC that is paid already or does not exist");
+            }
+        }
+        Ok(())
     }
 
     /// The expected payout follows the submitted evidence, so that must be current unless an end has lost data.
@@ -99,7 +112,7 @@ impl Checker {
             if let Some(header) = headers.find(|header| Some(header.sequence) == submitted_sequence) {
                 direction.select_received_history(header);
             }
-            direction.truncate_history(submitted_sequence.unwrap_or(direction.received_sequence));
+            direction.close_history(submitted_sequence.unwrap_or(direction.received_sequence));
             // A stale payer's final proof can have a lower sequence and yet transfer more, because it settles more.
             let transferred = direction.proofs[direction.proofs.len() - 1].0.transferred;
             let forked_proof =
@@ -111,7 +124,7 @@ impl Checker {
                     record.htlc.id < proof.header.body.next_htlc_id && proof.find_htlc(record.htlc.id).is_none()
                 });
                 let is_owed = !is_released && record.is_registered_in_time(world);
-                record.is_paid = is_owed || (!is_released && is_settled);
+                (record.is_paid, record.is_detached) = (is_owed || (!is_released && is_settled), true);
                 if is_owed {
                     values[0] += record.htlc.amount;
                     if forked_proof.is_some_and(|proof| proof.find_htlc(record.htlc.id).is_some()) {
@@ -144,9 +157,6 @@ impl Checker {
     }
 
     fn check_circuits(&self, world: &World) -> CheckResult {
-        let is_atomic = !self.has_long_outage
-            && self.requested_closes.is_empty()
-            && world.list_nodes().all(|node| self.has_exact_records(node));
         for (direction, record) in self.list_htlcs() {
             let (node, scid, htlc) = (direction.payee, direction.scid, record.htlc);
             if record.next_onion_id.is_none() || !self.are_ends_honest(scid) {
@@ -173,7 +183,7 @@ impl Checker {
                 record.is_paid
             );
             ensure!(
-                !is_atomic || paid_count == usize::from(record.is_paid),
+                paid_count > 0 || !record.is_paid || self.may_keep_payment(world, (direction, record)),
                 "atomicity",
                 "node {node} was paid {htlc:?} on channel {scid} and did not pay the next hop"
             );
@@ -186,8 +196,7 @@ impl Checker {
         let forwarded_onions: BTreeSet<_> = self.list_htlcs().filter_map(|(_, record)| record.next_onion_id).collect();
         let mut sent = foldhash::HashMap::<(NodeIndex, PaymentHash), PaymentSums>::default();
         for (direction, record) in self.list_htlcs() {
-            let payment_hash = record.htlc.lock.payment_hash;
-            if !forwarded_onions.contains(&record.onion_id) {
+            if let Some(payment_hash) = record.payment_hash.filter(|_| !forwarded_onions.contains(&record.onion_id)) {
                 let sums = sent.entry((direction.payer, payment_hash)).or_default();
                 sums.attempt_count += 1;
                 sums.upfront_fee += record.upfront_fee;
@@ -221,7 +230,7 @@ impl Checker {
         for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| !self.has_lost_data(*node)) {
             let current = get_switch(world, *node).find_payment(&view.idempotency_key);
             ensure!(
-                current.is_none_or(|current| current == view),
+                current.is_none_or(|current| current == *view),
                 "sender's report",
                 "node {node} changed {view:?} to {current:?}"
             );
@@ -238,33 +247,26 @@ impl Checker {
         let counts = [ForwardStatus::Settled, ForwardStatus::Failed, ForwardStatus::LocalFailed]
             .map(|status| events.clone().filter(|event| event.status == status).count() as u64);
         let success_fee: Msat = events.clone().map(|event| event.success_fee_msat).sum();
-        // After a close, the total also counts an amount that the node received and could no longer pay downstream.
-        let may_keep_amounts =
-            !self.has_exact_records(node) || self.has_long_outage || !self.requested_closes.is_empty();
+        let upfront_fee: Msat = events.map(|event| event.upfront_fee_msat).sum();
         ensure!(
             counts == [totals.settled_forward_count, totals.failed_forward_count, totals.refused_forward_count]
-                && success_fee <= totals.success_fee_earned_msat
-                && (success_fee == totals.success_fee_earned_msat || may_keep_amounts),
+                && (success_fee, upfront_fee) == (totals.success_fee_earned_msat, totals.upfront_fee_earned_msat),
             "forward history",
-            "node {node} logged {counts:?} events with {success_fee} msat of success fees, but reports {totals:?}"
+            "node {node} logged {counts:?} events with fees of {success_fee} and {upfront_fee} msat, but reports {totals:?}"
         );
         if !self.has_exact_records(node) {
             return Ok(());
         }
-        let forwarded_htlcs = self.list_htlcs().filter(|(direction, record)| {
-            direction.payee == node
-                && (record.next_onion_id.is_some() || record.sent_onion_id != record.onion_id)
-                && record.add_sequence <= direction.received_sequence
+        let paid_htlcs = self.list_htlcs().filter(|(direction, record)| direction.payee == node && record.is_paid);
+        let fees = paid_htlcs.filter_map(|(_, record)| {
+            let (_, successor) = self.find_htlcs(record.next_onion_id).find(|(_, successor)| successor.is_paid)?;
+            Some(record.htlc.amount - successor.htlc.amount)
         });
-        let received_fee: Msat = forwarded_htlcs.map(|(_, record)| record.upfront_fee).sum();
-        let sent_htlcs = self.list_htlcs().filter(|(direction, _)| direction.payer == node);
-        let passed_fee =
-            sent_htlcs.map(|(_, record)| record.upfront_fee).sum::<Msat>().saturating_sub(totals.upfront_fee_paid_msat);
-        let logged_fee: Msat = events.map(|event| event.upfront_fee_msat).sum();
+        let expected_fee: Msat = fees.sum();
         ensure!(
-            logged_fee + passed_fee == received_fee,
+            success_fee == expected_fee,
             "forward history",
-            "node {node} logged {logged_fee} msat of upfront fees, but received {received_fee} and passed on {passed_fee}"
+            "node {node} logged {success_fee} msat of success fees, expected {expected_fee}"
         );
         Ok(())
     }
@@ -279,18 +281,24 @@ impl Checker {
         let spent =
             totals.sent_msat + totals.success_fee_paid_msat + totals.upfront_fee_paid_msat + account.fee_paid_msat;
         let initial_funds = INITIAL_ACCOUNT_BALANCE + directions.iter().map(|id| self.directions[id].deposit).sum();
-        let earned = totals.received_msat + totals.success_fee_earned_msat + totals.upfront_fee_earned_msat;
+        let earned = totals.received_msat
+            + totals.surplus_msat
+            + totals.success_fee_earned_msat
+            + totals.upfront_fee_earned_msat;
         let (actual, expected) = (funds + spent, initial_funds + earned);
         ensure!(actual >= expected, "no loss", "node {node} has {} msat less than it reports", expected - actual);
         if !self.has_exact_records(node) {
             return Ok(());
         }
         ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);
-        let sum_upfront_fees = |get_side: fn(Side) -> Side| -> Msat {
-            let records = directions.iter().flat_map(|(scid, side)| &self.directions[&(*scid, get_side(*side))].htlcs);
-            records.map(|record| record.upfront_fee).sum()
+        let sum_upfront_fees = |is_counted: &dyn Fn(&Direction, &HtlcRecord) -> bool| -> Msat {
+            self.list_htlcs()
+                .filter(|(direction, record)| is_counted(direction, record))
+                .map(|(_, record)| record.upfront_fee)
+                .sum()
         };
-        let (received_fees, sent_fees) = (sum_upfront_fees(Side::opposite), sum_upfront_fees(|side| side));
+        let received_fees = sum_upfront_fees(&|direction, record| direction.payee == node && !record.is_void);
+        let sent_fees = sum_upfront_fees(&|direction, _| direction.payer == node);
         ensure!(
             totals.upfront_fee_earned_msat + sent_fees == totals.upfront_fee_paid_msat + received_fees,
             "upfront fees",

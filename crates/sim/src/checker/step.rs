@@ -94,13 +94,14 @@ impl Checker {
                 );
                 htlc_keys.retain(|key| *key != (direction_id, id));
                 htlc_keys.push((direction_id, id));
-                if !self.inner_onions.contains(&record.onion_id)
-                    && let Some(view) = switch.find_payment_by_hash(&record.htlc.lock.payment_hash)
-                {
-                    self.payments_by_onion.entry(record.onion_id).or_insert(PaymentId::new(node, view));
-                }
                 if record.next_onion_id.is_some() {
                     self.deadlines.insert((record.htlc.lock.expiry, direction_id, id));
+                }
+                if !self.inner_onions.contains(&record.onion_id)
+                    && let Some(view) = record.payment_hash.and_then(|hash| switch.find_payment_by_hash(&hash))
+                {
+                    self.payments_by_onion.entry(record.onion_id).or_insert(PaymentId::new(node, &view));
+                    self.record_action(node, view.payment_hash);
                 }
             }
         }
@@ -218,7 +219,12 @@ impl Checker {
                 let direction = self.get_direction_mut((scid, payer));
                 let received_sequence = direction.received_sequence;
                 let record = direction.find_htlc_mut(id).filter(|record| record.add_sequence <= received_sequence);
+                let received_hash = record
+                    .as_ref()
+                    .filter(|record| record.next_onion_id.is_none())
+                    .and_then(|record| record.payment_hash);
                 let is_stored = record.map(|record| record.is_fulfilled = true).is_some();
+                received_hash.into_iter().for_each(|payment_hash| self.record_action(source, payment_hash));
                 ensure!(
                     is_stored || !self.is_honest(envelope.target),
                     "durable before sent",
@@ -332,9 +338,14 @@ impl Checker {
         Ok(())
     }
 
-    pub fn check_alert(&self, node: NodeIndex, alert: &Alert) -> CheckResult {
+    pub fn check_alert(&mut self, node: NodeIndex, alert: &Alert) -> CheckResult {
         let is_justified = match alert {
-            Alert::DataLoss { scid } => self.has_lost_data(node) || !self.are_ends_honest(*scid),
+            Alert::StaleDisk { .. } => {
+                self.nodes[node as usize].is_loss_hidden = false;
+                self.has_lost_data(node) || !self.is_honest(node)
+            }
+            Alert::DataLoss { .. } => self.has_lost_data(node) || !self.is_honest(node),
+            Alert::UnprovenDataLoss { scid } => self.has_lost_data(node) || !self.are_ends_honest(*scid),
             Alert::ProtocolViolation { scid, .. } => !self.are_ends_honest(*scid),
             Alert::ForceClose { scid, reason } => {
                 !self.are_ends_honest(*scid)

@@ -3,6 +3,7 @@
 use rand::Rng;
 use sablewire_scenario::{FaultAction, NodeIndex};
 use sablewire_store::StoreError;
+use sablewire_switch::DiskState;
 
 use super::{Envelope, LEDGER, World};
 use crate::SimulatedDisk;
@@ -15,7 +16,11 @@ pub(super) struct Host {
     pub disk: SimulatedDisk,
     pub neighbors: Vec<NodeIndex>,
     pub inbox: Vec<Envelope>,
-    backup: [Vec<u8>; 2],
+    /// What the next start finds out about the disk.
+    pub disk_state: DiskState,
+    pub backup: [Vec<u8>; 2],
+    /// The disk has been neither lost nor restored since the backup.
+    is_backup_an_ancestor: bool,
     /// The active faults of each kind.
     kill_count: u32,
     pause_count: u32,
@@ -56,7 +61,19 @@ impl World {
     /// Saves the contents that [`FaultAction::StaleDisk`] restores.
     pub fn back_up_disk(&mut self, node: NodeIndex) {
         let host = self.get_host_mut(node);
-        host.backup = host.disk.get_contents();
+        (host.backup, host.is_backup_an_ancestor) = (host.disk.get_contents(), host.disk_state == DiskState::Current);
+    }
+
+    /// Like [`FaultAction::StaleDisk`], but as the snapshot of a whole machine: nothing at the start shows the loss. A
+    /// backup from before another loss is restored in the ordinary way.
+    pub fn roll_back_disk(&mut self, node: NodeIndex, duration_ms: u64) {
+        let is_hidden = self.get_host(node).is_backup_an_ancestor;
+        self.inject_fault(node, FaultAction::StaleDisk, duration_ms);
+        if is_hidden {
+            self.trace_event(format_args!("the loss of {node} is hidden"));
+            self.get_host_mut(node).disk_state = DiskState::Current;
+            self.checker.iter_mut().for_each(|checker| checker.hide_data_loss(node));
+        }
     }
 
     /// Starts a fault that ends after `duration_ms`. The ledger models a replicated service, so it keeps its disk.
@@ -94,8 +111,10 @@ impl World {
         let (now_ms, node) = (self.now_ms(), &mut self.nodes[host as usize]);
         node.process = None;
         if action.loses_history() {
-            let contents = if action == FaultAction::StaleDisk { node.host.backup.clone() } else { Default::default() };
-            node.host.disk = SimulatedDisk::from_contents(contents);
+            let host = &mut node.host;
+            let contents = if action == FaultAction::StaleDisk { host.backup.clone() } else { Default::default() };
+            host.disk_state = if action == FaultAction::StaleDisk { DiskState::Stale } else { DiskState::Empty };
+            (host.disk, host.is_backup_an_ancestor) = (SimulatedDisk::from_contents(contents), false);
             if let Some(checker) = &mut self.checker {
                 checker.record_data_loss(host, now_ms);
             }

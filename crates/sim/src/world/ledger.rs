@@ -99,13 +99,18 @@ impl World {
         self.dispatch_ledger_events();
     }
 
-    fn dispatch_ledger_events(&mut self) {
+    pub(super) fn dispatch_ledger_events(&mut self) {
         while let Some((connection_id, event)) = self.ledger.service.poll_event() {
+            if let Some(copy) = self.second_copy.as_mut().filter(|copy| copy.connection_id == connection_id) {
+                copy.inbox.push(event);
+                continue;
+            }
             let node = connection_id.0 as NodeIndex;
             if self.get_attached_epoch(LEDGER, node).is_some_and(|epoch| to_connection_id(node, epoch) == connection_id)
             {
                 self.send_payload(LEDGER, node, Payload::Event(event), 0);
             }
         }
+        self.promote_granted_copy();
     }
 }

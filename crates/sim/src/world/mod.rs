@@ -5,6 +5,7 @@ mod ledger;
 mod network;
 mod node;
 mod queue;
+mod second_copy;
 
 use std::sync::Arc;
 
@@ -24,7 +25,9 @@ use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
 use sablewire_store::WalOptions;
 use sablewire_switch::{Alert, Switch, config::SwitchConfig};
 
-use self::{faults::Host, ledger::LedgerProcess, network::Connection, node::Node, queue::EventQueue};
+use self::{
+    faults::Host, ledger::LedgerProcess, network::Connection, node::Node, queue::EventQueue, second_copy::SecondCopy,
+};
 use crate::{HashKeyring, checker::Checker};
 
 /// The ledger's index among the hosts.
@@ -83,6 +86,8 @@ pub struct World {
     pub refusals: Vec<(NodeIndex, ForwardError)>,
     pub message_count: u64,
     pub fault_count: u64,
+    /// The second copies that the ledger has refused.
+    pub stopped_copy_count: u64,
     pub(crate) checker: Option<Box<Checker>>,
     now_us: u64,
     /// The value of `now_us` at time 0.
@@ -94,6 +99,7 @@ pub struct World {
     ledger: LedgerProcess,
     connections: HashMap<[NodeIndex; 2], Connection>,
     interceptor: Option<Interceptor>,
+    second_copy: Option<Box<SecondCopy>>,
 }
 
 impl World {
@@ -121,6 +127,8 @@ impl World {
             ledger: LedgerProcess::new(LedgerState::from_genesis(&plan.genesis, config.ledger)?, ledger_keyring),
             connections: HashMap::default(),
             interceptor: None,
+            second_copy: None,
+            stopped_copy_count: 0,
             config,
             plan,
         };
@@ -200,6 +208,8 @@ impl World {
             info.pending_htlc_count + info.pending_payment_count == 0
                 && [info.channel_count, info.active_channel_count] == [open_channels.count(); 2]
                 && info.is_synced
+                && info.pending_late_settle_msat.0 == 0
+                && info.totals.received_late_settle_count == ledger.late_settles(info.node_id).len() as u64
         };
         let has_no_update_in_transit = |record: &ChannelRecord| {
             let [first, second] = record.nodes.map(|node_id| {

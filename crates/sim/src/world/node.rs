@@ -6,7 +6,7 @@ use rand::Rng;
 use sablewire_proto::{NodeId, Timestamp};
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
-use sablewire_switch::{Environment, MessageCodec, Output, Switch, config::Identity};
+use sablewire_switch::{DiskState, Environment, MessageCodec, Output, Switch, Time, config::Identity};
 
 use super::{Envelope, Event, Host, LEDGER, Payload, US_PER_MS, World};
 use crate::{HashKeyring, SimulatedDisk};
@@ -46,13 +46,20 @@ pub(super) struct Node {
     codec: MessageCodec,
     /// The clock of the next process.
     clock: Clock,
+    /// The sum of the steps of the wall clock.
+    wall_offset_ms: i64,
 }
 
 impl Node {
     pub fn new(keyring: HashKeyring, network_id: NodeId) -> Self {
         let codec = MessageCodec::new(Arc::new(keyring), network_id);
         let clock = Clock { origin_ms: INITIAL_TIME_MS, rate: NOMINAL_CLOCK_RATE };
-        Self { host: Host::default(), keyring, process: None, codec, clock }
+        Self { host: Host::default(), keyring, process: None, codec, clock, wall_offset_ms: 0 }
+    }
+
+    pub fn read_time(&self, true_us: u64) -> Time {
+        let monotonic = self.process.as_ref().map_or(self.clock, |process| process.clock).to_local_time(true_us);
+        Time { monotonic, wall: Timestamp(monotonic.0.saturating_add_signed(self.wall_offset_ms)) }
     }
 }
 
@@ -71,7 +78,15 @@ impl World {
         };
     }
 
-    /// Steps the clock of a running node forward.
+    /// Steps the wall clock of a node, which keeps the step across restarts.
+    pub fn step_wall_clock(&mut self, node: NodeIndex, step_ms: i64) {
+        self.trace_event(format_args!("wall clock step of {node} by {step_ms} ms"));
+        self.fault_count += 1;
+        self.nodes[node as usize].wall_offset_ms += step_ms;
+        self.checker.iter_mut().for_each(|checker| checker.record_clock_step(node, step_ms));
+    }
+
+    /// Moves both clocks of a running node forward, as a suspend does.
     pub fn advance_clock(&mut self, node: NodeIndex, step_ms: u64) {
         self.trace_event(format_args!("clock step of {node} by {step_ms} ms"));
         self.fault_count += 1;
@@ -86,26 +101,38 @@ impl World {
             return Ok(());
         }
         let (wal, recovered) = Wal::open_storage(node.host.disk.clone(), self.config.wal, self.rng.random())?;
-        let announcement = self.plan.genesis.nodes[index as usize].clone();
-        let mut environment = Environment {
+        let (time, disk_state) = (node.read_time(self.now_us), node.host.disk_state);
+        let switch = Switch::recover(
+            self.build_environment(index),
+            time,
+            disk_state,
+            recovered.snapshot.as_deref(),
+            &recovered.records,
+        )
+        .unwrap_or_else(|error| panic!("node {index} cannot load its stored state: {error}"));
+        let node = &mut self.nodes[index as usize];
+        node.process = Some(Box::new(Process { switch, wal, clock: node.clock, busy_until_us: 0, wake_at_us: None }));
+        self.checker.iter_mut().for_each(|checker| checker.record_start(index, time.wall));
+        self.trace_event(format_args!("start of {index}"));
+        self.run_check(|checker, world| checker.check_durable_state(world, index));
+        Ok(())
+    }
+
+    pub(super) fn build_environment(&mut self, node: NodeIndex) -> Environment {
+        let announcement = self.plan.genesis.nodes[node as usize].clone();
+        let mut config = self.config.switch.clone();
+        config.admission.policy = self.plan.node_policies[node as usize];
+        Environment {
             identity: Identity {
                 network_id: self.network_id,
                 alias: announcement.alias,
                 address: announcement.address,
             },
-            config: self.config.switch.clone(),
-            keyring: Arc::new(node.keyring),
+            config,
+            keyring: Arc::new(self.get_keyring(node)),
             graph: self.graph.clone(),
             entropy: self.rng.random(),
-        };
-        environment.config.admission.policy = self.plan.node_policies[index as usize];
-        let now = node.clock.to_local_time(self.now_us);
-        let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), &recovered.records)
-            .unwrap_or_else(|error| panic!("node {index} cannot load its stored state: {error}"));
-        node.process = Some(Box::new(Process { switch, wal, clock: node.clock, busy_until_us: 0, wake_at_us: None }));
-        self.trace_event(format_args!("start of {index}"));
-        self.run_check(|checker, world| checker.check_durable_state(world, index));
-        Ok(())
+        }
     }
 
     pub(super) fn handle_wake(&mut self, node: NodeIndex) {
@@ -139,8 +166,8 @@ impl World {
 
     fn run_cycle<R>(&mut self, node: NodeIndex, is_forced: bool, command: impl FnOnce(&mut Switch) -> R) -> Option<R> {
         let (now_us, write_latency_us) = (self.now_us, self.config.write_latency_us);
-        let process = self.find_running_process(node)?;
-        process.switch.set_time(process.clock.to_local_time(now_us));
+        let time = self.nodes[node as usize].read_time(now_us);
+        self.find_running_process(node)?.switch.set_time(time);
         let mut inbox = std::mem::take(&mut self.get_host_mut(node).inbox);
         for envelope in inbox.drain(..) {
             if self.accept_envelope(&envelope) {
@@ -167,6 +194,7 @@ impl World {
                 self.handle_store_error(node, &error);
                 return None;
             }
+            self.get_host_mut(node).disk_state = DiskState::Current;
             self.run_check(|checker, world| {
                 checker.update_digest(now_us, &record);
                 checker.check_durable_state(world, node)
@@ -212,7 +240,10 @@ impl World {
                 }
                 Output::Disconnect { peer, .. } => self.close_connection(node, self.node_indices[&peer]),
                 Output::Ledger(request) => self.send_payload(node, LEDGER, Payload::Request(request), delay_us),
-                Output::PaymentResolved(view) => self.resolved_payments.push((self.now_ms(), node, *view)),
+                Output::PaymentResolved(view) => {
+                    self.checker.iter_mut().for_each(|checker| checker.record_action(node, view.payment_hash));
+                    self.resolved_payments.push((self.now_ms(), node, *view));
+                }
                 Output::InvoiceUpdated(view) => {
                     self.checker.iter_mut().for_each(|checker| checker.record_invoice_update(node, &view));
                 }

@@ -18,11 +18,12 @@ use crate::resolver::SyncState;
 const MAX_ORPHAN_SETTLE_COUNT: usize = 2 * MAX_PROOF_HTLC_COUNT;
 
 /// What the driver has found out about the data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskState {
     /// Nothing suggests that a durable write is missing.
     Current,
     /// The node is new, or has lost everything.
+    #[default]
     Empty,
     /// A restored backup, a copy, or a disk that a witness is ahead of.
     Stale,

@@ -1,10 +1,7 @@
 //! What a payout stores, and what that costs.
 
 use super::*;
-use crate::{
-    LockHash,
-    proof::{CloseAgreement, RecentSettles},
-};
+use crate::{LockHash, proof::CloseAgreement};
 
 fn query_payout(harness: &mut Harness, node: usize, lock_hashes: Vec<LockHash>) -> Option<PayoutAnswer> {
     harness.send_request(node, LedgerRequest::QueryPayout { scid: SCID, lock_hashes });
@@ -13,7 +10,7 @@ fn query_payout(harness: &mut Harness, node: usize, lock_hashes: Vec<LockHash>) 
 }
 
 fn create_close_with_settles(evidence: ChannelEvidence, settle_count: usize) -> Operation {
-    let settles = RecentSettles { complete_from_id: HtlcId(0), htlcs: vec![create_settled_htlc(1, 1); settle_count] };
+    let settles = vec![create_settled_htlc(1, 1); settle_count];
     let recent_updates = RecentUpdates { settles, ..RecentUpdates::default() };
     Operation::ForceClose {
         scid: SCID,
@@ -46,7 +43,7 @@ fn paid_proof_is_chosen_by_value_then_sequence_then_submitter() {
 
         let answer = query_payout(&mut harness, B, vec![released.lock.hash, unregistered.lock.hash]).unwrap();
         assert_eq!(answer.registrations.len(), 1 + expected_ids.len(), "{case_name}");
-        assert_eq!(answer.peer_state.recent_updates.settles.htlcs, [create_settled_htlc(1, 1)]);
+        assert_eq!(answer.peer_state.recent_updates.settles, [create_settled_htlc(1, 1)]);
         let proof = [&payer_proof, &payee_proof][expected_submitter];
         let expected = PaidProof { header: proof.header.body, htlcs: proof.htlcs.clone(), paid_ids: expected_ids };
         assert_eq!(answer.paid_proofs.unwrap()[A], expected, "{case_name}");

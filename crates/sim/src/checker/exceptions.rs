@@ -1,0 +1,94 @@
+//! Every exception to promises 7 and 8. Apart from a shared plain lock, each needs a lost disk or a cheater.
+//! journal/remaining-exceptions.md argues why none can be avoided.
+
+use std::collections::BTreeSet;
+
+use sablewire_proto::{
+    LockHash, PaymentHash,
+    ledger::{ChannelStatus, CloseReason},
+    lock::LockKind,
+};
+use sablewire_scenario::NodeIndex;
+
+use super::{Checker, Direction, HtlcRecord};
+use crate::World;
+
+pub(super) type Hop<'a> = (&'a Direction, &'a HtlcRecord);
+
+impl Checker {
+    /// Returns whether the payee of the paid `hop` may have failed to pay the next one.
+    pub(super) fn may_keep_payment(&self, world: &World, (direction, record): Hop) -> bool {
+        let successor = self.find_htlcs(record.next_onion_id).next();
+        if successor
+            .is_some_and(|(outgoing, successor)| !self.are_ends_honest(outgoing.scid) || successor.is_partly_paid)
+        {
+            return true;
+        }
+        // An owed HTLC is never exempt.
+        successor.is_none_or(|(_, successor)| needs_settle(world, successor))
+            && (self.may_have_foreign_registration(world, record.htlc.lock.hash)
+                || self.is_route_misled(record.htlc.lock.hash)
+                || (successor.is_some() && self.may_have_lost_settle(world, (direction, record))))
+    }
+
+    /// Returns whether a sender can have lost its decision to settle the first `hop` before that left the node.
+    pub(super) fn may_have_lost_decision(&self, world: &World, (direction, record): Hop) -> bool {
+        self.has_lost_htlc(direction.payer, record) && needs_settle(world, record)
+    }
+
+    /// Returns whether a second payer or a cheater can have registered the plain lock `hash`.
+    pub(super) fn may_have_foreign_registration(&self, world: &World, hash: LockHash) -> bool {
+        let first_hops = self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash == hash);
+        let count_payments = || {
+            first_hops
+                .filter_map(|(_, record)| self.payments_by_onion.get(&record.onion_id))
+                .collect::<BTreeSet<_>>()
+                .len()
+        };
+        hash.kind() == LockKind::Plain
+            && world.get_ledger_state().get_registration(&hash).is_some()
+            && (self.nodes.iter().any(|node| node.is_cheater) || count_payments() > 1)
+    }
+
+    /// Returns whether `node` handled the invoice of `payment_hash` both before a rollback and before anything showed it.
+    pub(super) fn has_repeated_unknowingly(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
+        let record = &self.nodes[node as usize];
+        record.repeated_hashes.contains(&payment_hash)
+            || (record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash))
+    }
+
+    /// Returns whether a clock error makes an invoice from before the data loss of its `sender` look newer than that.
+    pub(super) fn is_invoice_postdated(&self, sender: NodeIndex, payment_hash: PaymentHash) -> bool {
+        let mut invoices = self.nodes.iter().flat_map(|node| &node.invoice_updates).map(|view| &view.invoice);
+        let created_at =
+            invoices.find(|invoice| invoice.payment_hash == payment_hash).map(|invoice| invoice.created_at_ms);
+        self.nodes[sender as usize]
+            .recovery_time
+            .zip(created_at)
+            .is_some_and(|(recovery_time, created_at)| created_at >= recovery_time)
+    }
+
+    /// Returns whether the payee of `hop` has lost its circuit, and nobody can show it that settle in time.
+    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop) -> bool {
+        let status = world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status);
+        let is_unlisted = self.has_lost_htlc(direction.payer, record)
+            || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }));
+        self.has_lost_htlc(direction.payee, record) && (is_unlisted || record.htlc.lock.hash.kind() == LockKind::Plain)
+    }
+
+    /// Returns whether the HTLCs with the lock `hash` touch a cheater, or a node that relies on one after a data loss.
+    fn is_route_misled(&self, hash: LockHash) -> bool {
+        let mut hops = self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash == hash);
+        hops.any(|(direction, _)| {
+            self.may_contradict_itself(direction.payer) || self.may_contradict_itself(direction.payee)
+        })
+    }
+
+    fn has_lost_htlc(&self, node: NodeIndex, record: &HtlcRecord) -> bool {
+        self.nodes[node as usize].last_data_loss_ms >= Some(record.added_at_ms)
+    }
+}
+
+fn needs_settle(world: &World, record: &HtlcRecord) -> bool {
+    record.is_released || record.is_void || !record.is_registered_in_time(world)
+}
