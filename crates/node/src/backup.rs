@@ -14,7 +14,7 @@ use sablewire_proto::{
     Msat, NodeId, Timestamp,
     crypto::{Keyring, Keys, Seed},
 };
-use sablewire_store::{Wal, WalOptions};
+use sablewire_store::{SharedWal, WalOptions, witness::StaleReason};
 use sablewire_switch::Switch;
 use serde::Serialize;
 
@@ -122,7 +122,9 @@ fn read_backup(
     if let Some(directory) = output_directory {
         switch.mark_restored();
         switch.commit(true);
-        Wal::open(directory, WalOptions::default())?.0.write_snapshot(&switch.encode_snapshot())?;
+        let (mut wal, _) = SharedWal::open(directory, None, None, WalOptions::default())?;
+        wal.write_snapshot(&switch.encode_snapshot())?;
+        wal.witness.mark_stale(StaleReason::Restored)?;
         files::create_private_directory(&get_history_directory(directory))?;
     }
 

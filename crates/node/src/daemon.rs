@@ -15,7 +15,11 @@ use sablewire_proto::{
     wire::MAX_MESSAGE_BYTES,
 };
 use sablewire_routing::Graph;
-use sablewire_store::{SharedWal, WalOptions, files::raise_descriptor_limit};
+use sablewire_store::{
+    SharedWal, WalOptions,
+    files::raise_descriptor_limit,
+    witness::{Verdict, get_counter_directory},
+};
 use sablewire_switch::{Environment, Switch, config::Identity};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
 use tokio::{
@@ -155,8 +159,17 @@ fn recover_state(
     environment: Environment,
     now: Timestamp,
 ) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
-    let (wal, recovered) =
-        SharedWal::open(&config.data_directory, config.shared_log_directory.as_deref(), WalOptions::default())?;
+    let (wal, recovered) = SharedWal::open(
+        &config.data_directory,
+        config.shared_log_directory.as_deref(),
+        Some(&get_counter_directory()),
+        WalOptions::default(),
+    )?;
+    let verdict = wal.witness.get_verdict();
+    match verdict {
+        Verdict::Stale(_) => tracing::warn!("the data directory is {verdict}"),
+        Verdict::Current | Verdict::Empty => tracing::info!("the data directory is {verdict}"),
+    }
     let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);

@@ -15,6 +15,10 @@ pub enum StoreError {
     MissingTail { marker_path: PathBuf },
     #[error("cannot open {path}: {error}")]
     Open { path: PathBuf, error: io::Error },
+    #[error("cannot write {path}: {error}")]
+    Write { path: PathBuf, error: io::Error },
+    #[error("another copy of {directory} is running from {other_directory}; only one copy may run at a time")]
+    CopyInUse { directory: PathBuf, other_directory: PathBuf },
     #[error("directory {directory} is locked by another process")]
     Locked { directory: PathBuf },
     #[error("cannot {operation} {segment}: {error}")]

@@ -28,6 +28,15 @@ pub fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {
     persist_file(file, path)
 }
 
+/// Creates or replaces `path` atomically.
+pub fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = create_temporary_sibling(path)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    sync_parent_directory(path)
+}
+
 pub fn create_temporary_sibling(path: &Path) -> io::Result<tempfile::NamedTempFile> {
     tempfile::NamedTempFile::new_in(get_parent_directory(path)?)
 }

@@ -13,7 +13,7 @@
 //!
 //! Recovery drops an invalid last frame as a torn write. An invalid frame that has a valid successor, including the
 //! newest snapshot, is [`StoreError::Corrupt`]. Media damage that destroys the end of the log and leaves no later frame
-//! header is indistinguishable from a torn write, and looks to the caller like a stale disk.
+//! header is indistinguishable from a torn write, and only a [`witness`] can reveal it.
 
 mod error;
 mod file_storage;
@@ -23,10 +23,11 @@ mod recovery;
 mod shared;
 mod storage;
 mod wal;
+pub mod witness;
 
 pub use error::StoreError;
 pub use file_storage::{FileStorage, SyncMode};
 pub use recovery::Recovered;
 pub use shared::{SharedLogServer, SharedWal};
 pub use storage::{SECTOR_SIZE, Segment, Storage};
-pub use wal::{Wal, WalOptions};
+pub use wal::{Wal, WalOptions, WalPosition};

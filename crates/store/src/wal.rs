@@ -35,6 +35,22 @@ impl Default for WalOptions {
     }
 }
 
+/// The end of a log. It increases with every record and snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct WalPosition {
+    pub(crate) generation: u64,
+    pub(crate) frame_index: u64,
+    /// The bytes that follow in a shared log.
+    pub(crate) tail_length: u64,
+}
+
+impl WalPosition {
+    /// Returns whether the log has no snapshot and no record.
+    pub(crate) fn is_initial(self) -> bool {
+        self == Self { generation: 0, frame_index: COMMIT_MARKER_INDEX + 1, tail_length: 0 }
+    }
+}
+
 /// A write-ahead log. After a failed write, every later write fails with [`StoreError::Poisoned`].
 #[derive(Debug)]
 pub struct Wal<S = FileStorage> {
@@ -120,6 +136,10 @@ impl<S: Storage> Wal<S> {
             wal.snapshot_length = snapshot.len();
             wal.write_frame(&[])
         })
+    }
+
+    pub fn get_position(&self) -> WalPosition {
+        WalPosition { generation: self.next_id.generation, frame_index: self.next_id.index, tail_length: 0 }
     }
 
     /// Returns the combined size of both files in bytes.

@@ -133,6 +133,8 @@ impl Driver {
         mut inputs: mpsc::Receiver<Input>,
         mut calls: mpsc::Receiver<Call>,
     ) -> anyhow::Result<()> {
+        // The first commit stores what the switch has concluded from the verdict.
+        self.replies.push(Box::new(|driver| Ok(driver.wal.witness.acknowledge_verdict()?)));
         let (mut first_input, mut first_call) = (None, None);
         loop {
             let mut batch: Vec<_> = first_input.take().into_iter().collect();

@@ -31,11 +31,8 @@ impl Marker {
         }
     }
 
-    /// Durably replaces any previous marker. A crash can leave none.
+    /// Durably replaces any previous marker.
     pub fn write_file(&self, path: &Path) -> io::Result<()> {
-        if fs::exists(path)? {
-            fs::remove_file(path)?;
-        }
-        files::create_private_file(path, &borsh::to_vec(self)?).map(drop)
+        files::replace_private_file(path, &borsh::to_vec(self)?)
     }
 }

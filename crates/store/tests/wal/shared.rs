@@ -8,7 +8,7 @@ use std::{
 
 use sablewire_store::{SharedLogServer, SharedWal, StoreError, Wal, WalOptions};
 
-fn start_server(directory: PathBuf) -> PathBuf {
+pub fn start_server(directory: PathBuf) -> PathBuf {
     let mut server = SharedLogServer::open(&directory).unwrap();
     std::thread::spawn(move || while server.serve_batch().is_ok() {});
     directory
@@ -24,7 +24,7 @@ fn copy_files(source: &Path, destination: PathBuf) -> PathBuf {
 }
 
 fn open_log(directory: &Path, shared_directory: Option<&Path>) -> Result<(SharedWal, Vec<u8>), StoreError> {
-    let (log, recovered) = SharedWal::open(directory, shared_directory, WalOptions::default())?;
+    let (log, recovered) = SharedWal::open(directory, shared_directory, None, WalOptions::default())?;
     Ok((log, recovered.snapshot.into_iter().chain(recovered.records).collect::<Vec<_>>().concat()))
 }
 

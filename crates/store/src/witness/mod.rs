@@ -1,0 +1,135 @@
+//! Tells a restart from a restore: whether a log's directory still holds every record that was ever confirmed.
+//!
+//! The evidence is an *origin* file in the directory, which names the files that the log was written to, and a
+//! *counter* in tmpfs, which holds the log's newest durable position. Missing evidence never makes a log stale.
+//! See journal/witness.md.
+//!
+//! [`crate::SharedWal`] contains a [`Witness`]. With a plain [`Wal`], call [`Witness::open`] before the first write,
+//! [`Witness::advance`] after each write and before anything that depends on it leaves the process, and
+//! [`Witness::record_clean_stop`] after the last.
+
+mod counter;
+mod origin;
+mod verdict;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+pub use counter::{DIRECTORY_VARIABLE, get_counter_directory};
+pub use verdict::{StaleReason, Verdict};
+
+use self::{
+    counter::Counter,
+    origin::{ORIGIN_FILE_NAME, Origin, read_file_ids},
+};
+use crate::{StoreError, Wal, WalPosition};
+
+#[derive(Debug)]
+pub struct Witness {
+    directory: PathBuf,
+    origin: Origin,
+    counter: Option<Counter>,
+    was_empty: bool,
+}
+
+impl Witness {
+    /// Judges `wal`, which was just opened in `directory`. `counter_directory` is normally [`get_counter_directory`].
+    ///
+    /// Fails with [`StoreError::CopyInUse`] if another process has a copy of `directory` open.
+    pub fn open(directory: &Path, counter_directory: Option<&Path>, wal: &Wal) -> Result<Self, StoreError> {
+        Self::open_at(directory, counter_directory, wal.next_id.log_id, wal.get_position())
+    }
+
+    pub(crate) fn open_at(
+        directory: &Path,
+        counter_directory: Option<&Path>,
+        log_id: u64,
+        position: WalPosition,
+    ) -> Result<Self, StoreError> {
+        let wrap_error = |error| StoreError::Open { path: directory.join(ORIGIN_FILE_NAME), error };
+        let directory = directory.canonicalize().map_err(wrap_error)?;
+        let file_ids = read_file_ids(&directory).map_err(wrap_error)?;
+        let (stored_origin, is_origin_invalid) = match Origin::read_file(&directory) {
+            Ok(origin) if origin.log_id == log_id => (Some(origin), false),
+            Ok(_) => (None, true),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => (None, true),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (None, false),
+            Err(error) => return Err(wrap_error(error)),
+        };
+        let mut origin = stored_origin.unwrap_or_else(|| Origin::new(&directory, log_id, file_ids));
+        let counter = match counter_directory {
+            Some(counter_directory) => Counter::open(counter_directory, origin.counter_id, &directory)?,
+            None => None,
+        };
+
+        let is_counter_ahead = counter.as_ref().is_some_and(|counter| counter.load() > (origin.epoch, position));
+        let is_copy = origin.file_ids != file_ids;
+        let stale_reason = if is_counter_ahead || origin.stop_position > Some(position) {
+            Some(StaleReason::RecordsMissing)
+        } else if is_copy && origin.stop_position != Some(position) {
+            Some(StaleReason::Copied)
+        } else {
+            (is_origin_invalid && !position.is_initial()).then_some(StaleReason::InvalidOrigin)
+        };
+        if let Some(counter) = &counter {
+            let newest = counter.load().max((origin.epoch, position));
+            counter.store(newest);
+            origin.epoch = newest.0;
+        }
+        // This directory may diverge from its other versions now, so its next record must outrank all of theirs.
+        origin.epoch += u64::from(is_copy || stale_reason.is_some());
+        origin = Origin { file_ids, stop_position: None, stale_reason: origin.stale_reason.or(stale_reason), ..origin };
+        if stored_origin != Some(origin) {
+            origin.write_file(&directory)?;
+        }
+        Ok(Self { directory, origin, counter, was_empty: position.is_initial() })
+    }
+
+    pub fn get_verdict(&self) -> Verdict {
+        match self.origin.stale_reason {
+            Some(reason) => Verdict::Stale(reason),
+            None if self.was_empty => Verdict::Empty,
+            None => Verdict::Current,
+        }
+    }
+
+    /// Durably makes the verdict [`Verdict::Stale`], for evidence that only the caller has.
+    pub fn mark_stale(&mut self, reason: StaleReason) -> Result<(), StoreError> {
+        self.update_origin(Origin { stale_reason: self.origin.stale_reason.or(Some(reason)), ..self.origin })
+    }
+
+    /// Call it once the log itself records the verdict. Until then, every opening repeats a [`Verdict::Stale`].
+    pub fn acknowledge_verdict(&mut self) -> Result<(), StoreError> {
+        self.update_origin(Origin { stale_reason: None, ..self.origin })
+    }
+
+    /// Reports that the log is durable up to `position`. Makes no system call.
+    pub fn advance(&self, position: WalPosition) {
+        if let Some(counter) = &self.counter {
+            counter.store((self.origin.epoch, position));
+        }
+    }
+
+    /// Lets the directory be moved or copied. No record may follow `position` until the next opening.
+    pub fn record_clean_stop(&mut self, position: WalPosition) -> Result<(), StoreError> {
+        self.update_origin(Origin { stop_position: Some(position), has_shared_tail: false, ..self.origin })
+    }
+
+    pub(crate) fn has_shared_tail(&self) -> bool {
+        self.origin.has_shared_tail
+    }
+
+    pub(crate) fn set_shared_tail(&mut self, has_shared_tail: bool) -> Result<(), StoreError> {
+        self.update_origin(Origin { has_shared_tail, ..self.origin })
+    }
+
+    fn update_origin(&mut self, origin: Origin) -> Result<(), StoreError> {
+        if origin != self.origin {
+            origin.write_file(&self.directory)?;
+            self.origin = origin;
+        }
+        Ok(())
+    }
+}

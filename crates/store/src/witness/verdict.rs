@@ -1,0 +1,38 @@
+//! What the opening of a log's directory has found.
+
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing indicates that a confirmed record is missing.
+    Current,
+    /// The log has no snapshot and no record: it is new, or its disk was lost.
+    Empty,
+    /// Confirmed records are, or may be, missing.
+    Stale(StaleReason),
+}
+
+/// The origin file stores a variant's index, so add new ones at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub enum StaleReason {
+    #[error("the WAL lacks records that had been synced")]
+    RecordsMissing,
+    #[error("the WAL files are copies that were not made after a clean stop")]
+    Copied,
+    #[error("wal.origin is damaged or belongs to another WAL")]
+    InvalidOrigin,
+    #[error("the newest records were in a shared log that is no longer in use")]
+    SharedTailMissing,
+    #[error("the directory was restored from a backup")]
+    Restored,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Current => formatter.write_str("current"),
+            Self::Empty => formatter.write_str("empty"),
+            Self::Stale(reason) => write!(formatter, "stale: {reason}"),
+        }
+    }
+}
