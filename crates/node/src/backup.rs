@@ -14,16 +14,15 @@ use sablewire_proto::{
     Msat, NodeId, Timestamp,
     crypto::{Keyring, Keys, Seed},
 };
-use sablewire_store::{SharedWal, WalOptions, witness::StaleReason};
+use sablewire_store::{SharedWal, WalOptions, files, witness::StaleReason};
 use sablewire_switch::Switch;
 use serde::Serialize;
 
 use crate::{
-    NodeConfig,
-    daemon::{create_environment, get_history_directory},
-    files,
+    config::NodeConfig,
+    environment::create_environment,
     frame::{encode_frame, read_frame},
-    history::{self, HistoryPosition},
+    history::{self, HistoryPosition, get_history_directory},
 };
 
 /// Ends with the format version.

@@ -13,7 +13,6 @@ use std::{
     time::Duration,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
     NodeId,
     wire::{MAX_MESSAGE_BYTES, PeerMessage},
@@ -28,30 +27,10 @@ use tokio::{
 };
 
 use crate::{
-    driver::Input,
+    input::{Candidate, Generation, Input},
     limits::{MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
 };
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Generation {
-    /// Random for each run of the process.
-    pub process_nonce: u64,
-    pub connection_id: u64,
-}
-
-impl Generation {
-    pub fn is_older_than(self, other: Self) -> bool {
-        self.process_nonce == other.process_nonce && self.connection_id < other.connection_id
-    }
-}
-
-/// An authenticated connection that the driver may adopt.
-pub struct Candidate {
-    pub connection: Connection,
-    /// `None` if this node assigns the generation.
-    pub generation: Option<Generation>,
-}
 
 /// A message with the time at which the driver queued it.
 pub type QueuedMessage = (Instant, PeerMessage);

@@ -1,11 +1,6 @@
 //! Startup: recovers the node from its disk, binds its sockets and starts its tasks.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
@@ -20,7 +15,7 @@ use sablewire_store::{
     files::raise_descriptor_limit,
     witness::{Verdict, get_counter_directory},
 };
-use sablewire_switch::{Environment, Switch, config::Identity};
+use sablewire_switch::{Environment, Switch};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
 use tokio::{
     runtime,
@@ -34,7 +29,8 @@ use crate::{
     config::{LogConfig, LogFormat, LogLevel, NodeConfig},
     connection::Network,
     driver::{Driver, DriverHandle, Pacer, ResumeTime},
-    history::HistoryWriter,
+    environment::create_environment,
+    history::{HistoryWriter, get_history_directory},
     limits::*,
     seed::read_seed_file,
 };
@@ -133,24 +129,6 @@ impl Daemon {
         let result = driver_runtime.block_on(driver_runtime.spawn(driver.run(inputs, calls)));
         worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
         result?
-    }
-}
-
-pub fn get_history_directory(data_directory: &Path) -> PathBuf {
-    data_directory.join("history")
-}
-
-pub(crate) fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Option<Graph>) -> Environment {
-    Environment {
-        identity: Identity {
-            network_id: config.ledger.network_id,
-            alias: config.alias.clone(),
-            address: config.get_announced_address(),
-        },
-        config: config.switch.clone(),
-        keyring,
-        graph: Arc::new(graph.unwrap_or_default()),
-        entropy: rand::random(),
     }
 }
 

@@ -78,7 +78,7 @@ impl Api {
             tokens: TokenVerifier::issue_tokens(seed, config.api.token_generation, &config.data_directory)
                 .context("cannot write the token files")?,
             tls,
-            history_directory: crate::get_history_directory(&config.data_directory),
+            history_directory: crate::history::get_history_directory(&config.data_directory),
             is_fault_injection_enabled: config.testing.enable_fault_injection,
             pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),

@@ -11,13 +11,12 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::{
     Api, ApiResult,
-    request::{Request, parse_json, reject_argument},
+    request::{Request, parse_json, reject_argument, require_scope},
     response::{NDJSON_CONTENT_TYPE, Response, build_response},
-    router::require_scope,
 };
 use crate::{
-    Scope,
     limits::{MAX_BODY_BYTES, MAX_CALL_COUNT, MAX_PIPELINED_ITEM_COUNT, MAX_UNSENT_RESULT_COUNT},
+    token::Scope,
 };
 
 type ResultFuture = Pin<Box<dyn Future<Output = ApiResult<PipelineResult>> + Send>>;

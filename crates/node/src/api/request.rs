@@ -8,7 +8,7 @@ use sablewire_api::{ApiError, ErrorCode, MAX_PAGE_LIMIT};
 use serde::de::DeserializeOwned;
 
 use super::{Api, ApiResult};
-use crate::limits::MAX_BODY_BYTES;
+use crate::{limits::MAX_BODY_BYTES, token::Scope};
 
 pub type Request = hyper::Request<hyper::body::Incoming>;
 
@@ -19,6 +19,14 @@ pub struct EmptyBody {}
 
 pub fn reject_argument(message: impl ToString) -> ApiError {
     ApiError::new(ErrorCode::InvalidArgument, message)
+}
+
+pub fn require_scope(actual: Scope, required: Scope) -> ApiResult<()> {
+    if actual >= required {
+        return Ok(());
+    }
+    let message = format!("the request needs the {} token, not the {} token", required.name(), actual.name());
+    Err(ApiError::new(ErrorCode::PermissionDenied, message))
 }
 
 pub fn parse_path_segment<T: FromStr<Err: Display>>(name: &str, segment: &str) -> ApiResult<T> {

@@ -8,10 +8,10 @@ use sablewire_transport::ConnectionSlot;
 
 use super::{
     Api, ApiResult,
-    request::{EmptyBody, Request, parse_path_segment, parse_query, reject_argument},
+    request::{EmptyBody, Request, parse_path_segment, parse_query, reject_argument, require_scope},
     response::{Response, build_error_response, build_json_response, build_text_response},
 };
-use crate::Scope;
+use crate::token::Scope;
 
 /// The path, content type and content of the files that need no token. They hold nothing about the node.
 const ASSETS: [(&str, &str, &str); 4] = [
@@ -20,14 +20,6 @@ const ASSETS: [(&str, &str, &str); 4] = [
     ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("../../assets/dashboard.js")),
     ("/openapi.json", "application/json", include_str!("../../assets/openapi.json")),
 ];
-
-pub fn require_scope(actual: Scope, required: Scope) -> ApiResult<()> {
-    if actual >= required {
-        return Ok(());
-    }
-    let message = format!("the request needs the {} token, not the {} token", required.name(), actual.name());
-    Err(ApiError::new(ErrorCode::PermissionDenied, message))
-}
 
 fn has_query_parameters(route: (&str, &[&str])) -> bool {
     matches!(

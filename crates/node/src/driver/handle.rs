@@ -5,7 +5,6 @@ use sablewire_api::{ApiError, ErrorCode};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Driver;
-use crate::api::ApiResult;
 
 pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
 /// Runs after a forced commit. An error stops the node.
@@ -20,8 +19,8 @@ impl DriverHandle {
     /// Returns the result of `function` once all that it changed or saw is durable.
     pub async fn call<T: Send + 'static>(
         &self,
-        function: impl FnOnce(&mut Driver) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
+        function: impl FnOnce(&mut Driver) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
         Self::receive_reply(self.enqueue_call(function).await).await?
     }
 
@@ -46,7 +45,7 @@ impl DriverHandle {
     pub async fn read_committed_state<T: Send + 'static>(
         &self,
         function: impl FnOnce(&Driver) -> T + Send + 'static,
-    ) -> ApiResult<T> {
+    ) -> Result<T, ApiError> {
         let (sender, receiver) = oneshot::channel();
         let reply: Reply = Box::new(move |driver| {
             driver.history.flush().context("cannot write the forward history")?;
@@ -57,7 +56,7 @@ impl DriverHandle {
         Self::receive_reply(receiver).await
     }
 
-    pub async fn receive_reply<T>(receiver: oneshot::Receiver<T>) -> ApiResult<T> {
+    pub async fn receive_reply<T>(receiver: oneshot::Receiver<T>) -> Result<T, ApiError> {
         receiver.await.map_err(|_| ApiError::new(ErrorCode::Internal, "the node is stopping"))
     }
 }

@@ -17,13 +17,13 @@ pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
 use sablewire_proto::{
-    NodeId, Scid, Timestamp,
+    Scid, Timestamp,
     ledger::{LedgerEvent, Receipt},
 };
 use sablewire_store::SharedWal;
-use sablewire_switch::{Switch, VerifiedMessage};
+use sablewire_switch::Switch;
 use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     task,
     time::Instant,
 };
@@ -32,42 +32,12 @@ use self::{handle::Reply, load::LoadEstimator, peers::PeerTable};
 use crate::{
     alerts::AttackDetector,
     clock::Clock,
-    connection::{Candidate, Network},
+    connection::Network,
     events::EventPublisher,
     history::HistoryWriter,
+    input::Input,
     limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
 };
-
-pub enum Input {
-    PeerConnected(Box<Candidate>),
-    PeerMessages {
-        peer: NodeId,
-        connection_id: u64,
-        messages: Vec<VerifiedMessage>,
-        queued_at: Instant,
-        /// Count against the peer's `MAX_QUEUED_READ_COUNT` and the node's `Network::input_budget`.
-        _permits: [OwnedSemaphorePermit; 2],
-    },
-    PeerDisconnected {
-        peer: NodeId,
-        connection_id: u64,
-        error: anyhow::Error,
-    },
-    /// Follows the dial's `PeerConnected`, if it succeeded.
-    DialEnded {
-        peer: NodeId,
-    },
-    Ledger(Box<ClientEvent>),
-}
-
-impl Input {
-    fn count_adds(&self) -> usize {
-        match self {
-            Self::PeerMessages { messages, .. } => messages.iter().map(VerifiedMessage::add_count).sum(),
-            _ => 0,
-        }
-    }
-}
 
 pub struct Driver {
     pub switch: Switch,

@@ -10,7 +10,8 @@ use sablewire_proto::{NodeId, Timestamp};
 
 use super::Driver;
 use crate::{
-    connection::{Candidate, Generation, QueuedMessage},
+    connection::QueuedMessage,
+    input::{Candidate, Generation},
     outbox::ConnectionHandle,
 };
 

@@ -4,7 +4,7 @@ use std::io;
 
 use sablewire_api::ForwardQuery;
 
-use super::HistoryReader;
+use super::reader::HistoryReader;
 use crate::explain::get_rule_name;
 
 const HEADER: &str = "index,status,received_at_ms,resolved_at_ms,incoming_scid,outgoing_scid,amount_msat,\

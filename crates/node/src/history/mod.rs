@@ -14,14 +14,6 @@ mod writer;
 pub use export::export_csv;
 pub use power_loss::discard_unsynced_writes;
 pub use reader::HistoryReader;
-pub use segment::{get_segment_path, list_segments};
-pub use writer::{HistoryPosition, HistoryWriter};
-
-use sablewire_api::{ForwardError, ForwardEvent};
-use sablewire_proto::Scid;
-
-/// Returns the outgoing channel if the switch found it. Per-channel state is kept for no other, because a sender can
-/// name any number of channels that do not exist.
-pub(crate) fn get_known_outgoing_scid(event: &ForwardEvent) -> Option<Scid> {
-    event.outgoing_scid.filter(|_| !matches!(event.refusal, Some(ForwardError::UnknownChannel)))
-}
+pub(crate) use segment::get_known_outgoing_scid;
+pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list_segments};
+pub use writer::HistoryWriter;

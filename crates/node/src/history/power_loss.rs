@@ -7,10 +7,7 @@ use std::{
     path::Path,
 };
 
-use super::{
-    HistoryPosition,
-    segment::{Summary, get_segment_path, list_segments},
-};
+use super::segment::{HistoryPosition, Summary, get_segment_path, list_segments};
 use crate::frame::read_frame;
 
 /// The node never reads this file, so it needs no sync.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_api::{ChannelForwardTotals, ForwardEvent, ForwardTotals};
+use sablewire_api::{ChannelForwardTotals, ForwardError, ForwardEvent, ForwardTotals};
 use sablewire_proto::{Scid, Timestamp};
 
 use crate::frame::read_frame;
@@ -40,13 +40,26 @@ impl Summary {
             self.last_resolved_at = event.resolved_at_ms;
             self.total.add_event(event);
             channels.entry(event.incoming_scid).or_default().incoming.add_event(event);
-            match super::get_known_outgoing_scid(event) {
+            match get_known_outgoing_scid(event) {
                 Some(scid) => channels.entry(scid).or_default().outgoing.add_event(event),
                 None => self.unknown_outgoing.add_event(event),
             }
         }
         self.channels = channels.into_iter().map(|(scid, totals)| ChannelForwardTotals { scid, ..totals }).collect();
     }
+}
+
+/// Returns the outgoing channel if the switch found it. Per-channel state is kept for no other, because a sender can
+/// name any number of channels that do not exist.
+pub(crate) fn get_known_outgoing_scid(event: &ForwardEvent) -> Option<Scid> {
+    event.outgoing_scid.filter(|_| !matches!(event.refusal, Some(ForwardError::UnknownChannel)))
+}
+
+/// The end of the history at some moment.
+#[derive(Clone, Copy)]
+pub struct HistoryPosition {
+    pub segment_first_index: u64,
+    pub segment_length: u64,
 }
 
 pub struct Segment {
@@ -56,6 +69,10 @@ pub struct Segment {
     pub valid_length: u64,
     /// An incomplete or damaged frame follows them.
     pub has_invalid_tail: bool,
+}
+
+pub fn get_history_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join("history")
 }
 
 /// A segment is named after the index of its first event.

@@ -10,7 +10,7 @@ use std::{
 use sablewire_api::ForwardEvent;
 use sablewire_proto::Timestamp;
 
-use super::segment::{Summary, get_segment_path, list_segments, read_header, read_segment};
+use super::segment::{HistoryPosition, Summary, get_segment_path, list_segments, read_header, read_segment};
 use crate::{config::HistoryConfig, frame::encode_frame};
 
 /// The events that share one `write` call.
@@ -18,13 +18,6 @@ const FRAME_EVENT_COUNT: usize = 64;
 /// Retention deletes whole segments, so a small `max_size_mib` needs small segments.
 const EVENT_COUNT_PER_RETAINED_MIB: usize = 2048;
 const DAY_MS: u64 = 86_400_000;
-
-/// The end of the history at some moment.
-#[derive(Clone, Copy)]
-pub struct HistoryPosition {
-    pub segment_first_index: u64,
-    pub segment_length: u64,
-}
 
 struct OpenSegment {
     file: File,

@@ -1,0 +1,23 @@
+//! What the switch needs from the node's configuration.
+
+use std::sync::Arc;
+
+use sablewire_proto::crypto::Keyring;
+use sablewire_routing::Graph;
+use sablewire_switch::{Environment, config::Identity};
+
+use crate::config::NodeConfig;
+
+pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Option<Graph>) -> Environment {
+    Environment {
+        identity: Identity {
+            network_id: config.ledger.network_id,
+            alias: config.alias.clone(),
+            address: config.get_announced_address(),
+        },
+        config: config.switch.clone(),
+        keyring,
+        graph: Arc::new(graph.unwrap_or_default()),
+        entropy: rand::random(),
+    }
+}

@@ -1,0 +1,59 @@
+//! What the connection tasks and the ledger client pass to the driver.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_ledger::ClientEvent;
+use sablewire_proto::NodeId;
+use sablewire_switch::VerifiedMessage;
+use sablewire_transport::Connection;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+
+pub enum Input {
+    PeerConnected(Box<Candidate>),
+    PeerMessages {
+        peer: NodeId,
+        connection_id: u64,
+        messages: Vec<VerifiedMessage>,
+        queued_at: Instant,
+        /// Count against the peer's `MAX_QUEUED_READ_COUNT` and the node's `Network::input_budget`.
+        _permits: [OwnedSemaphorePermit; 2],
+    },
+    PeerDisconnected {
+        peer: NodeId,
+        connection_id: u64,
+        error: anyhow::Error,
+    },
+    /// Follows the dial's `PeerConnected`, if it succeeded.
+    DialEnded {
+        peer: NodeId,
+    },
+    Ledger(Box<ClientEvent>),
+}
+
+impl Input {
+    pub fn count_adds(&self) -> usize {
+        match self {
+            Self::PeerMessages { messages, .. } => messages.iter().map(VerifiedMessage::add_count).sum(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    /// Random for each run of the process.
+    pub process_nonce: u64,
+    pub connection_id: u64,
+}
+
+impl Generation {
+    pub fn is_older_than(self, other: Self) -> bool {
+        self.process_nonce == other.process_nonce && self.connection_id < other.connection_id
+    }
+}
+
+/// An authenticated connection that the driver may adopt.
+pub struct Candidate {
+    pub connection: Connection,
+    /// `None` if this node assigns the generation.
+    pub generation: Option<Generation>,
+}
