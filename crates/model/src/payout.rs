@@ -1,7 +1,7 @@
 //! Values a channel with the ledger's own rule.
 
 use sablewire_proto::{
-    HtlcId, Msat, PaymentHash, Scid, Side, Tick,
+    HtlcId, LockHash, Msat, Scid, Side, Tick,
     ledger::compute_payouts,
     proof::{ChannelEvidence, DirectionEvidence, HashLock, Htlc},
 };
@@ -63,7 +63,7 @@ impl RouteModel {
         };
         header.next_htlc_id = HtlcId((proof != Proof::Initial).into());
         if proof == Proof::Added {
-            let lock = HashLock { payment_hash: PaymentHash([0; 32]), expiry: Tick(0) };
+            let lock = HashLock { hash: LockHash([0; 32]), expiry: Tick(0) };
             direction.proof.htlcs.push(Htlc { id: HtlcId(0), amount: AMOUNT, lock });
         }
         (direction.release.body.sequence, direction.release.body.htlc_ids) = match release {

@@ -15,7 +15,7 @@ use sablewire_proto::{
     crypto::{Keyring, Keys, Seed},
 };
 use sablewire_store::{SharedWal, WalOptions, files, witness::StaleReason};
-use sablewire_switch::Switch;
+use sablewire_switch::{DiskState, Switch};
 use serde::Serialize;
 
 use crate::{
@@ -117,12 +117,11 @@ fn read_backup(
         keyring.node_id()
     );
     ensure!(network_id == config.ledger.network_id, "it belongs to network {network_id}, not to ledger.network_id");
-    let mut switch = Switch::recover(create_environment(config, keyring, None), created_at, Some(&snapshot), [[]; 0])?;
-    if let Some(directory) = output_directory {
-        switch.mark_restored();
-        switch.commit(true);
+let environment = create_environment(config, keyring, None);
+let switch = Switch::recover(environment, created_at.into(), DiskState::Current, Some(&snapshot), [[]; 0])?;
+if let Some(directory) = output_directory {
         let (mut wal, _) = SharedWal::open(directory, None, None, WalOptions::default())?;
-        wal.write_snapshot(&switch.encode_snapshot())?;
+        wal.write_snapshot(&snapshot)?;
         wal.witness.mark_stale(StaleReason::Restored)?;
         files::create_private_directory(&get_history_directory(directory))?;
     }

@@ -3,21 +3,22 @@
 use std::{
     io,
     os::fd::OwnedFd,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use sablewire_proto::Timestamp;
+use sablewire_switch::Time;
 use tokio::io::{Interest, unix::AsyncFd};
 
-/// Bounds how late a deadline is noticed after the wall clock has jumped forward, as it does after a suspend.
-const MAX_TIMER_DELAY_MS: u64 = 10_000;
+/// Keeps a timer's delay within the range of a `Timespec`.
+const MAX_TIMER_DELAY_MS: u64 = 3_600_000;
 
-/// Follows the wall clock's forward jumps, and never goes back or stops.
+/// Reads the wall clock and `CLOCK_BOOTTIME`, which counts a suspend and never steps. Deadlines use the latter.
 ///
 /// The timer is a timerfd because tokio's hierarchical timer wheel wakes the thread once per level of each deadline.
 pub struct Clock {
-    started_at: Instant,
+    boot_time_at_start: Duration,
     wall_time_at_start: Duration,
     timer: AsyncFd<OwnedFd>,
     deadline: Option<Timestamp>,
@@ -25,23 +26,22 @@ pub struct Clock {
 
 impl Clock {
     pub fn new() -> io::Result<Self> {
-        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         // SAFETY: the `AsyncFd` owns the `OwnedFd`, which keeps one descriptor open until it is dropped.
         #[allow(unsafe_code)]
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Self { started_at: Instant::now(), wall_time_at_start: Duration::ZERO, timer, deadline: None })
+        Ok(Self { boot_time_at_start: read_boot_time(), wall_time_at_start: read_wall_time(), timer, deadline: None })
     }
 
-    pub fn read_time(&mut self) -> Timestamp {
-        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let uptime = self.started_at.elapsed();
-        self.wall_time_at_start = self.wall_time_at_start.max(wall_time.saturating_sub(uptime));
-        Timestamp((self.wall_time_at_start + uptime).as_millis() as u64)
-    }
+pub fn read_time(&self) -> Time {
+let monotonic = self.wall_time_at_start + read_boot_time().saturating_sub(self.boot_time_at_start);
+let [monotonic, wall] = [monotonic, read_wall_time()].map(|time| Timestamp(time.as_millis() as u64));
+Time { monotonic, wall }
+}
 
     pub fn set_deadline(&mut self, deadline: Timestamp) -> io::Result<()> {
         if self.deadline.replace(deadline) != Some(deadline) {
-            let delay = Duration::from_millis(deadline.ms_since(self.read_time()).min(MAX_TIMER_DELAY_MS));
+            let delay = Duration::from_millis(deadline.ms_since(self.read_time().monotonic).min(MAX_TIMER_DELAY_MS));
             // A value of zero would disarm the timer.
             let it_value = Timespec { tv_sec: delay.as_secs() as _, tv_nsec: delay.subsec_nanos().max(1).into() };
             let setting = Itimerspec { it_interval: Timespec::default(), it_value };
@@ -58,3 +58,7 @@ impl Clock {
         Ok(())
     }
 }
+
+fn read_wall_time() -> Duration { SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
+
+fn read_boot_time() -> Duration { rustix::time::clock_gettime(ClockId::Boottime).try_into().expect("CLOCK_BOOTTIME is not negative") }

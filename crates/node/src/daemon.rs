@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
 use sablewire_proto::{
-    Timestamp,
+    
     crypto::{Keyring, Keys, Seed},
     wire::MAX_MESSAGE_BYTES,
 };
@@ -15,7 +15,7 @@ use sablewire_store::{
     files::raise_descriptor_limit,
     witness::{Verdict, get_counter_directory},
 };
-use sablewire_switch::{Environment, Switch};
+use sablewire_switch::{DiskState, Environment, Switch, Time};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
 use tokio::{
     runtime,
@@ -74,7 +74,7 @@ impl Daemon {
         let driver_runtime = build_runtime(
             runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
         )?;
-        let mut clock = driver_runtime.block_on(async { Clock::new() })?;
+        let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let environment = create_environment(&config, keyring.clone(), graph);
         // At the first start only the graph file knows the node's channels.
@@ -135,7 +135,7 @@ impl Daemon {
 fn recover_state(
     config: &NodeConfig,
     environment: Environment,
-    now: Timestamp,
+    time: Time,
 ) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
     let (wal, recovered) = SharedWal::open(
         &config.data_directory,
@@ -144,21 +144,19 @@ fn recover_state(
         WalOptions::default(),
     )?;
     let verdict = wal.witness.get_verdict();
-    match verdict {
-        Verdict::Stale(_) => tracing::warn!("the data directory is {verdict}"),
-        Verdict::Current | Verdict::Empty => tracing::info!("the data directory is {verdict}"),
-    }
-    let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), recovered.records)?;
+tracing::info!("the data directory is {verdict}");
+let disk_state = match verdict { Verdict::Current => DiskState::Current, Verdict::Empty => DiskState::Empty, Verdict::Stale(_) => DiskState::Stale };
+    let switch = Switch::recover(environment, time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);
     let mut history = HistoryWriter::open(&directory, config.history)?;
     if history.next_index() > switch.next_forward_index() {
-        let new_path = directory.with_extension(now.to_string());
+        let new_path = directory.with_extension(time.wall.to_string());
         tracing::warn!(?new_path, "the forward history is newer than the WAL; moving it aside");
         fs::rename(&directory, new_path)?;
         history = HistoryWriter::open(&directory, config.history)?;
     }
-    history.apply_retention(now)?;
+    history.apply_retention(time.wall)?;
     Ok((switch, wal, history))
 }
 

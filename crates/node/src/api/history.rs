@@ -52,7 +52,7 @@ impl Api {
         let (node_id, network_id) = (self.keyring.node_id(), self.network_id);
         let call = self.driver.read_committed_state(move |driver| {
             let state =
-                NodeState { node_id, network_id, created_at: driver.now, snapshot: driver.switch.encode_snapshot() };
+                NodeState { node_id, network_id, created_at: driver.wall_time, snapshot: driver.switch.encode_snapshot() };
             (state, driver.history.get_end_position())
         });
         let (state, history_end) = call.await?;

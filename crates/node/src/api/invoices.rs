@@ -1,9 +1,10 @@
 //! Handlers for invoices.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use sablewire_api::*;
 use sablewire_proto::{PaymentHash, invoice::Invoice};
+use tokio::time::{Instant, sleep};
 
 use super::{
     Api, ApiResult,
@@ -11,6 +12,10 @@ use super::{
     response::collect_page,
 };
 use crate::driver::DriverHandle;
+
+/// How long the cancellation of a hold waits for the payer to remove the HTLC.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Api {
     pub(super) async fn create_invoice(&self, request: InvoiceRequest) -> ApiResult<CreatedInvoice> {
@@ -50,14 +55,14 @@ impl Api {
     }
 
     pub(super) async fn get_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
-        let invoice = self.driver.call(move |driver| Ok(driver.switch.find_invoice(&payment_hash).cloned())).await?;
+        let invoice = self.driver.call(move |driver| Ok(driver.switch.find_invoice(&payment_hash))).await?;
         invoice.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("no invoice has payment_hash {payment_hash}")))
     }
 
     pub(super) async fn list_invoices(&self, query: PageQuery) -> ApiResult<Page<InvoiceView>> {
         validate_page_limit(query.limit)?;
         let call = self.driver.call(move |driver| {
-            Ok(collect_page(driver.switch.list_invoices(query.start_index).cloned(), query.limit, |view| view.index))
+            Ok(collect_page(driver.switch.list_invoices(query.start_index), query.limit, |view| view.index))
         });
         call.await
     }
@@ -71,6 +76,12 @@ impl Api {
     }
 
     pub(super) async fn cancel_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
-        self.driver.call(move |driver| Ok(driver.switch.cancel_invoice(&payment_hash)?)).await
+        let mut invoice = self.driver.call(move |driver| Ok(driver.switch.cancel_invoice(&payment_hash)?)).await?;
+        let deadline = Instant::now() + CANCELLATION_TIMEOUT;
+        while invoice.status == InvoiceStatus::Accepted && Instant::now() < deadline {
+            sleep(CANCELLATION_POLL_INTERVAL).await;
+            invoice = self.get_invoice(payment_hash).await?;
+        }
+        Ok(invoice)
     }
 }

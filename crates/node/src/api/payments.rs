@@ -68,7 +68,7 @@ impl Api {
     }
 
     pub(super) async fn get_payment(&self, idempotency_key: String, query: WaitQuery) -> ApiResult<PaymentView> {
-        let call = self.driver.call(move |driver| match driver.switch.find_payment(&idempotency_key).cloned() {
+        let call = self.driver.call(move |driver| match driver.switch.find_payment(&idempotency_key) {
             Some(payment) => Ok(PaymentReply::new(driver, payment, query.wait.unwrap_or(false))),
             None => {
                 Err(ApiError::new(ErrorCode::NotFound, format!("no payment has idempotency_key {idempotency_key:?}")))
@@ -80,7 +80,7 @@ impl Api {
     pub(super) async fn list_payments(&self, query: PageQuery) -> ApiResult<Page<PaymentView>> {
         validate_page_limit(query.limit)?;
         let call = self.driver.call(move |driver| {
-            Ok(collect_page(driver.switch.list_payments(query.start_index).cloned(), query.limit, |view| view.index))
+            Ok(collect_page(driver.switch.list_payments(query.start_index), query.limit, |view| view.index))
         });
         call.await
     }

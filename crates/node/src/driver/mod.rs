@@ -42,7 +42,9 @@ use crate::{
 pub struct Driver {
     pub switch: Switch,
     pub history: HistoryWriter,
-    pub now: Timestamp,
+    /// The monotonic time of this cycle.
+now: Timestamp,
+pub wall_time: Timestamp,
     pub is_stopping: bool,
     wal: SharedWal,
     clock: Clock,
@@ -70,7 +72,7 @@ impl Driver {
         switch: Switch,
         wal: SharedWal,
         history: HistoryWriter,
-        mut clock: Clock,
+        clock: Clock,
         network: Arc<Network>,
         ledger: LedgerClient,
         pacer: Pacer,
@@ -78,7 +80,8 @@ impl Driver {
         Self {
             switch,
             history,
-            now: clock.read_time(),
+            now: clock.read_time().monotonic,
+wall_time: clock.read_time().wall,
             is_stopping: false,
             wal,
             clock,
@@ -118,7 +121,8 @@ impl Driver {
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_INPUT_COUNT));
             let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
             self.handle_batch(batch, ready_calls.take(MAX_CALL_COUNT));
-            self.commit_batch().await?;
+            anyhow::ensure!(!self.switch.is_second_copy(), "another process is running this node, so this one stops: two copies of one seed must not run");
+self.commit_batch().await?;
             if self.is_stopping {
                 self.wal.close().context("cannot close the WAL")?;
                 return self.history.sync().context("cannot sync the forward history");
@@ -151,8 +155,9 @@ impl Driver {
     }
 
     fn handle_batch(&mut self, inputs: Vec<Input>, calls: impl Iterator<Item = Call>) {
-        self.now = self.clock.read_time();
-        self.switch.set_time(self.now);
+        let time = self.clock.read_time();
+(self.now, self.wall_time) = (time.monotonic, time.wall);
+self.switch.set_time(time);
         let start_time = Instant::now();
         let queue_delay = inputs.iter().find_map(|input| match input {
             Input::PeerMessages { queued_at, .. } => Some(start_time - *queued_at),
@@ -185,7 +190,7 @@ impl Driver {
             snapshot = self.wal.should_snapshot().then(|| self.switch.encode_snapshot());
         }
         self.dispatch_outputs(commit.outputs);
-        for incident in self.detector.check_slots(&self.switch, self.now) {
+        for incident in self.detector.check_slots(&self.switch, self.wall_time) {
             self.publish_incident(&incident);
         }
         self.history.flush_if_full().context("cannot write the forward history")?;

@@ -85,7 +85,7 @@ impl Driver {
         if !self.events.is_enabled() {
             self.published_states = self.switch.list_channels().map(|channel| (channel.scid, channel.state)).collect();
         }
-        self.events.subscribe(self.now)
+        self.events.subscribe(self.wall_time)
     }
 
     pub(super) fn publish_channel_changes(&mut self) {

@@ -44,7 +44,7 @@ impl Driver {
             }
         }
         for peer in peers.values_mut() {
-            peer.reputation = self.switch.admission().describe_peer(peer.scids.iter().map(|scid| scid.0), self.now.0);
+            peer.reputation = self.switch.admission().describe_peer(peer.scids.iter().map(|scid| scid.0), self.switch.admission_time_ms());
         }
         peers.into_values().collect()
     }
@@ -71,7 +71,7 @@ impl Driver {
 
     pub(super) fn describe_incident(&self, incident: &Incident) -> Option<AttackAlert> {
         let channel = self.switch.find_channel(incident.scid)?;
-        let is_active = incident.is_active(self.now);
+        let is_active = incident.is_active(self.wall_time);
         let mut counts_by_scid = incident.counts_by_incoming_scid.clone();
         let pending_by_scid = if is_active { self.sum_pending_forwards(incident.scid) } else { HashMap::default() };
         for scid in pending_by_scid.keys() {

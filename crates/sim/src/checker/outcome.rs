@@ -230,7 +230,7 @@ impl Checker {
         for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| !self.has_lost_data(*node)) {
             let current = get_switch(world, *node).find_payment(&view.idempotency_key);
             ensure!(
-                current.is_none_or(|current| current == *view),
+                current.as_ref().is_none_or(|current| current == view),
                 "sender's report",
                 "node {node} changed {view:?} to {current:?}"
             );

@@ -169,7 +169,7 @@ impl Checker {
                 && copy.is_payable(world)
                 && self.find_htlcs(original.next_onion_id).all(|(_, successor)| {
                     let (incoming, outgoing) = (copy.htlc, successor.htlc);
-                    incoming.lock.payment_hash == outgoing.lock.payment_hash
+                    incoming.lock.hash == outgoing.lock.hash
                         && incoming.lock.expiry > outgoing.lock.expiry
                         && incoming.amount >= outgoing.amount
                 })

@@ -111,13 +111,12 @@ impl World {
         let (now_ms, node) = (self.now_ms(), &mut self.nodes[host as usize]);
         node.process = None;
         if action.loses_history() {
-            let host = &mut node.host;
+            self.checker.iter_mut().for_each(|checker| checker.record_data_loss(host, now_ms));
+let host = &mut node.host;
             let contents = if action == FaultAction::StaleDisk { host.backup.clone() } else { Default::default() };
             host.disk_state = if action == FaultAction::StaleDisk { DiskState::Stale } else { DiskState::Empty };
             (host.disk, host.is_backup_an_ancestor) = (SimulatedDisk::from_contents(contents), false);
-            if let Some(checker) = &mut self.checker {
-                checker.record_data_loss(host, now_ms);
-            }
+            
         }
     }
 

@@ -47,7 +47,7 @@ impl RoutePlanner<'_> {
         let (mut hop_weight, mut error) = (1.0, RouteError::NoRoute);
         for _ in 0..MAX_SEARCH_COUNT {
             let query = RouteQuery {
-                source: self.node_id,
+                source: self.context.node_id,
                 target: payment.invoice.receiver,
                 amount,
                 now,

@@ -30,8 +30,6 @@ pub enum RecoveryError {
     UnsupportedVersion(u16),
     #[error("stored data belongs to node {stored}, but the seed is that of node {actual}")]
     WrongNode { stored: NodeId, actual: NodeId },
-    #[error("stored data belongs to network {stored}, but ledger.network_id is {actual}")]
-    WrongNetwork { stored: NodeId, actual: NodeId },
     #[error("stored data is malformed: {0}")]
     Malformed(#[from] std::io::Error),
 }
@@ -40,7 +38,7 @@ pub enum RecoveryError {
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Settings {
     pub node_id: NodeId,
-    pub network_id: NodeId,
+    
     /// The `AdmissionConfig`, as JSON, under which the following events are scored.
     pub admission_config: String,
     /// `None` until the ledger has answered once.

@@ -99,7 +99,7 @@ impl State {
         grants.for_each(|grant| self.gate.occupy_slot(grant));
         let settings = Some(Settings {
             node_id: context.node_id,
-            network_id: context.identity.network_id,
+            
             admission_config: serde_json::to_string(config).expect("an AdmissionConfig is valid JSON"),
             tick_ms,
         });
@@ -190,11 +190,6 @@ impl State {
             Entry::Progress(_, totals) => self.books.restore_totals(totals),
             Entry::Settings(settings) => {
                 check_node_id(context, settings.node_id)?;
-                let (stored, actual) = (settings.network_id, context.identity.network_id);
-                // A mistyped network id can be corrected as long as no ledger has answered to it.
-                if stored != actual && settings.tick_ms.is_some() {
-                    return Err(RecoveryError::WrongNetwork { stored, actual });
-                }
                 self.gate
                     .reset_admission(serde_json::from_str(&settings.admission_config).map_err(io::Error::from)?, None);
                 self.settings = Some(settings.into_owned());

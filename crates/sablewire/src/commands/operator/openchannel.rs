@@ -12,6 +12,9 @@ pub struct Arguments {
     /// The part of the capacity to give to the peer.
     #[arg(long, default_value_t)]
     push_msat: Msat,
+/// Push even to a peer that the ledger has never heard of. The push is lost if the id is mistyped.
+#[arg(long)]
+allow_unknown_peer: bool,
     /// Repeating the command with the same key opens no second channel.
     #[arg(long)]
     idempotency_key: Option<String>,
@@ -22,8 +25,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { peer, capacity_msat, push_msat, idempotency_key, .. } = arguments;
-    let request = OpenChannelRequest { peer, capacity_msat, push_msat, idempotency_key };
+    let Arguments { peer, capacity_msat, push_msat, allow_unknown_peer, idempotency_key, .. } = arguments;
+    let request = OpenChannelRequest { peer, capacity_msat, push_msat, allow_unknown_peer, idempotency_key };
     let channel = arguments.node.call_api(async |client| client.open_channel(&request).await)?;
     arguments.format.print_channel(channel)
 }
