@@ -14,16 +14,15 @@ use sablewire_proto::{
     Msat, NodeId, Timestamp,
     crypto::{Keyring, Keys, Seed},
 };
-use sablewire_store::{Wal, WalOptions};
+use sablewire_store::{SharedWal, WalOptions, files, witness::StaleReason};
 use sablewire_switch::Switch;
 use serde::Serialize;
 
 use crate::{
-    NodeConfig,
-    daemon::{create_environment, get_history_directory},
-    files,
+    config::NodeConfig,
+    environment::create_environment,
     frame::{encode_frame, read_frame},
-    history::{self, HistoryPosition},
+    history::{self, HistoryPosition, get_history_directory},
 };
 
 /// Ends with the format version.
@@ -122,7 +121,9 @@ fn read_backup(
     if let Some(directory) = output_directory {
         switch.mark_restored();
         switch.commit(true);
-        Wal::open(directory, WalOptions::default())?.0.write_snapshot(&switch.encode_snapshot())?;
+        let (mut wal, _) = SharedWal::open(directory, None, None, WalOptions::default())?;
+        wal.write_snapshot(&switch.encode_snapshot())?;
+        wal.witness.mark_stale(StaleReason::Restored)?;
         files::create_private_directory(&get_history_directory(directory))?;
     }
 

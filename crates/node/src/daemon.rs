@@ -1,11 +1,6 @@
 //! Startup: recovers the node from its disk, binds its sockets and starts its tasks.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
@@ -15,8 +10,12 @@ use sablewire_proto::{
     wire::MAX_MESSAGE_BYTES,
 };
 use sablewire_routing::Graph;
-use sablewire_store::{SharedWal, WalOptions, files::raise_descriptor_limit};
-use sablewire_switch::{Environment, Switch, config::Identity};
+use sablewire_store::{
+    SharedWal, WalOptions,
+    files::raise_descriptor_limit,
+    witness::{Verdict, get_counter_directory},
+};
+use sablewire_switch::{Environment, Switch};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
 use tokio::{
     runtime,
@@ -30,7 +29,8 @@ use crate::{
     config::{LogConfig, LogFormat, LogLevel, NodeConfig},
     connection::Network,
     driver::{Driver, DriverHandle, Pacer, ResumeTime},
-    history::HistoryWriter,
+    environment::create_environment,
+    history::{HistoryWriter, get_history_directory},
     limits::*,
     seed::read_seed_file,
 };
@@ -132,31 +132,22 @@ impl Daemon {
     }
 }
 
-pub fn get_history_directory(data_directory: &Path) -> PathBuf {
-    data_directory.join("history")
-}
-
-pub(crate) fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Option<Graph>) -> Environment {
-    Environment {
-        identity: Identity {
-            network_id: config.ledger.network_id,
-            alias: config.alias.clone(),
-            address: config.get_announced_address(),
-        },
-        config: config.switch.clone(),
-        keyring,
-        graph: Arc::new(graph.unwrap_or_default()),
-        entropy: rand::random(),
-    }
-}
-
 fn recover_state(
     config: &NodeConfig,
     environment: Environment,
     now: Timestamp,
 ) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
-    let (wal, recovered) =
-        SharedWal::open(&config.data_directory, config.shared_log_directory.as_deref(), WalOptions::default())?;
+    let (wal, recovered) = SharedWal::open(
+        &config.data_directory,
+        config.shared_log_directory.as_deref(),
+        Some(&get_counter_directory()),
+        WalOptions::default(),
+    )?;
+    let verdict = wal.witness.get_verdict();
+    match verdict {
+        Verdict::Stale(_) => tracing::warn!("the data directory is {verdict}"),
+        Verdict::Current | Verdict::Empty => tracing::info!("the data directory is {verdict}"),
+    }
     let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);

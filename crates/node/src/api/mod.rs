@@ -19,8 +19,7 @@ use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Context;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use sablewire_api::ApiError;
-use sablewire_client::create_tls_provider;
+use sablewire_api::{ApiError, create_tls_provider};
 use sablewire_proto::{
     NodeId,
     crypto::{Keys, Seed},
@@ -79,7 +78,7 @@ impl Api {
             tokens: TokenVerifier::issue_tokens(seed, config.api.token_generation, &config.data_directory)
                 .context("cannot write the token files")?,
             tls,
-            history_directory: crate::get_history_directory(&config.data_directory),
+            history_directory: crate::history::get_history_directory(&config.data_directory),
             is_fault_injection_enabled: config.testing.enable_fault_injection,
             pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
