@@ -117,9 +117,9 @@ fn read_backup(
         keyring.node_id()
     );
     ensure!(network_id == config.ledger.network_id, "it belongs to network {network_id}, not to ledger.network_id");
-let environment = create_environment(config, keyring, None);
-let switch = Switch::recover(environment, created_at.into(), DiskState::Current, Some(&snapshot), [[]; 0])?;
-if let Some(directory) = output_directory {
+    let environment = create_environment(config, keyring, None);
+    let switch = Switch::recover(environment, created_at.into(), DiskState::Current, Some(&snapshot), [[]; 0])?;
+    if let Some(directory) = output_directory {
         let (mut wal, _) = SharedWal::open(directory, None, None, WalOptions::default())?;
         wal.write_snapshot(&snapshot)?;
         wal.witness.mark_stale(StaleReason::Restored)?;

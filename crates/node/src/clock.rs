@@ -33,11 +33,11 @@ impl Clock {
         Ok(Self { boot_time_at_start: read_boot_time(), wall_time_at_start: read_wall_time(), timer, deadline: None })
     }
 
-pub fn read_time(&self) -> Time {
-let monotonic = self.wall_time_at_start + read_boot_time().saturating_sub(self.boot_time_at_start);
-let [monotonic, wall] = [monotonic, read_wall_time()].map(|time| Timestamp(time.as_millis() as u64));
-Time { monotonic, wall }
-}
+    pub fn read_time(&self) -> Time {
+        let monotonic = self.wall_time_at_start + read_boot_time().saturating_sub(self.boot_time_at_start);
+        let [monotonic, wall] = [monotonic, read_wall_time()].map(|time| Timestamp(time.as_millis() as u64));
+        Time { monotonic, wall }
+    }
 
     pub fn set_deadline(&mut self, deadline: Timestamp) -> io::Result<()> {
         if self.deadline.replace(deadline) != Some(deadline) {
@@ -59,6 +59,10 @@ Time { monotonic, wall }
     }
 }
 
-fn read_wall_time() -> Duration { SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
+fn read_wall_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
 
-fn read_boot_time() -> Duration { rustix::time::clock_gettime(ClockId::Boottime).try_into().expect("CLOCK_BOOTTIME is not negative") }
+fn read_boot_time() -> Duration {
+    rustix::time::clock_gettime(ClockId::Boottime).try_into().expect("CLOCK_BOOTTIME is not negative")
+}

@@ -188,7 +188,11 @@ mod tests {
         while time::timeout(Duration::from_millis(200), peer_end.writer.flush()).await.is_ok() {
             assert!(sent_count < 1 << 20, "the node keeps reading");
             for id in (sent_count..sent_count + 1000).map(HtlcId) {
-                peer_end.writer.enqueue_value(&PeerMessage::Fulfill { scid: Scid(1), id, preimage: Preimage([0; 32]) });
+                peer_end.writer.enqueue_value(&PeerMessage::Fulfill {
+                    scid: Scid(1),
+                    id,
+                    opening: sablewire_proto::lock::Opening::plain(Preimage([0; 32])),
+                });
             }
             sent_count += 1000;
             tokio::task::yield_now().await;

@@ -5,7 +5,6 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
 use sablewire_proto::{
-    
     crypto::{Keyring, Keys, Seed},
     wire::MAX_MESSAGE_BYTES,
 };
@@ -144,8 +143,12 @@ fn recover_state(
         WalOptions::default(),
     )?;
     let verdict = wal.witness.get_verdict();
-tracing::info!("the data directory is {verdict}");
-let disk_state = match verdict { Verdict::Current => DiskState::Current, Verdict::Empty => DiskState::Empty, Verdict::Stale(_) => DiskState::Stale };
+    tracing::info!("the data directory is {verdict}");
+    let disk_state = match verdict {
+        Verdict::Current => DiskState::Current,
+        Verdict::Empty => DiskState::Empty,
+        Verdict::Stale(_) => DiskState::Stale,
+    };
     let switch = Switch::recover(environment, time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);

@@ -29,7 +29,7 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::InFlightCapReached { .. } => "in_flight_cap_reached",
         ForwardError::SettlesOverdue { .. } => "settles_overdue",
         ForwardError::PeerLimitExceeded { .. } => "peer_limit_reached",
-ForwardError::AddNotReceived => "add_not_received",
+        ForwardError::AddNotReceived => "add_not_received",
         ForwardError::Admission(refusal) => refusal.rule.name(),
     }
 }
@@ -38,7 +38,7 @@ fn describe_remedy(error: &ForwardError) -> String {
     match *error {
         ForwardError::InvalidOnion => "an onion encrypted to this node's key for this payment hash".into(),
         ForwardError::AddNotReceived => "a connection to the incoming peer before its channel closed".into(),
-ForwardError::OnionReplayed => "a new onion".into(),
+        ForwardError::OnionReplayed => "a new onion".into(),
         ForwardError::Draining => "ending the drain with `sablewire drain --resume`".into(),
         ForwardError::Overloaded => "less load or more worker_threads; endorsed HTLCs are refused last".into(),
         ForwardError::LedgerUnreachable => "a connection to one of ledger.addresses".into(),

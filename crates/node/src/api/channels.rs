@@ -74,7 +74,7 @@ impl Api {
 
     pub(super) async fn open_channel(&self, request: OpenChannelRequest) -> ApiResult<ChannelView> {
         let OpenChannelRequest { peer, capacity_msat, push_msat, allow_unknown_peer, .. } = request;
-let nonce = choose_open_nonce(request.idempotency_key.as_deref())?;
+        let nonce = choose_open_nonce(request.idempotency_key.as_deref())?;
         let permit = Arc::clone(&self.open_permits).try_acquire_owned().map_err(|_| {
             let message = format!("{MAX_PENDING_OPEN_COUNT} requests to open a channel already await the ledger");
             ApiError::new(ErrorCode::Unavailable, message)

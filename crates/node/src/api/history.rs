@@ -51,8 +51,12 @@ impl Api {
     pub(super) async fn download_backup(&self) -> ApiResult<Response> {
         let (node_id, network_id) = (self.keyring.node_id(), self.network_id);
         let call = self.driver.read_committed_state(move |driver| {
-            let state =
-                NodeState { node_id, network_id, created_at: driver.wall_time, snapshot: driver.switch.encode_snapshot() };
+            let state = NodeState {
+                node_id,
+                network_id,
+                created_at: driver.wall_time,
+                snapshot: driver.switch.encode_snapshot(),
+            };
             (state, driver.history.get_end_position())
         });
         let (state, history_end) = call.await?;

@@ -43,8 +43,8 @@ pub struct Driver {
     pub switch: Switch,
     pub history: HistoryWriter,
     /// The monotonic time of this cycle.
-now: Timestamp,
-pub wall_time: Timestamp,
+    now: Timestamp,
+    pub wall_time: Timestamp,
     pub is_stopping: bool,
     wal: SharedWal,
     clock: Clock,
@@ -81,7 +81,7 @@ impl Driver {
             switch,
             history,
             now: clock.read_time().monotonic,
-wall_time: clock.read_time().wall,
+            wall_time: clock.read_time().wall,
             is_stopping: false,
             wal,
             clock,
@@ -121,8 +121,11 @@ wall_time: clock.read_time().wall,
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_INPUT_COUNT));
             let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
             self.handle_batch(batch, ready_calls.take(MAX_CALL_COUNT));
-            anyhow::ensure!(!self.switch.is_second_copy(), "another process is running this node, so this one stops: two copies of one seed must not run");
-self.commit_batch().await?;
+            anyhow::ensure!(
+                !self.switch.is_second_copy(),
+                "another process is running this node, so this one stops: two copies of one seed must not run"
+            );
+            self.commit_batch().await?;
             if self.is_stopping {
                 self.wal.close().context("cannot close the WAL")?;
                 return self.history.sync().context("cannot sync the forward history");
@@ -156,8 +159,8 @@ self.commit_batch().await?;
 
     fn handle_batch(&mut self, inputs: Vec<Input>, calls: impl Iterator<Item = Call>) {
         let time = self.clock.read_time();
-(self.now, self.wall_time) = (time.monotonic, time.wall);
-self.switch.set_time(time);
+        (self.now, self.wall_time) = (time.monotonic, time.wall);
+        self.switch.set_time(time);
         let start_time = Instant::now();
         let queue_delay = inputs.iter().find_map(|input| match input {
             Input::PeerMessages { queued_at, .. } => Some(start_time - *queued_at),

@@ -44,7 +44,10 @@ impl Driver {
             }
         }
         for peer in peers.values_mut() {
-            peer.reputation = self.switch.admission().describe_peer(peer.scids.iter().map(|scid| scid.0), self.switch.admission_time_ms());
+            peer.reputation = self
+                .switch
+                .admission()
+                .describe_peer(peer.scids.iter().map(|scid| scid.0), self.switch.admission_time_ms());
         }
         peers.into_values().collect()
     }

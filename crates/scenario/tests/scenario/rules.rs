@@ -37,7 +37,7 @@ fn the_wallet_derives_holds_and_options_from_a_row() {
         let payment = &scenario.payments[row_index];
         let options = payment.build_payment_options(row_index, &plan.node_ids);
         assert_eq!(
-            (payment.build_invoice_request().hold, options.endorsed, options.route),
+            (payment.build_invoice_request(scenario.tick_ms).hold, options.endorsed, options.route),
             (hold, Some(is_endorsed), route)
         );
         assert_eq!(parse_idempotency_key(&options.idempotency_key.unwrap()), Some(row_index));

@@ -112,11 +112,10 @@ impl World {
         node.process = None;
         if action.loses_history() {
             self.checker.iter_mut().for_each(|checker| checker.record_data_loss(host, now_ms));
-let host = &mut node.host;
+            let host = &mut node.host;
             let contents = if action == FaultAction::StaleDisk { host.backup.clone() } else { Default::default() };
             host.disk_state = if action == FaultAction::StaleDisk { DiskState::Stale } else { DiskState::Empty };
             (host.disk, host.is_backup_an_ancestor) = (SimulatedDisk::from_contents(contents), false);
-            
         }
     }
 

@@ -38,7 +38,7 @@ pub enum RecoveryError {
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Settings {
     pub node_id: NodeId,
-    
+
     /// The `AdmissionConfig`, as JSON, under which the following events are scored.
     pub admission_config: String,
     /// `None` until the ledger has answered once.

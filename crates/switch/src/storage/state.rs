@@ -99,7 +99,7 @@ impl State {
         grants.for_each(|grant| self.gate.occupy_slot(grant));
         let settings = Some(Settings {
             node_id: context.node_id,
-            
+
             admission_config: serde_json::to_string(config).expect("an AdmissionConfig is valid JSON"),
             tick_ms,
         });

@@ -16,11 +16,12 @@ use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::Headroom;
 use sablewire_node::Generation;
 use sablewire_proto::{
-    HtlcId, Msat, NodeId, OnionKey, PaymentHash, PaymentSecret, Preimage, Scid, Side, Signature, Tick,
+    AttemptSecret, HtlcId, Msat, NodeId, OnionKey, PaymentHash, PaymentSecret, Preimage, Scid, Side, Signature, Tick,
     channel::{Channel, Ordering},
     crypto::{Keyring, Keys, SharedSecret},
     graph::{ChannelPolicy, GraphNode},
     ledger::GenesisChannel,
+    lock::Opening,
     onion::{HopPayload, OnionPacket},
     proof::{HashLock, Htlc, Signed},
     wire::*,
@@ -94,8 +95,11 @@ pub async fn run_peer(
 }
 
 /// The peers have no invoices, so the last onion layer carries `seed` in place of a channel id.
-fn derive_preimage(seed: u64) -> Preimage {
-    Preimage(blake3::hash(&seed.to_le_bytes()).into())
+fn derive_opening(seed: u64) -> Opening {
+    Opening {
+        preimage: Preimage(blake3::hash(&seed.to_le_bytes()).into()),
+        attempt_secret: Some(AttemptSecret([0; 16])),
+    }
 }
 
 impl Peer<'_> {
@@ -105,16 +109,23 @@ impl Peer<'_> {
             PeerMessage::Reestablish(_) => {
                 ensure!(!self.is_established, "the hub restarted the session of channel {scid}");
                 let evidence = self.channel.sign_evidence(&*self.keyring, &load.network_id);
-                let message = Reestablish { has_agreed_to_close: false, scid, evidence, acknowledged_sequence: 0 };
+                let message = Reestablish {
+                    has_agreed_to_close: false,
+                    scid,
+                    evidence,
+                    acknowledged_sequence: 0,
+                    failures: Vec::new(),
+                    recent_settles: None,
+                };
                 self.writer.enqueue_value(&PeerMessage::Reestablish(Box::new(message)));
                 self.is_established = true;
             }
             PeerMessage::Update(update) => self.handle_update(&update)?,
-            PeerMessage::Fulfill { id, preimage, .. } => {
-                let payment_hash = self.channel.outgoing.proof.find_htlc(id).map(|htlc| htlc.lock.payment_hash);
-                ensure!(payment_hash == Some(preimage.compute_hash()), "HTLC {id} was fulfilled with a wrong preimage");
+            PeerMessage::Fulfill { id, opening, .. } => {
+                let hash = self.channel.outgoing.proof.find_htlc(id).map(|htlc| htlc.lock.hash);
+                ensure!(hash == Some(opening.compute_lock_hash()), "HTLC {id} was fulfilled with a wrong opening");
                 self.channel.acknowledge_add(id);
-                self.removals.push(Removal { id, kind: RemovalKind::Settled(preimage) });
+                self.removals.push(Removal { id, kind: RemovalKind::settled(opening) });
                 load.settled_count.fetch_add(1, Relaxed);
             }
             PeerMessage::Release { release, failures } => {
@@ -139,10 +150,10 @@ impl Peer<'_> {
         ensure!(is_signed && is_next, "the hub's proof on channel {scid} is unsigned or out of order");
         self.channel.apply_incoming_delta(&update.delta);
         for (Add { htlc, .. }, routing) in update.delta.adds.iter().zip(&update.routing) {
-            match routing.onion.peel(keyring, &htlc.lock.payment_hash).map(|peeled| peeled.payload) {
+            match routing.onion.peel(keyring, &htlc.lock.hash).map(|peeled| peeled.payload) {
                 Some(HopPayload::Forward { scid: Scid(seed), amount, .. }) if amount == htlc.amount => {
-                    let preimage = derive_preimage(seed);
-                    self.writer.enqueue_value(&PeerMessage::Fulfill { scid, id: htlc.id, preimage });
+                    let opening = derive_opening(seed);
+                    self.writer.enqueue_value(&PeerMessage::Fulfill { scid, id: htlc.id, opening });
                 }
                 payload => bail!("the hub forwarded {htlc:?} with payload {payload:?}"),
             }
@@ -176,15 +187,15 @@ impl Peer<'_> {
     fn build_payment(&self, id: HtlcId) -> Result<(Add, AddRouting)> {
         let Load { hub, hub_policy: policy, clock_start, tick_ms, .. } = self.load;
         let (amount, seed) = (self.load.amount, rand::random());
-        let payment_hash = derive_preimage(seed).compute_hash();
+        let hash = derive_opening(seed).compute_lock_hash();
         let expiry = Tick(clock_start.elapsed().as_millis() as u64 / tick_ms + FINAL_EXPIRY_TICKS);
         let hops = [
             (hub.onion_key, HopPayload::Forward { scid: self.receiver_scid, amount, expiry, upfront_fee: Msat::ZERO }),
             (PEER_ONION_KEY, HopPayload::Forward { scid: Scid(seed), amount, expiry, upfront_fee: Msat::ZERO }),
         ];
-        let built = OnionPacket::build(&*self.keyring, &rand::random(), &payment_hash, &hops);
+        let built = OnionPacket::build(&*self.keyring, &rand::random(), &hash, &hops);
         let (onion, _) = built.ok().context("the hub's onion key is invalid")?;
-        let lock = HashLock { payment_hash, expiry: expiry.saturating_add(policy.cltv_expiry_delta.into()) };
+        let lock = HashLock { hash, expiry: expiry.saturating_add(policy.cltv_expiry_delta.into()) };
         let add = Add {
             htlc: Htlc { id, amount: amount + policy.compute_success_fee(amount), lock },
             upfront_fee: policy.compute_upfront_fee(amount, FINAL_EXPIRY_TICKS),
@@ -216,10 +227,6 @@ impl Keyring for PeerKeyring {
         } else {
             self.0.encapsulate(entropy, remote_key)
         }
-    }
-
-    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
-        OnionKey(*entropy)
     }
 
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {

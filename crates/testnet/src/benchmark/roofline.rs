@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use sablewire_proto::{
-    Msat, PaymentHash, Scid, Tick,
+    LockHash, Msat, Scid, Tick,
     crypto::{Keyring, Keys},
     onion::{HopPayload, OnionPacket},
 };
@@ -54,11 +54,11 @@ pub fn measure_unit_costs(directory: &Path) -> Result<Vec<UnitCost>> {
 }
 
 fn measure_cryptography() -> Result<Vec<UnitCost>> {
-    let (keys, proof, payment_hash) = (Keys::from_seed(&rand::random()), [7; PROOF_BYTES], PaymentHash(rand::random()));
+    let (keys, proof, lock_hash) = (Keys::from_seed(&rand::random()), [7; PROOF_BYTES], LockHash(rand::random()));
     let (node_id, onion_key, signature) = (keys.node_id(), keys.onion_key(), keys.sign(&proof));
     let payload = HopPayload::Forward { scid: Scid(1), amount: Msat(1), expiry: Tick(1), upfront_fee: Msat(1) };
     let build_onion = || {
-        let built = OnionPacket::build(&keys, &rand::random(), &payment_hash, &[(onion_key, payload); ONION_HOP_COUNT]);
+        let built = OnionPacket::build(&keys, &rand::random(), &lock_hash, &[(onion_key, payload); ONION_HOP_COUNT]);
         built.ok().context("cannot build an onion")
     };
     let (onion, _) = build_onion()?;
@@ -70,9 +70,7 @@ fn measure_cryptography() -> Result<Vec<UnitCost>> {
         })?,
         measure_operation("X25519", 0, 1, || keys.decapsulate(&onion_key).context("a valid key was rejected"))?,
         measure_operation("onion layer, build", 1, ONION_HOP_COUNT, build_onion)?,
-        measure_operation("onion layer, peel", 1, 1, || {
-            onion.peel(&keys, &payment_hash).context("cannot peel an onion")
-        })?,
+        measure_operation("onion layer, peel", 1, 1, || onion.peel(&keys, &lock_hash).context("cannot peel an onion"))?,
     ])
 }
 

@@ -152,9 +152,6 @@ impl Keyring for MismatchedKeyring {
     fn encapsulate(&self, _: &[u8; 32], _: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
         None
     }
-    fn derive_ephemeral_key(&self, entropy: &[u8; 32]) -> OnionKey {
-        OnionKey(*entropy)
-    }
 
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
         self.keys.derive_payment_secret(payment_hash)

@@ -12,9 +12,9 @@ pub struct Arguments {
     /// The part of the capacity to give to the peer.
     #[arg(long, default_value_t)]
     push_msat: Msat,
-/// Push even to a peer that the ledger has never heard of. The push is lost if the id is mistyped.
-#[arg(long)]
-allow_unknown_peer: bool,
+    /// Push even to a peer that the ledger has never heard of. The push is lost if the id is mistyped.
+    #[arg(long)]
+    allow_unknown_peer: bool,
     /// Repeating the command with the same key opens no second channel.
     #[arg(long)]
     idempotency_key: Option<String>,

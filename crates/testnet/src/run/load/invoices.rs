@@ -67,7 +67,7 @@ fn build_invoice_requests(scenario: &Scenario, row_indices: &[usize]) -> Vec<Inv
     let max_fault_ms = scenario.faults.iter().map(|fault| fault.duration_ms).max().unwrap_or(0);
     let build_request = |&row_index: &usize| {
         let payment = &scenario.payments[row_index];
-        let mut request = payment.build_invoice_request();
+        let mut request = payment.build_invoice_request(scenario.tick_ms);
         // Earlier rows keep their long expiry, because their batch may be created at any time before time 0.
         if payment.time_ms > LEAD_TIME_MS + BATCH_WINDOW_MS {
             request.expiry_ms = Some(INVOICE_EXPIRY_MS.saturating_add(payment.hold_ms).saturating_add(max_fault_ms));
