@@ -62,7 +62,8 @@ macro_rules! define_bytes {
 
         impl fmt::Debug for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, "{}({self:.12})", stringify!($name))
+                // The first bytes of all attempt locks are equal.
+write!(formatter, "{}({})", stringify!($name), hex::encode(&self.0[$length - 6..]))
             }
         }
 

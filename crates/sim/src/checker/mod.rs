@@ -26,7 +26,7 @@ use std::{
 };
 
 use sablewire_api::{ForwardEvent, InvoiceView};
-use sablewire_proto::{HtlcId, PaymentHash, Scid, Side, Tick, Timestamp};
+use sablewire_proto::{HtlcId, LockHash, PaymentHash, Scid, Side, Tick, Timestamp};
 use sablewire_scenario::{NodeIndex, Topology};
 use sablewire_switch::Output;
 
@@ -80,6 +80,8 @@ pub(crate) struct Checker {
     /// The HTLCs that ask their payee to forward, by expiry.
     deadlines: BTreeSet<(Tick, DirectionId, HtlcId)>,
     requested_closes: BTreeSet<Scid>,
+    /// The locks whose opening an honest node has sent to the ledger, in time or not.
+    claimed_locks: BTreeSet<LockHash>,
     has_long_outage: bool,
 }
 

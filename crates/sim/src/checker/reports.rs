@@ -14,12 +14,13 @@ use crate::World;
 pub(super) struct PaymentId {
     sender: NodeIndex,
     payment_hash: PaymentHash,
+    index: u64,
     created_at: Timestamp,
 }
 
 impl PaymentId {
     pub fn new(sender: NodeIndex, view: &PaymentView) -> Self {
-        Self { sender, payment_hash: view.payment_hash, created_at: view.created_at_ms }
+        Self { sender, payment_hash: view.payment_hash, index: view.index, created_at: view.created_at_ms }
     }
 }
 
@@ -102,9 +103,11 @@ impl Checker {
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => paid_count == 0 || may_be_paid_unasked(),
                     InvoiceStatus::OutcomeUnknown => self.has_lost_data(node),
                     // Nothing can rule out a late settle.
-                    InvoiceStatus::Accepted => {
-                        records.iter().any(|record| record.is_fulfilled && record.is_detached && !record.is_paid)
-                    }
+                    InvoiceStatus::Accepted => records.iter().any(|record| {
+                        (record.is_fulfilled || self.claimed_locks.contains(&record.htlc.lock.hash))
+                            && record.is_detached
+                            && !record.is_paid
+                    }),
                 };
                 ensure!(
                     is_correct,

@@ -234,6 +234,10 @@ impl Checker {
             }
             Payload::Request(LedgerRequest::Submit(transaction)) => match &transaction.body.operation {
                 Operation::ForceClose { evidence, .. } => self.check_evidence_is_stored(source, evidence),
+                Operation::RegisterPreimages(claims) => {
+                    self.claimed_locks.extend(claims.iter().map(|claim| claim.opening.compute_lock_hash()));
+                    Ok(())
+                }
                 _ => Ok(()),
             },
             _ => Ok(()),

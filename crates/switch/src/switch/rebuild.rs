@@ -106,7 +106,7 @@ impl Switch {
             self.record_data_loss(scid);
         }
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
-        let plan = plan_payout(link, is_stale, answer);
+        let mut plan = plan_payout(link, is_stale, answer);
         let signed_settles: BTreeMap<_, _> =
             link.settle_log().list_settles().iter().map(|settle| (settle.id, settle.opening)).collect();
         if is_stale {
@@ -132,6 +132,11 @@ impl Switch {
         self.collect_outgoing(scid, |_, _| true)
             .into_iter()
             .for_each(|htlc| self.detach_outgoing(HtlcKey { scid, id: htlc.id }));
+        // Storage format 1 dropped the record of an owed HTLC when it booked it.
+        let (proof, circuits) = (&self.state.links.get(scid).channel().incoming.proof, &self.state.circuits);
+        plan.settles.retain(|&SettledHtlc { id, .. }| {
+            proof.find_htlc(id).is_none() || circuits.get_incoming(HtlcKey { scid, id }).is_some()
+        });
         self.remove_incoming_htlcs(scid, plan.settles, |_| true);
         if !is_stale {
             for fee in plan.upfront_fees {
@@ -153,7 +158,7 @@ impl Switch {
         if self.state.circuits.get_incoming(key).is_some_and(|incoming| incoming.htlc == settle.to_htlc()) {
             self.credit_incoming(key, settle.opening);
             self.delete_incoming(key);
-        } else if self.state.links.get(scid).channel().incoming.proof.find_htlc(key.id).is_none() {
+        } else {
             self.credit_orphan(scid, settle);
         }
     }
