@@ -86,7 +86,9 @@ impl Outbox {
         }
     }
 
-    pub fn is_commit_required(&self) -> bool {
+    pub fn require_commit(&mut self) { self.is_commit_required = true; }
+
+pub fn is_commit_required(&self) -> bool {
         self.is_commit_required
     }
 

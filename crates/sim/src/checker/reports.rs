@@ -6,7 +6,7 @@ use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
 use sablewire_proto::{LockHash, PaymentHash, Timestamp};
 use sablewire_scenario::NodeIndex;
 
-use super::{CheckResult, Checker, HtlcRecord, exceptions::Hop, outcome::get_switch};
+use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch};
 use crate::World;
 
 /// Distinguishes a payment from a request that is repeated after a data loss, which can have the same key and index.
@@ -84,16 +84,16 @@ impl Checker {
 
     /// Checks every status that a receiver has ever reported, and its final invoice history.
     pub(super) fn check_invoice_statuses(&self, world: &World) -> CheckResult {
-        let mut last_hops = BTreeMap::<_, Vec<&HtlcRecord>>::new();
+        let mut last_hops = BTreeMap::<_, Vec<Hop>>::new();
         for (direction, record) in self.list_htlcs().filter(|(_, record)| record.next_onion_id.is_none()) {
-            last_hops.entry((direction.payee, record.payment_hash)).or_default().push(record);
+            last_hops.entry((direction.payee, record.payment_hash)).or_default().push((direction, record));
         }
         for node in world.list_nodes().filter(|node| self.has_honest_channels(*node)) {
             let results = self.nodes[node as usize].invoice_updates.iter().filter(|view| view.resolved_at_ms.is_some());
             for view in get_switch(world, node).list_invoices(0).chain(results.cloned()) {
                 let payment_hash = view.invoice.payment_hash;
                 let records = last_hops.get(&(node, Some(payment_hash))).map_or(&[][..], Vec::as_slice);
-                let paid_count = records.iter().filter(|record| record.is_paid).count();
+                let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
                 let may_be_paid_unasked = || {
                     self.may_have_foreign_registration(world, LockHash::new(payment_hash, None))
                         || self.has_repeated_unknowingly(node, payment_hash)
@@ -103,9 +103,9 @@ impl Checker {
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => paid_count == 0 || may_be_paid_unasked(),
                     InvoiceStatus::OutcomeUnknown => self.has_lost_data(node),
                     // Nothing can rule out a late settle.
-                    InvoiceStatus::Accepted => records.iter().any(|record| {
+                    InvoiceStatus::Accepted => records.iter().any(|(direction, record)| {
                         (record.is_fulfilled || self.claimed_locks.contains(&record.htlc.lock.hash))
-                            && record.is_detached
+                            && (record.is_detached || record.removal_sequence > Some(direction.received_sequence))
                             && !record.is_paid
                     }),
                 };

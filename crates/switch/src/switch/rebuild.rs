@@ -51,7 +51,8 @@ impl Switch {
     pub(super) fn verify_if_caught_up(&mut self, scid: Scid) {
         let link = self.state.links.get(scid);
         if !self.state.recovery.is_verified(scid) && (link.has_caught_up() || link.info().phase == LinkPhase::PaidOut) {
-            self.state.recovery.verify_channel(scid);
+            if self.state.recovery.is_channel_stale(scid) { self.context.outbox.require_commit(); }
+self.state.recovery.verify_channel(scid);
             self.wake_link(scid);
             self.wake_all_orphans();
         }
@@ -177,8 +178,8 @@ impl Switch {
         self.wake_orphans(settle.opening.compute_lock_hash());
     }
 
-    /// Pays an outgoing orphan if its incoming HTLC was paid. Several payments can share a plain lock, and the paid one
-    /// is then the one that its payee has fulfilled.
+    /// Pays an outgoing orphan if its incoming HTLC was paid, once no channel can hide another pass of its route.
+    /// Several payments can share a plain lock, and the paid one is then the one that its payee has fulfilled.
     pub(super) fn pay_orphan(&mut self, key: HtlcKey) {
         let Some(outgoing) =
             self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.source == Source::Unknown)
@@ -188,7 +189,7 @@ impl Switch {
         let lock = outgoing.htlc.lock;
         let next_expiry =
             self.state.circuits.find_orphans(lock.hash).map(|(expiry, _)| expiry).find(|expiry| *expiry > lock.expiry);
-        if (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
+        if self.state.recovery.is_complete() && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
             && let Some(opening) =
                 self.state.recovery.take_orphan_settle(&outgoing.htlc, next_expiry.unwrap_or(Tick(u64::MAX)))
         {
