@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from record import Checkpoint, Record
 from recorder import JsonObject
-from topology import CAPACITY_MSAT, NODES, Hop
+from topology import CAPACITY_MSAT, Hop
 
 
 def compare_values(description: str, actual: object, expected: object) -> Iterator[str]:
@@ -15,7 +15,7 @@ def compare_values(description: str, actual: object, expected: object) -> Iterat
 
 
 def compare_totals(checkpoint: Checkpoint, name: str, expected: Counter[str]) -> Iterator[str]:
-    for node in NODES:
+    for node in checkpoint.node_info:
         if node not in checkpoint.nodes_with_data_loss:
             actual = checkpoint.node_info[node]["totals"][name]
             yield from compare_values(f"{checkpoint.name}: {name} of {node}", actual, expected[node])

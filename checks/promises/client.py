@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from network import Network
 from recorder import JsonObject, Recorder
+from topology import NODES
 
 TIMEOUT_SECONDS = 60
 Result = TypeVar("Result")
@@ -28,8 +29,13 @@ class Client:
         self.recorder = recorder
         self.ledger_tick = 0
         self.payment_requests: dict[str, JsonObject] = {}  # By idempotency key.
+        self.closed_channels: set[frozenset[str]] = set()  # Includes those that are still closing.
+        self.departed_nodes: set[str] = set()  # They never start again.
         self.is_stopping = threading.Event()
         self._tokens: dict[str, str] = {}
+
+    def get_remaining_nodes(self) -> list[str]:
+        return [node for node in NODES if node not in self.departed_nodes]
 
     def wait_until(self, get_result: Callable[[], Result | None], description: str) -> Result:
         """Return the first truthy value of `get_result`."""

@@ -8,10 +8,12 @@ from client import Client
 from faults import Fault, inject_faults
 from load import HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, generate_load
 from payments import hold_payments
-from topology import CHANNELS, FORCE_CLOSED_CHANNEL, HONEST_PAIRS, LEDGER, NODES
+from topology import CHANNELS, FORCE_CLOSED_CHANNEL, HONEST_PAIRS, LEDGER
 
 
 def start_close(client: Client, node: str, peer: str, *, force: bool) -> None:
+    client.closed_channels.add(frozenset((node, peer)))
+    client.recorder.write_entry("close", nodes=[node, peer])
     for channel in client.fetch_json(node, "/v1/channels"):
         if channel["peer"] == client.network.node_ids[peer]:
             client.fetch_json(node, f"/v1/channels/{channel['scid']}/close", {"force": force})
@@ -34,11 +36,13 @@ def run_force_close_phase(client: Client, generator: random.Random) -> None:
 
 def close_channels(client: Client) -> None:
     for channel in CHANNELS:
-        if channel != FORCE_CLOSED_CHANNEL:
+        if frozenset(channel) not in client.closed_channels:
             start_close(client, *channel, force=False)
+    nodes = client.get_remaining_nodes()
     client.wait_until(
-        lambda: all(client.fetch_json(node, "/v1/getinfo")["channel_count"] == 0 for node in NODES), "closed channels"
+        lambda: all(client.fetch_json(node, "/v1/getinfo")["channel_count"] == 0 for node in nodes), "closed channels"
     )
-    for node, node_id in client.network.node_ids.items():
+    for node in nodes:
         client.fetch_json(node, "/v1/channels")
+    for node, node_id in client.network.node_ids.items():
         client.wait_until(partial(client.query_ledger, "account", node_id), f"the ledger account of {node}")

@@ -92,6 +92,8 @@ def start_fault(client: Client, fault: Fault) -> None:
         network.processes[fault.daemon].send_signal(signal.SIGSTOP)
     elif fault.action == "isolate":
         set_isolation(client, fault.daemon, True)
+    elif fault.action == "stop":
+        network.stop_daemon(fault.daemon)
     else:
         network.kill_daemon(fault.daemon)
         data_directory = network.directory / fault.daemon / "data"

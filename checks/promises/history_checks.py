@@ -62,14 +62,19 @@ def check_forward_outcomes(record: Record, checkpoint: Checkpoint) -> Iterator[s
                 yield f"{checkpoint.name}: {intent['key']} had {attempts}, but {hop.payee} lists {statuses}"
 
 
-def check_forward_history(record: Record) -> Iterator[str]:
+def check_income_reports(record: Record) -> Iterator[str]:
     for checkpoint in record.checkpoints.values():
-        yield from check_forward_outcomes(record, checkpoint)
         for hub in HUBS:
             yield from check_fee_report(checkpoint, hub)
             yield from check_forward_durability(record, checkpoint, hub)
     for export in record.entries["export"]:
         rows = [[row[name] for name in EXPORTED_FIELDS] for row in csv.DictReader(export["text"].splitlines())]
-        history = record.checkpoints["force_close"].histories[export["node"]]
+        history = record.get_last_checkpoint().histories[export["node"]]
         if rows != [[str(forward[name]) for name in EXPORTED_FIELDS] for forward in history]:
             yield f"the {len(rows)} exported rows of {export['node']} differ from its {len(history)} forwards"
+
+
+def check_forward_history(record: Record) -> Iterator[str]:
+    for checkpoint in record.checkpoints.values():
+        yield from check_forward_outcomes(record, checkpoint)
+    yield from check_income_reports(record)

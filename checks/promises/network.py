@@ -1,5 +1,6 @@
 """Configure, start and stop the ledger and node processes."""
 
+import itertools
 import json
 import os
 import socket
@@ -10,6 +11,7 @@ import topology
 from relay import Address, Relay
 from topology import LEDGER, NODES
 
+COMMAND_TIMEOUT_SECONDS = 30
 MAX_REPLICA_COUNT = 5
 # These ports are below the ephemeral range, so no outgoing connection takes one while its daemon is down.
 FIRST_LEDGER_PORT = 21000
@@ -17,6 +19,11 @@ FIRST_REPLICATION_PORT = FIRST_LEDGER_PORT + MAX_REPLICA_COUNT
 FIRST_RELAY_PORT = FIRST_REPLICATION_PORT + MAX_REPLICA_COUNT
 FIRST_PEER_PORT = FIRST_RELAY_PORT + MAX_REPLICA_COUNT
 FIRST_API_PORT = FIRST_PEER_PORT + len(NODES)
+PORT_COUNT = FIRST_API_PORT + len(NODES) - FIRST_LEDGER_PORT
+# Each network of one process has its own ports, because a relay listens until the process exits.
+PORT_OFFSETS = itertools.count(0, PORT_COUNT)
+# The kernel kills each child when the thread that started it exits, also after a SIGKILL of this process.
+COMMAND_PREFIX = ("setpriv", "--pdeathsig", "KILL")
 
 
 def format_settings(settings: dict[str, object]) -> str:
@@ -25,32 +32,38 @@ def format_settings(settings: dict[str, object]) -> str:
 
 class Network:
     def __init__(self, binary: Path, directory: Path, replica_count: int) -> None:
+        self.binary = binary  # For the next command or start.
         self.directory = directory
         self.replicas = [f"{LEDGER}{index}" for index in range(replica_count)]
         self.node_ids: dict[str, str] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._log_offsets: dict[str, int] = {}  # The size of each log at the last start.
-        # The kernel kills each child when the thread that started it exits, also after a SIGKILL of this process.
-        self._command = ["setpriv", "--pdeathsig", "KILL", str(binary)]
+        self._port_offset = next(PORT_OFFSETS)
         process_id = os.getpid()
         self._host = f"127.{64 + (process_id >> 16)}.{(process_id >> 8) & 255}.{process_id & 255}"
-        for port in range(FIRST_LEDGER_PORT, FIRST_API_PORT + len(NODES)):
-            socket.create_server((self._host, port)).close()  # Raises if another process owns the port.
+        for port in range(FIRST_LEDGER_PORT, FIRST_LEDGER_PORT + PORT_COUNT):
+            socket.create_server(self._get_address(port)).close()  # Raises if another process owns the port.
         self.relays = [
-            Relay((self._host, FIRST_RELAY_PORT + index), (self._host, FIRST_LEDGER_PORT + index))
+            Relay(self._get_address(FIRST_RELAY_PORT + index), self._get_address(FIRST_LEDGER_PORT + index))
             for index in range(replica_count)
         ]
 
+    def _get_address(self, port: int) -> Address:
+        return self._host, port + self._port_offset
+
+    def _format_address(self, port: int) -> str:
+        return ":".join(map(str, self._get_address(port)))
+
     def get_replica_addresses(self, first_port: int = FIRST_LEDGER_PORT) -> list[str]:
-        return [f"{self._host}:{first_port + index}" for index in range(len(self.replicas))]
+        return [self._format_address(first_port + index) for index in range(len(self.replicas))]
 
     def get_api_address(self, node: str) -> Address:
-        return self._host, FIRST_API_PORT + NODES.index(node)
+        return self._get_address(FIRST_API_PORT + NODES.index(node))
 
-    def run_command(self, *arguments: str, timeout_seconds: float = 30) -> str:
+    def run_command(self, *arguments: str, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> str:
         """Run the binary in `self.directory` and return its stdout."""
         return subprocess.run(
-            [*self._command, *arguments],
+            [*COMMAND_PREFIX, self.binary, *arguments],
             cwd=self.directory,
             capture_output=True,
             text=True,
@@ -58,7 +71,7 @@ class Network:
             timeout=timeout_seconds,
         ).stdout
 
-    def write_configuration(self, policy: str) -> None:
+    def write_configuration(self, policy: str, dispute_window_ticks: int) -> None:
         self.directory.mkdir()
         (self.directory / "ledger.toml").touch()  # For queries, which need only the default `key_file`.
         accounts_text = ""
@@ -69,10 +82,10 @@ class Network:
             accounts_text += f'[[accounts]]\nnode_id = "{node_id}"\nbalance_msat = {topology.GENESIS_BALANCE_MSAT}\n'
             settings = {
                 "alias": node,
-                "listen_address": f"{self._host}:{FIRST_PEER_PORT + index}",
+                "listen_address": self._format_address(FIRST_PEER_PORT + index),
                 "ledger.network_id": network_id,
                 "ledger.addresses": self.get_replica_addresses(FIRST_RELAY_PORT),
-                "api.listen_address": f"{self._host}:{FIRST_API_PORT + index}",
+                "api.listen_address": self._format_address(FIRST_API_PORT + index),
                 "switch.default_policy.base_fee_msat": topology.BASE_FEE_MSAT.get(node, 1000),
                 "switch.default_policy.fee_rate_ppm": topology.FEE_RATE_PPM,
                 "switch.default_policy.cltv_expiry_delta": topology.EXPIRY_DELTA_TICKS,
@@ -86,7 +99,7 @@ class Network:
                 "listen_address": self.get_replica_addresses()[index],
                 "data_directory": f"{replica}/data",
                 "parameters.tick_ms": topology.TICK_MS,
-                "parameters.dispute_window_ticks": topology.DISPUTE_WINDOW_TICKS,
+                "parameters.dispute_window_ticks": dispute_window_ticks,
             }
             if len(self.replicas) > 1:
                 addresses = self.get_replica_addresses(FIRST_REPLICATION_PORT)
@@ -101,12 +114,22 @@ class Network:
         with (self.directory / f"{name}.log").open("ab") as log_file:
             self._log_offsets[name] = log_file.tell()
             self.processes[name] = subprocess.Popen(
-                [*self._command, *arguments], cwd=self.directory, stdout=log_file, stderr=log_file
+                [*COMMAND_PREFIX, self.binary, *arguments], cwd=self.directory, stdout=log_file, stderr=log_file
             )
 
     def have_replicas_joined(self) -> bool:
         logs = ((self.directory / f"{name}.log").read_bytes()[self._log_offsets[name] :] for name in self.replicas)
         return all(b"joined the cluster" in log for log in logs)
+
+    def stop_daemon(self, name: str) -> None:
+        """Stop a node with `sablewire stop`, or a replica with SIGTERM, and require the exit status 0."""
+        if name in NODES:
+            self.run_command("stop", "-c", f"{name}/node.toml")
+        else:
+            self.processes[name].terminate()
+        if exit_status := self.processes[name].wait(COMMAND_TIMEOUT_SECONDS):
+            raise RuntimeError(f"{name} exited with status {exit_status} after a clean stop")
+        del self.processes[name]
 
     def kill_daemon(self, name: str) -> None:
         process = self.processes.pop(name)

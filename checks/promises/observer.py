@@ -7,7 +7,7 @@ from functools import partial
 from itertools import islice
 
 from client import TIMEOUT_SECONDS, Client
-from topology import CHANNELS, NODES
+from topology import CHANNELS, HUBS
 
 EVENTS_PER_CONNECTION = 50
 
@@ -42,27 +42,33 @@ def follow_events(client: Client, node: str) -> None:
                     path = f"/v1/events?cursor={event['cursor']}"
 
 
-def is_network_idle(client: Client, closed_channel: tuple[str, str] | None = None) -> bool:
+def is_network_idle(client: Client) -> bool:
     client.network.require_running_daemons()
-    for node in NODES:
+    for node in client.get_remaining_nodes():
         info = client.fetch_json(node, "/v1/getinfo")
-        channel_count = sum(node in channel for channel in CHANNELS if channel != closed_channel)
+        channel_count = sum(node in channel for channel in CHANNELS if frozenset(channel) not in client.closed_channels)
         is_connected = info["channel_count"] == info["active_channel_count"] == channel_count
         if info["pending_htlc_count"] or info["pending_payment_count"] or not is_connected:
             return False
     return True
 
 
-def record_checkpoint(client: Client, name: str, closed_channel: tuple[str, str] | None = None) -> None:
+def record_checkpoint(client: Client, name: str) -> None:
     try:
-        client.wait_until(partial(is_network_idle, client, closed_channel), f"an idle network at checkpoint {name}")
+        client.wait_until(partial(is_network_idle, client), f"an idle network at checkpoint {name}")
     finally:
-        for node in NODES:
+        for node in client.get_remaining_nodes():
             client.send_request(node, "/v1/htlcs")
-    for node in NODES:
+    for node in client.get_remaining_nodes():
         for resource in ("getinfo", "channels", "fees"):
             client.fetch_json(node, f"/v1/{resource}", checkpoint=name)
         for resource in ("payments", "invoices", "forwards"):
             client.fetch_list(node, resource, name)
     client.fetch_ledger_status(name)
     client.recorder.write_entry("checkpoint", name=name)
+
+
+def record_exports(client: Client) -> None:
+    for hub in HUBS:
+        text = client.network.run_command("export", "-c", f"{hub}/node.toml")
+        client.recorder.write_entry("export", node=hub, text=text)

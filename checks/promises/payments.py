@@ -2,19 +2,22 @@
 
 import hashlib
 import itertools
+import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from client import Client
 from recorder import JsonObject
-from topology import LONG_EXPIRY_TICKS, find_route
+from topology import HUBS, LONG_EXPIRY_TICKS, NODES, Hop, compute_hops, find_route
 
 MANUAL_HOLD: JsonObject = {"hold": {"duration_ms": 60_000, "action": "wait"}}
 # A forward has no payment hash, so a distinct amount identifies its payment. The step exceeds a route's fees.
 AMOUNTS_MSAT = itertools.count(1_000_000, 10_007)
+# A whole route then expires within the longest outage of the phase `shared_invoices`.
+SHARED_EXPIRY_TICKS = 40
 
 
 @dataclass(frozen=True)
@@ -22,8 +25,27 @@ class Payment:
     client: Client
     sender: str
     receiver: str
-    invoice_path: str
+    invoice_fields: JsonObject
     request: JsonObject
+
+    @property
+    def invoice_path(self) -> str:
+        return f"/v1/invoices/{self.invoice_fields['payment_hash']}"
+
+    def compute_hops(self) -> list[Hop]:
+        return compute_hops(find_route(self.sender, self.receiver), self.invoice_fields["amount_msat"])
+
+    def record_intent(self, payment_class: str) -> None:
+        self.client.payment_requests[self.request["idempotency_key"]] = self.request
+        self.client.recorder.write_entry(
+            "intent",
+            key=self.request["idempotency_key"],
+            payment_class=payment_class,
+            route=find_route(self.sender, self.receiver),
+            amount_msat=self.invoice_fields["amount_msat"],
+            payment_hash=self.invoice_fields["payment_hash"],
+            expiry_tick=self.request["expiry_tick"],
+        )
 
     def start_payment(self) -> None:
         self.client.retry_request(self.sender, "/v1/payments?wait=false", self.request)
@@ -36,6 +58,10 @@ class Payment:
 
     def cancel_invoice(self) -> None:
         self.client.retry_request(self.receiver, f"{self.invoice_path}/cancel", {})
+
+    def expect_status(self, status: str) -> None:
+        """Record the only final status that the documentation allows for this payment."""
+        self.client.recorder.write_entry("expectation", key=self.request["idempotency_key"], status=status)
 
     def is_accepted_or_resolved(self) -> bool:
         invoice = self.client.retry_request(self.receiver, self.invoice_path)
@@ -71,26 +97,37 @@ def prepare_payment(
         invoice = fields = {name: value for name, value in view.items() if name not in state_names}
     else:
         raise RuntimeError(f"{receiver} rejected the invoice request {invoice_request}: {response}")
-    route = find_route(sender, receiver)
     request = {
         "invoice": invoice,
         "idempotency_key": f"{payment_class}-{distinct_amount_msat}",
         "endorsed": is_endorsed,
         "expiry_tick": client.ledger_tick + expiry_ticks,
     }
-    if payment_class not in ("ordinary", "repeated"):
-        request["route"] = [client.network.node_ids[node] for node in route[1:]]
-    client.payment_requests[request["idempotency_key"]] = request
-    client.recorder.write_entry(
-        "intent",
-        key=request["idempotency_key"],
-        payment_class=payment_class,
-        route=route,
-        amount_msat=invoice_request["amount_msat"],
-        payment_hash=fields["payment_hash"],
-        expiry_tick=request["expiry_tick"],
-    )
-    return Payment(client, sender, receiver, f"/v1/invoices/{fields['payment_hash']}", request)
+    if payment_class not in ("ordinary", "repeated", "shared"):
+        request["route"] = [client.network.node_ids[node] for node in find_route(sender, receiver)[1:]]
+    payment = Payment(client, sender, receiver, fields, request)
+    payment.record_intent(payment_class)
+    return payment
+
+
+def run_shared_payment(client: Client, sender: str, receiver: str, variation: float) -> None:
+    """Have `sender` and two other nodes pay one invoice at about the same time."""
+    generator = random.Random(variation)
+    hold = {"duration_ms": generator.choice((0, 300, 1500)), "action": "settle"}
+    first = prepare_payment(client, "shared", sender, receiver, {"hold": hold}, expiry_ticks=SHARED_EXPIRY_TICKS)
+    payments = [first]
+    for payer in generator.sample([node for node in NODES if node not in (*HUBS, sender, receiver)], 2):
+        request = {**first.request, "idempotency_key": f"{first.request['idempotency_key']}-{payer}"}
+        payments.append(replace(first, sender=payer, request=request))
+        payments[-1].record_intent("shared")
+    with ThreadPoolExecutor(len(payments)) as executor:
+        futures = []
+        for payment in payments:
+            futures.append(executor.submit(payment.complete_payment))
+            time.sleep(generator.choice((0, 0, 0.2, 1)))
+        for future in futures:
+            future.result()
+    client.retry_request(receiver, first.invoice_path)
 
 
 def start_accepted_hold(client: Client, payment_class: str, sender: str, receiver: str) -> Payment:
@@ -101,11 +138,11 @@ def start_accepted_hold(client: Client, payment_class: str, sender: str, receive
 
 
 @contextmanager
-def hold_payments(client: Client, sender: str, receiver: str) -> Iterator[None]:
+def hold_payments(client: Client, sender: str, receiver: str) -> Iterator[tuple[Payment, Payment, Payment]]:
     """Keep one invoice open and two accepted until the block exits. Then pay, settle and cancel one each."""
     unpaid = prepare_payment(client, "ordinary", sender, receiver, {})
     held, cancelled = (start_accepted_hold(client, name, sender, receiver) for name in ("held", "cancelled"))
-    yield
+    yield unpaid, held, cancelled
     held.settle_invoice()
     cancelled.cancel_invoice()
     for payment in (unpaid, held, cancelled):
@@ -114,6 +151,9 @@ def hold_payments(client: Client, sender: str, receiver: str) -> Iterator[None]:
 
 def run_payment(client: Client, payment_class: str, sender: str, receiver: str, variation: float) -> None:
     """Run one payment to its result. `variation`, from 0 to 1, selects its hold time, expiry or endorsement."""
+    if payment_class == "shared":
+        run_shared_payment(client, sender, receiver, variation)
+        return
     preimage = hashlib.sha256(repr(variation).encode()).digest()
     invoice_options: dict[str, JsonObject] = {
         "held": {**MANUAL_HOLD, "payment_hash": hashlib.sha256(preimage).hexdigest()},

@@ -9,16 +9,14 @@ import faults
 from client import Client
 from close_phases import close_channels, run_force_close_phase
 from load import HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, generate_load
-from observer import is_network_idle, record_checkpoint
+from observer import is_network_idle, record_checkpoint, record_exports
 from payments import MANUAL_HOLD, Payment, prepare_payment
 from recovery_phases import copy_replica_disks, run_backup_phase, run_failover_phase, run_restore_phase
 from topology import (
     ATTACK_PAIRS,
     CAPACITY_MSAT,
     CHANNELS,
-    FORCE_CLOSED_CHANNEL,
     HONEST_PAIRS,
-    HUBS,
     MAX_IN_FLIGHT_MSAT,
     NODES,
     SLOT_COUNT,
@@ -135,9 +133,6 @@ def run_phases(client: Client, seed: int, duration_seconds: float) -> None:
     run_restore_phase(client, generator)
     record_checkpoint(client, "restores")
     run_force_close_phase(client, generator)
-    record_checkpoint(client, "force_close", FORCE_CLOSED_CHANNEL)
-    for hub in HUBS:
-        client.recorder.write_entry(
-            "export", node=hub, text=client.network.run_command("export", "-c", f"{hub}/node.toml")
-        )
+    record_checkpoint(client, "force_close")
+    record_exports(client)
     close_channels(client)

@@ -3,6 +3,7 @@
 import json
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -49,15 +50,17 @@ class Checkpoint:
 
 
 class Record:
-    def __init__(self, record_file: Path) -> None:
+    def __init__(self, record_file: Path, object_hook: Callable[[JsonObject], JsonObject] | None = None) -> None:
         self.entries: defaultdict[str, list[JsonObject]] = defaultdict(list)
         with record_file.open() as file:
             for line in file:
-                entry = json.loads(line)
+                entry = json.loads(line, object_hook=object_hook)
                 self.entries[entry["kind"]].append(entry)
+        self.scenario: str = self.entries["header"][0]["scenario"]
         self.aliases = {node_id: alias for alias, node_id in self.entries["header"][0]["node_ids"].items()}
         self.intents = self.entries["intent"]
-        self.intents_by_hash = {intent["payment_hash"]: intent for intent in self.intents}
+        # The first intent of each invoice.
+        self.intents_by_hash = {intent["payment_hash"]: intent for intent in reversed(self.intents)}
         self.hops = {intent["key"]: compute_hops(intent["route"], intent["amount_msat"]) for intent in self.intents}
         self.successful_requests = [request for request in self.entries["request"] if request["status"] == 200]
         ledger_queries = [query for query in self.entries["ledger"] if query["response"]]
@@ -86,6 +89,9 @@ class Record:
         self.checkpoints: dict[str, Checkpoint] = {}
         for entry in self.entries["checkpoint"]:
             self.checkpoints[entry["name"]] = self._build_checkpoint(entry)
+
+    def get_last_checkpoint(self) -> Checkpoint:
+        return next(reversed(self.checkpoints.values()))
 
     def get_disk_fault_times(self, node: str, kind: str = "fault") -> list[float]:
         """Return the start times of the disk faults of `node`, or their end times if `kind` is `fault_end`."""

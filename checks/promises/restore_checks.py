@@ -52,7 +52,7 @@ def check_restores(record: Record) -> Iterator[str]:
         node = request["node"]
         if node in RESTORED_ENDPOINTS and request["start_time"] > record.get_disk_fault_times(node, "fault_end")[0]:
             yield from check_idle_endpoint(record, record.checkpoints["backups"], request)
-    before = record.checkpoints["disk_faults"]
+    *_, before = (item for item in record.checkpoints.values() if item.time < record.checkpoints["backups"].time)
     for intent in filter(before.is_settled, before.intents):
         key, payment_hash = intent["key"], intent["payment_hash"]
         if intent["route"][0] in RESTORED_ENDPOINTS and after.restored_payments.get(key) != before.get_payment(intent):

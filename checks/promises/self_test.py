@@ -7,8 +7,9 @@ from pathlib import Path
 from unittest.mock import patch
 
 from admission_checks import get_probes, get_victims
-from check import CHECKS
+from check import SUITES
 from event_checks import find_required_events, split_at_gaps
+from outage_checks import Reports
 from record import Record
 from recorder import JsonObject
 from topology import MAX_IN_FLIGHT_MSAT, SLOT_COUNT
@@ -164,11 +165,53 @@ def generate_ledger_mutations(record: Record) -> Iterator[Mutation]:
     yield build_increment("payouts", "(state, payout)", record.channel_samples[-1]["response"][0], "local_balance_msat")
 
 
+def generate_fault_mutations(record: Record) -> Iterator[Mutation]:
+    yield from generate_accounting_mutations(record)
+    yield from generate_history_mutations(record)
+    yield from generate_admission_mutations(record)
+    yield from generate_restore_mutations(record)
+    yield from generate_event_mutations(record)
+    yield from generate_forward_mutations(record)
+    yield from generate_ledger_mutations(record)
+
+
+def generate_outage_mutations(record: Record) -> Iterator[Mutation]:
+    checkpoint, reports = record.get_last_checkpoint(), Reports(record)
+    views = [view for _, view in reports.views]
+    late_intent = next(intent for intent in record.intents if intent["payment_class"] == "late")
+    late_payment = checkpoint.get_payment(late_intent)
+    late_invoices = [
+        view for view in views if view["payment_hash"] == late_intent["payment_hash"] and "receiver" in view
+    ]
+    second_payment = next(view for view in views if view.get("failure_reason") == "invoice_already_paid")
+    repeat = next(view for view in views if view == record.entries["repeat"][-1]["response"])
+    forward = next(forward for forward in checkpoint.histories["hub3"] if forward["status"] == "settled")
+    info = checkpoint.node_info["hub3"]
+    yield build_increment("capacity", "do not sum", record.channel_samples[-1]["response"][0], "in_flight_msat")
+    yield Mutation("delivery", "with settled payments", [second_payment], "status", "settled")
+    yield Mutation("delivery", "was ['accepted']", late_invoices, "status", "accepted")
+    yield Mutation("delivery", "expected settled", [late_payment], "status", "pending")
+    yield Mutation("final_results", "several final statuses", [repeat], "status", "failed")
+    yield Mutation("final_results", "several final statuses", late_invoices[:1], "status", "cancelled")
+    yield Mutation("final_results", "without a data loss", late_invoices[:1], "status", "outcome_unknown")
+    yield Mutation("final_results", "is_stale) of hub3", [info], "is_stale", True)
+    yield build_increment("funds", "gain of carol", record.accounts["carol"], "balance_msat")
+    yield build_increment("funds", "gain of bob", late_payment, "upfront_fee_msat")
+    yield build_increment("income", "settled (amount, fee)", forward, "success_fee_msat")
+    for name in ("upfront_fee_earned_msat", "surplus_msat", "received_msat"):
+        yield build_increment("income", name, info["totals"], name)
+    yield build_increment("income_reports", "fee total", forward, "upfront_fee_msat")
+    yield Mutation("channel_states", "expected open", [checkpoint.channels["dave", "hub3"]], "state", "closed")
+    yield Mutation("ledger", "tick decreased", [checkpoint.ledger_status], "tick", 0)
+    status = record.checkpoints["shared_invoices"].ledger_status
+    yield Mutation("coverage", "registrations", [status], "registration_count", 0)
+
+
 def is_mutation_detected(record: Record, mutation: Mutation, known_violations: set[str]) -> bool:
     for target in mutation.targets:
         patch.dict(target, {mutation.field_name: mutation.value}).start()
     try:
-        new_violations = set(CHECKS[mutation.check_name](record)) - known_violations
+        new_violations = set(SUITES[record.scenario].get_all_checks()[mutation.check_name](record)) - known_violations
         return any(mutation.expected_message in violation for violation in new_violations)
     finally:
         patch.stopall()
@@ -180,17 +223,12 @@ def main() -> int:
     record = Record(parser.parse_args().record_file)
     if not record.entries["end"]:
         parser.error("the run of record_file did not complete")
-    known_violations = {violation for find_violations in CHECKS.values() for violation in find_violations(record)}
-    mutations = [
-        *generate_accounting_mutations(record),
-        *generate_history_mutations(record),
-        *generate_admission_mutations(record),
-        *generate_restore_mutations(record),
-        *generate_event_mutations(record),
-        *generate_forward_mutations(record),
-        *generate_ledger_mutations(record),
-    ]
-    assert {mutation.check_name for mutation in mutations} == set(CHECKS), "every check needs a mutation"
+    checks = SUITES[record.scenario].get_all_checks()
+    known_violations = {violation for find_violations in checks.values() for violation in find_violations(record)}
+    mutations = list(
+        {"faults": generate_fault_mutations, "outages": generate_outage_mutations}[record.scenario](record)
+    )
+    assert {mutation.check_name for mutation in mutations} == set(checks), "every check needs a mutation"
     missed_count = 0
     for mutation in mutations:
         is_detected = is_mutation_detected(record, mutation, known_violations)

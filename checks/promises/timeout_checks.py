@@ -11,6 +11,15 @@ def check_acknowledged_payments(record: Record) -> Iterator[str]:
     yield from check_resolution(record)
     yield from check_deadlines(record)
     yield from check_hold_survival(record)
+    yield from check_expected_statuses(record)
+
+
+def check_expected_statuses(record: Record) -> Iterator[str]:
+    for expectation in record.entries["expectation"]:
+        for checkpoint in record.checkpoints.values():
+            status = checkpoint.get_payment(expectation)["status"]
+            if checkpoint.time > expectation["time"] and status != expectation["status"]:
+                yield f"{checkpoint.name}: {expectation['key']} is {status}, expected {expectation['status']}"
 
 
 def check_resolution(record: Record) -> Iterator[str]:

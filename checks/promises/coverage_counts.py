@@ -1,7 +1,6 @@
-"""Check that the run completed and contains the events on which the other checks depend."""
+"""Count the events on which the checks of the scenario `faults` depend."""
 
 from collections import Counter
-from collections.abc import Iterator
 
 from admission_checks import get_probes, get_victims
 from event_checks import find_required_events, split_at_gaps
@@ -60,12 +59,3 @@ def count_events(record: Record) -> dict[str, int]:
         force_close.ledger_status["registration_count"] - restores.ledger_status["registration_count"]
     )
     return counts
-
-
-def check_coverage(record: Record) -> Iterator[str]:
-    if not record.entries["end"]:
-        yield f"the run did not complete: {[error['message'] for error in record.entries['error']]}"
-        return
-    for name, count in count_events(record).items():
-        if count <= 0:
-            yield f"the count of {name} is {count}, expected at least 1"

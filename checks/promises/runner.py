@@ -1,0 +1,79 @@
+"""Start a network, run phases on it while samplers observe it, and write the record."""
+
+import argparse
+import subprocess
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+from client import Client
+from network import Network
+from observer import follow_events, sample_channels, sample_forwards, sample_ledger
+from recorder import Recorder
+from topology import DISPUTE_WINDOW_TICKS, HUBS, NODES
+
+
+def parse_binary(text: str) -> Path:
+    if not Path(text).is_file():
+        raise argparse.ArgumentTypeError(f"{text} is not a file")
+    return Path(text).resolve()
+
+
+def parse_output_directory(text: str) -> Path:
+    path = Path(text).resolve()
+    if path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise argparse.ArgumentTypeError(f"{text} is not an empty directory")
+    return path
+
+
+def run_with_samplers(client: Client, run_phases: Callable[[Client], None]) -> None:
+    samplers = [threading.Thread(target=sample_channels, args=(client, node)) for node in NODES]
+    samplers += [
+        threading.Thread(target=sample_forwards if node in HUBS else follow_events, args=(client, node))
+        for node in NODES
+    ]
+    samplers.append(threading.Thread(target=sample_ledger, args=(client,)))
+    for sampler in samplers:
+        sampler.start()
+    try:
+        for name in (*client.network.replicas, *NODES):
+            client.network.start_daemon(name)
+        run_phases(client)
+        client.recorder.write_entry("end")
+    except (RuntimeError, TimeoutError) as error:
+        client.recorder.write_entry("error", message=str(error))
+    except (subprocess.CalledProcessError, subprocess.TimeoutExpired) as error:
+        client.recorder.write_entry("error", message=f"{error} {error.stderr!r}")
+    finally:
+        client.is_stopping.set()
+        client.network.kill_daemons()
+        for sampler in samplers:
+            sampler.join()
+
+
+def record_run(
+    binary: Path,
+    output_directory: Path,
+    run_phases: Callable[[Client], None],
+    *,
+    scenario: str,
+    seed: int,
+    replica_count: int,
+    policy: str = "headroom",
+    dispute_window_ticks: int = DISPUTE_WINDOW_TICKS,
+) -> Path:
+    """Run `run_phases` on a new network in `output_directory / scenario`, and return the path of the record."""
+    print(f"scenario {scenario}, seed {seed}", flush=True)
+    directory = output_directory / scenario
+    directory.mkdir(parents=True)
+    network = Network(binary, directory / "network", replica_count)
+    try:
+        network.write_configuration(policy, dispute_window_ticks)
+    except subprocess.CalledProcessError as error:
+        raise SystemExit(f"{error} {error.stderr}") from error
+    record_file = directory / "record.jsonl"
+    with record_file.open("w") as file:
+        recorder = Recorder(file)
+        recorder.write_entry("header", scenario=scenario, seed=seed, policy=policy, node_ids=network.node_ids)
+        run_with_samplers(Client(network, recorder), run_phases)
+    return record_file
