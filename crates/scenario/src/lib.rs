@@ -1,5 +1,6 @@
 //! Scenarios: their files, their generators, and what `run` and `simulate` both derive from them.
 
+mod aliases;
 pub mod files;
 pub mod generate;
 pub mod import;

@@ -5,14 +5,14 @@ use std::path::Path;
 use super::{
     FileError,
     table::{escape_formula, read_table, write_table},
-    values::{parse_time_ms, parse_variant},
+    values::{parse_start_time_ms, parse_time_ms, parse_variant},
 };
 use crate::{AliasIndex, Fault, FaultTarget, Topology};
 
 const COLUMNS: [&str; 4] = ["time_ms", "action", "node", "duration_ms"];
 const LEDGER_NAME: &str = "ledger";
 
-pub(super) fn read_faults(path: &Path, aliases: &AliasIndex) -> Result<Vec<Fault>, FileError> {
+pub(super) fn read_faults(path: &Path, aliases: &AliasIndex, max_time_ms: u64) -> Result<Vec<Fault>, FileError> {
     let parse_target = |name: &str| match (aliases.find_node(name), name.eq_ignore_ascii_case(LEDGER_NAME)) {
         (Ok(_), true) => Err("the name refers to both the ledger and a node; change the node's alias".into()),
         (Err(_), true) => Ok(FaultTarget::Ledger),
@@ -20,7 +20,7 @@ pub(super) fn read_faults(path: &Path, aliases: &AliasIndex) -> Result<Vec<Fault
     };
     read_table(path, &COLUMNS, |row| {
         Ok(Fault {
-            time_ms: row.parse("time_ms", parse_time_ms)?,
+            time_ms: row.parse("time_ms", |text| parse_start_time_ms(text, max_time_ms))?,
             action: row.parse("action", parse_variant)?,
             target: row.parse("node", parse_target)?,
             duration_ms: row.parse("duration_ms", parse_time_ms)?,

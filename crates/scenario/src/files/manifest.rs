@@ -13,9 +13,11 @@ use super::{
     values::{MAX_TIME_MS, check_range, format_variant, parse_variant},
     write_text,
 };
-use crate::{AliasIndex, MAX_TICK_MS, Phase, Scenario, Topology};
+use crate::{AliasIndex, MAX_ROUTE_EXPIRY_TICKS, MAX_TICK_MS, Phase, Scenario, Topology};
 
 const MANIFEST_FILE_NAME: &str = "scenario.toml";
+/// A row may start this long after the last phase, however short the ticks are.
+const MIN_GRACE_PERIOD_MS: u64 = 60_000;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -127,11 +129,13 @@ impl Scenario {
             })?;
             push_unique(&mut target_channels, channel.scid);
         }
+        let max_time_ms = compute_max_time_ms(&phases, tick_ms);
         let faults = match &manifest.faults {
-            Some(name) => read_faults(&resolve_path("faults", name)?, &aliases)?,
+            Some(name) => read_faults(&resolve_path("faults", name)?, &aliases, max_time_ms)?,
             None => Vec::new(),
         };
-        let payments = read_payments(&resolve_path("payments", &manifest.payments)?, &topology, &aliases, tick_ms)?;
+        let payments =
+            read_payments(&resolve_path("payments", &manifest.payments)?, &topology, &aliases, tick_ms, max_time_ms)?;
         let Manifest { name, seed, .. } = manifest;
         Ok(Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases })
     }
@@ -167,6 +171,16 @@ impl Scenario {
         let path = directory.join(MANIFEST_FILE_NAME);
         write_text(&path, &toml::to_string(&manifest).map_err(|error| FileError::from_write_error(&path, error))?)
     }
+}
+
+/// Returns the latest `time_ms` of a row: when the last HTLC of the phases can expire. Without phases, the rows alone
+/// define the duration.
+fn compute_max_time_ms(phases: &[Phase], tick_ms: u64) -> u64 {
+    if phases.is_empty() {
+        return MAX_TIME_MS;
+    }
+    let phase_end_ms: u64 = phases.iter().map(|phase| phase.duration_ms).sum();
+    phase_end_ms + MIN_GRACE_PERIOD_MS.max(MAX_ROUTE_EXPIRY_TICKS * tick_ms)
 }
 
 fn push_unique<T: PartialEq>(values: &mut Vec<T>, value: T) {

@@ -8,7 +8,7 @@ use sablewire_proto::{MAX_AMOUNT, Msat, Tick};
 use super::{
     FileError,
     table::{Row, escape_formula, read_table, write_table},
-    values::{check_range, parse_boolean, parse_integer, parse_time_ms, parse_variant},
+    values::{check_range, parse_boolean, parse_integer, parse_start_time_ms, parse_time_ms, parse_variant},
 };
 use crate::{AliasIndex, MAX_ROUTE_EXPIRY_TICKS, MAX_ROUTE_HOP_COUNT, NodeIndex, Payment, Route, Topology};
 
@@ -19,6 +19,7 @@ struct PaymentParser<'a> {
     topology: &'a Topology,
     aliases: &'a AliasIndex,
     tick_ms: u64,
+    max_time_ms: u64,
     /// The two ends of each channel.
     adjacent_nodes: HashSet<[NodeIndex; 2]>,
     routes_by_text: HashMap<String, Route>,
@@ -29,15 +30,17 @@ pub(super) fn read_payments(
     topology: &Topology,
     aliases: &AliasIndex,
     tick_ms: u64,
+    max_time_ms: u64,
 ) -> Result<Vec<Payment>, FileError> {
     let adjacent_nodes = topology.channels.iter().map(|channel| channel.nodes).collect();
-    let mut parser = PaymentParser { topology, aliases, tick_ms, adjacent_nodes, routes_by_text: HashMap::default() };
+    let mut parser =
+        PaymentParser { topology, aliases, tick_ms, max_time_ms, adjacent_nodes, routes_by_text: HashMap::default() };
     read_table(path, &COLUMNS, |row| parser.parse_row(row))
 }
 
 impl PaymentParser<'_> {
     fn parse_row(&mut self, row: &Row) -> Result<Payment, FileError> {
-        let time_ms = row.parse("time_ms", parse_time_ms)?;
+        let time_ms = row.parse("time_ms", |text| parse_start_time_ms(text, self.max_time_ms))?;
         let payment = Payment {
             time_ms,
             sender: row.parse("sender", |alias| self.aliases.find_node(alias))?,

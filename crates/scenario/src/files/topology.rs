@@ -14,7 +14,10 @@ use super::{
     json::{JsonFile, write_json},
     values::check_range,
 };
-use crate::{Channel, NodeIndex, Topology};
+use crate::{Channel, NodeIndex, Topology, aliases::AliasAllocator};
+
+/// TOML integers are signed, and `target_channels` must be able to name every channel.
+pub(crate) const MAX_SCID: Scid = Scid(i64::MAX as u64);
 
 #[derive(Serialize, Deserialize)]
 struct TopologyFile {
@@ -32,7 +35,7 @@ struct ChannelEntry {
 #[derive(Serialize, Deserialize)]
 struct NodeEntry {
     pubkey: String,
-    alias: String,
+    alias: Option<String>,
     max_htlc_count: u16,
     max_in_flight_msat: Msat,
     min_htlc_size_msat: Msat,
@@ -43,10 +46,10 @@ struct NodeEntry {
 }
 
 impl NodeEntry {
-    fn new(alias: &str, policy: &ChannelPolicy) -> Self {
+    fn new(pubkey: &str, alias: &str, policy: &ChannelPolicy) -> Self {
         Self {
-            pubkey: format!("02{}", blake3::hash(alias.as_bytes())),
-            alias: alias.to_owned(),
+            pubkey: pubkey.to_owned(),
+            alias: Some(alias.to_owned()),
             max_htlc_count: policy.max_htlc_count,
             max_in_flight_msat: policy.max_in_flight_msat,
             min_htlc_size_msat: policy.min_htlc_msat,
@@ -55,6 +58,15 @@ impl NodeEntry {
             base_fee: policy.base_fee_msat,
             fee_rate_prop: policy.fee_rate_ppm,
         }
+    }
+
+    fn normalize_pubkey(&self) -> String {
+        self.pubkey.trim().to_lowercase()
+    }
+
+    /// SimLN writes an absent alias as an empty string.
+    fn get_alias(&self) -> Option<&str> {
+        self.alias.as_deref().map(str::trim).filter(|alias| !alias.is_empty())
     }
 
     /// No capacity exceeds `MAX_AMOUNT`, so clamping the amounts to it changes no decision.
@@ -72,6 +84,31 @@ impl NodeEntry {
     }
 }
 
+/// Returns a compressed secp256k1 point, as SimLN requires. About half of all hashes are the x coordinate of one.
+fn derive_pubkey(alias: &str) -> String {
+    let mut hash = blake3::hash(alias.as_bytes());
+    while secp256k1::XOnlyPublicKey::from_byte_array(*hash.as_bytes()).is_err() {
+        hash = blake3::hash(hash.as_bytes());
+    }
+    format!("02{hash}")
+}
+
+/// Returns each pubkey's first alias in `entries`, or a generated one if it has none.
+fn collect_aliases(entries: &[ChannelEntry]) -> HashMap<String, String> {
+    let ends = entries.iter().flat_map(|entry| [&entry.node_1, &entry.node_2]);
+    let mut aliases = HashMap::default();
+    for end in ends.clone() {
+        if let Some(alias) = end.get_alias() {
+            aliases.entry(end.normalize_pubkey()).or_insert_with(|| alias.to_owned());
+        }
+    }
+    let mut allocator = AliasAllocator::new(aliases.values().map(String::as_str));
+    for end in ends.filter(|end| end.get_alias().is_none()) {
+        aliases.entry(end.normalize_pubkey()).or_insert_with_key(|pubkey| allocator.allocate_alias("", pubkey));
+    }
+    aliases
+}
+
 impl Topology {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let file = JsonFile::read(path)?;
@@ -80,15 +117,14 @@ impl Topology {
             return Err(file.build_error("sim_network", "[]", "expected at least one channel"));
         }
         let mut topology = Self::default();
+        let aliases_by_pubkey = collect_aliases(&entries);
         let mut nodes_by_pubkey: HashMap<String, NodeIndex> = HashMap::default();
         let (mut aliases, mut scids) = (HashSet::default(), HashSet::default());
         for (index, entry) in entries.iter().enumerate() {
             let build_error = |field: &str, value: &dyn std::fmt::Display, message: &str| {
                 file.build_error(&format!("sim_network[{index}].{field}"), value, message)
             };
-            // TOML integers are signed, and `target_channels` must be able to name every channel.
-            check_range(entry.scid.0, 0, i64::MAX as u64)
-                .map_err(|message| build_error("scid", &entry.scid, &message))?;
+            check_range(entry.scid.0, 0, MAX_SCID.0).map_err(|message| build_error("scid", &entry.scid, &message))?;
             if !scids.insert(entry.scid) {
                 return Err(build_error("scid", &entry.scid, "an earlier channel has the same scid"));
             }
@@ -98,12 +134,12 @@ impl Topology {
             for (node, (key, end)) in nodes.iter_mut().zip([("node_1", &entry.node_1), ("node_2", &entry.node_2)]) {
                 check_range(end.max_htlc_count.into(), 0, MAX_SLOT_COUNT.into())
                     .map_err(|message| build_error(&format!("{key}.max_htlc_count"), &end.max_htlc_count, &message))?;
-                let alias = end.alias.trim();
+                let pubkey = end.normalize_pubkey();
+                let alias = end.get_alias().unwrap_or_else(|| &aliases_by_pubkey[&pubkey]);
                 let build_alias_error = |message: &str| build_error(&format!("{key}.alias"), &alias, message);
                 if !(1..=MAX_ALIAS_BYTES).contains(&alias.len()) {
                     return Err(build_alias_error(&format!("expected 1 to {MAX_ALIAS_BYTES} bytes")));
                 }
-                let pubkey = end.pubkey.trim().to_lowercase();
                 if !nodes_by_pubkey.contains_key(&pubkey) && !aliases.insert(alias) {
                     return Err(build_alias_error("a node with another pubkey has the same alias"));
                 }
@@ -114,7 +150,8 @@ impl Topology {
                 }
             }
             if nodes[0] == nodes[1] {
-                return Err(build_error("node_2.alias", &entry.node_2.alias, "node_1 and node_2 are the same node"));
+                let alias = topology.get_alias(nodes[1]);
+                return Err(build_error("node_2.alias", &alias, "node_1 and node_2 are the same node"));
             }
             let policies = [entry.node_1.to_policy(), entry.node_2.to_policy()];
             topology.channels.push(Channel { scid: entry.scid, capacity_msat: entry.capacity_msat, nodes, policies });
@@ -123,9 +160,12 @@ impl Topology {
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        let pubkeys: Vec<String> = self.aliases.iter().map(|alias| derive_pubkey(alias)).collect();
         let build_entry = |channel: &Channel| {
-            let [node_1, node_2] =
-                [0, 1].map(|side| NodeEntry::new(self.get_alias(channel.nodes[side]), &channel.policies[side]));
+            let [node_1, node_2] = [0, 1].map(|side| {
+                let node = channel.nodes[side];
+                NodeEntry::new(&pubkeys[node as usize], self.get_alias(node), &channel.policies[side])
+            });
             ChannelEntry { scid: channel.scid, capacity_msat: channel.capacity_msat, node_1, node_2 }
         };
         write_json(path, &TopologyFile { sim_network: self.channels.iter().map(build_entry).collect() })

@@ -34,6 +34,12 @@ pub fn parse_time_ms(text: &str) -> Result<u64, String> {
     check_range(parse_integer(text)?, 0, MAX_TIME_MS)
 }
 
+/// Parses the `time_ms` of a payment or a fault.
+pub(super) fn parse_start_time_ms(text: &str, max_time_ms: u64) -> Result<u64, String> {
+    check_range(parse_time_ms(text)?, 0, max_time_ms)
+        .map_err(|message| format!("{message}; a later row needs longer phases in scenario.toml"))
+}
+
 pub fn check_range(value: u64, minimum: u64, maximum: u64) -> Result<u64, String> {
     if (minimum..=maximum).contains(&value) { Ok(value) } else { Err(format!("expected {minimum} to {maximum}")) }
 }

@@ -1,16 +1,14 @@
-//! Converts a Lightning node's view of the public graph into a topology.
+//! Converts a Lightning node's view of the public graph, or a SimLN network, into a topology.
 
 mod formats;
 
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use foldhash::{HashMap, HashSet};
-use formats::PublicGraph;
+use formats::{PublicChannel, PublicGraph};
+use sablewire_proto::Scid;
 
-use crate::{Channel, FileError, NodeIndex, Topology};
-
-/// Leaves room for a suffix within the limit of an alias.
-const MAX_BASE_ALIAS_BYTES: usize = sablewire_proto::graph::MAX_ALIAS_BYTES - 16;
+use crate::{Channel, FileError, NodeIndex, Topology, aliases::AliasAllocator, files::topology::MAX_SCID};
 
 /// The part of a graph around one node.
 #[derive(Clone, Debug)]
@@ -21,25 +19,86 @@ pub struct Neighborhood {
     pub max_node_count: usize,
 }
 
-/// Reads the output of lnd's `describegraph` or Core Lightning's `listchannels`. Channels that cannot carry a
-/// payment in either direction are dropped. Gossip has no in-flight limits, so each direction gets the maximum.
-pub fn import_topology(path: &Path, neighborhood: Option<&Neighborhood>) -> Result<Topology, FileError> {
-    let mut graph = formats::read_public_graph(path)?;
-    graph.channels.retain(|_, channel| {
-        let has_slots = channel.policies.iter().any(|policy| policy.max_htlc_count > 0);
-        has_slots && channel.capacity_msat.0 > 0 && channel.pubkeys[0] != channel.pubkeys[1]
-    });
+/// The channels that an import left out of the whole file, and those of the result that it changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ImportSummary {
+    pub duplicate_count: usize,
+    pub zero_capacity_count: usize,
+    pub disabled_count: usize,
+    pub self_loop_count: usize,
+    pub outside_neighborhood_count: usize,
+    pub renumbered_count: usize,
+    pub inbound_fee_count: usize,
+}
+
+impl ImportSummary {
+    /// Returns a sentence for each count that is not 0.
+    pub fn format_lines(&self) -> Vec<String> {
+        let lines = [
+            ("Left out", self.duplicate_count, "with the id of a later channel"),
+            ("Left out", self.zero_capacity_count, "with a capacity of 0 or none"),
+            ("Left out", self.disabled_count, "with no enabled direction"),
+            ("Left out", self.self_loop_count, "with the same node at both ends"),
+            ("Left out", self.outside_neighborhood_count, "outside the neighborhood"),
+            ("Renumbered", self.renumbered_count, "with an id of 2^63 or more"),
+            ("Left out the inbound fees of", self.inbound_fee_count, "and kept the outbound fees"),
+        ];
+        let format_line = |(action, count, reason)| {
+            format!("{action} {count} {} {reason}", if count == 1 { "channel" } else { "channels" })
+        };
+        lines.into_iter().filter(|(_, count, _)| *count > 0).map(format_line).collect()
+    }
+}
+
+/// Reads the output of lnd's `describegraph` or Core Lightning's `listchannels`, or a SimLN file. Channels that cannot
+/// carry a payment in either direction are dropped. Gossip has no in-flight limits, so each direction gets the maximum.
+pub fn import_topology(
+    path: &Path,
+    neighborhood: Option<&Neighborhood>,
+) -> Result<(Topology, ImportSummary), FileError> {
+    let mut graph = PublicGraph::read(path)?;
+    let mut summary = ImportSummary {
+        duplicate_count: graph.duplicate_count,
+        zero_capacity_count: remove_channels(&mut graph, |channel| channel.capacity_msat.0 == 0),
+        disabled_count: remove_channels(&mut graph, |channel| {
+            channel.policies.iter().all(|policy| policy.max_htlc_count == 0)
+        }),
+        self_loop_count: remove_channels(&mut graph, |channel| channel.pubkeys[0] == channel.pubkeys[1]),
+        ..ImportSummary::default()
+    };
     let mut center = None;
     if let Some(neighborhood) = neighborhood {
         let pubkey = find_center(&graph, &neighborhood.center).map_err(|message| FileError::new(path, message))?;
         let selected = select_nodes(&graph, &pubkey, neighborhood);
-        graph.channels.retain(|_, channel| channel.pubkeys.iter().all(|pubkey| selected.contains(pubkey)));
+        summary.outside_neighborhood_count =
+            remove_channels(&mut graph, |channel| channel.pubkeys.iter().any(|pubkey| !selected.contains(pubkey)));
         center = Some(pubkey);
     }
     if graph.channels.is_empty() {
-        return Err(FileError::new(path, "no enabled channel with a known capacity remains"));
+        let mut sentences = vec!["no enabled channel with a known capacity remains".to_owned()];
+        sentences.extend(summary.format_lines());
+        return Err(FileError::new(path, sentences.join(". ")));
     }
-    Ok(build_topology(&graph, center.as_deref()))
+    summary.renumbered_count = renumber_channels(&mut graph);
+    summary.inbound_fee_count = graph.channels.values().filter(|channel| channel.has_inbound_fee).count();
+    Ok((build_topology(&graph, center.as_deref()), summary))
+}
+
+/// Returns the number of removed channels.
+fn remove_channels(graph: &mut PublicGraph, should_remove: impl Fn(&PublicChannel) -> bool) -> usize {
+    let initial_count = graph.channels.len();
+    graph.channels.retain(|_, channel| !should_remove(channel));
+    initial_count - graph.channels.len()
+}
+
+/// Gives each channel above [`MAX_SCID`] the lowest unused scid, and returns their number.
+fn renumber_channels(graph: &mut PublicGraph) -> usize {
+    let channels = graph.channels.split_off(&Scid(MAX_SCID.0 + 1));
+    let channel_count = channels.len();
+    let unused_scids = (1..MAX_SCID.0).map(Scid).filter(|scid| !graph.channels.contains_key(scid));
+    let renumbered: Vec<_> = unused_scids.zip(channels.into_values()).collect();
+    graph.channels.extend(renumbered);
+    channel_count
 }
 
 fn find_center(graph: &PublicGraph, center: &str) -> Result<String, String> {
@@ -81,34 +140,21 @@ fn select_nodes(graph: &PublicGraph, center: &str, neighborhood: &Neighborhood) 
 fn build_topology(graph: &PublicGraph, center: Option<&str>) -> Topology {
     let mut topology = Topology::default();
     let mut nodes: HashMap<&str, NodeIndex> = HashMap::default();
-    let mut lowercase_aliases = HashSet::from_iter(["ledger".to_owned()]);
+    let mut allocator = AliasAllocator::new([]);
     let pubkeys = graph.channels.values().flat_map(|channel| &channel.pubkeys).map(String::as_str);
     for pubkey in center.into_iter().chain(pubkeys) {
         nodes.entry(pubkey).or_insert_with(|| {
-            let base = sanitize_alias(graph.aliases.get(pubkey).map_or("", String::as_str));
-            // The prefix keeps a spreadsheet from reading a key as a number.
-            let base = if base.is_empty() { sanitize_alias(&format!("node-{pubkey:.10}")) } else { base };
-            let candidates =
-                (1..u32::MAX).map(|number| if number == 1 { base.clone() } else { format!("{base}-{number}") });
-            let mut unused = candidates.filter(|alias| lowercase_aliases.insert(alias.to_lowercase()));
-            topology.add_node(unused.next().expect("there are fewer nodes than suffixes"))
+            topology.add_node(allocator.allocate_alias(graph.aliases.get(pubkey).map_or("", String::as_str), pubkey))
         });
     }
     for (&scid, channel) in &graph.channels {
         let (capacity_msat, mut policies) = (channel.capacity_msat, channel.policies);
         for policy in &mut policies {
-            policy.max_in_flight_msat = capacity_msat;
+            policy.max_in_flight_msat = policy.max_in_flight_msat.min(capacity_msat);
             policy.max_htlc_msat = policy.max_htlc_msat.min(capacity_msat);
         }
         let nodes = channel.pubkeys.each_ref().map(|pubkey| nodes[pubkey.as_str()]);
         topology.channels.push(Channel { scid, capacity_msat, nodes, policies });
     }
     topology
-}
-
-/// Drops control characters and the separator of routes.
-fn sanitize_alias(alias: &str) -> String {
-    let characters = alias.char_indices().take_while(|(offset, _)| *offset < MAX_BASE_ALIAS_BYTES);
-    let characters = characters.map(|(_, character)| character);
-    characters.filter(|character| !character.is_control() && *character != '>').collect::<String>().trim().to_owned()
 }

@@ -1,9 +1,9 @@
 use sablewire_proto::{Msat, Tick};
 use sablewire_scenario::{
-    Fault, FaultAction, FaultTarget, Outcome, Payment, PaymentClass, PhaseName, files::values::parse_integer,
+    Fault, FaultAction, FaultTarget, Outcome, Payment, PaymentClass, PhaseName, Topology, files::values::parse_integer,
 };
 
-use crate::{read_edited_example, read_example, write_and_read};
+use crate::{format_topology, read_edited_example, read_example, write_and_read};
 
 #[test]
 fn read_returns_every_field() {
@@ -73,6 +73,8 @@ fn errors_name_file_line_field_and_value() {
         ("payments.csv", "b>c>d", "b>c", 3, "route", "b>c"),
         ("payments.csv", "b>c>d", "b>a>b>a>b>a>b>c>d", 3, "route", "at most 8 hops"),
         ("payments.csv", "outcome", "result", 1, "outcome", "lacks"),
+        ("payments.csv", "10,a", "4294967295,a", 2, "time_ms", "4294967295"),
+        ("faults.csv", "900", "123001", 3, "time_ms", "expected 0 to 123000"),
         ("faults.csv", "pause", "reboot", 3, "action", "reboot"),
         ("scenario.toml", "= 50", "= 0", 3, "tick_ms", "\"0\""),
         ("scenario.toml", "= 50", "= \"fast\"", 3, "tick_ms", "fast"),
@@ -111,5 +113,40 @@ fn parse_integer_accepts_only_unambiguous_formats() {
     }
     for text in ["", "1,234", "1.000", "1.5", "1,234.000", "12,34,000", "1.23E+06", "-1", "18446744073709551616"] {
         assert!(parse_integer(text).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn rows_may_follow_the_last_phase_by_the_longest_expiry_or_have_no_phases() {
+    let scenario = read_edited_example(|_, text| text.replace("10,a", "123000,a")).unwrap();
+    assert_eq!(scenario.compute_duration_ms(), 123_001);
+    let scenario = read_edited_example(|_, text| text.split("[[phase]]").next().unwrap().replace("10,a", "900000,a"));
+    assert_eq!(scenario.unwrap().compute_duration_ms(), 900_001);
+}
+
+#[test]
+fn a_node_without_an_alias_is_named_after_its_pubkey() {
+    let text = format_topology()
+        .replace(r#""alias": "a", "#, "")
+        .replacen(r#""alias": "b", "#, "", 1)
+        .replace(r#""alias": "c""#, r#""alias": """#)
+        .replace(r#""alias": "d""#, r#""alias": "node-02a""#);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), text).unwrap();
+    assert_eq!(Topology::read(file.path()).unwrap().aliases, ["node-02a-2", "b", "node-02c", "node-02a"]);
+}
+
+#[test]
+fn written_pubkeys_are_secp256k1_points() {
+    let mut topology = read_example().topology;
+    for index in 0..32 {
+        topology.attach_node(format!("node{index}"), 0, Msat(1000));
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    topology.write(file.path()).unwrap();
+    let written: serde_json::Value = serde_json::from_slice(&std::fs::read(file.path()).unwrap()).unwrap();
+    for index in 0..topology.channels.len() {
+        let pubkey = written["sim_network"][index]["node_2"]["pubkey"].as_str().unwrap();
+        assert!(pubkey.parse::<secp256k1::PublicKey>().is_ok(), "{pubkey}");
     }
 }
