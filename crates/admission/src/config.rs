@@ -4,6 +4,8 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error as _, de::IntoDeserializer};
 
+use crate::decay::Decay;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum PolicyKind {
@@ -113,18 +115,20 @@ fn deserialize_percentage<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl AdmissionConfig {
-    /// Returns the half-life of reputation. The drafts' averages halve twice per window.
-    pub(crate) fn compute_half_life_ms(&self, tick_ms: u32) -> f64 {
-        match self.policy {
+    /// Returns the decay of reputation. The drafts' averages halve twice per window.
+    pub(crate) fn build_decay(&self, now_ms: u64, tick_ms: u32) -> Decay {
+        let half_life_ms = match self.policy {
             PolicyKind::Bolt1071 | PolicyKind::Bolt1280 => {
-                self.compute_revenue_half_life_ms(tick_ms) * f64::from(self.bolt.reputation_multiplier.max(1))
+                self.build_revenue_decay(now_ms, tick_ms).half_life_ms
+                    * f64::from(self.bolt.reputation_multiplier.max(1))
             }
             _ => self.half_life_ticks.max(1) as f64 * f64::from(tick_ms.max(1)),
-        }
+        };
+        Decay { now_ms, half_life_ms }
     }
 
-    pub(crate) fn compute_revenue_half_life_ms(&self, tick_ms: u32) -> f64 {
-        self.bolt.revenue_window_ticks.max(1) as f64 * f64::from(tick_ms.max(1)) / 2.0
+    pub(crate) fn build_revenue_decay(&self, now_ms: u64, tick_ms: u32) -> Decay {
+        Decay { now_ms, half_life_ms: self.bolt.revenue_window_ticks.max(1) as f64 * f64::from(tick_ms.max(1)) / 2.0 }
     }
 
     /// Returns `duration_ms` in resolution periods.

@@ -49,113 +49,28 @@
 //! # Ok::<(), sablewire_admission::Refusal>(())
 //! ```
 
+mod admission;
 mod bolt;
 mod config;
+mod context;
 mod decay;
 mod headroom;
 mod occupancy;
+mod pending;
 mod refusal;
 mod reputation;
 mod signal;
+mod stall;
+mod traffic;
 mod types;
+mod usage;
 mod views;
 
+pub use admission::Admission;
 pub use config::{AdmissionConfig, BoltConfig, PolicyKind};
-use decay::Decay;
-pub use occupancy::Usage;
-use occupancy::{Change, Occupancy};
 pub use refusal::{Refusal, Resource, Rule};
 pub use reputation::Reputation;
 pub use signal::Headroom;
-use types::Charge;
 pub use types::{Bucket, Grant, Link, PeerId, Request, Resolution, Settlement};
+pub use usage::Usage;
 pub use views::{BucketUsage, PeerReputation};
-
-/// One node's admission state.
-pub struct Admission {
-    config: AdmissionConfig,
-    reputation: Reputation,
-    occupancy: Occupancy,
-    general_slots: bolt::GeneralSlots,
-}
-
-impl Admission {
-    pub fn new(config: AdmissionConfig, reputation: Reputation) -> Self {
-        Self { config, reputation, occupancy: Occupancy::default(), general_slots: bolt::GeneralSlots::default() }
-    }
-
-    pub fn config(&self) -> &AdmissionConfig {
-        &self.config
-    }
-
-    /// The state to store in a snapshot. Occupancy is not part of it: call `occupy` again for each pending grant.
-    pub fn reputation(&self) -> &Reputation {
-        &self.reputation
-    }
-
-    /// Decides on `request` without changing any state. The node's own payments are always granted.
-    pub fn evaluate(&self, request: &Request) -> Result<Grant, Refusal> {
-        let grant = Grant::from_request(request);
-        let Some(incoming) = request.incoming else {
-            let is_priced = self.config.policy == PolicyKind::Headroom && !self.config.observe_only;
-            return Ok(if is_priced { self.grant_own_payment(request, grant) } else { grant });
-        };
-        let pair = (incoming.channel_id, request.outgoing.channel_id);
-        let decision = match self.config.policy {
-            PolicyKind::None | PolicyKind::UpfrontOnly => Ok(grant),
-            PolicyKind::Headroom => self.evaluate_headroom(request, pair, grant),
-            PolicyKind::Bolt1071 => self.evaluate_bolt_1071(request, pair, grant),
-            PolicyKind::Bolt1280 => self.evaluate_bolt_1280(request, pair, grant),
-        };
-        if !self.config.observe_only {
-            return decision;
-        }
-        Ok(match decision {
-            Ok(grant) => Grant { is_endorsed: request.is_endorsed, headroom: request.headroom, ..grant },
-            Err(refusal) => Grant { charge: Charge::Observed(refusal), ..Grant::from_request(request) },
-        })
-    }
-
-    /// Counts a granted HTLC as pending.
-    pub fn occupy(&mut self, grant: &Grant) {
-        self.apply_change(Change::Occupy, grant);
-    }
-
-    /// Ends a pending HTLC, exactly once for each `occupy`. Deterministic, so that a log replay repeats it.
-    pub fn resolve(&mut self, grant: &Grant, resolution: &Resolution) {
-        self.apply_change(Change::Release, grant);
-        let Some(incoming_id) = grant.incoming_channel_id else { return };
-        let pair = (incoming_id, grant.outgoing_channel_id);
-        let decay = self.build_decay(resolution.now_ms, grant.tick_ms);
-        self.reputation.tick_ms = grant.tick_ms;
-        self.reputation.observed_refusal_count += u64::from(grant.observed_refusal().is_some());
-        match self.config.policy {
-            PolicyKind::None | PolicyKind::UpfrontOnly => {}
-            PolicyKind::Headroom => self.resolve_headroom(grant, pair, resolution, decay),
-            PolicyKind::Bolt1071 => self.resolve_bolt_1071(grant, pair, resolution, decay),
-            PolicyKind::Bolt1280 => self.resolve_bolt_1280(grant, pair, resolution, decay),
-        }
-        self.reputation.prune_scores(decay);
-    }
-
-    /// Reports that the incoming peer paid, or failed to pay, an HTLC that was resolved as fulfilled.
-    pub fn record_settlement(&mut self, grant: &Grant, settlement: &Settlement) {
-        if let (PolicyKind::Headroom, Some(incoming_id)) = (self.config.policy, grant.incoming_channel_id) {
-            let decay = self.build_decay(settlement.now_ms, grant.tick_ms);
-            self.settle_headroom(grant, (incoming_id, grant.outgoing_channel_id), settlement, decay);
-        }
-    }
-
-    fn apply_change(&mut self, change: Change, grant: &Grant) {
-        self.occupancy.apply_change(change, grant);
-        self.general_slots.apply_change(change, grant, self.config.bolt.salt);
-    }
-
-    fn build_decay(&self, now_ms: u64, tick_ms: u32) -> Decay {
-        Decay { now_ms, half_life_ms: self.config.compute_half_life_ms(tick_ms) }
-    }
-
-    fn build_revenue_decay(&self, now_ms: u64, tick_ms: u32) -> Decay {
-        Decay { now_ms, half_life_ms: self.config.compute_revenue_half_life_ms(tick_ms) }
-    }
-}

@@ -1,50 +1,12 @@
 //! What the pending HTLCs hold. It is rebuilt from their grants after a restart.
 
-use std::ops::Add;
-
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 
-use crate::{Grant, headroom::PendingHtlcs, reputation::Pair, types::Charge};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub htlc_count: u32,
-    pub amount_msat: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Change {
-    Occupy,
-    Release,
-}
-
-impl Usage {
-    pub(crate) fn from_amount(amount_msat: u64) -> Self {
-        Self { htlc_count: 1, amount_msat }
-    }
-
-    pub(crate) fn apply_change(&mut self, change: Change, amount_msat: u64) {
-        *self = match change {
-            Change::Occupy => *self + Self::from_amount(amount_msat),
-            Change::Release => Self {
-                htlc_count: self.htlc_count.saturating_sub(1),
-                amount_msat: self.amount_msat.saturating_sub(amount_msat),
-            },
-        };
-    }
-}
-
-impl Add for Usage {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            htlc_count: self.htlc_count.saturating_add(other.htlc_count),
-            amount_msat: self.amount_msat.saturating_add(other.amount_msat),
-        }
-    }
-}
+use crate::{
+    pending::PendingHtlcs,
+    types::{Charge, Grant, Pair},
+    usage::{Change, Usage},
+};
 
 /// The sums over a set of pending HTLCs.
 #[derive(Clone, Copy, Default)]

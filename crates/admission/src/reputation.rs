@@ -7,14 +7,12 @@ use foldhash::HashMap;
 
 use crate::{
     decay::{Decay, DecayingSum},
-    headroom::{Traffic, TypicalAmount},
+    traffic::{Traffic, TypicalAmount},
+    types::Pair,
 };
 
 /// The most channels, and the most pairs, with a score. Beyond it the lower half is dropped.
 const MAX_SCORE_COUNT: usize = 1 << 16;
-
-/// An incoming and an outgoing channel id.
-pub(crate) type Pair = (u64, u64);
 
 /// The durable scores of all channels.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -3,10 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Headroom, Refusal, headroom::RankClasses};
+use crate::{refusal::Refusal, signal::Headroom};
 
 /// A peer's public key.
 pub type PeerId = [u8; 32];
+
+/// An incoming and an outgoing channel id.
+pub(crate) type Pair = (u64, u64);
+
+/// The rank classes of an HTLC within its pair: for slots, and for liquidity.
+pub(crate) type RankClasses = [u8; 2];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Link {

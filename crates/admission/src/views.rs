@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, PolicyKind, Usage, headroom};
+use crate::{config::PolicyKind, context::Context, headroom, usage::Usage};
 
 /// The sums over a peer's channels, after decay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,45 +35,36 @@ pub struct BucketUsage {
     pub congestion: Usage,
 }
 
-impl Admission {
-    /// Returns the reputation of the peer whose channels are `channel_ids`.
-    pub fn describe_peer(&self, channel_ids: impl IntoIterator<Item = u64>, now_ms: u64) -> PeerReputation {
-        let decay = self.build_decay(now_ms, self.reputation.tick_ms);
-        let mut view = PeerReputation::default();
-        for channel_id in channel_ids {
-            let score = self.reputation.get_score(channel_id);
-            let incoming = self.occupancy.incoming.get_exposure(channel_id);
-            let outgoing = self.occupancy.outgoing.get_exposure(channel_id);
-            let (risk_msat, locked_msat) = match self.config.policy {
-                PolicyKind::Bolt1071 => (incoming.locked_msat, 0.0),
-                _ => (headroom::ENDORSEMENT_RISK * incoming.endorsed_fees_msat, outgoing.locked_msat),
-            };
-            for (sum_msat, value_msat) in [
-                (&mut view.incoming_fees_msat, score.incoming_fees.get_value(decay)),
-                (&mut view.incoming_penalty_msat, score.incoming_penalty.get_value(decay)),
-                (&mut view.incoming_risk_msat, risk_msat),
-                (&mut view.outgoing_fees_msat, score.outgoing_fees.get_value(decay)),
-                (&mut view.outgoing_penalty_msat, score.outgoing_penalty.get_value(decay)),
-                (&mut view.outgoing_locked_msat, locked_msat),
-            ] {
-                *sum_msat = sum_msat.saturating_add(value_msat.round() as i64);
-            }
-            view.allowance = view.allowance.max(headroom::compute_allowance(&score, decay));
-            view.incoming_usage = view.incoming_usage + incoming.sum_usage();
-            view.outgoing_usage = view.outgoing_usage + outgoing.sum_usage();
+pub(crate) fn describe_peer(
+    context: Context,
+    channel_ids: impl IntoIterator<Item = u64>,
+    now_ms: u64,
+) -> PeerReputation {
+    let decay = context.config.build_decay(now_ms, context.reputation.tick_ms);
+    let mut view = PeerReputation::default();
+    for channel_id in channel_ids {
+        let score = context.reputation.get_score(channel_id);
+        let incoming = context.occupancy.incoming.get_exposure(channel_id);
+        let outgoing = context.occupancy.outgoing.get_exposure(channel_id);
+        let (risk_msat, locked_msat) = match context.config.policy {
+            PolicyKind::Bolt1071 => (incoming.locked_msat, 0.0),
+            _ => (headroom::ENDORSEMENT_RISK * incoming.endorsed_fees_msat, outgoing.locked_msat),
+        };
+        for (sum_msat, value_msat) in [
+            (&mut view.incoming_fees_msat, score.incoming_fees.get_value(decay)),
+            (&mut view.incoming_penalty_msat, score.incoming_penalty.get_value(decay)),
+            (&mut view.incoming_risk_msat, risk_msat),
+            (&mut view.outgoing_fees_msat, score.outgoing_fees.get_value(decay)),
+            (&mut view.outgoing_penalty_msat, score.outgoing_penalty.get_value(decay)),
+            (&mut view.outgoing_locked_msat, locked_msat),
+        ] {
+            *sum_msat = sum_msat.saturating_add(value_msat.round() as i64);
         }
-        view.is_in_good_standing =
-            view.incoming_fees_msat > view.incoming_penalty_msat.saturating_add(view.incoming_risk_msat);
-        view
+        view.allowance = view.allowance.max(headroom::compute_allowance(&score, decay));
+        view.incoming_usage = view.incoming_usage + incoming.sum_usage();
+        view.outgoing_usage = view.outgoing_usage + outgoing.sum_usage();
     }
-
-    pub fn get_bucket_usage(&self, outgoing_channel_id: u64) -> BucketUsage {
-        let [general, protected, congestion] = self.occupancy.outgoing.get_exposure(outgoing_channel_id).buckets;
-        BucketUsage { general, protected, congestion }
-    }
-
-    /// The resolved HTLCs that only observe-only mode admitted.
-    pub fn observed_refusal_count(&self) -> u64 {
-        self.reputation.observed_refusal_count
-    }
+    view.is_in_good_standing =
+        view.incoming_fees_msat > view.incoming_penalty_msat.saturating_add(view.incoming_risk_msat);
+    view
 }

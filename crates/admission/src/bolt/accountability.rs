@@ -3,10 +3,16 @@
 
 use foldhash::HashMap;
 
-use super::{compute_bucket_limit, compute_max_hold_ms};
+use super::limits::{compute_bucket_limit, compute_max_hold_ms};
 use crate::{
-    Admission, Bucket, Grant, Headroom, Refusal, Request, Resolution, Resource, Rule, Usage, decay::Decay,
-    occupancy::Change, reputation::Pair, types::Charge,
+    config::AdmissionConfig,
+    context::Context,
+    decay::Decay,
+    refusal::{Refusal, Resource, Rule},
+    reputation::Reputation,
+    signal::Headroom,
+    types::{Bucket, Charge, Grant, Pair, Request, Resolution},
+    usage::{Change, Usage},
 };
 
 const ACCOUNTABLE: Headroom = Headroom([u8::MAX, u8::MAX, u8::MAX, 0]);
@@ -59,97 +65,114 @@ fn compute_limit(request: &Request, bucket: Bucket) -> Usage {
     compute_bucket_limit(request.incoming_slot_limit, request.incoming_liquidity_limit_msat, percent)
 }
 
-impl Admission {
-    pub(crate) fn evaluate_bolt_1280(&self, request: &Request, pair: Pair, grant: Grant) -> Result<Grant, Refusal> {
-        let risk_msat = self.compute_opportunity_cost_msat(&grant, compute_max_hold_ms(request));
-        let decay = self.build_decay(request.now_ms, grant.tick_ms);
-        let revenue_decay = self.build_revenue_decay(request.now_ms, grant.tick_ms);
-        let reputation_check = Rule::OutgoingReputation.check_reputation(
-            self.occupancy.outgoing.get_exposure(pair.1).locked_msat,
-            risk_msat + self.reputation.get_score(pair.0).revenue.get_value(revenue_decay),
-            self.reputation.get_score(pair.1).outgoing_fees.get_value(decay),
-        );
-        let buckets = self.occupancy.incoming.get_exposure(pair.0).buckets;
-        let fits_bucket = |bucket: Bucket| {
-            let usage = buckets[bucket as usize] + Usage::from_amount(request.amount_msat);
-            let limit = compute_limit(request, bucket);
-            usage.htlc_count <= limit.htlc_count && usage.amount_msat <= limit.amount_msat
-        };
-        let may_use_protected = reputation_check.is_ok() && fits_bucket(Bucket::Protected);
-        let general_slot_count = compute_limit(request, Bucket::General).htlc_count.min(MAX_GENERAL_SLOT_COUNT);
-        let general_slots = self.find_general_slots(request, pair, general_slot_count);
+pub(crate) fn evaluate_forward(
+    context: Context,
+    occupied_slots: &GeneralSlots,
+    request: &Request,
+    pair: Pair,
+    grant: Grant,
+) -> Result<Grant, Refusal> {
+    let risk_msat = compute_opportunity_cost_msat(context.config, &grant, compute_max_hold_ms(request));
+    let decay = context.config.build_decay(request.now_ms, grant.tick_ms);
+    let revenue_decay = context.config.build_revenue_decay(request.now_ms, grant.tick_ms);
+    let reputation_check = Rule::OutgoingReputation.check_reputation(
+        context.occupancy.outgoing.get_exposure(pair.1).locked_msat,
+        risk_msat + context.reputation.get_score(pair.0).revenue.get_value(revenue_decay),
+        context.reputation.get_score(pair.1).outgoing_fees.get_value(decay),
+    );
+    let buckets = context.occupancy.incoming.get_exposure(pair.0).buckets;
+    let fits_bucket = |bucket: Bucket| {
+        let usage = buckets[bucket as usize] + Usage::from_amount(request.amount_msat);
+        let limit = compute_limit(request, bucket);
+        usage.htlc_count <= limit.htlc_count && usage.amount_msat <= limit.amount_msat
+    };
+    let may_use_protected = reputation_check.is_ok() && fits_bucket(Bucket::Protected);
+    let general_slot_count = compute_limit(request, Bucket::General).htlc_count.min(MAX_GENERAL_SLOT_COUNT);
+    let general_slots = find_general_slots(context.config, occupied_slots, request, pair, general_slot_count);
 
-        let is_accountable = request.headroom == ACCOUNTABLE;
-        let (bucket, slot_mask) = if is_accountable {
-            reputation_check?;
-            if may_use_protected { (Bucket::Protected, 0) } else { (Bucket::General, general_slots?) }
-        } else {
-            match general_slots {
-                Ok(slot_mask) => (Bucket::General, slot_mask),
-                Err(_) if may_use_protected => (Bucket::Protected, 0),
-                Err(_) if fits_bucket(Bucket::Congestion) && self.may_use_congestion(request) => {
-                    (Bucket::Congestion, 0)
-                }
-                Err(refusal) => return Err(refusal),
+    let is_accountable = request.headroom == ACCOUNTABLE;
+    let (bucket, slot_mask) = if is_accountable {
+        reputation_check?;
+        if may_use_protected { (Bucket::Protected, 0) } else { (Bucket::General, general_slots?) }
+    } else {
+        match general_slots {
+            Ok(slot_mask) => (Bucket::General, slot_mask),
+            Err(_) if may_use_protected => (Bucket::Protected, 0),
+            Err(_) if fits_bucket(Bucket::Congestion) && may_use_congestion(context, request) => {
+                (Bucket::Congestion, 0)
             }
-        };
-        let (headroom, risk_msat) = if is_accountable || bucket != Bucket::General {
-            (ACCOUNTABLE, risk_msat as f32)
-        } else {
-            (Headroom::UNLIMITED, 0.0)
-        };
-        let charge = Charge::Bolt1280 { risk_msat, slot_mask, general_slot_count: general_slot_count as u16 };
-        Ok(Grant { headroom, bucket, charge, ..grant })
-    }
-
-    /// Returns a mask of enough free slots, among those assigned to `pair`, to cover the amount.
-    fn find_general_slots(&self, request: &Request, pair: Pair, slot_count: u32) -> Result<u32, Refusal> {
-        let slot_msat = (compute_limit(request, Bucket::General).amount_msat / u64::from(slot_count)).max(1);
-        let required = request.amount_msat.div_ceil(slot_msat).max(1);
-        let scaled_count = (u32::from(self.config.bolt.pair_slot_count) * slot_count).div_ceil(MAX_GENERAL_SLOT_COUNT);
-        let assigned_count = scaled_count.clamp(MIN_PAIR_SLOT_COUNT, u32::BITS).min(slot_count);
-        let is_occupied = self.general_slots.0.get(&pair.0);
-        let mut slot_mask = 0u32;
-        for (bit_index, slot_index) in (0..assigned_count).zip(assign_slots(self.config.bolt.salt, pair, slot_count)) {
-            slot_mask |= u32::from(is_occupied.is_none_or(|is_occupied| !is_occupied[slot_index])) << bit_index;
-            if u64::from(slot_mask.count_ones()) == required {
-                return Ok(slot_mask);
-            }
+            Err(refusal) => return Err(refusal),
         }
-        let (used, limit) = ((assigned_count - slot_mask.count_ones()).into(), assigned_count.into());
-        Err(Refusal { rule: Rule::GeneralBucket, resource: Resource::Slots, required, used, limit })
-    }
+    };
+    let (headroom, risk_msat) = if is_accountable || bucket != Bucket::General {
+        (ACCOUNTABLE, risk_msat as f32)
+    } else {
+        (Headroom::UNLIMITED, 0.0)
+    };
+    let charge = Charge::Bolt1280 { risk_msat, slot_mask, general_slot_count: general_slot_count as u16 };
+    Ok(Grant { headroom, bucket, charge, ..grant })
+}
 
-    fn may_use_congestion(&self, request: &Request) -> bool {
-        let (channel_id, limit) = (request.outgoing.channel_id, compute_limit(request, Bucket::Congestion));
-        let window_ms = self.config.bolt.revenue_window_ticks.saturating_mul(request.tick_ms);
-        let misused_at_ms = self.reputation.get_score(channel_id).congestion_misused_at_ms;
-        request.amount_msat <= limit.amount_msat / u64::from(limit.htlc_count)
-            && self.occupancy.outgoing.get_exposure(channel_id).buckets[Bucket::Congestion as usize].htlc_count == 0
-            && misused_at_ms.is_none_or(|time_ms| request.now_ms.saturating_sub(time_ms) >= window_ms)
+/// Returns a mask of enough free slots, among those assigned to `pair`, to cover the amount.
+fn find_general_slots(
+    config: &AdmissionConfig,
+    occupied_slots: &GeneralSlots,
+    request: &Request,
+    pair: Pair,
+    slot_count: u32,
+) -> Result<u32, Refusal> {
+    let slot_msat = (compute_limit(request, Bucket::General).amount_msat / u64::from(slot_count)).max(1);
+    let required = request.amount_msat.div_ceil(slot_msat).max(1);
+    let scaled_count = (u32::from(config.bolt.pair_slot_count) * slot_count).div_ceil(MAX_GENERAL_SLOT_COUNT);
+    let assigned_count = scaled_count.clamp(MIN_PAIR_SLOT_COUNT, u32::BITS).min(slot_count);
+    let is_occupied = occupied_slots.0.get(&pair.0);
+    let mut slot_mask = 0u32;
+    for (bit_index, slot_index) in (0..assigned_count).zip(assign_slots(config.bolt.salt, pair, slot_count)) {
+        slot_mask |= u32::from(is_occupied.is_none_or(|is_occupied| !is_occupied[slot_index])) << bit_index;
+        if u64::from(slot_mask.count_ones()) == required {
+            return Ok(slot_mask);
+        }
     }
+    let (used, limit) = ((assigned_count - slot_mask.count_ones()).into(), assigned_count.into());
+    Err(Refusal { rule: Rule::GeneralBucket, resource: Resource::Slots, required, used, limit })
+}
 
-    fn compute_opportunity_cost_msat(&self, grant: &Grant, hold_ms: u64) -> f64 {
-        f64::from(grant.fee_msat) * (self.config.count_periods(hold_ms) - 1.0).max(0.0)
+fn may_use_congestion(context: Context, request: &Request) -> bool {
+    let (channel_id, limit) = (request.outgoing.channel_id, compute_limit(request, Bucket::Congestion));
+    let window_ms = context.config.bolt.revenue_window_ticks.saturating_mul(request.tick_ms);
+    let misused_at_ms = context.reputation.get_score(channel_id).congestion_misused_at_ms;
+    request.amount_msat <= limit.amount_msat / u64::from(limit.htlc_count)
+        && context.occupancy.outgoing.get_exposure(channel_id).buckets[Bucket::Congestion as usize].htlc_count == 0
+        && misused_at_ms.is_none_or(|time_ms| request.now_ms.saturating_sub(time_ms) >= window_ms)
+}
+
+fn compute_opportunity_cost_msat(config: &AdmissionConfig, grant: &Grant, hold_ms: u64) -> f64 {
+    f64::from(grant.fee_msat) * (config.count_periods(hold_ms) - 1.0).max(0.0)
+}
+
+pub(crate) fn record_resolution(
+    config: &AdmissionConfig,
+    reputation: &mut Reputation,
+    grant: &Grant,
+    pair: Pair,
+    resolution: &Resolution,
+    decay: Decay,
+) {
+    let revenue_decay = config.build_revenue_decay(resolution.now_ms, grant.tick_ms);
+    let cost_msat = compute_opportunity_cost_msat(config, grant, resolution.hold_ms);
+    let (fee_msat, is_accountable) = (f64::from(grant.fee_msat), grant.headroom == ACCOUNTABLE);
+    let outgoing = reputation.get_score_mut(pair.1);
+    if grant.bucket == Bucket::Congestion && cost_msat > 0.0 {
+        outgoing.congestion_misused_at_ms = Some(resolution.now_ms);
     }
-
-    pub(crate) fn resolve_bolt_1280(&mut self, grant: &Grant, pair: Pair, resolution: &Resolution, decay: Decay) {
-        let revenue_decay = self.build_revenue_decay(resolution.now_ms, grant.tick_ms);
-        let cost_msat = self.compute_opportunity_cost_msat(grant, resolution.hold_ms);
-        let (fee_msat, is_accountable) = (f64::from(grant.fee_msat), grant.headroom == ACCOUNTABLE);
-        let outgoing = self.reputation.get_score_mut(pair.1);
-        if grant.bucket == Bucket::Congestion && cost_msat > 0.0 {
-            outgoing.congestion_misused_at_ms = Some(resolution.now_ms);
+    if is_accountable {
+        outgoing.outgoing_fees.add_value(decay, -cost_msat);
+        outgoing.outgoing_penalty.add_value(decay, cost_msat);
+    }
+    if resolution.is_fulfilled {
+        if is_accountable || cost_msat == 0.0 {
+            outgoing.outgoing_fees.add_value(decay, fee_msat);
         }
-        if is_accountable {
-            outgoing.outgoing_fees.add_value(decay, -cost_msat);
-            outgoing.outgoing_penalty.add_value(decay, cost_msat);
-        }
-        if resolution.is_fulfilled {
-            if is_accountable || cost_msat == 0.0 {
-                outgoing.outgoing_fees.add_value(decay, fee_msat);
-            }
-            self.reputation.get_score_mut(pair.0).revenue.add_value(revenue_decay, fee_msat);
-        }
+        reputation.get_score_mut(pair.0).revenue.add_value(revenue_decay, fee_msat);
     }
 }

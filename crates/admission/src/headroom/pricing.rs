@@ -1,10 +1,13 @@
 //! The bucket and the price that an outgoing channel gives one more HTLC.
 
-use super::Traffic;
 use crate::{
-    AdmissionConfig, Bucket, Refusal, Request, Rule, Usage,
+    config::AdmissionConfig,
     occupancy::Exposure,
+    refusal::{Refusal, Rule},
     signal::{Price, Rank},
+    traffic::Traffic,
+    types::{Bucket, Request},
+    usage::Usage,
 };
 
 /// The remaining ticks above which a price grows in proportion.

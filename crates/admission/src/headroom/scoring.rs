@@ -1,10 +1,10 @@
 //! What a resolved HTLC earns or forfeits.
 
 use crate::{
-    Admission, Grant, Resolution, Settlement,
+    config::AdmissionConfig,
     decay::Decay,
-    reputation::{ChannelScore, Pair},
-    types::Charge,
+    reputation::{ChannelScore, Reputation},
+    types::{Charge, Grant, Pair, Resolution, Settlement},
 };
 
 /// The part of an endorsed HTLC's fee that the incoming channel risks.
@@ -41,77 +41,87 @@ fn build_jam_decay(decay: Decay) -> Decay {
     Decay { half_life_ms: JAM_HALF_LIFE_SHARE * decay.half_life_ms, ..decay }
 }
 
-impl Admission {
-    pub(crate) fn resolve_headroom(&mut self, grant: &Grant, pair: Pair, resolution: &Resolution, decay: Decay) {
-        let mut grace_periods = FAILURE_GRACE_PERIODS;
-        if resolution.is_fulfilled {
-            self.occupancy.record_fulfill(pair);
-            let usual_hold_ms = self.reputation.get_score(pair.1).traffic.compute_max_usual_hold_ms();
-            grace_periods = self.config.count_periods(usual_hold_ms as u64).max(1.0);
-        }
-        let period_count = self.config.count_periods(resolution.hold_ms);
-        // The penalty is complete at four times the grace period.
-        let max_severity = if resolution.was_peer_offline { 0.5 } else { 1.0 };
-        let severity = ((period_count / grace_periods - 1.0) / 3.0).min(max_severity);
-        if severity <= 0.0 {
-            return;
-        }
-        let reputation = &mut self.reputation;
-        if !resolution.is_fulfilled {
-            let add_share = |share: f64| (share + severity * f64::from(grant.burst_share)).min(MAX_JAMMED_SHARE);
-            reputation.get_score_mut(pair.1).jammed_share.update_value(build_jam_decay(decay), add_share);
-        }
-        if grant.is_endorsed && period_count > 1.0 && !resolution.was_peer_offline {
-            let penalty_msat = severity * ENDORSEMENT_RISK * f64::from(grant.fee_msat);
-            reputation.get_score_mut(pair.0).incoming_penalty.add_value(decay, penalty_msat);
-        }
-        match grant.charge {
-            Charge::Allowance { cost } if grant.is_endorsed || !resolution.is_fulfilled => {
-                let penalty = severity * CREDIT_PENALTY * f64::from(cost);
-                let credit = &mut reputation.get_score_mut(pair.1).credit;
-                credit.update_value(decay, |credit| (credit - penalty).max(MIN_CREDIT));
-            }
-            Charge::Collateral { pair_msat, outgoing_msat, .. } if grant.is_endorsed => {
-                if let Some(pair_fees) = reputation.pair_fees.get_mut(&pair) {
-                    let penalty_msat = pair_fees.subtract_value(decay, severity * f64::from(pair_msat));
-                    reputation.get_score_mut(pair.0).revenue.subtract_value(decay, penalty_msat);
-                }
-                let score = reputation.get_score_mut(pair.1);
-                let penalty_msat = score.outgoing_fees.subtract_value(decay, severity * f64::from(outgoing_msat));
-                score.outgoing_penalty.add_value(decay, penalty_msat);
-                reputation.total_fees.subtract_value(decay, penalty_msat);
-            }
-            _ => {}
-        }
+pub(crate) fn record_resolution(
+    config: &AdmissionConfig,
+    reputation: &mut Reputation,
+    grant: &Grant,
+    pair: Pair,
+    resolution: &Resolution,
+    decay: Decay,
+) {
+    let mut grace_periods = FAILURE_GRACE_PERIODS;
+    if resolution.is_fulfilled {
+        let usual_hold_ms = reputation.get_score(pair.1).traffic.compute_max_usual_hold_ms();
+        grace_periods = config.count_periods(usual_hold_ms as u64).max(1.0);
     }
-
-    pub(crate) fn settle_headroom(&mut self, grant: &Grant, pair: Pair, settlement: &Settlement, decay: Decay) {
-        let fee_msat = f64::from(grant.fee_msat);
-        let incoming = self.reputation.get_score_mut(pair.0);
-        if !settlement.is_paid {
-            if !settlement.was_peer_offline {
-                incoming.incoming_penalty.add_value(decay, ENDORSEMENT_RISK * fee_msat);
-            }
-            return;
-        }
-        // A forwarder settles only after its own payer has, so a late settle cancels its fee and costs no more.
-        if self.config.count_periods(settlement.delay_ms) > 2.0 && !settlement.was_peer_offline {
-            incoming.incoming_penalty.add_value(decay, fee_msat);
-        }
-        incoming.incoming_fees.add_value(decay, fee_msat);
-
-        let weight = self.reputation.typical_amount.record_payment(grant.amount_msat, decay);
-        let hold_ms = settlement.now_ms.saturating_sub(settlement.delay_ms).saturating_sub(grant.added_at_ms) as f64;
-        let outgoing = self.reputation.get_score_mut(pair.1);
-        let weight = weight * outgoing.traffic.compute_promptness(hold_ms).max(MIN_PROMPTNESS);
-        outgoing.traffic.record_payment(grant, hold_ms, settlement.now_ms);
-        // A forwarder shares the penalties of the receivers behind it, so any settled payment clears a negative credit.
-        let max_credit = f64::from(self.config.max_credit);
-        outgoing.credit.update_value(decay, |credit| (credit.max(0.0) + weight.sqrt()).min(max_credit));
-        let value_msat = weight * NOMINAL_FEE_MSAT;
-        outgoing.outgoing_fees.add_value(decay, value_msat);
-        self.reputation.get_score_mut(pair.0).revenue.add_value(decay, value_msat);
-        self.reputation.total_fees.add_value(decay, value_msat);
-        self.reputation.pair_fees.entry(pair).or_default().add_value(decay, value_msat);
+    let period_count = config.count_periods(resolution.hold_ms);
+    // The penalty is complete at four times the grace period.
+    let max_severity = if resolution.was_peer_offline { 0.5 } else { 1.0 };
+    let severity = ((period_count / grace_periods - 1.0) / 3.0).min(max_severity);
+    if severity <= 0.0 {
+        return;
     }
+    if !resolution.is_fulfilled {
+        let add_share = |share: f64| (share + severity * f64::from(grant.burst_share)).min(MAX_JAMMED_SHARE);
+        reputation.get_score_mut(pair.1).jammed_share.update_value(build_jam_decay(decay), add_share);
+    }
+    if grant.is_endorsed && period_count > 1.0 && !resolution.was_peer_offline {
+        let penalty_msat = severity * ENDORSEMENT_RISK * f64::from(grant.fee_msat);
+        reputation.get_score_mut(pair.0).incoming_penalty.add_value(decay, penalty_msat);
+    }
+    match grant.charge {
+        Charge::Allowance { cost } if grant.is_endorsed || !resolution.is_fulfilled => {
+            let penalty = severity * CREDIT_PENALTY * f64::from(cost);
+            let credit = &mut reputation.get_score_mut(pair.1).credit;
+            credit.update_value(decay, |credit| (credit - penalty).max(MIN_CREDIT));
+        }
+        Charge::Collateral { pair_msat, outgoing_msat, .. } if grant.is_endorsed => {
+            if let Some(pair_fees) = reputation.pair_fees.get_mut(&pair) {
+                let penalty_msat = pair_fees.subtract_value(decay, severity * f64::from(pair_msat));
+                reputation.get_score_mut(pair.0).revenue.subtract_value(decay, penalty_msat);
+            }
+            let score = reputation.get_score_mut(pair.1);
+            let penalty_msat = score.outgoing_fees.subtract_value(decay, severity * f64::from(outgoing_msat));
+            score.outgoing_penalty.add_value(decay, penalty_msat);
+            reputation.total_fees.subtract_value(decay, penalty_msat);
+        }
+        _ => {}
+    }
+}
+
+pub(crate) fn record_settlement(
+    config: &AdmissionConfig,
+    reputation: &mut Reputation,
+    grant: &Grant,
+    pair: Pair,
+    settlement: &Settlement,
+    decay: Decay,
+) {
+    let fee_msat = f64::from(grant.fee_msat);
+    let incoming = reputation.get_score_mut(pair.0);
+    if !settlement.is_paid {
+        if !settlement.was_peer_offline {
+            incoming.incoming_penalty.add_value(decay, ENDORSEMENT_RISK * fee_msat);
+        }
+        return;
+    }
+    // A forwarder settles only after its own payer has, so a late settle cancels its fee and costs no more.
+    if config.count_periods(settlement.delay_ms) > 2.0 && !settlement.was_peer_offline {
+        incoming.incoming_penalty.add_value(decay, fee_msat);
+    }
+    incoming.incoming_fees.add_value(decay, fee_msat);
+
+    let weight = reputation.typical_amount.record_payment(grant.amount_msat, decay);
+    let hold_ms = settlement.now_ms.saturating_sub(settlement.delay_ms).saturating_sub(grant.added_at_ms) as f64;
+    let outgoing = reputation.get_score_mut(pair.1);
+    let weight = weight * outgoing.traffic.compute_promptness(hold_ms).max(MIN_PROMPTNESS);
+    outgoing.traffic.record_payment(grant, hold_ms, settlement.now_ms);
+    // A forwarder shares the penalties of the receivers behind it, so any settled payment clears a negative credit.
+    let max_credit = f64::from(config.max_credit);
+    outgoing.credit.update_value(decay, |credit| (credit.max(0.0) + weight.sqrt()).min(max_credit));
+    let value_msat = weight * NOMINAL_FEE_MSAT;
+    outgoing.outgoing_fees.add_value(decay, value_msat);
+    reputation.get_score_mut(pair.0).revenue.add_value(decay, value_msat);
+    reputation.total_fees.add_value(decay, value_msat);
+    reputation.pair_fees.entry(pair).or_default().add_value(decay, value_msat);
 }

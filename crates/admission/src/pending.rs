@@ -5,16 +5,17 @@
 //! reputation hold about `s * r` at ranks up to `r`, however many identities they use. Each hop checks the received
 //! rank against its own records, so forging one gains nothing.
 
-use super::stall::Progress;
-use crate::{Grant, Usage, occupancy::Change, signal::Rank};
+use crate::{
+    signal::Rank,
+    stall::Progress,
+    types::{Grant, RankClasses},
+    usage::{Change, Usage},
+};
 
 /// Class `c` holds the ranks up to `2^c`, and the last class also all greater ones.
 const CLASS_COUNT: usize = 40;
 /// The unit in which liquidity is ranked.
 const UNIT_MSAT: u64 = 1000;
-
-/// The rank classes of an HTLC within its pair: for slots, and for liquidity.
-pub(crate) type RankClasses = [u8; 2];
 
 pub(crate) struct PendingHtlcs {
     /// The slots, and the units of liquidity, that each rank class holds.

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Grant,
     decay::{Decay, DecayingSum},
+    types::Grant,
 };
 
 /// The means of a channel follow about this many payments.

@@ -1,6 +1,6 @@
 //! The stall factor, which multiplies the ranks and prices of a pair that has stopped fulfilling.
 
-use crate::occupancy::Change;
+use crate::usage::Change;
 
 /// Added to the mean hold before a wait counts as a stall.
 const STALL_TOLERANCE_MS: f64 = 10.0;

@@ -1,0 +1,133 @@
+//! Ranks an HTLC, covers the price that it arrived with, and adds the price of the outgoing channel.
+
+use super::{
+    pricing::{self, Channel},
+    scoring::{self, ENDORSEMENT_RISK, compute_allowance},
+};
+use crate::{
+    context::Context,
+    decay::Decay,
+    occupancy::Exposure,
+    refusal::{Refusal, Rule},
+    reputation::ChannelScore,
+    signal::{Headroom, Price},
+    types::{Charge, Grant, Pair, Request},
+};
+
+/// The part of a pair's reputation that follows the outgoing channel's payments from all incoming channels.
+const OUTGOING_CHANNEL_WEIGHT: f64 = 0.5;
+/// The part of a pair's reputation that the next hop may divide among its own pairs.
+const DELEGATED_SHARE: f64 = 0.8;
+/// The part of a pair's reputation that unendorsed HTLCs may lock.
+const UNENDORSED_SHARE: f64 = 0.5;
+/// A pair without history ranks as if it had this share of the outgoing channel's reputation.
+const MIN_SENDER_SHARE: f64 = 1.0 / 4096.0;
+/// The most that a stall multiplies a pair's ranks, its allowance price and its collateral. With the last one, a pair
+/// that fulfills nothing locks collateral in proportion to the square of what it holds.
+const MAX_RANK_STALL: f64 = 16.0;
+const MAX_ALLOWANCE_STALL: f64 = 4.0;
+const MAX_COLLATERAL_STALL: f64 = 32.0;
+
+/// The records of a request's pair of channels.
+struct Account {
+    incoming: ChannelScore,
+    outgoing: ChannelScore,
+    fees_msat: f64,
+    exposure: Exposure,
+    stall: f64,
+}
+
+pub(crate) fn evaluate_forward(
+    context: Context,
+    request: &Request,
+    pair: Pair,
+    grant: Grant,
+) -> Result<Grant, Refusal> {
+    let decay = context.config.build_decay(request.now_ms, grant.tick_ms);
+    let (incoming, outgoing) = (context.reputation.get_score(pair.0), context.reputation.get_score(pair.1));
+    let (channel, exposure) =
+        (describe_channel(context, request, &outgoing, decay), context.occupancy.pairs.get_exposure(pair));
+    let fees_msat = context.reputation.pair_fees.get(&pair).map_or(0.0, |fees| fees.get_value(decay));
+
+    let endorsed_fees_msat =
+        context.occupancy.incoming.get_exposure(pair.0).endorsed_fees_msat + f64::from(grant.fee_msat);
+    let standing_msat = incoming.incoming_fees.get_value(decay) - incoming.incoming_penalty.get_value(decay);
+    let is_endorsed = request.is_endorsed
+        && request.incoming.is_some_and(|link| link.peer != request.outgoing.peer)
+        && standing_msat >= ENDORSEMENT_RISK * endorsed_fees_msat;
+
+    let pending = context.occupancy.get_pending_htlcs(pair);
+    let usual_count = pricing::ROUTINE_DEVIATION_COUNT * channel.concurrency.sqrt();
+    let stall = pending.compute_stall(is_endorsed, outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
+    let (pair_rank, rank_classes) = pending.find_rank(request.headroom.decode_rank(), request.amount_msat);
+    let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
+    let rank = pair_rank.scale(stall.min(MAX_RANK_STALL) / sender_share);
+
+    let account = Account { incoming, outgoing, fees_msat, exposure, stall };
+    let (charge, passed_price) = cover_price(context, request, &account, is_endorsed, decay)?;
+    let (bucket, own_price) = channel.price_forward(is_endorsed, rank, pending.sum_usage_through(rank_classes))?;
+    let headroom = Headroom::new(passed_price.max(own_price), rank);
+    let burst_share = channel.compute_burst_share() as f32;
+    Ok(Grant { is_endorsed, headroom, bucket, charge, rank_classes, burst_share, ..grant })
+}
+
+/// Keeps a receiver that holds this node's own payments from filling the first channel.
+pub(crate) fn grant_own_payment(context: Context, request: &Request, grant: Grant) -> Grant {
+    let outgoing = context.reputation.get_score(request.outgoing.channel_id);
+    let channel =
+        describe_channel(context, request, &outgoing, context.config.build_decay(request.now_ms, grant.tick_ms));
+    let (bucket, price) = channel.price_own_payment();
+    let headroom = Headroom::new(price.max(request.headroom.decode_price()), request.headroom.decode_rank());
+    Grant { headroom, bucket, ..grant }
+}
+
+fn describe_channel<'a>(context: Context<'a>, request: &'a Request, score: &ChannelScore, decay: Decay) -> Channel<'a> {
+    Channel {
+        config: context.config,
+        request,
+        exposure: context.occupancy.outgoing.get_exposure(request.outgoing.channel_id),
+        traffic: score.traffic,
+        concurrency: score.traffic.compute_concurrency(request.now_ms),
+        trust: scoring::compute_trust(score, decay),
+    }
+}
+
+/// Charges the received price to `account`, and returns the price that the next hop must cover in turn.
+fn cover_price(
+    context: Context,
+    request: &Request,
+    account: &Account,
+    is_endorsed: bool,
+    decay: Decay,
+) -> Result<(Charge, Price), Refusal> {
+    let price = request.headroom.decode_price();
+    if price.is_zero() {
+        return Ok((Charge::None, Price::default()));
+    }
+    let (exposure, stall) = (&account.exposure, account.stall.min(MAX_ALLOWANCE_STALL));
+    let revenue_msat = account.incoming.revenue.get_value(decay).max(1.0);
+    let outgoing_fees_msat = account.outgoing.outgoing_fees.get_value(decay).max(0.0);
+    let outgoing_share = (outgoing_fees_msat / context.reputation.total_fees.get_value(decay).max(1.0)).min(1.0);
+    let reputation_msat =
+        (1.0 - OUTGOING_CHANNEL_WEIGHT) * account.fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
+    // No pair covers more than the whole revenue, so the bound only keeps the number finite.
+    let collateral_msat = (account.stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
+    let collateral = collateral_msat / (DELEGATED_SHARE * reputation_msat);
+
+    let cost = stall * price.allowance * pricing::compute_expiry_factor(request);
+    if cost <= compute_allowance(&account.outgoing, decay) - exposure.allowance_cost {
+        return Ok((Charge::Allowance { cost: cost as f32 }, Price { collateral, ..price }));
+    }
+    Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
+    if !is_endorsed {
+        let limit_msat = UNENDORSED_SHARE * reputation_msat;
+        Rule::Collateral.check_reputation(exposure.unendorsed_locked_msat, collateral_msat, limit_msat)?;
+    }
+    let locked_fraction = (collateral_msat / reputation_msat).min(1.0);
+    let charge = Charge::Collateral {
+        locked_msat: collateral_msat as f32,
+        pair_msat: (locked_fraction * account.fees_msat) as f32,
+        outgoing_msat: (locked_fraction * outgoing_fees_msat) as f32,
+    };
+    Ok((charge, Price { allowance: stall * price.allowance, collateral }))
+}
