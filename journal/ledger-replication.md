@@ -19,6 +19,8 @@ The cost is availability: a restarted replica waits while any other is unreachab
 that. With five, recovery with incarnation numbers could, at the price of changing every Raft message. `trust_local_disk` lets
 an operator supply the knowledge that the replica lacks; it is off because a wrong use loses confirmed transactions.
 
+The claim that a replica cannot tell was too strong: ledger-stale-disks.md adds evidence from outside the disk.
+
 ## What reading `openraft` 0.9.26 changed
 
 - A replica whose stored vote is its own committed one resumes as leader without an election. On a stale disk it would reuse

@@ -41,11 +41,14 @@ pub struct ReplicationConfig {
     /// A leader that is silent for this long is replaced. A disk sync plus a round trip must fit in it.
     #[serde(default = "ReplicationConfig::default_election_timeout_ms")]
     pub election_timeout_ms: u32,
-    /// Starts without comparing logs with every other replica. This restores service while one of them is
-    /// unreachable, but can lose confirmed transactions if this disk is stale. Set it for one start only, on a disk
-    /// that was neither restored nor replaced. See journal/ledger-replication.md.
+    /// Does what `sablewire ledger trust-disk` does, at the first start that has it. Refuses a copied or stale disk.
     #[serde(default)]
     pub trust_local_disk: bool,
+    /// Lets a rebooted replica join while another is unreachable. It is off because a volume snapshot that is restored
+    /// during a reboot leaves no evidence, and can then lose confirmed transactions. Turn it on for a disk that is never
+    /// rolled back. See journal/ledger-stale-disks.md.
+    #[serde(default)]
+    pub trust_disk_after_reboot: bool,
 }
 
 impl Default for LedgerConfig {
@@ -114,7 +117,14 @@ impl ReplicationConfig {
     /// Returns the defaults for all other keys.
     pub fn new(listen_address: SocketAddr, replica_addresses: Vec<String>, replica_index: usize) -> Self {
         let election_timeout_ms = Self::default_election_timeout_ms();
-        Self { listen_address, replica_addresses, replica_index, election_timeout_ms, trust_local_disk: false }
+        Self {
+            listen_address,
+            replica_addresses,
+            replica_index,
+            election_timeout_ms,
+            trust_local_disk: false,
+            trust_disk_after_reboot: false,
+        }
     }
 
     fn default_election_timeout_ms() -> u32 {

@@ -1,7 +1,9 @@
-//! The ledger's seed on disk.
+//! The ledger's seed on disk, and the markers beside it, which a rollback of the data directory does not affect.
 
 use std::{
+    fs::File,
     io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -56,9 +58,59 @@ pub(crate) fn ensure_key_unused(config: &LedgerConfig) -> Result<(), LedgerError
     Ok(())
 }
 
+/// The length of an unreplicated ledger's log, in the file of [`mark_key_used`]. Unlike the witness in tmpfs, it
+/// survives a reboot. It is not synced and its errors are ignored, since a lower or missing value is safe.
+pub(crate) struct LogLengthMarker {
+    path: PathBuf,
+    file: Option<File>,
+}
+
+impl LogLengthMarker {
+    pub fn new(config: &LedgerConfig) -> Self {
+        Self { path: get_marker_path(&config.key_file), file: None }
+    }
+
+    pub fn read_length(&self) -> u64 {
+        std::fs::read(&self.path).unwrap_or_default().try_into().map_or(0, u64::from_le_bytes)
+    }
+
+    /// Call it once `length` entries are durable.
+    pub fn write_length(&mut self, length: u64) {
+        self.file = self.file.take().or_else(|| File::options().write(true).open(&self.path).ok());
+        if let Some(file) = &self.file {
+            let _ = file.write_all_at(&length.to_le_bytes(), 0);
+        }
+    }
+}
+
+/// Returns whether the previous start was without `trust_local_disk`.
+pub(crate) fn consume_trust_option(config: &LedgerConfig) -> bool {
+    let path = get_trust_marker_path(config);
+    let Err(error) = create_private_file(&path, &[]) else { return true };
+    tracing::warn!(
+        ?path,
+        %error,
+        "ignoring replication.trust_local_disk, which lasts for one start; use `sablewire ledger trust-disk`"
+    );
+    false
+}
+
+pub(crate) fn reset_trust_option(config: &LedgerConfig) {
+    let _ = std::fs::remove_file(get_trust_marker_path(config));
+}
+
+/// Replicas on one machine can share `key_file`.
+fn get_trust_marker_path(config: &LedgerConfig) -> PathBuf {
+    append_suffix(&config.key_file, &format!(".trusted.{}", config.replica_index()))
+}
+
 fn get_marker_path(key_file: &Path) -> PathBuf {
-    let mut path = key_file.to_owned();
-    path.as_mut_os_string().push(".used");
+    append_suffix(key_file, ".used")
+}
+
+fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut path = path.to_owned();
+    path.as_mut_os_string().push(suffix);
     path
 }
 

@@ -15,7 +15,7 @@ pub use client::{AdminClient, AdminError, ClientEvent, LedgerClient};
 pub use config::{LedgerConfig, ReplicationConfig};
 pub use key_file::{load_or_create_keys, read_keys};
 pub use protocol::LedgerStatus;
-pub use server::LedgerServer;
+pub use server::{LedgerServer, trust_disk};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LedgerError {

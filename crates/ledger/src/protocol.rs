@@ -5,7 +5,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
     NodeId, Tick,
-    ledger::{LedgerParameters, TransactionCounts},
+    crypto::Signable,
+    ledger::{Checkpoint, LedgerEvent, LedgerParameters, TransactionCounts},
+    proof::Signed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,15 +16,35 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The longest pause of a client without a session between two attempts. The clock waits that long after an outage.
 pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
+/// The ledger's statement that `checkpoint` is durable. A ledger that lacks it has been rolled back.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CheckpointStatement {
+    pub checkpoint: Checkpoint,
+    /// How often the operator had accepted a loss of blocks.
+    pub reset_count: u64,
+}
+
+impl Signable for CheckpointStatement {
+    const DOMAIN: &'static str = "checkpoint";
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct EventMessage {
+    /// Covers `event`. `None` if the session's previous statement does.
+    pub statement: Option<Signed<CheckpointStatement>>,
+    pub event: LedgerEvent,
+}
+
 /// A client's first message.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SessionRequest {
-    /// Answered once the replica is the leader, by its index as a `u64`, after which requests and events follow.
+    /// Answered once the replica is the leader, by its index as a `u64`. The client then sends its newest
+    /// `Option<Signed<CheckpointStatement>>`, after which requests and [`EventMessage`]s follow.
     Node,
     /// Answered by one `Result<T, String>`, after which the connection closes.
     Admin(AdminRequest),
     /// Like `Node`, from a client that has a session with replica `leader_index`. That replica never answers, so a
-    /// client that reaches it at two addresses does not keep replacing its own session.
+    /// client that reaches it at two addresses does not keep moving between them.
     Standby { leader_index: u64 },
 }
 

@@ -9,13 +9,14 @@ use sablewire_proto::{
     NodeId,
     crypto::Keyring,
     ledger::{Heartbeat, LedgerEvent, LedgerRequest},
+    proof::Signed,
 };
 use sablewire_transport::{Connection, Transport, TransportError};
 use tokio::time::{Instant, sleep_until};
 
 pub use self::admin::{AdminClient, AdminError};
 use self::leader_search::LeaderSearch;
-use crate::protocol::{MAX_RESPONSE_BYTES, SessionRequest};
+use crate::protocol::{CheckpointStatement, EventMessage, MAX_RESPONSE_BYTES, SessionRequest};
 
 /// Bounds the time until the next attempt on an unresponsive replica.
 const REPLICA_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -51,13 +52,15 @@ pub struct LedgerClient {
     search: LeaderSearch,
     response_timeout: Duration,
     state: ClientState,
+    /// Covers every delivered event. A ledger answers no request unless it has this checkpoint.
+    statement: Option<Signed<CheckpointStatement>>,
 }
 
 impl LedgerClient {
     /// `addresses` holds the `host:port` of each replica.
     pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
         let search = LeaderSearch::new(create_transport(keyring, network_id, &addresses), addresses);
-        Self { search, response_timeout: MIN_RESPONSE_TIMEOUT, state: ClientState::Connecting }
+        Self { search, response_timeout: MIN_RESPONSE_TIMEOUT, state: ClientState::Connecting, statement: None }
     }
 
     /// Sends `request` without blocking, on the connection of the last [`ClientEvent::Connected`]. Drops it while
@@ -84,10 +87,11 @@ impl LedgerClient {
     /// Returns the next event. Cancel-safe.
     pub async fn receive_event(&mut self) -> ClientEvent {
         let ClientState::Connected(session) = &mut self.state else {
-            let connection = match std::mem::replace(&mut self.state, ClientState::Connecting) {
+            let mut connection = match std::mem::replace(&mut self.state, ClientState::Connecting) {
                 ClientState::Accepted(connection) => *connection,
                 _ => self.search.wait_for_leader().await,
             };
+            connection.writer.enqueue_value(&self.statement);
             let session = Session { connection, outstanding_count: 0, response_deadline: Instant::now() };
             self.state = ClientState::Connected(Box::new(session));
             return ClientEvent::Connected;
@@ -107,7 +111,7 @@ impl LedgerClient {
                 Err(create_timeout_error())
             }
         };
-        match result {
+        match result.and_then(|message| accept_message(&mut self.statement, message)) {
             Ok(event) => {
                 if let LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(_), .. }) | LedgerEvent::Registry(_) =
                     event
@@ -126,6 +130,23 @@ impl LedgerClient {
             }
         }
     }
+}
+
+/// Stores the statement of `message` in `newest`. Fails if the ledger is behind it.
+fn accept_message(
+    newest: &mut Option<Signed<CheckpointStatement>>,
+    message: EventMessage,
+) -> Result<LedgerEvent, TransportError> {
+    if let Some(statement) = message.statement {
+        let (height, known_height) =
+            (statement.body.checkpoint.height, newest.as_ref().map_or(0, |known| known.body.checkpoint.height));
+        if height < known_height {
+            let reason = format!("the ledger is at height {height}, but has confirmed height {known_height}");
+            return Err(io::Error::other(reason).into());
+        }
+        *newest = Some(statement);
+    }
+    Ok(message.event)
 }
 
 fn create_timeout_error() -> TransportError {
@@ -155,6 +176,17 @@ mod tests {
     use sablewire_proto::crypto::Keys;
 
     use super::*;
+
+    #[test]
+    fn event_of_a_ledger_behind_the_newest_checkpoint_is_not_delivered() {
+        let mut newest = None;
+        for (height, expected) in [(5, true), (5, true), (7, true), (6, false), (6, false)] {
+            let checkpoint = sablewire_proto::ledger::Checkpoint { epoch_id: 1, height };
+            let statement = Some(Signed::without_signature(CheckpointStatement { checkpoint, reset_count: 0 }));
+            let message = EventMessage { statement, event: LedgerEvent::Channels(Vec::new()) };
+            assert_eq!(accept_message(&mut newest, message).is_ok(), expected, "height {height}");
+        }
+    }
 
     #[tokio::test]
     async fn client_leaves_a_ledger_that_does_not_answer_and_doubles_its_timeout() {

@@ -1,131 +1,106 @@
 //! A replica's vote, log and snapshot in one WAL. Every change is durable before its call returns.
 
 use std::{
-    collections::BTreeMap,
     fmt::Debug,
     ops::RangeBounds,
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use openraft::{
-    AnyError, EntryPayload, LogIdOptionExt, LogState, RaftLogReader, StorageError, StorageIOError,
+    AnyError, LogIdOptionExt, LogState, RaftLogReader, StorageError, StorageIOError,
     storage::{LogFlushed, RaftLogStorage},
 };
-use sablewire_proto::{NodeId, encode, ledger::format_1};
-use sablewire_store::{Wal, WalOptions};
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+use sablewire_proto::NodeId;
+use sablewire_store::{
+    Wal, WalOptions,
+    witness::{Witness, get_counter_directory},
+};
 
-use super::{Entry, LogId, SnapshotMeta, StorageResult, TypeConfig, Vote, encode_postcard, identity::ClusterIdentity};
-use crate::{LedgerConfig, LedgerError};
-
-/// Covers [`Image`], [`Record`] and the encodings of the state and the blocks in them.
-const FORMAT_VERSION: u16 = 2;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct StoredSnapshot {
-    /// The genesis has no `last_log_id`.
-    pub meta: SnapshotMeta,
-    pub state: ByteBuf,
-}
-
-/// All durable data of a replica.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Image {
-    identity: ClusterIdentity,
-    vote: Option<Vote>,
-    snapshot: StoredSnapshot,
-    /// Consecutive entries by index, which start at or before the one after the snapshot.
-    entries: BTreeMap<u64, Entry>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct ReplicaStatus {
-    pub identity: ClusterIdentity,
-    pub vote: Option<Vote>,
-    pub last_log_id: Option<LogId>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Record {
-    Vote(Vote),
-    Append(Vec<Entry>),
-    Truncate { first_index: u64 },
-}
-
-impl Image {
-    pub fn get_status(&self) -> ReplicaStatus {
-        let last_entry_id = self.entries.last_key_value().map(|(_, entry)| entry.log_id);
-        ReplicaStatus {
-            identity: self.identity.clone(),
-            vote: self.vote,
-            last_log_id: last_entry_id.max(self.snapshot.meta.last_log_id),
-        }
-    }
-
-    fn recover(bytes: &[u8], records: &[Vec<u8>]) -> anyhow::Result<Self> {
-        let (version, bytes) = postcard::take_from_bytes::<u16>(bytes)?;
-        ensure!(
-            (1..=FORMAT_VERSION).contains(&version),
-            "format version {version} is outside the supported range 1 to {FORMAT_VERSION}"
-        );
-        let mut image: Self = postcard::from_bytes(bytes)?;
-        for record in records {
-            image.apply_record(postcard::from_bytes(record)?);
-        }
-        if version == 1 {
-            image.convert_from_format_1()?;
-        }
-        Ok(image)
-    }
-
-    /// Converts the entries instead of applying them, because a replica does not know which of them are committed.
-    fn convert_from_format_1(&mut self) -> anyhow::Result<()> {
-        let state = format_1::decode_state(&self.snapshot.state).context("cannot decode the format 1 snapshot")?;
-        self.snapshot.state = encode(&state).into();
-        for (index, entry) in &mut self.entries {
-            if let EntryPayload::Normal(bytes) = &mut entry.payload {
-                let block =
-                    format_1::decode_block(bytes).with_context(|| format!("cannot decode format 1 block {index}"))?;
-                *bytes = encode(&block).into();
-            }
-        }
-        Ok(())
-    }
-
-    fn apply_record(&mut self, record: Record) {
-        match record {
-            Record::Vote(vote) => self.vote = Some(vote),
-            Record::Append(entries) => {
-                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
-            }
-            Record::Truncate { first_index } => drop(self.entries.split_off(&first_index)),
-        }
-    }
-
-    /// Drops the entries before `end_index`, but none that the stored snapshot lacks: `openraft` requests a purge
-    /// without waiting for the installation of the snapshot that justifies it.
-    fn purge_entries(&mut self, end_index: u64) {
-        self.entries = self.entries.split_off(&end_index.min(self.snapshot.meta.last_log_id.next_index()));
-    }
-}
+use super::{
+    Entry, LogId, StorageResult, TypeConfig, Vote,
+    disk::{DiskRecord, DiskState},
+    encode_postcard,
+    identity::ClusterIdentity,
+    image::{Image, Record, ReplicaStatus, StoredSnapshot},
+};
+use crate::{
+    LedgerConfig, LedgerError,
+    key_file::{LogLengthMarker, ensure_key_unused},
+};
 
 struct DurableImage {
     wal: Wal,
+    witness: Witness,
+    /// `None` for a replica, whose log may shrink and whose key file may be shared.
+    length_marker: Option<LogLengthMarker>,
     image: Image,
+    /// The operator's trust, which is not stored because it lasts for one start.
+    is_trusted: bool,
 }
 
 impl DurableImage {
-    /// Omits the entries that the snapshot covers. The WAL grows to a multiple of its last image before it is compacted
-    /// again, so storing them would make each generation larger than the previous one.
-    fn write_image(&mut self) -> anyhow::Result<()> {
-        let later_entries = self.image.entries.split_off(&self.image.snapshot.meta.last_log_id.next_index());
-        let mut covered_entries = std::mem::replace(&mut self.image.entries, later_entries);
-        let bytes = encode_postcard(&(FORMAT_VERSION, &self.image));
-        self.image.entries.append(&mut covered_entries);
-        Ok(self.wal.write_snapshot(&bytes)?)
+    /// Sets `image.disk.state` from all evidence. Stores nothing in the WAL, so a refused directory keeps its content.
+    fn load(config: &LedgerConfig, network_id: NodeId, allows_data_loss: bool) -> Result<Self, LedgerError> {
+        let (directory, replica_count, parameters) =
+            (&config.data_directory, config.replica_count(), config.parameters);
+        let describe_directory = || describe_directory(config);
+        let (wal, recovered) = Wal::open(directory, WalOptions::default()).with_context(describe_directory)?;
+        let mut image = match recovered.snapshot {
+            Some(bytes) => Image::recover(&bytes, &recovered.records).with_context(describe_directory)?,
+            None => Image::from_genesis(&config.build_genesis_state()?, network_id, replica_count),
+        };
+        let configured = ClusterIdentity { network_id, replica_count, parameters, ..image.identity.clone() };
+        if let Some(difference) = configured.describe_difference(&image.identity, "the data directory") {
+            let reason = format!("{difference}; key_file, the replica count and parameters cannot change");
+            return Err(LedgerError::in_file(directory, reason));
+        }
+        let log_length = image.get_last_log_id().next_index();
+        let length_marker = config.replication.is_none().then(|| LogLengthMarker::new(config));
+        // These refusals precede the witness, for which a repeatedly opened copy supersedes the current directory.
+        match &length_marker {
+            None if log_length == 0 => image.disk.state = DiskState::Incomplete,
+            Some(_) if log_length == 0 => ensure_key_unused(config)?,
+            Some(marker) if log_length < marker.read_length() && !allows_data_loss => {
+                DiskState::Incomplete.reject_stale_disk(config)?
+            }
+            _ => {}
+        }
+        let witness =
+            Witness::open(directory, Some(&get_counter_directory()), &wal).with_context(describe_directory)?;
+        image.disk.state = image.disk.state.apply_evidence(&witness, config);
+        Ok(Self { wal, witness, length_marker, image, is_trusted: false })
     }
+
+    /// Stores the disk state, in an image of the current format, which the later records share.
+    fn finish_opening(&mut self) -> anyhow::Result<()> {
+        self.write_image()?;
+        Ok(self.witness.acknowledge_verdict()?)
+    }
+
+    fn write_image(&mut self) -> anyhow::Result<()> {
+        self.wal.write_snapshot(&self.image.encode_for_wal())?;
+        self.advance_witnesses();
+        Ok(())
+    }
+
+    fn write_record(&mut self, record: Record) -> anyhow::Result<()> {
+        self.wal.append(&encode_postcard(&record))?;
+        self.image.apply_record(record);
+        self.advance_witnesses();
+        Ok(())
+    }
+
+    fn advance_witnesses(&mut self) {
+        self.witness.advance(self.wal.get_position());
+        if let Some(marker) = &mut self.length_marker {
+            marker.write_length(self.image.get_last_log_id().next_index());
+        }
+    }
+}
+
+fn describe_directory(config: &LedgerConfig) -> String {
+    format!("data_directory {}", config.data_directory.display())
 }
 
 #[derive(Clone)]
@@ -134,34 +109,46 @@ pub(crate) struct LogStore(Arc<Mutex<DurableImage>>);
 impl LogStore {
     /// Opens the data directory, and writes the genesis to it if it is empty.
     pub fn open(config: &LedgerConfig, network_id: NodeId) -> Result<Self, LedgerError> {
-        let (directory, replica_count, parameters) =
-            (&config.data_directory, config.replica_count(), config.parameters);
-        let describe_directory = || format!("data_directory {}", directory.display());
-        let (wal, recovered) = Wal::open(directory, WalOptions::default()).with_context(describe_directory)?;
-        let Some(bytes) = recovered.snapshot else {
-            let state = config.build_genesis_state()?;
-            let identity = ClusterIdentity {
-                network_id,
-                replica_count,
-                parameters,
-                genesis_hash: blake3::hash(&format_1::encode_genesis(&state)).to_string(),
-            };
-            let snapshot = StoredSnapshot { meta: SnapshotMeta::default(), state: encode(&state).into() };
-            let mut durable =
-                DurableImage { wal, image: Image { identity, vote: None, snapshot, entries: BTreeMap::new() } };
-            durable.write_image().with_context(describe_directory)?;
-            return Ok(Self(Arc::new(Mutex::new(durable))));
-        };
-        let image = Image::recover(&bytes, &recovered.records).with_context(describe_directory)?;
-        let configured = ClusterIdentity { network_id, replica_count, parameters, ..image.identity.clone() };
-        if let Some(difference) = configured.describe_difference(&image.identity, "the data directory") {
-            let reason = format!("{difference}; key_file, the replica count and parameters cannot change");
-            return Err(LedgerError::in_file(directory, reason));
+        let mut durable = DurableImage::load(config, network_id, false)?;
+        let image = &mut durable.image;
+        durable.is_trusted = image.disk.state.authorize_start(config, image.get_last_log_id().is_none())?;
+        if image.disk.state == DiskState::Trusted {
+            image.disk.state = DiskState::Unverified;
         }
-        let mut durable = DurableImage { wal, image };
-        // Records have the format of the image that precedes them.
-        durable.write_image().with_context(describe_directory)?;
+        durable.finish_opening().with_context(|| describe_directory(config))?;
         Ok(Self(Arc::new(Mutex::new(durable))))
+    }
+
+    /// Makes the next opening treat the data directory as current.
+    pub fn trust_disk(config: &LedgerConfig, network_id: NodeId, allows_data_loss: bool) -> Result<(), LedgerError> {
+        let allows_data_loss = allows_data_loss && config.replication.is_none();
+        let mut durable = DurableImage::load(config, network_id, allows_data_loss)?;
+        if durable.image.get_last_log_id().is_none() {
+            return Err(LedgerError::InvalidInput(format!("{} holds no blocks", describe_directory(config))));
+        }
+        let disk = &mut durable.image.disk;
+        if disk.state == DiskState::Incomplete && !allows_data_loss {
+            return disk.state.reject_stale_disk(config);
+        }
+        disk.reset_count += u64::from(allows_data_loss);
+        disk.state = DiskState::Trusted;
+        Ok(durable.finish_opening().with_context(|| describe_directory(config))?)
+    }
+
+    /// Durably records that confirmed entries are missing, so that a restart does not hide it.
+    pub fn mark_incomplete(&self) -> anyhow::Result<()> {
+        self.update_disk_record(|disk| disk.state = DiskState::Incomplete)
+    }
+
+    pub fn get_reset_count(&self) -> u64 {
+        self.lock().image.disk.reset_count
+    }
+
+    pub(super) fn update_disk_record(&self, update: impl FnOnce(&mut DiskRecord)) -> anyhow::Result<()> {
+        let mut durable = self.lock();
+        let mut disk = durable.image.disk.clone();
+        update(&mut disk);
+        durable.write_record(Record::Disk(disk))
     }
 
     pub fn should_snapshot(&self) -> bool {
@@ -169,7 +156,12 @@ impl LogStore {
     }
 
     pub(super) fn get_status(&self) -> ReplicaStatus {
-        self.lock().image.get_status()
+        let durable = self.lock();
+        let mut status = durable.image.get_status();
+        if durable.is_trusted && status.disk.state == DiskState::Unverified {
+            status.disk.state = DiskState::Trusted;
+        }
+        status
     }
 
     pub(super) fn get_image(&self) -> Image {
@@ -184,10 +176,10 @@ impl LogStore {
         self.write_record(Record::Vote(vote))
     }
 
-    /// Atomically replaces the log and the snapshot with those of `image`, and keeps the local vote.
+    /// Atomically replaces the log and the snapshot with those of `image`, and keeps the local vote and disk record.
     pub(super) fn replace_log(&self, image: Image) -> anyhow::Result<()> {
         let mut durable = self.lock();
-        durable.image = Image { vote: durable.image.vote, ..image };
+        durable.image = Image { vote: durable.image.vote, disk: durable.image.disk.clone(), ..image };
         durable.write_image()
     }
 
@@ -205,11 +197,20 @@ impl LogStore {
         durable.write_image()
     }
 
+    fn append_entries(&self, entries: Vec<Entry>) -> anyhow::Result<()> {
+        let next_index = self.lock().image.get_last_log_id().next_index();
+        if let Some(entry) = entries.first().filter(|entry| entry.log_id.index > next_index) {
+            self.mark_incomplete()?;
+            bail!(
+                "data_directory lacks the confirmed entries {next_index} to {}; restart the replica, so that it catches up",
+                entry.log_id.index - 1
+            );
+        }
+        self.write_record(Record::Append(entries))
+    }
+
     fn write_record(&self, record: Record) -> anyhow::Result<()> {
-        let mut durable = self.lock();
-        durable.wal.append(&encode_postcard(&record))?;
-        durable.image.apply_record(record);
-        Ok(())
+        self.lock().write_record(record)
     }
 
     fn lock(&self) -> MutexGuard<'_, DurableImage> {
@@ -237,10 +238,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     async fn get_log_state(&mut self) -> StorageResult<LogState<TypeConfig>> {
         let image = &mut self.lock().image;
         image.purge_entries(u64::MAX);
-        Ok(LogState {
-            last_purged_log_id: image.snapshot.meta.last_log_id,
-            last_log_id: image.get_status().last_log_id,
-        })
+        Ok(LogState { last_purged_log_id: image.snapshot.meta.last_log_id, last_log_id: image.get_last_log_id() })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -259,7 +257,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        self.write_record(Record::Append(entries.into_iter().collect())).map_err(convert_storage_error)?;
+        self.append_entries(entries.into_iter().collect()).map_err(convert_storage_error)?;
         callback.log_io_completed(Ok(()));
         Ok(())
     }
@@ -276,9 +274,23 @@ impl RaftLogStorage<TypeConfig> for LogStore {
 
 #[cfg(test)]
 mod tests {
-    use openraft::{CommittedLeaderId, EntryPayload};
+    use openraft::{CommittedLeaderId, EntryPayload, SnapshotMeta};
 
     use super::*;
+
+    #[test]
+    fn hole_is_refused_and_remembered() {
+        let (directory, network_id) = (tempfile::tempdir().unwrap(), NodeId([1; 32]));
+        let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
+        let store = LogStore::open(&config, network_id).unwrap();
+        let create_entry =
+            |index| Entry { log_id: LogId::new(CommittedLeaderId::new(1, 0), index), payload: EntryPayload::Blank };
+        store.append_entries(vec![Entry::default(), create_entry(1)]).unwrap();
+        assert!(store.append_entries(vec![create_entry(4)]).unwrap_err().to_string().contains("entries 2 to 3"));
+        assert_eq!(store.get_status().last_log_id.next_index(), 2);
+        drop(store);
+        assert_eq!(DurableImage::load(&config, network_id, false).unwrap().image.disk.state, DiskState::Incomplete);
+    }
 
     #[tokio::test]
     async fn compaction_bounds_a_log_of_full_blocks_and_keeps_later_entries() {

@@ -1,7 +1,9 @@
 //! Ordering and durability of blocks through Raft. An unreplicated ledger is a cluster of one.
 
+mod disk;
 mod election;
 mod identity;
+mod image;
 mod log_store;
 mod network;
 mod recovery;
@@ -65,9 +67,7 @@ pub(crate) async fn start_raft(
         // With its timers off, `openraft` uses the minimum as the timeout of a vote, and the maximum as the leader's lease.
         raft_config.election_timeout_min = timeout_ms - 1;
         raft_config.election_timeout_max = timeout_ms;
-        if !replication.trust_local_disk || store.get_status().last_log_id.is_none() {
-            recovery::catch_up(&store, &network).await?;
-        }
+        recovery::catch_up(&store, &network, config.replica_index()).await?;
     }
     if store.get_status().last_log_id.is_none() {
         genesis_permission?;

@@ -43,6 +43,7 @@ pub(super) enum ReplicaRequest {
     AppendEntries(AppendEntriesRequest<TypeConfig>),
     InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
     PreVote(Candidacy),
+    RaiseIncarnation { replica_index: u64, incarnation: u64 },
 }
 
 struct Call {
@@ -197,6 +198,10 @@ impl ReplicaServer {
         let (response, is_contact) = match request {
             ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
             ReplicaRequest::GetImage => (encode_postcard(&self.store.get_image()), false),
+            ReplicaRequest::RaiseIncarnation { replica_index, incarnation } => {
+                self.store.update_disk_record(|disk| disk.raise_incarnation(replica_index, incarnation))?;
+                (encode_postcard(&()), false)
+            }
             ReplicaRequest::PreVote(candidacy) => {
                 (encode_postcard(&(self.raft.get().is_some() && self.timer.supports_candidacy(candidacy))), false)
             }

@@ -1,79 +1,141 @@
-//! The catch-up that precedes a replica's participation in Raft.
+//! What precedes a replica's participation in Raft, which assumes that a disk never forgets.
 //!
-//! Raft assumes that a disk never forgets, and a replica cannot tell a stale disk from a current one. So at every
-//! start it adopts the highest vote and the newest log among all replicas. Any vote that it once granted is durable at
-//! the candidate, and any entry that it once acknowledged is durable at the leader, so the adopted state covers every
+//! A replica with an intact disk joins once a majority has confirmed that no other disk has replaced it. Any other
+//! replica first adopts the highest vote and the newest log among all replicas. Any vote that it once granted is durable
+//! at the candidate, and any entry that it once acknowledged is durable at the leader, so the adopted state covers every
 //! promise that it may have forgotten.
 
 use std::time::Duration;
 
-use anyhow::anyhow;
-use tokio::time::sleep;
+use anyhow::{Context, ensure};
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     Vote,
-    log_store::{Image, LogStore, ReplicaStatus},
-    network::{ReplicaNetwork, ReplicaRequest},
+    disk::DiskState,
+    image::{Image, ReplicaStatus},
+    log_store::LogStore,
+    network::{ReplicaClient, ReplicaNetwork, ReplicaRequest},
 };
 use crate::LedgerError;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPTS_PER_WARNING: u64 = 50;
 
-/// Retries until every other replica has answered.
-pub(super) async fn catch_up(store: &LogStore, network: &ReplicaNetwork) -> Result<(), LedgerError> {
-    let local = store.get_status();
-    let mut attempt_count = 0;
-    let (vote, image) = loop {
-        match fetch_newest_state(&local, network).await {
-            Err(LedgerError::Failed(error)) if attempt_count % ATTEMPTS_PER_WARNING == 0 => {
-                tracing::warn!("waiting for every other replica before joining the cluster: {error:#}");
+type Answer = (ReplicaClient, ReplicaStatus);
+
+/// Returns once the replica may vote.
+pub(super) async fn catch_up(
+    store: &LogStore,
+    network: &ReplicaNetwork,
+    replica_index: u64,
+) -> Result<(), LedgerError> {
+    loop {
+        match try_catch_up(store, network, replica_index).await {
+            Err(LedgerError::Failed(error)) if !error.is::<sablewire_store::StoreError>() => {
+                tracing::warn!("the catch-up failed and starts again: {error:#}");
             }
-            Err(LedgerError::Failed(_)) => {}
-            result => break result?,
+            result => return result,
         }
-        attempt_count += 1;
         sleep(RETRY_INTERVAL).await;
-    };
-    if let Some(vote) = vote {
-        store.write_vote(vote)?;
     }
-    if let Some(image) = image {
-        tracing::info!(from = ?local.last_log_id, to = ?image.get_status().last_log_id, "copied a newer log");
-        store.replace_log(image)?;
-    }
-    Ok(())
 }
 
-/// Returns the highest vote, and the newest log if it is newer than the local one.
-async fn fetch_newest_state(
+async fn try_catch_up(store: &LogStore, network: &ReplicaNetwork, replica_index: u64) -> Result<(), LedgerError> {
+    let local = store.get_status();
+    let find_incarnation = |answers: &[Answer]| {
+        let incarnations = answers.iter().map(|(_, status)| status.disk.get_incarnation(replica_index));
+        incarnations.fold(local.disk.get_incarnation(replica_index), u64::max)
+    };
+    let peer_count = network.clients().count();
+    if local.disk.state <= DiskState::Trusted {
+        let answers = collect_answers(&local, network, peer_count / 2, DiskState::Trusted).await?;
+        if find_incarnation(&answers) == local.disk.get_incarnation(replica_index) {
+            // An intact log stays as the leader knows it. A trusted one may be behind without anyone knowing.
+            adopt_newest_state(store, if local.disk.state == DiskState::Current { &[] } else { &answers }).await?;
+            return Ok(store.update_disk_record(|disk| disk.state = DiskState::Current)?);
+        }
+        tracing::warn!("this replica has run on another disk since it last used data_directory");
+        store.mark_incomplete()?;
+    }
+
+    let answers = collect_answers(&local, network, peer_count, DiskState::Incomplete).await?;
+    adopt_newest_state(store, &answers).await?;
+    let incarnation = find_incarnation(&answers) + 1;
+    for client in network.clients() {
+        client.call::<()>(ReplicaRequest::RaiseIncarnation { replica_index, incarnation }).await?;
+    }
+    Ok(store.update_disk_record(|disk| {
+        for (&index, &incarnation) in answers.iter().flat_map(|(_, status)| &status.disk.incarnations) {
+            disk.raise_incarnation(index, incarnation);
+        }
+        disk.raise_incarnation(replica_index, incarnation);
+        disk.state = DiskState::Current;
+    })?)
+}
+
+/// Waits for `answer_count` other replicas whose disk state is at most `max_state`.
+async fn collect_answers(
     local: &ReplicaStatus,
     network: &ReplicaNetwork,
-) -> Result<(Option<Vote>, Option<Image>), LedgerError> {
-    let mut votes = vec![local.vote];
-    let (mut newest_log_id, mut source) = (local.last_log_id, None);
-    for client in network.clients() {
-        let status: ReplicaStatus = client.call(ReplicaRequest::GetStatus).await?;
+    answer_count: usize,
+    max_state: DiskState,
+) -> Result<Vec<Answer>, LedgerError> {
+    let poll_status = |client: ReplicaClient| async move {
+        let mut attempt_count = 0;
+        loop {
+            let reason = match client.call::<ReplicaStatus>(ReplicaRequest::GetStatus).await {
+                Ok(status) if status.disk.state <= max_state => return (client, status),
+                Ok(_) => format!("replica {} has not caught up", client.replica_index),
+                Err(error) => format!("{error:#}"),
+            };
+            if attempt_count % ATTEMPTS_PER_WARNING == 0 {
+                tracing::warn!("waiting for {answer_count} of the other replicas before joining the cluster: {reason}");
+            }
+            attempt_count += 1;
+            sleep(RETRY_INTERVAL).await;
+        }
+    };
+    let mut requests: JoinSet<_> = network.clients().cloned().map(poll_status).collect();
+    let mut answers = Vec::new();
+    while answers.len() < answer_count
+        && let Some(answer) = requests.join_next().await
+    {
+        let (client, status) = answer.context("a status request failed")?;
         let replica_name = format!("replica {}", client.replica_index);
         if let Some(difference) = local.identity.describe_difference(&status.identity, &replica_name) {
             return Err(LedgerError::InvalidInput(difference));
         }
-        votes.push(status.vote);
-        if status.last_log_id > newest_log_id {
-            (newest_log_id, source) = (status.last_log_id, Some(client));
-        }
+        answers.push((client, status));
     }
+    Ok(answers)
+}
+
+/// Stores the highest vote, and the newest log if it is newer than the local one.
+async fn adopt_newest_state(store: &LogStore, answers: &[Answer]) -> anyhow::Result<()> {
+    let local = store.get_status();
+    let mut votes: Vec<_> = answers.iter().map(|(_, status)| status.vote).chain([local.vote]).collect();
     let mut newer_image = None;
-    if let Some(client) = source {
+    if let Some((client, newest)) = answers.iter().max_by_key(|(_, status)| status.last_log_id)
+        && newest.last_log_id > local.last_log_id
+    {
         let image: Image = client.call(ReplicaRequest::GetImage).await?;
         let status = image.get_status();
-        if status.last_log_id < newest_log_id {
-            return Err(anyhow!("the log of replica {} was truncated during the copy", client.replica_index).into());
-        }
+        ensure!(
+            status.last_log_id >= newest.last_log_id,
+            "the log of replica {} was truncated during the copy",
+            client.replica_index
+        );
         votes.push(status.vote);
         newer_image = Some(image);
     }
     // The vote is stored as uncommitted: with its own committed vote, a replica would resume as leader unelected.
-    let leader_id = votes.into_iter().flatten().map(|vote| vote.leader_id).max();
-    Ok((leader_id.map(|leader_id| Vote { leader_id, committed: false }), newer_image))
+    if let Some(leader_id) = votes.into_iter().flatten().map(|vote| vote.leader_id).max() {
+        store.write_vote(Vote { leader_id, committed: false })?;
+    }
+    if let Some(image) = newer_image {
+        tracing::info!(from = ?local.last_log_id, to = ?image.get_status().last_log_id, "copied a newer log");
+        store.replace_log(image)?;
+    }
+    Ok(())
 }

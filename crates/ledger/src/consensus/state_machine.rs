@@ -17,7 +17,8 @@ use sablewire_proto::{
 
 use super::{
     Entry, LogId, SnapshotMeta, StorageResult, TypeConfig,
-    log_store::{LogStore, StoredSnapshot, convert_storage_error},
+    image::StoredSnapshot,
+    log_store::{LogStore, convert_storage_error},
 };
 
 /// Shared by the state machine and the sequencer, which run on the same thread.

@@ -32,6 +32,7 @@ use crate::{
     consensus::{ElectionTimer, LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
     load_or_create_keys,
     protocol::MAX_RESPONSE_BYTES,
+    read_keys,
 };
 
 const MAX_QUEUED_INPUT_COUNT: usize = 1024;
@@ -55,6 +56,12 @@ impl SharedHints {
             connections: ConnectionTable::new(config.max_connections),
         })
     }
+}
+
+/// Declares that the data directory of a stopped ledger is its newest one. Fails if blocks are known to be missing,
+/// unless the ledger is unreplicated and `allows_data_loss` is set.
+pub fn trust_disk(config: &LedgerConfig, allows_data_loss: bool) -> Result<(), LedgerError> {
+    LogStore::trust_disk(config, read_keys(&config.key_file)?.node_id(), allows_data_loss)
 }
 
 /// A running replica. Dropping it stops its threads without any final write, as a crash would.
@@ -186,13 +193,13 @@ async fn run_consensus(
         let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
         tokio::spawn(ConnectionTable::new(MAX_REPLICA_CONNECTION_COUNT).accept_connections(listener, serve));
     }
-    let service = SharedService::new(keyring);
+    let service = SharedService::new(keyring.clone());
     let raft = start_raft(&config, store.clone(), service.clone(), network, timer).await?;
     raft_cell.get_or_init(|| raft.clone());
     if config.replication.is_some() {
         tracing::info!("joined the cluster");
     }
-    Ok(Sequencer::new(&config, raft, store, service, hints).run(input_receiver).await?)
+    Ok(Sequencer::new(&config, raft, store, service, hints, keyring).run(input_receiver).await?)
 }
 
 async fn serve_replica(

@@ -11,8 +11,11 @@ use anyhow::ensure;
 use borsh::BorshSerialize;
 use openraft::error::{CheckIsLeaderError, RaftError};
 use sablewire_proto::{
-    NodeId, encode,
+    NodeId,
+    crypto::Keyring,
+    encode,
     ledger::{Block, ConnectionId, LedgerRequest, LedgerService},
+    proof::Signed,
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -23,7 +26,7 @@ use super::{SharedHints, schedule::TickSchedule};
 use crate::{
     LedgerConfig,
     consensus::{LogStore, Raft, SharedService},
-    protocol::{AdminRequest, LedgerStatus},
+    protocol::{AdminRequest, CheckpointStatement, EventMessage, LedgerStatus},
 };
 
 /// The inputs that share one confirmation of leadership.
@@ -39,7 +42,24 @@ const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The sequencer's end of a session. Dropping it ends the session at once, even during a blocked write.
 pub(super) struct EventSender {
     pub queue: mpsc::Sender<Vec<u8>>,
-    pub _close_guard: oneshot::Sender<Infallible>,
+    /// Of the last checkpoint in `queue`.
+    sent_height: Option<u64>,
+    _close_guard: oneshot::Sender<Infallible>,
+}
+
+impl EventSender {
+    pub fn new(queue: mpsc::Sender<Vec<u8>>, close_guard: oneshot::Sender<Infallible>) -> Self {
+        Self { queue, sent_height: None, _close_guard: close_guard }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "data_directory lacks confirmed blocks: a node holds this ledger's signed checkpoint of height {height}, which is \
+     not in the log; use the current data_directory"
+)]
+struct RollbackError {
+    height: u64,
 }
 
 pub(super) enum Input {
@@ -56,6 +76,11 @@ pub(super) enum Input {
         requests: Vec<LedgerRequest>,
         done_sender: oneshot::Sender<()>,
     },
+    /// `is_known_sender` receives whether the state includes the checkpoint.
+    Checkpoint {
+        statement: Signed<CheckpointStatement>,
+        is_known_sender: oneshot::Sender<bool>,
+    },
     Close(ConnectionId),
     Admin {
         request: AdminRequest,
@@ -68,10 +93,13 @@ pub(super) struct Sequencer {
     store: LogStore,
     service: SharedService,
     hints: Arc<SharedHints>,
+    keyring: Arc<dyn Keyring>,
     tick_interval: Duration,
     /// How long the leader waits for a quorum before it disconnects its clients.
     quorum_timeout: Duration,
     event_senders: HashMap<ConnectionId, EventSender>,
+    /// Cached, so that a block costs one signature.
+    statement: Option<Signed<CheckpointStatement>>,
 }
 
 impl Sequencer {
@@ -81,6 +109,7 @@ impl Sequencer {
         store: LogStore,
         service: SharedService,
         hints: Arc<SharedHints>,
+        keyring: Arc<dyn Keyring>,
     ) -> Self {
         Self {
             raft,
@@ -90,6 +119,8 @@ impl Sequencer {
             tick_interval: Duration::from_millis(config.parameters.tick_ms),
             quorum_timeout: config.election_timeout().map_or(Duration::MAX, |timeout| timeout * QUORUM_TIMEOUT_FACTOR),
             event_senders: HashMap::new(),
+            keyring,
+            statement: None,
         }
     }
 
@@ -98,6 +129,10 @@ impl Sequencer {
         loop {
             if self.raft.with_raft_state(|state| state.server_state.is_leader()).await? {
                 let Err(error) = self.serve_as_leader(&mut input_receiver).await;
+                if error.is::<RollbackError>() {
+                    self.store.mark_incomplete()?;
+                    return Err(error);
+                }
                 if self.hints.is_leader.send_replace(false) {
                     tracing::warn!(%error, "lost the quorum or the leadership; disconnecting all clients");
                 }
@@ -114,7 +149,7 @@ impl Sequencer {
     async fn serve_as_leader(&mut self, input_receiver: &mut mpsc::Receiver<Input>) -> anyhow::Result<Infallible> {
         self.confirm_leadership().await?;
         // A restarted leader keeps its term but not its commit index, which this empty block establishes again.
-        self.commit_block(&Block::default()).await?;
+        self.commit_block(&Block { new_epoch_id: Some(rand::random()), ..Block::default() }).await?;
         self.hints.is_leader.send_replace(true);
         tracing::info!(tick = self.service.lock().state().tick().0, "serving as the leader");
 
@@ -212,6 +247,9 @@ impl Sequencer {
                 self.dispatch_events();
                 let _ = done_sender.send(());
             }
+            Input::Checkpoint { statement, is_known_sender } => {
+                let _ = is_known_sender.send(self.check_statement(&statement)?);
+            }
             Input::Close(connection_id) => {
                 self.event_senders.remove(&connection_id);
                 self.service.lock().close_connection(connection_id);
@@ -227,6 +265,20 @@ impl Sequencer {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the state includes the checkpoint. The leadership was confirmed after `statement` arrived, so a
+    /// genuine checkpoint can be missing only after a rollback.
+    fn check_statement(&self, statement: &Signed<CheckpointStatement>) -> Result<bool, RollbackError> {
+        let (CheckpointStatement { checkpoint, reset_count }, network_id) = (statement.body, self.keyring.node_id());
+        let is_known = self.service.lock().state().checkpoints().contains(checkpoint);
+        if !is_known && statement.is_signed_by(&network_id, &*self.keyring, &network_id) {
+            if reset_count >= self.store.get_reset_count() {
+                return Err(RollbackError { height: checkpoint.height });
+            }
+            tracing::warn!(checkpoint.height, "refusing a node that has seen discarded blocks, until it restarts");
+        }
+        Ok(is_known)
     }
 
     fn build_admin_response(&self, request: AdminRequest) -> Vec<u8> {
@@ -256,14 +308,27 @@ impl Sequencer {
     }
 
     fn dispatch_events(&mut self) {
-        dispatch_events(&mut self.service.lock(), &mut self.event_senders);
+        let checkpoint = self.service.lock().state().checkpoints().get_latest();
+        self.statement.take_if(|statement| statement.body.checkpoint != checkpoint);
+        let statement = self.statement.get_or_insert_with(|| {
+            let body = CheckpointStatement { checkpoint, reset_count: self.store.get_reset_count() };
+            Signed::new(body, &*self.keyring, &self.keyring.node_id())
+        });
+        dispatch_events(&mut self.service.lock(), &mut self.event_senders, statement);
     }
 }
 
 /// A connection whose queue is full is closed, because it must not continue after a missed event.
-pub(super) fn dispatch_events(service: &mut LedgerService, event_senders: &mut HashMap<ConnectionId, EventSender>) {
+pub(super) fn dispatch_events(
+    service: &mut LedgerService,
+    event_senders: &mut HashMap<ConnectionId, EventSender>,
+    statement: &Signed<CheckpointStatement>,
+) {
+    let height = statement.body.checkpoint.height;
     while let Some((connection_id, event)) = service.poll_event() {
-        if event_senders.get(&connection_id).is_some_and(|sender| sender.queue.try_send(encode(&event)).is_err()) {
+        let Some(sender) = event_senders.get_mut(&connection_id) else { continue };
+        let statement = (sender.sent_height.replace(height) != Some(height)).then(|| statement.clone());
+        if sender.queue.try_send(encode(&EventMessage { statement, event })).is_err() {
             event_senders.remove(&connection_id);
             service.close_connection(connection_id);
         }

@@ -17,7 +17,7 @@ use sablewire_transport::{Connection, ConnectionSlot, MessageReader, Transport};
 use tokio::{
     net::TcpStream,
     sync::{Semaphore, mpsc, oneshot},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -34,6 +34,8 @@ pub(super) const MAX_GRAPH_DOWNLOAD_COUNT: usize = 32;
 /// A separate limit for identities without a balance or a channel, which cost nothing to create.
 pub(super) const MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT: usize = 4;
 const MAX_SMALL_UPDATE_COUNT: u64 = 256;
+/// A client whose checkpoint is refused reconnects at once, so the refusal sets its rate.
+const CHECKPOINT_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_SESSION_REQUEST_BYTES: usize = 64;
 
 #[derive(Clone, Copy)]
@@ -135,7 +137,7 @@ impl Frontend {
         let node_id = connection.remote_id;
         let (queue, event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
         let (close_guard, close_receiver) = oneshot::channel();
-        let event_sender = EventSender { queue, _close_guard: close_guard };
+        let event_sender = EventSender::new(queue, close_guard);
         let (is_funded_sender, is_funded_receiver) = oneshot::channel();
         self.input_sender.send(Input::Open { connection_id, node_id, event_sender, is_funded_sender }).await?;
         let download_permits = if is_funded_receiver.await? {
@@ -158,6 +160,9 @@ impl Frontend {
         mut event_receiver: mpsc::Receiver<Vec<u8>>,
         download_permits: &Semaphore,
     ) -> anyhow::Result<()> {
+        let acceptance = event_receiver.recv().await.context("the sequencer closed the session")?;
+        timeout(self.timeouts.write, writer.send(&acceptance)).await??;
+        self.verify_checkpoint(&mut reader).await?;
         loop {
             let mut download_permit = None;
             tokio::select! {
@@ -178,6 +183,18 @@ impl Frontend {
             timeout(self.timeouts.write, writer.flush()).await??;
             drop(download_permit);
         }
+    }
+
+    /// Fails unless the state includes everything that the client has received in earlier sessions.
+    async fn verify_checkpoint(&self, reader: &mut MessageReader) -> anyhow::Result<()> {
+        let Some(statement) = timeout(self.timeouts.idle, reader.receive_value()).await?? else { return Ok(()) };
+        let (is_known_sender, is_known_receiver) = oneshot::channel();
+        self.input_sender.send(Input::Checkpoint { statement, is_known_sender }).await?;
+        if !is_known_receiver.await? {
+            sleep(CHECKPOINT_REFUSAL_DELAY).await;
+            bail!("the client presented an unknown checkpoint");
+        }
+        Ok(())
     }
 
     fn is_graph_download(&self, request: &LedgerRequest) -> bool {

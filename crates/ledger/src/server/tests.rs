@@ -6,6 +6,7 @@ use sablewire_proto::{
     Timestamp,
     crypto::Keys,
     ledger::{ConnectionId, LedgerRequest, LedgerService, LedgerState},
+    proof::Signed,
 };
 use sablewire_transport::Connection;
 use tokio::{sync::oneshot, time::timeout};
@@ -18,7 +19,7 @@ use super::{
     },
     *,
 };
-use crate::protocol::SessionRequest;
+use crate::protocol::{CheckpointStatement, SessionRequest};
 
 const LEDGER_SEED: u8 = u8::MAX;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -86,7 +87,11 @@ impl Harness {
         let Input::Open { event_sender, is_funded_sender, .. } = self.receive_input().await else {
             panic!("expected Input::Open")
         };
+        event_sender.queue.try_send(vec![0; 8]).unwrap();
         is_funded_sender.send(is_funded).unwrap();
+        self.client.reader.receive().await.unwrap();
+        // A short idle timeout may have closed the session already.
+        let _ = self.client.writer.send_value(&None::<Signed<CheckpointStatement>>).await;
         event_sender
     }
 
@@ -168,11 +173,12 @@ async fn event_beyond_the_queue_limit_closes_the_session() {
     let mut event_senders = HashMap::from([(connection_id, harness.open_session().await)]);
     let mut service = LedgerService::new(LedgerState::default(), keyring.clone());
     service.open_connection(connection_id, keyring.node_id());
+    let statement = Signed::without_signature(CheckpointStatement { checkpoint: Default::default(), reset_count: 0 });
     // The loop never yields, so the session's task drains nothing.
     for _ in 0..=MAX_QUEUED_EVENT_COUNT {
         assert_eq!(service.connection_count(), 1);
         service.handle_request(connection_id, QUERY);
-        dispatch_events(&mut service, &mut event_senders);
+        dispatch_events(&mut service, &mut event_senders, &statement);
     }
     assert_eq!(service.connection_count(), 0);
     assert!(matches!(harness.receive_input().await, Input::Close(_)));

@@ -15,17 +15,26 @@ const GRAPH_REQUEST: LedgerRequest = LedgerRequest::Heartbeat { sent_at: Timesta
 /// The encoding of `SessionRequest::Node`.
 const NODE_SESSION_REQUEST: [u8; 1] = [0];
 
+/// Has the encoding of `Signed<CheckpointStatement>`.
+type Statement = Signed<(Checkpoint, u64)>;
+
 async fn open_node_session(seed: u8, address: SocketAddr) -> Connection {
+    open_session_with_statement(seed, address, None).await
+}
+
+async fn open_session_with_statement(seed: u8, address: SocketAddr, statement: Option<Statement>) -> Connection {
     let mut transport = Transport::new(create_keys(seed), get_network_id(), 1 << 30);
     transport.handshake_timeout = TIMEOUT;
     let mut connection = transport.connect(address, get_network_id()).await.unwrap();
     connection.writer.send(&NODE_SESSION_REQUEST).await.unwrap();
     connection.reader.receive().await.expect("the ledger accepts the session");
+    connection.writer.send_value(&statement).await.unwrap();
     connection
 }
 
 async fn receive_session_event(connection: &mut Connection) -> LedgerEvent {
-    timeout(TIMEOUT, connection.reader.receive_value()).await.expect("the ledger sends an event").unwrap()
+    let message = timeout(TIMEOUT, connection.reader.receive_value::<(Option<Statement>, LedgerEvent)>()).await;
+    message.expect("the ledger sends an event").unwrap().1
 }
 
 async fn download_graph(connection: &mut Connection) {
@@ -151,4 +160,19 @@ async fn full_replication_listener_evicts_a_socket_without_the_ledger_key() {
     // The handshake timeout would have closed this one too.
     assert!(timeout(Duration::from_millis(500), sockets[1].read(&mut [0])).await.is_err());
     request_status().await;
+}
+
+#[tokio::test]
+async fn checkpoint_with_an_invalid_signature_ends_only_its_own_session() {
+    let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
+    let _server = start_server(create_config(directory.path(), address)).await;
+    let mut other_session = open_node_session(NODE_SEED, address).await;
+    let statement = Signed {
+        body: (Checkpoint { epoch_id: 1, height: u64::MAX }, 0),
+        signature: sablewire_proto::Signature::EMPTY,
+    };
+    let mut session = open_session_with_statement(10, address, Some(statement)).await;
+    let _ = session.writer.send_value(&GRAPH_REQUEST).await;
+    assert_closed(&mut session).await;
+    download_graph(&mut other_session).await;
 }

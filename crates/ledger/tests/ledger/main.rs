@@ -1,12 +1,14 @@
 //! The daemon and its clients over loopback sockets.
 
 mod limits;
+mod migration;
 mod replicated;
+mod rollback;
 mod single;
 
-use std::{net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{fs, net::SocketAddr, path::Path, slice, sync::Arc, time::Duration};
 
-use sablewire_ledger::{AdminClient, ClientEvent, LedgerClient, LedgerConfig, LedgerError, LedgerServer};
+use sablewire_ledger::{AdminClient, ClientEvent, LedgerClient, LedgerConfig, LedgerError, LedgerServer, trust_disk};
 use sablewire_proto::{
     Msat, NodeId, Scid, Tick, Timestamp,
     crypto::{Keyring, Keys},
@@ -86,6 +88,30 @@ async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 async fn assert_invalid_input(server: &mut LedgerServer, expected: &str) {
     let error = timeout(TIMEOUT, server.wait_for_failure()).await.expect("the server stops");
     assert!(matches!(&error, LedgerError::InvalidInput(message) if message.contains(expected)), "{error}");
+}
+
+/// Overwrites existing files in place.
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+fn assert_start_refused(config: &LedgerConfig, expected: &str) {
+    let error = LedgerServer::start(config.clone()).err();
+    assert!(matches!(&error, Some(LedgerError::InvalidInput(message)) if message.contains(expected)), "{error:?}");
+}
+
+/// Deletes the tmpfs counter of `config.data_directory`, whose content ends with that path.
+fn simulate_reboot(config: &LedgerConfig) {
+    let directory = config.data_directory.canonicalize().unwrap();
+    let is_match =
+        |path: &_| fs::read(path).is_ok_and(|content| content.ends_with(directory.as_os_str().as_encoded_bytes()));
+    let entries = fs::read_dir(sablewire_store::witness::get_counter_directory()).unwrap();
+    let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(is_match).collect();
+    assert!(!paths.is_empty(), "{} has no counter", directory.display());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
 }
 
 /// The channel's capacity is `MIN_CAPACITY_MSAT` plus `nonce`.

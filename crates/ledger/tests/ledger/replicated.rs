@@ -1,5 +1,3 @@
-use std::{fs, slice};
-
 use sablewire_ledger::ReplicationConfig;
 use sablewire_transport::bind_listener;
 use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch};
@@ -38,13 +36,6 @@ fn spawn_proxy(ends: [usize; 2], target: SocketAddr, isolated_index: watch::Rece
     address
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
-    fs::create_dir_all(destination).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
-    }
-}
-
 impl Cluster {
     fn start(replica_count: usize) -> Self {
         Self::start_with_config(replica_count, |_| {})
@@ -67,6 +58,11 @@ impl Cluster {
 
     fn start_replica(&mut self, index: usize) {
         self.servers[index] = Some(LedgerServer::start(self.configs[index].clone()).unwrap());
+    }
+
+    async fn assert_waiting(&self, index: usize) {
+        sleep(OBSERVATION_TIME).await;
+        assert!(!self.servers[index].as_ref().unwrap().has_joined_cluster());
     }
 
     /// Waits until every running replica has joined, and returns the leader's index.
@@ -103,7 +99,7 @@ async fn losing_a_minority_and_its_disks_loses_no_confirmed_transaction() {
 /// had it. Plain Raft would let those two elect a leader and lose the transaction.
 #[tokio::test]
 async fn replica_with_a_stale_or_empty_disk_neither_votes_nor_answers_before_catching_up() {
-    for is_leader_with_stale_disk in [true, false] {
+    for (is_leader_with_stale_disk, is_in_place) in [(true, false), (true, true), (false, false)] {
         let mut cluster = Cluster::start(3);
         let mut client = create_client(&cluster.configs);
         open_channel(&mut client, 1).await;
@@ -119,7 +115,9 @@ async fn replica_with_a_stale_or_empty_disk_neither_votes_nor_answers_before_cat
         cluster.isolated_index.send_replace(Some(lagging));
         open_channel(&mut client, 2).await;
         cluster.servers[reverted] = None;
-        fs::remove_dir_all(&data_directory).unwrap();
+        if !is_in_place {
+            fs::remove_dir_all(&data_directory).unwrap();
+        }
         if is_leader_with_stale_disk {
             copy_directory(&backup, &data_directory);
         }
@@ -204,6 +202,7 @@ async fn trust_local_disk_restores_a_quorum_and_a_different_genesis_is_refused()
     open_channel(&mut create_client(&cluster.configs), 1).await;
     cluster.wait_for_leader().await;
     cluster.servers[..2].fill_with(|| None);
+    simulate_reboot(&cluster.configs[0]);
     cluster.configs[0].replication.as_mut().unwrap().trust_local_disk = true;
     cluster.start_replica(0);
     assert_channels(&create_admin(&cluster.configs), 1).await;
@@ -227,4 +226,96 @@ async fn cluster_that_lost_every_disk_refuses_to_start_from_the_genesis() {
         () = assert_invalid_input(&mut second, "key.used") => {}
         () = assert_invalid_input(&mut third, "key.used") => {}
     }
+}
+
+#[tokio::test]
+async fn majority_with_intact_disks_regains_service_while_the_others_are_gone() {
+    for replica_count in [3, 5] {
+        let mut cluster = Cluster::start(replica_count);
+        let (mut client, majority) = (create_client(&cluster.configs), replica_count / 2 + 1);
+        cluster.wait_for_leader().await;
+        cluster.servers[majority..].fill_with(|| None);
+        open_channel(&mut client, 1).await;
+        for nonce in 2..=4 {
+            let leader = cluster.wait_for_leader().await;
+            let indexes = &[vec![leader], vec![(leader + 1) % majority], (0..majority).collect()][nonce as usize - 2];
+            indexes.iter().for_each(|index| cluster.servers[*index] = None);
+            indexes.iter().for_each(|index| cluster.start_replica(*index));
+            open_channel(&mut client, nonce).await;
+        }
+        assert_channels(&create_admin(&cluster.configs), 4).await;
+    }
+}
+
+#[tokio::test]
+async fn rebooted_replica_needs_every_other_replica_or_trust_which_lasts_for_one_start() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_for_leader().await;
+    let reboot_without_replica_2 = |cluster: &mut Cluster, configure: fn(&mut ReplicationConfig)| {
+        [cluster.servers[0], cluster.servers[2]] = [None, None];
+        simulate_reboot(&cluster.configs[0]);
+        configure(cluster.configs[0].replication.as_mut().unwrap());
+        cluster.start_replica(0);
+    };
+    reboot_without_replica_2(&mut cluster, |config| config.trust_disk_after_reboot = true);
+    cluster.wait_for_leader().await;
+    reboot_without_replica_2(&mut cluster, |config| {
+        (config.trust_disk_after_reboot, config.trust_local_disk) = (false, true)
+    });
+    cluster.wait_for_leader().await;
+    reboot_without_replica_2(&mut cluster, |_| {});
+    cluster.assert_waiting(0).await;
+
+    // The counter that the waiting replica has created is no evidence.
+    cluster.servers[0] = None;
+    cluster.start_replica(0);
+    cluster.assert_waiting(0).await;
+    cluster.servers[0] = None;
+    trust_disk(&cluster.configs[0], false).unwrap();
+    cluster.start_replica(0);
+    assert_eq!(open_channel(&mut create_client(&cluster.configs), 1).await, Scid(1));
+}
+
+#[tokio::test]
+async fn trust_local_disk_with_an_old_disk_is_refused() {
+    let mut cluster = Cluster::start(3);
+    let backup_directory = cluster.directory.path().join("backup");
+    cluster.wait_for_leader().await;
+    cluster.servers[..2].fill_with(|| None);
+    copy_directory(&cluster.configs[0].data_directory, &backup_directory);
+    cluster.configs[0].replication.as_mut().unwrap().trust_local_disk = true;
+    cluster.start_replica(0);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    cluster.servers[0] = None;
+    copy_directory(&backup_directory, &cluster.configs[0].data_directory);
+    assert_start_refused(&cluster.configs[0], "without replication.trust_local_disk");
+    assert!(trust_disk(&cluster.configs[0], true).is_err());
+
+    cluster.configs[0].replication.as_mut().unwrap().trust_local_disk = false;
+    (0..2).for_each(|index| cluster.start_replica(index));
+    cluster.wait_for_leader().await;
+    cluster.servers[2] = None;
+    assert_channels(&create_admin(&cluster.configs), 1).await;
+}
+
+/// The first disk is intact by its own witness, but the replica has since acknowledged a transaction on another.
+#[tokio::test]
+async fn replaced_disk_that_returns_catches_up_before_it_votes() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_for_leader().await;
+    cluster.servers[0] = None;
+    let data_directory = cluster.directory.path().join("replacement");
+    cluster.servers[0] =
+        Some(LedgerServer::start(LedgerConfig { data_directory, ..cluster.configs[0].clone() }).unwrap());
+    cluster.wait_for_leader().await;
+    cluster.servers[1] = None;
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+
+    cluster.servers.fill_with(|| None);
+    (0..2).for_each(|index| cluster.start_replica(index));
+    cluster.assert_waiting(0).await;
+    cluster.start_replica(2);
+    cluster.wait_for_leader().await;
+    cluster.servers[2] = None;
+    assert_channels(&create_admin(&cluster.configs), 1).await;
 }

@@ -100,13 +100,6 @@ async fn key_file_is_private_and_data_directory_is_bound_to_its_configuration() 
     assert_start_refused(&config, "parameters.dispute_window_ticks is 2017, but the data directory has 2016");
 }
 
-fn assert_start_refused(config: &LedgerConfig, expected: &str) {
-    let Err(LedgerError::InvalidInput(message)) = LedgerServer::start(config.clone()) else {
-        panic!("expected a refusal that contains {expected}");
-    };
-    assert!(message.contains(expected), "{message}");
-}
-
 #[tokio::test]
 async fn unreplicated_ledger_refuses_to_start_again_from_the_genesis() {
     let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
@@ -116,7 +109,7 @@ async fn unreplicated_ledger_refuses_to_start_again_from_the_genesis() {
     drop(server);
     std::fs::remove_dir_all(&config.data_directory).unwrap();
     for _ in 0..2 {
-        assert_invalid_input(&mut LedgerServer::start(config.clone()).unwrap(), "key.used").await;
+        assert_start_refused(&config, "key.used");
     }
 }
 

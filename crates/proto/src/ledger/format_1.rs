@@ -116,7 +116,7 @@ pub fn decode_block(bytes: &[u8]) -> io::Result<super::Block> {
         nonce,
         operation: operation.into(),
     });
-    Ok(super::Block { rule_set: RuleSet::Format1, clock, transactions: transactions.collect() })
+    Ok(super::Block { rule_set: RuleSet::Format1, new_epoch_id: None, clock, transactions: transactions.collect() })
 }
 
 /// Encodes a state to which no block has been applied. Replicas compare the hash of these bytes, so it must not depend

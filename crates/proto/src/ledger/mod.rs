@@ -3,6 +3,7 @@
 //! [`LedgerState`] is a deterministic function of the genesis and the blocks. [`LedgerService`] adds the volatile
 //! parts: connections, subscriptions, node ownership and the mempool.
 
+mod checkpoint;
 mod close;
 pub mod format_1;
 mod genesis;
@@ -17,6 +18,7 @@ mod storage_fee;
 #[cfg(test)]
 mod tests;
 
+pub use checkpoint::{Checkpoint, CheckpointHistory};
 pub use genesis::{GenesisError, LedgerParameters};
 pub use messages::*;
 pub use ownership::{ConnectionId, MAX_CONNECTIONS_PER_IDENTITY};

@@ -51,6 +51,7 @@ impl LedgerState {
             self.tick = self.tick.saturating_add(1);
         }
         self.is_ticking |= block.clock != ClockAction::Hold;
+        self.checkpoints.record_block(block.new_epoch_id);
         let mut outcome = BlockOutcome::default();
         for transaction in &block.transactions {
             let receipt = match self.check_transaction(transaction, self.tick, block.rule_set) {

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, Operation, Receipt,
-    RegistryAnswer, RuleSet, Transaction,
+    RegistryAnswer, Transaction,
     mempool::{Mempool, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
 };
@@ -169,9 +169,9 @@ impl LedgerService {
             self.deliver_receipt(author, nonce, receipt);
         }
         (clock != ClockAction::Hold || !transactions.is_empty()).then_some(Block {
-            rule_set: RuleSet::default(),
             clock,
             transactions,
+            ..Block::default()
         })
     }
 

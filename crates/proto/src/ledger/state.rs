@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Account, ChannelRecord, ChannelRules, ChannelStatus, FinalState, LateSettle, LedgerEvent, LedgerParameters,
-    PaidProof, Registration, Transaction,
+    Account, ChannelRecord, ChannelRules, ChannelStatus, CheckpointHistory, FinalState, LateSettle, LedgerEvent,
+    LedgerParameters, PaidProof, Registration, Transaction,
 };
 use crate::{
     HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
@@ -43,6 +43,8 @@ pub enum RuleSet {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     pub rule_set: RuleSet,
+    /// Makes this block the first of an epoch.
+    pub new_epoch_id: Option<u64>,
     pub clock: ClockAction,
     pub transactions: Vec<Transaction>,
 }
@@ -150,6 +152,7 @@ pub struct LedgerState {
     pub(super) transfer_nonces: BTreeSet<(NodeId, u64)>,
     /// A node without an entry has the default rules.
     pub(super) channel_rules: BTreeMap<NodeId, ChannelRules>,
+    pub(super) checkpoints: CheckpointHistory,
 }
 
 impl ChannelRecord {
@@ -177,6 +180,10 @@ impl LedgerState {
 
     pub fn is_ticking(&self) -> bool {
         self.is_ticking
+    }
+
+    pub fn checkpoints(&self) -> &CheckpointHistory {
+        &self.checkpoints
     }
 
     pub fn graph_version(&self) -> u64 {

@@ -4,7 +4,9 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anstream::println;
 use anyhow::Context;
-use sablewire_ledger::{AdminClient, LedgerConfig, LedgerError, LedgerServer, load_or_create_keys, read_keys};
+use sablewire_ledger::{
+    AdminClient, LedgerConfig, LedgerError, LedgerServer, load_or_create_keys, read_keys, trust_disk,
+};
 use sablewire_node::files::raise_descriptor_limit;
 use sablewire_proto::{NodeId, crypto::Keyring};
 use serde::Serialize;
@@ -23,11 +25,11 @@ pub struct Arguments {
     #[arg(long, short = 'c', value_name = "FILE", global = true, default_value = "ledger.toml")]
     config: PathBuf,
     #[command(subcommand)]
-    query: Option<Query>,
+    action: Option<Action>,
 }
 
 #[derive(clap::Subcommand)]
-enum Query {
+enum Action {
     /// Print the network id, creating the key file if it is missing
     Id,
     /// Shows the tick, the parameters and the transaction counts
@@ -37,6 +39,12 @@ enum Query {
         node_id: NodeId,
         #[command(flatten)]
         options: QueryOptions,
+    },
+    /// Declares that the data directory of a stopped ledger is its newest one, as after moving it
+    TrustDisk {
+        /// Accept an unreplicated ledger's directory although it lacks confirmed blocks, which undoes their transactions
+        #[arg(long)]
+        allow_data_loss: bool,
     },
 }
 
@@ -53,11 +61,16 @@ struct QueryOptions {
 pub fn run(arguments: Arguments) -> CommandResult {
     let config = LedgerConfig::load(&arguments.config).map_err(convert_error)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        match arguments.query {
+        match arguments.action {
             None => run_daemon(config).await?,
-            Some(Query::Id) => println!("{}", load_or_create_keys(&config).map_err(convert_error)?.node_id()),
-            Some(Query::Status(options)) => options.print_value(options.create_client(&config)?.get_status().await?)?,
-            Some(Query::Account { node_id, options }) => {
+            Some(Action::Id) => println!("{}", load_or_create_keys(&config).map_err(convert_error)?.node_id()),
+            Some(Action::TrustDisk { allow_data_loss }) => {
+                trust_disk(&config, allow_data_loss).map_err(convert_error)?
+            }
+            Some(Action::Status(options)) => {
+                options.print_value(options.create_client(&config)?.get_status().await?)?
+            }
+            Some(Action::Account { node_id, options }) => {
                 options.print_value(options.create_client(&config)?.get_account(node_id).await?)?;
             }
         }

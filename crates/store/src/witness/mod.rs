@@ -32,6 +32,8 @@ pub struct Witness {
     origin: Origin,
     counter: Option<Counter>,
     was_empty: bool,
+    /// At the opening, the counter proved that no record is missing.
+    pub has_matching_counter: bool,
 }
 
 impl Witness {
@@ -65,6 +67,8 @@ impl Witness {
         };
 
         let is_counter_ahead = counter.as_ref().is_some_and(|counter| counter.load() > (origin.epoch, position));
+        let has_matching_counter =
+            origin.stale_reason.is_none() && counter.as_ref().map(Counter::load) == Some((origin.epoch, position));
         let is_copy = origin.file_ids != file_ids;
         let stale_reason = if is_counter_ahead || origin.stop_position > Some(position) {
             Some(StaleReason::RecordsMissing)
@@ -84,7 +88,7 @@ impl Witness {
         if stored_origin != Some(origin) {
             origin.write_file(&directory)?;
         }
-        Ok(Self { directory, origin, counter, was_empty: position.is_initial() })
+        Ok(Self { directory, origin, counter, was_empty: position.is_initial(), has_matching_counter })
     }
 
     pub fn get_verdict(&self) -> Verdict {

@@ -1,6 +1,7 @@
 mod channel_rules;
 mod closes;
 mod congestion;
+mod migration;
 mod node_ownership;
 mod payouts;
 mod transactions;

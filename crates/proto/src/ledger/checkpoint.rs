@@ -1,0 +1,34 @@
+//! Names a prefix of the ledger's blocks, so that a ledger that has lost blocks can be shown to have lost them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// An *epoch* is a run of blocks that starts when a replica begins to serve. Its id is random, so a ledger that was
+/// rolled back never produces an earlier checkpoint again, however many blocks it adds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub epoch_id: u64,
+    /// The number of blocks since the start of the first epoch.
+    pub height: u64,
+}
+
+/// The last checkpoint of each epoch, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointHistory(Vec<Checkpoint>);
+
+impl CheckpointHistory {
+    pub fn get_latest(&self) -> Checkpoint {
+        self.0.last().copied().unwrap_or_default()
+    }
+
+    pub fn contains(&self, checkpoint: Checkpoint) -> bool {
+        self.0.iter().rev().any(|last| last.epoch_id == checkpoint.epoch_id && last.height >= checkpoint.height)
+    }
+
+    pub(super) fn record_block(&mut self, new_epoch_id: Option<u64>) {
+        let height = self.get_latest().height;
+        self.0.extend(new_epoch_id.map(|epoch_id| Checkpoint { epoch_id, height }));
+        if let Some(latest) = self.0.last_mut() {
+            latest.height += 1;
+        }
+    }
+}

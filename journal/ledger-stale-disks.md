@@ -1,0 +1,44 @@
+# Recognizing a stale ledger disk
+
+An unreplicated ledger served an earlier state after its WAL was truncated or its directory restored. A replica had the opposite
+fault: it distrusted every disk, so one restart while another replica was gone stopped the service. Both need evidence from outside
+the log. The options were compared on paper, and each accepted kind of evidence has a test.
+
+## Local evidence
+
+The nodes' witness (witness.md) supplies a counter in tmpfs and the identity of the files. The ledger uses it more strictly:
+
+- It records no clean stop, because a cold backup would then pass as a moved directory. A move to another machine needs
+  `trust-disk`. A copy whose position equals the counter needs nothing.
+- For a replica, missing evidence is not enough. A reboot and a restored volume snapshot look the same, and the surviving peer
+  cannot know what the replica acknowledged to the missing one. So a rebooted replica still waits for all others, unless
+  `trust_disk_after_reboot` is set. The finding is stored, or the next start would accept the counter that this one created. A
+  crash between creating the counter and storing the finding still hides it.
+- An unreplicated ledger cannot wait, so it starts after a reboot. It also writes its log length beside the key file, without a
+  sync, since a lower value is safe.
+
+The length is checked first. The witness ranks a copy that was opened twice above its original, so an old copy that a service
+manager kept restarting would have made the current directory look stale. Without a writable key directory that can still happen,
+and `trust-disk --allow-data-loss` then clears it without losing anything.
+
+## Replaced disks
+
+The first design let a replica join on its witness alone. Counterexample: replica 0 runs on a replacement machine, commits an entry
+with replica 2, and is then started on its first machine, whose witness is satisfied. With replica 1 it elects a leader without the
+entry. A catch-up reaches every replica anyway, so it now raises an incarnation number on each, and an intact replica asks a majority
+for its own number. Raft's messages do not change.
+
+An intact replica adopts no newer log: replacing its log could remove entries that the leader has counted.
+
+## Checkpoints
+
+| option | verdict |
+| --- | --- |
+| The node compares ticks or heights | A rolled-back ledger passes any height while the node is away |
+| A hash chain | To check an old checkpoint, the ledger would keep a hash per block forever |
+| A random epoch id for each start of service, and the height | Chosen: 16 bytes per epoch, and one signature per block |
+
+The checkpoint travels in the same message as the event that it covers. A client presents it after the session is accepted, since a
+standby connection's request can be minutes old. The leader confirms its quorum before it judges one, so a deposed leader does not
+mistake its successor's checkpoint for a loss. After `--allow-data-loss`, anyone could stop the ledger again with an old
+checkpoint, so each carries the number of accepted losses.
