@@ -42,3 +42,14 @@ The checkpoint travels in the same message as the event that it covers. A client
 standby connection's request can be minutes old. The leader confirms its quorum before it judges one, so a deposed leader does not
 mistake its successor's checkpoint for a loss. After `--allow-data-loss`, anyone could stop the ledger again with an old
 checkpoint, so each carries the number of accepted losses.
+
+## Under random faults
+
+Three replica processes started from directories of format 1, one of them lagging and one deleted, at 10 ms ticks. A client made
+transfers and checked its exact balance after each. The first version stalled within a few faults: it wanted the counter to equal
+the log's position, but SIGKILL often lands in the sync, before the counter advances. The in-process tests stop a replica only
+between writes, and had passed. The log may now be one write ahead.
+
+After that fix, 100 faults kept all 500 transfers: 57 zeroed, empty, copied or overwritten disks, and 43 restarts of one or two
+intact replicas while the third was down. After those 43, two transfers were confirmed in a median of 0.98 s and at most 1.34 s
+(one run, an unoptimized build, 2 cores at a load average of 15).

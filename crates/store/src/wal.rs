@@ -45,6 +45,13 @@ pub struct WalPosition {
 }
 
 impl WalPosition {
+    /// Returns whether `self` is `earlier`, or follows it by one record or one snapshot.
+    pub(crate) fn is_within_one_write_of(self, earlier: Self) -> bool {
+        let after_snapshot =
+            Self { generation: earlier.generation + 1, frame_index: COMMIT_MARKER_INDEX + 1, ..earlier };
+        [earlier, Self { frame_index: earlier.frame_index + 1, ..earlier }, after_snapshot].contains(&self)
+    }
+
     /// Returns whether the log has no snapshot and no record.
     pub(crate) fn is_initial(self) -> bool {
         self == Self { generation: 0, frame_index: COMMIT_MARKER_INDEX + 1, tail_length: 0 }

@@ -292,6 +292,29 @@ mod tests {
         assert_eq!(DurableImage::load(&config, network_id, false).unwrap().image.disk.state, DiskState::Incomplete);
     }
 
+    #[test]
+    fn kill_between_a_write_and_its_witness_leaves_the_disk_current() {
+        let (directory, network_id) = (tempfile::tempdir().unwrap(), NodeId([1; 32]));
+        let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
+        LogStore::open(&config, network_id)
+            .unwrap()
+            .update_disk_record(|disk| disk.state = DiskState::Current)
+            .unwrap();
+        for (has_snapshot, record_count, expected) in
+            [(true, 0, DiskState::Current), (false, 1, DiskState::Current), (false, 2, DiskState::Unverified)]
+        {
+            let mut durable = DurableImage::load(&config, network_id, false).unwrap();
+            if has_snapshot {
+                durable.wal.write_snapshot(&durable.image.encode_for_wal()).unwrap();
+            }
+            for _ in 0..record_count {
+                durable.wal.append(&encode_postcard(&Record::Vote(Vote::default()))).unwrap();
+            }
+            drop(durable);
+            assert_eq!(DurableImage::load(&config, network_id, false).unwrap().image.disk.state, expected);
+        }
+    }
+
     #[tokio::test]
     async fn compaction_bounds_a_log_of_full_blocks_and_keeps_later_entries() {
         let (directory, network_id) = (tempfile::tempdir().unwrap(), NodeId([1; 32]));

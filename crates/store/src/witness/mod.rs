@@ -67,8 +67,10 @@ impl Witness {
         };
 
         let is_counter_ahead = counter.as_ref().is_some_and(|counter| counter.load() > (origin.epoch, position));
-        let has_matching_counter =
-            origin.stale_reason.is_none() && counter.as_ref().map(Counter::load) == Some((origin.epoch, position));
+        let has_matching_counter = origin.stale_reason.is_none()
+            && counter.as_ref().map(Counter::load).is_some_and(|(epoch, confirmed)| {
+                confirmed.frame_index > 0 && epoch == origin.epoch && position.is_within_one_write_of(confirmed)
+            });
         let is_copy = origin.file_ids != file_ids;
         let stale_reason = if is_counter_ahead || origin.stop_position > Some(position) {
             Some(StaleReason::RecordsMissing)

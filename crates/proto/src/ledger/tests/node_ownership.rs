@@ -4,6 +4,8 @@ use crate::InstanceId;
 const CONTESTED: LedgerEvent = LedgerEvent::Ownership(Ownership::Contested);
 const REFUSED: LedgerEvent = LedgerEvent::Ownership(Ownership::Refused);
 
+type ConnectionEvent = (u64, LedgerEvent);
+
 /// The numbers are instance ids.
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -22,12 +24,7 @@ fn create_challenge(challenger: u64) -> LedgerEvent {
     LedgerEvent::Challenge { challenger: InstanceId(challenger) }
 }
 
-fn execute_step(
-    service: &mut LedgerService,
-    node_id: NodeId,
-    connection_id: u64,
-    step: Step,
-) -> Vec<(u64, LedgerEvent)> {
+fn execute_step(service: &mut LedgerService, node_id: NodeId, connection_id: u64, step: Step) -> Vec<ConnectionEvent> {
     let id = ConnectionId(connection_id);
     match step {
         Step::Connect => service.open_connection(id, node_id),
@@ -44,7 +41,7 @@ fn execute_step(
 }
 
 /// Runs `steps` on the connections 10 to 13 of one identity, and returns the evicted connections.
-fn assert_events<const N: usize>(steps: [(u64, Step, &[(u64, LedgerEvent)]); N]) -> Vec<u64> {
+fn assert_events<const N: usize>(steps: [(u64, Step, &[ConnectionEvent]); N]) -> Vec<u64> {
     let (mut service, node_id) = (Harness::new(0).service, NodeId([9; 32]));
     (10..14).for_each(|id| service.open_connection(ConnectionId(id), node_id));
     for (index, (connection_id, step, expected)) in steps.into_iter().enumerate() {
