@@ -128,6 +128,8 @@ fn each_cheat_is_observable_and_costs_honest_nodes_nothing() {
         for action in [Settle, Fail].repeat(3) {
             send_payment(&mut world, &[A, B, C, 3], action, 1000);
         }
+        let swap_invoice = create_swap_invoice(&mut world, 3, Fail);
+        pay_invoice(&mut world, &[A, B, C, 3], &swap_invoice, None);
         send_payment(&mut world, &[B, A], Settle, 1000);
         world.partition_hosts(C, LEDGER, 500);
         world.run_for(22_000);

@@ -8,7 +8,7 @@ use sablewire_api::{
 };
 use sablewire_proto::{Msat, Scid, Tick, graph::ChannelPolicy, invoice::Invoice, wire::PeerMessage};
 use sablewire_scenario::{
-    FaultAction::{EmptyDisk, Kill, StaleDisk},
+    FaultAction::{EmptyDisk, Kill},
     NodeIndex,
 };
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
@@ -47,21 +47,23 @@ fn count_invalid_onions(world: &mut World) -> Rc<Cell<usize>> {
 
 #[test]
 fn second_restore_does_not_revive_an_add_whose_incoming_htlc_was_failed() {
-    for upstream_outage_ms in [0, 3000] {
-        let mut world = start_line();
-        drop_messages(&mut world, B, C);
-        let invoice = send_held_payment(&mut world, &[A, B, C], 0);
-        wait_for_acknowledgement(&mut world, A, AB);
-        world.back_up_disk(B);
-        world.inject_fault(B, EmptyDisk, 0);
-        let invalid_onion_count = count_invalid_onions(&mut world);
-        world.run_for(2000);
-        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+    for restore in list_restores() {
+        for upstream_outage_ms in [0, 3000] {
+            let mut world = start_line();
+            drop_messages(&mut world, B, C);
+            let invoice = send_held_payment(&mut world, &[A, B, C], 0);
+            wait_for_acknowledgement(&mut world, A, AB);
+            world.back_up_disk(B);
+            world.inject_fault(B, EmptyDisk, 0);
+            let invalid_onion_count = count_invalid_onions(&mut world);
+            world.run_for(2000);
+            assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
 
-        world.inject_fault(A, Kill, upstream_outage_ms);
-        world.inject_fault(B, StaleDisk, 0);
-        assert_promises(&mut world);
-        assert_eq!((invalid_onion_count.get(), get_invoice_status(&world, C, &invoice)), (1, InvoiceStatus::Open));
+            world.inject_fault(A, Kill, upstream_outage_ms);
+            restore_disk(&mut world, B, restore, 0);
+            assert_promises(&mut world);
+            assert_eq!((invalid_onion_count.get(), get_invoice_status(&world, C, &invoice)), (1, InvoiceStatus::Open));
+        }
     }
 }
 
@@ -73,7 +75,8 @@ fn restored_payee_keeps_a_forwarded_add_that_is_repeated_with_an_invalid_onion()
         let invoice = send_held_payment(&mut world, &[A, B, C, D], 5000);
         wait_for_acknowledgement(&mut world, C, Scid(3));
         world.inject_fault(A, Kill, 3000);
-        world.inject_fault(B, Kill, 0);
+        world.back_up_disk(B);
+        restore_disk(&mut world, B, Restore::Backup, 0);
         world.inject_fault(C, EmptyDisk, 0);
         world.inject_fault(D, Kill, downstream_outage_ms);
         let invalid_onion_count = count_invalid_onions(&mut world);
@@ -83,30 +86,34 @@ fn restored_payee_keeps_a_forwarded_add_that_is_repeated_with_an_invalid_onion()
     }
 }
 
-/// The successor of E's HTLC expires between A's HTLC and its successor.
+/// The successor of E's HTLC expires between A's HTLC and its successor. B cannot tell which of the two plain locks
+/// pays D, so its registration charges both senders.
 #[test]
-fn restored_htlcs_of_one_hash_are_paired_by_their_terms() {
+fn orphans_of_one_plain_lock_cost_the_forwarder_nothing() {
     let mut world = start_network(&[[A, B], [B, C], [E, B], [B, D]], |_| {});
     for (path, scid, expiry) in [([A, B, C], AB, EXPIRY), ([E, B, D], Scid(3), EXPIRY.saturating_add(5))] {
         let invoice = create_swap_invoice(&mut world, path[2], Wait);
         pay_invoice(&mut world, &path, &invoice, Some(expiry));
         wait_for_acknowledgement(&mut world, path[0], scid);
     }
-    let list_linked_scids = |world: &World| -> Vec<_> {
-        world.find_switch(B).unwrap().list_htlcs().filter_map(|view| view.linked_scid).collect()
+    let list_htlcs = |world: &World| -> Vec<_> {
+        world.find_switch(B).unwrap().list_htlcs().map(|view| (view.scid, view.amount_msat, view.expiry_tick)).collect()
     };
-    let expected_scids = list_linked_scids(&world);
-    assert_eq!(expected_scids.len(), 4);
+    let expected_htlcs = list_htlcs(&world);
+    assert_eq!(expected_htlcs.len(), 4);
     world.inject_fault(B, EmptyDisk, 0);
     world.run_for(2000);
-    assert_eq!(list_linked_scids(&world), expected_scids);
+    assert_eq!(list_htlcs(&world), expected_htlcs);
 
     let payment_hash = SWAP_PREIMAGE.compute_hash();
     world.execute_command(D, |switch| switch.settle_invoice(&payment_hash, Some(SWAP_PREIMAGE)).unwrap());
     world.execute_command(C, |switch| switch.cancel_invoice(&payment_hash).unwrap());
     assert_promises(&mut world);
     let statuses = [A, E].map(|sender| get_status(&world, sender, payment_hash));
-    assert_eq!(statuses, [PaymentStatus::Failed, PaymentStatus::Settled]);
+    assert_eq!(statuses, [PaymentStatus::Settled; 2]);
+    assert!(compute_gain(&world, B) > 0);
+    assert_gain(&world, C, 0);
+    assert_gain(&world, D, 1);
 }
 
 #[test]
@@ -153,18 +160,12 @@ fn unmatched_settle_survives_a_restart() {
 
     world.inject_fault(B, Kill, 0);
     assert_promises(&mut world);
-    assert_eq!(get_totals(&world, B).success_fee_earned_msat, AMOUNT + get_totals(&world, A).success_fee_paid_msat);
-}
-
-#[track_caller]
-fn assert_one_settle_without_income(world: &mut World) {
-    assert_promises(world);
-    let totals = get_totals(world, B);
-    assert_eq!((totals.settled_forward_count, totals.success_fee_earned_msat), (1, Msat::ZERO));
+    assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);
+    assert_eq!(get_totals(&world, B).surplus_msat, AMOUNT + get_totals(&world, A).success_fee_paid_msat);
 }
 
 #[test]
-fn repeated_payment_of_a_lost_invoice_is_not_income() {
+fn repeated_payment_of_a_lost_invoice_is_not_a_fee() {
     let mut world = start_network(&[[A, B], [B, C], [D, A]], |_| {});
     send_payment(&mut world, &[B, C], Settle, 0);
     // A pays on the registration and receives no acknowledgement, so it retransmits the add and its settle.
@@ -175,22 +176,27 @@ fn repeated_payment_of_a_lost_invoice_is_not_income() {
     world.set_interceptor(|_, _| true);
     world.inject_fault(A, Kill, 2000);
     world.inject_fault(B, EmptyDisk, 0);
-    assert_one_settle_without_income(&mut world);
+    assert_promises(&mut world);
+    let totals = get_totals(&world, B);
+    assert_eq!((totals.settled_forward_count, totals.success_fee_earned_msat), (0, Msat::ZERO));
+    assert_eq!(totals.surplus_msat, AMOUNT);
 }
 
 #[test]
 fn restored_forward_whose_successor_is_already_paid_is_not_income() {
     let mut world = start_line();
-    let invoice = send_held_payment(&mut world, &[A, B, C], 2000);
+    send_held_payment(&mut world, &[A, B, C], 2000);
+    let lock = get_lock(&world, A, AB);
     world.inject_fault(A, Kill, 4000);
     world.inject_fault(B, EmptyDisk, 0);
-    assert!(world.run_until(3000, |world| world.get_ledger_state().get_registration(&invoice.payment_hash).is_some()));
+    assert!(world.run_until(3000, |world| world.get_ledger_state().get_registration(&lock.hash).is_some()));
     // B pairs the HTLCs, then pays C, and only then claims the incoming HTLC.
     world.partition_hosts(B, C, 4000);
     world.run_for(100);
     world.partition_hosts(B, LEDGER, 6000);
     world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. })));
-    assert_one_settle_without_income(&mut world);
+    assert_promises(&mut world);
+    assert_eq!((get_totals(&world, B).settled_forward_count, get_income(&world, B)), (1, Msat::ZERO));
 }
 
 /// The ledger states that the HTLC of the backup has expired before A can learn that it settled that HTLC.
@@ -208,20 +214,24 @@ fn assert_paid_payment_is_unknown(inject_faults: impl FnOnce(&mut World)) {
 
 #[test]
 fn paid_payment_of_a_backup_does_not_fail_before_the_peer_answers() {
-    assert_paid_payment_is_unknown(|world| {
-        world.inject_fault(B, Kill, 2000);
-        world.inject_fault(A, StaleDisk, 0);
-    });
+    for restore in list_revealed_restores() {
+        assert_paid_payment_is_unknown(|world| {
+            world.inject_fault(B, Kill, 2000);
+            restore_disk(world, A, restore, 0);
+        });
+    }
 }
 
 #[test]
 fn paid_payment_of_a_backup_does_not_fail_after_the_peer_has_force_closed() {
-    // A returns during the dispute window, or after it.
-    for outage_ms in [2000, 150_000] {
-        assert_paid_payment_is_unknown(|world| {
-            world.inject_fault(A, StaleDisk, outage_ms);
-            world.close_channel(B, AB, true);
-        });
+    for restore in list_revealed_restores() {
+        // A returns during the dispute window, or after it.
+        for outage_ms in [2000, 150_000] {
+            assert_paid_payment_is_unknown(|world| {
+                restore_disk(world, A, restore, outage_ms);
+                world.close_channel(B, AB, true);
+            });
+        }
     }
 }
 
@@ -247,22 +257,24 @@ fn expired_payment_of_an_intact_disk_fails_once_the_peer_answers_or_the_channel_
 
 #[test]
 fn restarted_payer_keeps_acknowledged_proofs_against_a_forked_backup() {
-    let mut world = start_line();
-    // Both ends forget the first proof, and then sign another with its sequence.
-    [A, B].into_iter().for_each(|node| world.mark_cheater(node));
-    send_payment(&mut world, &[A, B], Wait, 0);
-    world.run_for(1000);
-    world.back_up_disk(B);
-    [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 100));
-    world.run_for(1000);
-    for _ in 0..2 {
-        send_payment(&mut world, &[A, B], Settle, 0);
+    for restore in list_restores() {
+        let mut world = start_line();
+        // Both ends forget the first proof, and then sign another with its sequence.
+        [A, B].into_iter().for_each(|node| world.mark_cheater(node));
+        send_payment(&mut world, &[A, B], Wait, 0);
         world.run_for(1000);
-    }
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+        world.back_up_disk(B);
+        [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 100));
+        world.run_for(1000);
+        for _ in 0..2 {
+            send_payment(&mut world, &[A, B], Settle, 0);
+            world.run_for(1000);
+        }
+        assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
 
-    world.inject_fault(B, StaleDisk, 100);
-    world.inject_fault(A, Kill, 0);
-    world.run_for(5000);
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+        restore_disk(&mut world, B, restore, 100);
+        world.inject_fault(A, Kill, 0);
+        world.run_for(5000);
+        assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+    }
 }

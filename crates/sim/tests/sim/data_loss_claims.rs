@@ -2,7 +2,7 @@
 
 use sablewire_api::{HoldAction::Settle, InvoiceRequest, InvoiceStatus};
 use sablewire_proto::{
-    HtlcId, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Tick,
+    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Tick,
     channel::Channel,
     onion::OnionPacket,
     proof::{HashLock, Htlc, Signed},
@@ -13,12 +13,13 @@ use sablewire_scenario::{
     NodeIndex,
 };
 use sablewire_sim::{Payload, World, campaign::cheater::forge_removal};
+use sablewire_switch::Alert;
 
 use crate::support::*;
 
 /// Returns a signed update from A that adds `add_count` HTLCs of 1 msat, each with an upfront fee of 1 msat.
 fn forge_adds(world: &World, channel: &Channel, payment_hash: PaymentHash, add_count: usize) -> Update {
-    let lock = HashLock { payment_hash, expiry: Tick(1000) };
+    let lock = HashLock { hash: LockHash::new(payment_hash, None), expiry: Tick(1000) };
     let ids = (channel.outgoing.proof.header.body.next_htlc_id.0..).take(add_count);
     let adds = ids.map(|id| Add { htlc: Htlc { id: HtlcId(id), amount: Msat(1), lock }, upfront_fee: Msat(1) });
     let mut delta = channel.build_delta(Vec::new(), adds.collect());
@@ -35,13 +36,14 @@ fn forge_reestablish(world: &mut World, channel: Channel) {
         if let (A, Payload::Peer(PeerMessage::Reestablish(message))) = (envelope.source, &mut envelope.payload) {
             message.evidence = channel.sign_evidence(&world.get_keyring(A), &world.network_id);
             message.acknowledged_sequence = channel.acknowledged_sequence();
+            message.recent_settles = Some(Vec::new());
         }
         true
     });
 }
 
 #[test]
-fn false_data_loss_claim_disables_only_the_invoices_that_it_could_pay() {
+fn false_data_loss_claim_disables_no_invoice() {
     let mut world = start_line();
     let invoices = [Msat(1), AMOUNT, AMOUNT]
         .map(|amount_msat| create_invoice(&mut world, B, InvoiceRequest { amount_msat, ..InvoiceRequest::default() }));
@@ -52,7 +54,8 @@ fn false_data_loss_claim_disables_only_the_invoices_that_it_could_pay() {
     world.inject_fault(B, Kill, 0);
     world.run_for(1000);
     let statuses = invoices.map(|invoice| get_invoice_status(&world, B, &invoice));
-    assert_eq!(statuses, [InvoiceStatus::OutcomeUnknown, InvoiceStatus::Open, InvoiceStatus::Open]);
+    assert_eq!(statuses, [InvoiceStatus::Open; 3]);
+    assert_eq!(world.alerts[0], (B, Alert::UnprovenDataLoss { scid: AB }));
 }
 
 #[test]
@@ -106,7 +109,7 @@ fn unmatched_settles_of_a_channel_are_bounded() {
             let update = if channel.outgoing.proof.htlcs.is_empty() {
                 forge_adds(&world, &channel, SWAP_PREIMAGE.compute_hash(), MAX_UPDATE_ADD_COUNT)
             } else {
-                forge_removal(&world, A, &channel, RemovalKind::Settled(SWAP_PREIMAGE))
+                forge_removal(&world, A, &channel, RemovalKind::SettledPlain(SWAP_PREIMAGE))
             };
             channel.apply_outgoing_update(update.clone());
             world.inject_payload(A, B, Payload::Peer(PeerMessage::Update(Box::new(update))));

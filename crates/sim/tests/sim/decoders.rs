@@ -9,8 +9,9 @@ use sablewire_proto::{
     crypto::{Keyring, Keys},
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
     ledger::{Claim, LedgerEvent, LedgerRequest, Operation, Receipt, Transaction},
+    lock::{LockKind, Opening},
     onion::{Failure, FailureCode, FailurePacket, HopPayload, HopSecret, MAX_HOP_COUNT, OnionPacket},
-    proof::{CloseAgreement, ExpiryStatement, HashLock, Htlc, Release, Signed},
+    proof::{CloseAgreement, ExpiryStatement, HashLock, Htlc, Release, SettledHtlc, Signed},
     wire::{Add, AddRouting, DecodeError, MAX_MESSAGE_BYTES, PeerMessage, Reestablish, Update},
     *,
 };
@@ -18,6 +19,7 @@ use sablewire_sim::{HashKeyring, SimulatedDisk, fuzz};
 use sablewire_store::{Wal, WalOptions};
 
 const PAYMENT_HASH: PaymentHash = PaymentHash([7; 32]);
+const LOCK_HASH: LockHash = LockHash([6; 32]);
 
 /// Runs `check` on `case_count` mutations of `original` and returns how many changed inputs it accepted.
 fn count_accepted_mutations(original: &[u8], case_count: u64, check: fn(&[u8]) -> bool) -> usize {
@@ -61,6 +63,8 @@ fn build_route(rng: &mut ChaCha8Rng, hop_count: usize) -> Route {
                 amount,
                 expiry,
                 payment_secret: keys[keys.len() - 1].derive_payment_secret(&PAYMENT_HASH),
+                payment_hash: PAYMENT_HASH,
+                attempt_secret: AttemptSecret(rng.random()),
             }
         } else {
             HopPayload::Forward { scid: Scid(rng.random()), amount, expiry, upfront_fee: Msat(rng.random()) }
@@ -68,11 +72,11 @@ fn build_route(rng: &mut ChaCha8Rng, hop_count: usize) -> Route {
     };
     let payloads: Vec<_> = (1..=hop_count).map(build_payload).collect();
     let hops: Vec<_> = keys.iter().map(Keys::onion_key).zip(payloads.clone()).collect();
-    let (packet, secrets) = OnionPacket::build(&keys[0], &rng.random(), &PAYMENT_HASH, &hops).unwrap();
+    let (packet, secrets) = OnionPacket::build(&keys[0], &rng.random(), &LOCK_HASH, &hops).unwrap();
     Route { keys, payloads, packet, secrets }
 }
 
-fn build_invoice(receiver: NodeId, description_length: usize) -> Invoice {
+fn build_invoice(receiver: NodeId, description_length: usize, lock_kind: LockKind) -> Invoice {
     Invoice {
         receiver,
         payment_hash: PAYMENT_HASH,
@@ -82,13 +86,15 @@ fn build_invoice(receiver: NodeId, description_length: usize) -> Invoice {
         expires_at_ms: Timestamp(5),
         hold_ms: 6,
         description: "d".repeat(description_length),
+        lock_kind,
     }
 }
 
 #[test]
 fn wire_messages_round_trip_and_survive_mutation() {
-    let (scid, preimage) = (Scid(1), Preimage([1; 32]));
-    let lock = HashLock { payment_hash: PAYMENT_HASH, expiry: Tick(9) };
+    let (scid, opening) =
+        (Scid(1), Opening { preimage: Preimage([1; 32]), attempt_secret: Some(AttemptSecret([2; 16])) });
+    let lock = HashLock { hash: LOCK_HASH, expiry: Tick(9) };
     let channel = Channel::new(scid, Side::First, [Msat(1000); 2]);
     let add = Add { htlc: Htlc { id: HtlcId(0), amount: Msat(5), lock }, upfront_fee: Msat(1) };
     let onion = build_route(&mut ChaCha8Rng::seed_from_u64(0), 1).packet;
@@ -100,13 +106,15 @@ fn wire_messages_round_trip_and_survive_mutation() {
             scid,
             evidence,
             acknowledged_sequence: 0,
+            failures: vec![(HtlcId(0), FailurePacket::unauthenticated())],
+            recent_settles: Some(vec![SettledHtlc::new(&add.htlc, opening)]),
         })),
         PeerMessage::Update(Box::new(Update {
             delta: channel.build_delta(Vec::new(), vec![add]),
             routing: vec![AddRouting { is_endorsed: true, headroom: [1; 4], onion }],
             statements: vec![Arc::new(Signed::without_signature(ExpiryStatement { locks: vec![lock] }))],
         })),
-        PeerMessage::Fulfill { scid, id: HtlcId(0), preimage },
+        PeerMessage::Fulfill { scid, id: HtlcId(0), opening },
         PeerMessage::Release {
             release: Signed::without_signature(release),
             failures: vec![(HtlcId(0), FailurePacket::unauthenticated())],
@@ -119,7 +127,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
         assert_eq!(PeerMessage::decode(&encode(&message)).unwrap(), message);
         assert!(count_accepted_mutations(&encode(&message), 1500, fuzz::check_wire_decoder) > 0, "{message:?}");
     }
-    let operation = Operation::RegisterPreimages(vec![Claim { preimage, deadline: Tick(9) }]);
+    let operation = Operation::RegisterPreimages(vec![Claim { opening, deadline: Tick(9) }]);
     let transaction = Signed::without_signature(Transaction { author: NodeId([1; 32]), nonce: 1, operation });
     count_accepted_mutations(&encode(&LedgerRequest::Submit(Box::new(transaction))), 1500, fuzz::check_wire_decoder);
     let event = LedgerEvent::Receipt { nonce: 1, receipt: Receipt::Rejected("reason".to_owned()) };
@@ -135,10 +143,10 @@ fn onion_layer_opens_only_unchanged_and_for_its_hop_and_hash() {
         for ((keys, payload), secret) in keys.iter().zip(payloads).zip(secrets) {
             let mut tampered = packet.clone();
             tampered.0[rng.random_range(0..packet.0.len())] ^= 1 << rng.random_range(0..8);
-            assert_eq!(tampered.peel(keys, &PAYMENT_HASH), None, "seed {seed}");
-            assert_eq!(packet.peel(keys, &PaymentHash([8; 32])), None, "seed {seed}");
-            assert_eq!(packet.peel(&Keys::from_seed(&[0; 32]), &PAYMENT_HASH), None, "seed {seed}");
-            let peeled = packet.peel(keys, &PAYMENT_HASH).unwrap();
+            assert_eq!(tampered.peel(keys, &LOCK_HASH), None, "seed {seed}");
+            assert_eq!(packet.peel(keys, &LockHash([8; 32])), None, "seed {seed}");
+            assert_eq!(packet.peel(&Keys::from_seed(&[0; 32]), &LOCK_HASH), None, "seed {seed}");
+            let peeled = packet.peel(keys, &LOCK_HASH).unwrap();
             assert_eq!((peeled.payload, peeled.secret), (payload, secret), "seed {seed}");
             packet = peeled.next_packet;
         }
@@ -178,8 +186,11 @@ fn onion_decoder_survives_mutation() {
 #[test]
 fn invoice_round_trips_only_with_its_receiver_and_network() {
     let (keys, network_id) = (Keys::from_seed(&[1; 32]), NodeId([2; 32]));
-    for description_length in (0..8).chain([MAX_DESCRIPTION_BYTES]) {
-        let invoice = build_invoice(keys.node_id(), description_length);
+    let lengths = (0..8).chain([MAX_DESCRIPTION_BYTES]);
+    for (description_length, lock_kind) in
+        lengths.flat_map(|length| [(length, LockKind::Plain), (length, LockKind::Attempt)])
+    {
+        let invoice = build_invoice(keys.node_id(), description_length, lock_kind);
         let text = invoice.encode(&keys, &network_id).unwrap();
         let forged_text = invoice.encode(&Keys::from_seed(&[3; 32]), &network_id).unwrap();
         assert_eq!(Invoice::decode(&text, &keys, &network_id), Ok(invoice));
@@ -191,7 +202,7 @@ fn invoice_round_trips_only_with_its_receiver_and_network() {
 #[test]
 fn invoice_decoder_rejects_every_mutation() {
     let keyring = HashKeyring::from_seed(&[0; 32]);
-    let text = build_invoice(keyring.node_id(), 10).encode(&keyring, &keyring.node_id()).unwrap();
+    let text = build_invoice(keyring.node_id(), 10, LockKind::Attempt).encode(&keyring, &keyring.node_id()).unwrap();
     assert!(fuzz::check_invoice_decoder(text.to_uppercase().as_bytes()));
     assert_eq!(count_accepted_mutations(text.as_bytes(), 2000, fuzz::check_invoice_decoder), 0);
 }

@@ -4,11 +4,8 @@ use sablewire_api::{
     HoldAction::{Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::{
-    PaymentHash,
-    ledger::{LedgerRequest, Operation},
-};
-use sablewire_scenario::FaultAction::{Kill, PowerLoss, StaleDisk};
+use sablewire_proto::{PaymentHash, ledger::LedgerRequest};
+use sablewire_scenario::FaultAction::{Kill, PowerLoss};
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
 
 use crate::support::*;
@@ -27,29 +24,36 @@ fn start_late_settles<const COUNT: usize>(world: &mut World) -> [PaymentHash; CO
 
 #[test]
 fn late_settles_survive_a_crash_at_each_write_boundary() {
-    for boundary_count in 0..15 {
+    let has_crashed = |boundary_count: &u64| {
         let mut world = start_line();
         start_late_settles::<2>(&mut world);
-        world.get_disk(B).set_crash_point(Some(boundary_count));
+        let fault_count = world.fault_count;
+        world.get_disk(B).set_crash_point(Some(*boundary_count));
         assert_promises(&mut world);
-        assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT + AMOUNT, "boundary_count {boundary_count}");
-    }
+        assert_late_settles(&world, C, 2);
+        assert_gain(&world, C, 2);
+        world.fault_count > fault_count
+    };
+    assert!((0..).take_while(has_crashed).count() >= 9);
 }
 
+/// B signs a settle that C never receives, and is down while C closes the channel with the proof before it.
 #[test]
-fn late_proof_that_misses_the_dispute_window_is_booked_as_income() {
+fn payer_that_misses_the_dispute_window_pays_by_a_late_settle() {
     let mut world = start_line();
-    start_late_settles::<1>(&mut world);
+    let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 100);
+    drop_messages(&mut world, B, C);
+    world.partition_hosts(C, LEDGER, 200 * TICK_MS);
+    wait_until(&mut world, |world| get_channel(world, B, BC).outgoing.proof.htlcs.is_empty());
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
     world.allow_long_outages();
-    world.set_interceptor(|_, envelope| {
-        let Payload::Request(LedgerRequest::Submit(transaction)) = &envelope.payload else { return true };
-        envelope.source != B || !matches!(transaction.body.operation, Operation::ForceClose { .. })
-    });
-    assert!(world.run_until(20_000, |world| get_channel(world, B, BC).outgoing.proof.htlcs.is_empty()));
-    world.inject_fault(B, PowerLoss, get_dispute_window_ms(&world));
+    world.inject_fault(B, PowerLoss, get_dispute_window_ms(&world) + 300 * TICK_MS);
+    world.close_channel(C, BC, true);
     assert_promises(&mut world);
     assert_eq!(get_balance(&world, C, BC), DEPOSIT);
-    assert!(get_totals(&world, B).success_fee_earned_msat > AMOUNT);
+    assert_late_settles(&world, C, 1);
+    assert_eq!(get_totals(&world, C).received_msat, AMOUNT);
+    assert_eq!(get_income(&world, B), get_totals(&world, A).success_fee_paid_msat);
 }
 
 #[test]
@@ -68,66 +72,77 @@ fn receiver_that_misses_the_dispute_window_reads_the_settle_from_the_payout() {
 
 /// The backup holds the settle and the current state of the closing channel. Only the channel to A is stale.
 #[test]
-fn late_settle_is_signed_after_a_data_loss_on_another_channel() {
-    let mut world = start_line();
-    start_late_settles::<1>(&mut world);
-    world.back_up_disk(B);
-    send_payment(&mut world, &[B, A], Settle, 0);
-    world.inject_fault(B, StaleDisk, 0);
-    // A shows the loss before the ledger states the expiry.
-    world.set_interceptor(|_, envelope| {
-        !matches!(envelope.payload, Payload::Request(LedgerRequest::QueryRegistry { .. })) || envelope.source != B
-    });
-    world.run_for(10_000);
-    assert!(world.find_switch(B).unwrap().get_info().has_lost_data);
-    reconnect_hosts(&mut world, B, LEDGER);
-    assert_promises(&mut world);
-    assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT);
+fn late_settle_is_paid_after_a_data_loss_on_another_channel() {
+    for restore in list_restores() {
+        let mut world = start_line();
+        start_late_settles::<1>(&mut world);
+        world.back_up_disk(B);
+        send_payment(&mut world, &[B, A], Settle, 0);
+        restore_disk(&mut world, B, restore, 0);
+        // A shows the loss before the ledger states the expiry.
+        world.set_interceptor(|_, envelope| {
+            !matches!(envelope.payload, Payload::Request(LedgerRequest::QueryRegistry { .. })) || envelope.source != B
+        });
+        world.run_for(10_000);
+        assert!(world.find_switch(B).unwrap().get_info().has_lost_data);
+        reconnect_hosts(&mut world, B, LEDGER);
+        assert_promises(&mut world);
+        assert_late_settles(&world, C, 1);
+        assert_gain(&world, C, 1);
+    }
 }
 
 /// B's final proof reuses the sequence of C's newest release, which no longer names the first HTLC.
 #[test]
 fn forked_final_proof_does_not_revive_a_released_htlc() {
-    let mut world = start_line();
-    let invoice = create_swap_invoice(&mut world, C, Wait);
-    pay_invoice(&mut world, &[A, B, C], &invoice, None);
-    world.run_for(20);
-    let second_hash = send_payment(&mut world, &[A, B, C], Wait, 0);
-    send_payment(&mut world, &[B, C], Settle, 0);
-    assert_eq!(get_channel(&world, B, BC).outgoing.proof.htlcs.len(), 3, "the settle is decided and unsigned");
-    world.back_up_disk(B);
-    for payment_hash in [invoice.payment_hash, second_hash] {
-        world.execute_command(C, |switch| switch.cancel_invoice(&payment_hash).unwrap());
-        world.run_for(500);
+    for restore in list_restores() {
+        let mut world = start_line();
+        let invoice = create_swap_invoice(&mut world, C, Wait);
+        pay_invoice(&mut world, &[A, B, C], &invoice, None);
+        world.run_for(20);
+        let second_hash = send_payment(&mut world, &[A, B, C], Wait, 0);
+        send_payment(&mut world, &[B, C], Settle, 0);
+        assert_eq!(get_channel(&world, B, BC).outgoing.proof.htlcs.len(), 3, "the settle is decided and unsigned");
+        world.back_up_disk(B);
+        for payment_hash in [invoice.payment_hash, second_hash] {
+            world.execute_command(C, |switch| switch.cancel_invoice(&payment_hash).unwrap());
+            world.run_for(500);
+        }
+        // Any other payment with this hash can cause the registration.
+        register_preimages(&mut world, A, [SWAP_PREIMAGE]);
+        restore_disk(&mut world, B, restore, 1000);
+        world.close_channel(C, BC, true);
+        assert_promises(&mut world);
+        assert_eq!(get_balance(&world, B, BC), DEPOSIT - AMOUNT);
+        assert_gain(&world, C, 1);
     }
-    // Any other payment with this hash can cause the registration.
-    register_preimages(&mut world, A, [SWAP_PREIMAGE]);
-    world.inject_fault(B, StaleDisk, 1000);
-    world.close_channel(C, BC, true);
-    assert_promises(&mut world);
-    assert_eq!(get_balance(&world, B, BC), DEPOSIT - AMOUNT);
 }
 
 /// The registration is late for the outgoing HTLC, and timely for the incoming one that B has released and forgotten.
 #[test]
 fn forgotten_release_on_a_closing_channel_causes_no_late_settle() {
-    for closer in [A, B] {
-        let mut world = start_line();
-        let invoice = create_swap_invoice(&mut world, C, Wait);
-        pay_invoice(&mut world, &[A, B, C], &invoice, None);
-        world.run_for(1000);
-        world.back_up_disk(B);
-        world.close_channel(C, BC, true);
-        assert!(world.run_until(10_000, |world| get_status(world, A, invoice.payment_hash) == PaymentStatus::Failed));
-        register_preimages(&mut world, C, [SWAP_PREIMAGE]);
-        if closer == A {
-            world.inject_fault(B, Kill, 500);
+    for restore in list_restores() {
+        for closer in [A, B] {
+            let mut world = start_line();
+            let invoice = create_swap_invoice(&mut world, C, Wait);
+            pay_invoice(&mut world, &[A, B, C], &invoice, None);
+            world.run_for(1000);
+            world.back_up_disk(B);
+            world.close_channel(C, BC, true);
+            assert!(
+                world.run_until(10_000, |world| get_status(world, A, invoice.payment_hash) == PaymentStatus::Failed)
+            );
+            register_preimages(&mut world, C, [SWAP_PREIMAGE]);
+            if closer == A {
+                world.inject_fault(B, Kill, 500);
+            }
+            world.close_channel(closer, AB, true);
+            world.run_for(200);
+            restore_disk(&mut world, B, restore, 0);
+            assert_promises(&mut world);
+            assert_eq!(get_balance(&world, B, BC), DEPOSIT, "closer {closer}");
+            assert_gain(&world, C, 0);
         }
-        world.close_channel(closer, AB, true);
-        world.run_for(200);
-        world.inject_fault(B, StaleDisk, 0);
-        assert_promises(&mut world);
-        assert_eq!(get_balance(&world, B, BC), DEPOSIT, "closer {closer}");
     }
 }
 

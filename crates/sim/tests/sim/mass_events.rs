@@ -56,7 +56,7 @@ fn node_has_at_most_64_unanswered_registry_queries() {
     // Each channel needs its own query.
     let outputs = world.execute_command(HUB, |switch| {
         let now = switch.list_payments(0).next_back().unwrap().created_at_ms;
-        switch.set_time(now.add_ms((EXPIRY.0 + 10) * TICK_MS));
+        switch.set_time(now.add_ms((EXPIRY.0 + 10) * TICK_MS).into());
         switch.commit(true).outputs
     });
     let is_query = |output: &Output| matches!(output, Output::Ledger(LedgerRequest::QueryRegistry { .. }));

@@ -5,6 +5,7 @@ use sablewire_proto::{
     HtlcId, Msat, Preimage, Tick,
     invoice::Invoice,
     ledger::{LedgerRequest, Operation},
+    lock::Opening,
     proof::{CloseAgreement, Signed},
     wire::{PeerMessage, Removal, RemovalKind, Update},
 };
@@ -48,7 +49,7 @@ fn add_and_its_settle_in_one_batch_are_both_forwarded() {
     world.mark_cheater(A);
     world.inject_fault(B, Pause, 100);
     pay_invoice(&mut world, &[A, B, C], &invoice, None);
-    let removal = Removal { id: HtlcId(0), kind: RemovalKind::Settled(PREIMAGE) };
+    let removal = Removal { id: HtlcId(0), kind: RemovalKind::SettledPlain(PREIMAGE) };
     let delta = get_channel(&world, A, AB).build_delta(vec![removal], Vec::new());
     let mut settle = PeerMessage::Update(Box::new(Update { delta, routing: Vec::new(), statements: Vec::new() }));
     world.find_switch(A).unwrap().codec().sign(&mut settle);
@@ -88,15 +89,26 @@ fn different_signatures_of_one_close_agreement_cause_one_transaction() {
     assert_eq!(list_submitted_operations(outputs).len(), 1);
 }
 
+/// A restored payment settles only on a timely registration. Any other needs none.
 #[test]
-fn repeated_fulfills_on_a_closing_channel_cause_one_claim() {
-    let mut world = start_line();
-    let invoice = create_swap_invoice(&mut world, A);
-    pay_invoice(&mut world, &[B, A], &invoice, Some(Tick(200)));
-    world.close_channel(B, AB, true);
-    let outputs = deliver_batch(world, vec![PeerMessage::Fulfill { scid: AB, id: HtlcId(0), preimage: PREIMAGE }; 100]);
-    let [Operation::RegisterPreimages(claims)] = &list_submitted_operations(outputs)[..] else {
-        panic!("expected one registration");
-    };
-    assert_eq!(claims.len(), 1);
+fn repeated_fulfills_on_a_closing_channel_cause_at_most_one_claim() {
+    for (is_restored, expected_claim_counts) in [(false, &[][..]), (true, &[1])] {
+        let mut world = start_line();
+        let invoice = create_swap_invoice(&mut world, A);
+        pay_invoice(&mut world, &[B, A], &invoice, Some(Tick(200)));
+        world.run_for(20);
+        if is_restored {
+            world.back_up_disk(B);
+            restore_disk(&mut world, B, Restore::Backup, 0);
+            world.run_for(1000);
+        }
+        world.close_channel(B, AB, true);
+        let fulfill = PeerMessage::Fulfill { scid: AB, id: HtlcId(0), opening: Opening::plain(PREIMAGE) };
+        let count_claims = |operation| match operation {
+            Operation::RegisterPreimages(claims) => claims.len(),
+            _ => panic!("expected a registration, got {operation:?}"),
+        };
+        let operations = list_submitted_operations(deliver_batch(world, vec![fulfill; 100]));
+        assert_eq!(operations.into_iter().map(count_claims).collect::<Vec<_>>(), expected_claim_counts);
+    }
 }

@@ -7,6 +7,7 @@ use sablewire_proto::{
     HtlcId, Msat, NodeId, Preimage, Scid,
     channel::Channel,
     crypto::Keyring,
+    lock::Opening,
     onion::{HopPayload, OnionPacket},
     proof::{HashLock, Htlc},
     wire::{Add, AddRouting, PeerMessage, Reestablish, Removal, RemovalKind, Update},
@@ -31,20 +32,20 @@ struct Peers {
 
 impl Peers {
     fn find_preimage(&self, htlc: &Htlc) -> Preimage {
-        *self.preimages.iter().rfind(|preimage| preimage.compute_hash() == htlc.lock.payment_hash).unwrap()
+        *self.preimages.iter().rfind(|preimage| preimage.compute_hash().0 == htlc.lock.hash.0).unwrap()
     }
 
     fn build_add(&mut self, switch: &Switch, id: HtlcId) -> (Add, AddRouting) {
         if self.rng.random_bool(0.7) {
             self.preimages.push(Preimage(self.rng.random()));
         }
-        let payment_hash = self.preimages.last().unwrap().compute_hash();
+        let hash = Opening::plain(*self.preimages.last().unwrap()).compute_lock_hash();
         let expiry = switch.get_info().tick.saturating_add(self.rng.random_range(0..60));
         let scid = Scid(self.rng.random_range(1..=2));
         let keyring = &self.keyrings[B as usize];
         let hop = (keyring.onion_key(), HopPayload::Forward { scid, amount: AMOUNT, expiry, upfront_fee: Msat(5) });
-        let onion = OnionPacket::build(keyring, &self.rng.random(), &payment_hash, &[hop]).unwrap().0;
-        let lock = HashLock { payment_hash, expiry: expiry.saturating_add(40) };
+        let onion = OnionPacket::build(keyring, &self.rng.random(), &hash, &[hop]).unwrap().0;
+        let lock = HashLock { hash, expiry: expiry.saturating_add(40) };
         let add = Add { htlc: Htlc { id, amount: AMOUNT + Msat(1100), lock }, upfront_fee: Msat(16) };
         let headroom = if self.rng.random_bool(0.2) { self.rng.random() } else { [u8::MAX; 4] };
         (add, AddRouting { is_endorsed: self.rng.random(), headroom, onion })
@@ -54,7 +55,7 @@ impl Peers {
         let mut removals = Vec::new();
         for htlc in &channel.outgoing.proof.htlcs {
             if self.rng.random_bool(self.settle_probability) {
-                removals.push(Removal { id: htlc.id, kind: RemovalKind::Settled(self.find_preimage(htlc)) });
+                removals.push(Removal { id: htlc.id, kind: RemovalKind::SettledPlain(self.find_preimage(htlc)) });
             } else if channel.outgoing.release.body.contains(htlc.id) && self.rng.random() {
                 removals.push(Removal { id: htlc.id, kind: RemovalKind::Released });
             }
@@ -73,7 +74,9 @@ impl Peers {
         channel.incoming = evidence[remote.side.index()].clone();
         let received_htlc = channel.incoming.proof.htlcs.choose(&mut self.rng).copied();
         let mut message = match (self.rng.random_range(0..100), received_htlc) {
-            (0..20, Some(htlc)) => PeerMessage::Fulfill { scid, id: htlc.id, preimage: self.find_preimage(&htlc) },
+            (0..20, Some(htlc)) => {
+                PeerMessage::Fulfill { scid, id: htlc.id, opening: Opening::plain(self.find_preimage(&htlc)) }
+            }
             (20..35, Some(htlc)) => {
                 channel.release_incoming(&[htlc.id]);
                 PeerMessage::Release { release: channel.incoming.release, failures: Vec::new() }
@@ -93,6 +96,8 @@ impl Peers {
                     scid,
                     evidence,
                     acknowledged_sequence,
+                    failures: Vec::new(),
+                    recent_settles: Some(Vec::new()),
                 }))
             }
             (54, _) if self.rng.random_bool(0.2) => PeerMessage::Shutdown { scid },

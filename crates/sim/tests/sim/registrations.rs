@@ -1,7 +1,7 @@
 //! Registered preimages of HTLCs that their payee has failed.
 
 use sablewire_api::{HoldAction::*, PaymentStatus};
-use sablewire_proto::{Msat, wire::PeerMessage};
+use sablewire_proto::{LockHash, Msat, wire::PeerMessage};
 use sablewire_scenario::FaultAction::Kill;
 use sablewire_sim::{Payload, campaign::cheater::register_preimages};
 
@@ -10,12 +10,13 @@ use crate::support::*;
 #[test]
 fn second_payer_of_a_registered_invoice_awaits_a_delayed_release() {
     let mut world = start_network(&[[A, B], [B, C], [D, C]], |_| {});
-    let invoice = create_invoice(&mut world, C, build_request(Settle, 100));
+    let invoice = create_swap_invoice(&mut world, C, Wait);
     pay_invoice(&mut world, &[D, C], &invoice, None);
     world.run_for(50);
     world.partition_hosts(D, C, 8000);
+    settle_swap_invoice(&mut world, C);
     world.run_for(10_000);
-    assert!(world.get_ledger_state().get_registration(&invoice.payment_hash).is_some());
+    assert!(world.get_ledger_state().get_registration(&LockHash::new(invoice.payment_hash, None)).is_some());
 
     drop_messages(&mut world, B, A);
     pay_invoice(&mut world, &[A, B, C], &invoice, None);
@@ -23,7 +24,7 @@ fn second_payer_of_a_registered_invoice_awaits_a_delayed_release() {
     reconnect_hosts(&mut world, A, B);
     assert_promises(&mut world);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
-    assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);
+    assert_eq!(get_income(&world, B), Msat::ZERO);
 }
 
 #[test]

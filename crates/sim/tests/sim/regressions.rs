@@ -16,7 +16,7 @@ use sablewire_proto::{
     proof::{ProofHeader, Signed, hash_htlcs},
     wire::PeerMessage,
 };
-use sablewire_scenario::FaultAction::{Isolate, Kill, PowerLoss, StaleDisk};
+use sablewire_scenario::FaultAction::{Isolate, Kill, PowerLoss};
 use sablewire_sim::{LEDGER, Payload, World};
 use sablewire_switch::Alert;
 
@@ -24,9 +24,9 @@ use crate::support::*;
 
 #[track_caller]
 fn assert_failed_before_expiry(world: &mut World) {
-    let lock = get_channel(world, A, AB).outgoing.proof.htlcs[0].lock;
-    assert!(world.run_until(60_000, |world| get_status(world, A, lock.payment_hash) == Failed));
-    assert!(world.get_ledger_state().tick() < lock.expiry);
+    let htlc = world.find_switch(A).unwrap().list_htlcs().next().unwrap();
+    assert!(world.run_until(60_000, |world| get_status(world, A, htlc.payment_hash) == Failed));
+    assert!(world.get_ledger_state().tick() < htlc.expiry_tick);
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn replayed_onion_is_refused_after_a_restart_and_its_record_expires() {
         }
         true
     });
-    let invoice = create_invoice(&mut world, C, build_request(Fail, 0));
+    let invoice = create_swap_invoice(&mut world, C, Fail);
     for _ in 0..2 {
         pay_invoice(&mut world, &[A, B, C], &invoice, Some(Tick(200)));
         world.run_for(1000);
@@ -211,18 +211,18 @@ fn replay_relayed_by_an_honest_node_fails_only_that_payment() {
             return true;
         };
         for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
-            let payment_hash = &add.htlc.lock.payment_hash;
+            let lock_hash = &add.htlc.lock.hash;
             let mut layers = [A, B, C].map(|node| {
-                let peeled = routing.onion.peel(&world.get_keyring(node), payment_hash).unwrap();
+                let peeled = routing.onion.peel(&world.get_keyring(node), lock_hash).unwrap();
                 routing.onion = peeled.next_packet;
                 (world.get_keyring(node).onion_key(), peeled.payload)
             });
             layers[1] = *first_layer.get_or_insert(layers[1]);
-            routing.onion = OnionPacket::build(&world.get_keyring(SENDER), &[1; 32], payment_hash, &layers).unwrap().0;
+            routing.onion = OnionPacket::build(&world.get_keyring(SENDER), &[1; 32], lock_hash, &layers).unwrap().0;
         }
         true
     });
-    let invoice = create_invoice(&mut world, C, build_request(Fail, 0));
+    let invoice = create_swap_invoice(&mut world, C, Fail);
     for expiry in [Tick(100), Tick(101)] {
         pay_invoice(&mut world, &[SENDER, A, B, C], &invoice, Some(expiry));
         world.run_for(1000);
@@ -279,30 +279,32 @@ fn peer_that_denies_an_acknowledged_update_gets_no_second_proof() {
 
 #[test]
 fn force_close_from_a_backup_waits_for_the_peer() {
-    let mut world = start_line();
-    send_payment(&mut world, &[B, A], Settle, 0);
-    world.back_up_disk(B);
-    for path in [[A, B], [A, B], [A, B], [B, A]] {
-        send_payment(&mut world, &path, Settle, 0);
-    }
-    world.run_for(1000);
-    let expected_evidence = sign_evidence(&world, B, AB);
-    world.set_interceptor(move |_, envelope| {
-        if let Payload::Request(LedgerRequest::Submit(transaction)) = &envelope.payload
-            && let Operation::ForceClose { evidence, .. } = &transaction.body.operation
-        {
-            assert_eq!(**evidence, expected_evidence);
+    for restore in list_restores() {
+        let mut world = start_line();
+        send_payment(&mut world, &[B, A], Settle, 0);
+        world.back_up_disk(B);
+        for path in [[A, B], [A, B], [A, B], [B, A]] {
+            send_payment(&mut world, &path, Settle, 0);
         }
-        true
-    });
-    world.inject_fault(B, StaleDisk, 0);
-    world.inject_fault(A, Isolate, 2000);
-    world.run_for(500);
-    world.close_channel(B, AB, true);
-    assert_promises(&mut world);
-    assert_eq!(world.alerts[0], (B, Alert::DataLoss { scid: AB }));
-    assert!(is_closed(&world, AB));
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT);
+        world.run_for(1000);
+        let expected_evidence = sign_evidence(&world, B, AB);
+        world.set_interceptor(move |_, envelope| {
+            if let Payload::Request(LedgerRequest::Submit(transaction)) = &envelope.payload
+                && let Operation::ForceClose { evidence, .. } = &transaction.body.operation
+            {
+                assert_eq!(**evidence, expected_evidence);
+            }
+            true
+        });
+        restore_disk(&mut world, B, restore, 0);
+        world.inject_fault(A, Isolate, 2000);
+        world.run_for(500);
+        world.close_channel(B, AB, true);
+        assert_promises(&mut world);
+        assert!(matches!(world.alerts[..2], [(B, Alert::StaleDisk { .. }), (B, Alert::DataLoss { scid: AB })]));
+        assert!(is_closed(&world, AB));
+        assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT);
+    }
 }
 
 fn measure_snapshot(world: &mut World) -> usize {
@@ -315,6 +317,10 @@ fn storage_levels_off_under_steady_load() {
     let mut world = start_network(&[[A, B], [B, C]], |config| {
         (config.wal.min_log_bytes, config.wal.min_record_count, config.switch.history_limit) = (32 << 10, 1, 16);
     });
+    // B keeps the last 512 settles of a channel.
+    for _ in 0..512 {
+        send_payment(&mut world, &[B, C], Settle, 0);
+    }
     let sizes = [(); 5].map(|()| {
         let mut peak_snapshot_size = 0;
         for (path, action) in
@@ -345,7 +351,7 @@ fn forward_with_an_expiry_near_the_maximum_fails_promptly() {
                     let (sender, lock) = (world.get_keyring(A), &mut add.htlc.lock);
                     let payload = HopPayload::Forward { scid: BC, amount: AMOUNT, expiry, upfront_fee: Msat::ZERO };
                     let hops = [(world.get_keyring(B).onion_key(), payload)];
-                    routing.onion = OnionPacket::build(&sender, &[1; 32], &lock.payment_hash, &hops).unwrap().0;
+                    routing.onion = OnionPacket::build(&sender, &[1; 32], &lock.hash, &hops).unwrap().0;
                     if is_incoming_distant {
                         lock.expiry = Tick(u64::MAX);
                     }

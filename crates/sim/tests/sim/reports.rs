@@ -5,7 +5,7 @@ use sablewire_api::{
     InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
 use sablewire_proto::{HtlcId, Msat, wire::PeerMessage};
-use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, StaleDisk};
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill};
 use sablewire_sim::{LEDGER, Payload, campaign::cheater::register_preimages};
 
 use crate::support::*;
@@ -24,7 +24,7 @@ fn settle_that_reaches_only_the_ledger_settles_the_invoice() {
 }
 
 #[test]
-fn fulfill_on_a_closing_channel_settles_nothing_without_a_registration() {
+fn fulfill_on_a_closing_channel_is_paid_by_a_late_settle_without_a_registration() {
     let mut world = start_line();
     let payment_hash = send_payment(&mut world, &[A, B], Settle, 100);
     for node in [A, B] {
@@ -32,7 +32,9 @@ fn fulfill_on_a_closing_channel_settles_nothing_without_a_registration() {
     }
     world.close_channel(A, AB, true);
     assert_promises(&mut world);
-    assert_eq!((get_status(&world, A, payment_hash), get_balance(&world, A, AB)), (PaymentStatus::Failed, DEPOSIT));
+    assert_eq!((get_status(&world, A, payment_hash), get_balance(&world, A, AB)), (PaymentStatus::Settled, DEPOSIT));
+    assert_late_settles(&world, B, 1);
+    assert_eq!(world.find_switch(B).unwrap().find_invoice(&payment_hash).unwrap().status, InvoiceStatus::Settled);
 }
 
 #[test]
@@ -50,50 +52,53 @@ fn payment_after_a_repaired_data_loss_has_a_known_outcome() {
 
 #[test]
 fn data_loss_disables_only_the_unresolved_invoices_of_the_backup() {
-    let mut world = start_line();
-    let paid_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
-    let held_hash = send_payment(&mut world, &[A, B], Settle, 2000);
-    world.run_for(1000);
-    world.back_up_disk(B);
-    pay_invoice(&mut world, &[A, B], &paid_invoice, None);
-    world.run_for(3000);
-    send_payment(&mut world, &[B, A], Settle, 0);
-    world.run_for(1000);
+    for restore in list_restores() {
+        let mut world = start_line();
+        let paid_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        let held_hash = send_payment(&mut world, &[A, B], Settle, 2000);
+        world.run_for(1000);
+        world.back_up_disk(B);
+        pay_invoice(&mut world, &[A, B], &paid_invoice, None);
+        world.run_for(3000);
+        send_payment(&mut world, &[B, A], Settle, 0);
+        world.run_for(1000);
 
-    world.inject_fault(A, Kill, 2000);
-    world.inject_fault(B, StaleDisk, 0);
-    world.run_for(1000);
-    assert!(!world.find_switch(B).unwrap().find_channel(AB).unwrap().is_confirmed);
-    let new_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
-    world.run_for(5000);
-    world.inject_fault(B, Kill, 0);
-    world.run_for(5000);
-    for invoice in [&paid_invoice, &new_invoice] {
-        pay_invoice(&mut world, &[C, B], invoice, None);
-    }
-    assert_promises(&mut world);
+        world.inject_fault(A, Kill, 2000);
+        restore_disk(&mut world, B, restore, 0);
+        world.run_for(1000);
+        assert!(!world.find_switch(B).unwrap().find_channel(AB).unwrap().is_confirmed);
+        let new_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        world.run_for(5000);
+        world.inject_fault(B, Kill, 0);
+        world.run_for(5000);
+        for invoice in [&paid_invoice, &new_invoice] {
+            pay_invoice(&mut world, &[C, B], invoice, None);
+        }
+        assert_promises(&mut world);
 
-    let switch = world.find_switch(B).unwrap();
-    assert_eq!(switch.get_info().unconfirmed_channel_count, 0);
-    for payment_hash in [paid_invoice.payment_hash, held_hash] {
-        assert_eq!(switch.find_invoice(&payment_hash).unwrap().status, InvoiceStatus::OutcomeUnknown);
+        let switch = world.find_switch(B).unwrap();
+        assert_eq!(switch.get_info().unconfirmed_channel_count, 0);
+        assert_eq!(get_invoice_status(&world, B, &paid_invoice), InvoiceStatus::OutcomeUnknown);
+        assert_eq!(switch.find_invoice(&held_hash).unwrap().status, InvoiceStatus::Settled, "A lists its settle");
+        assert_eq!(get_status(&world, C, paid_invoice.payment_hash), PaymentStatus::Failed);
+        assert_eq!(get_status(&world, C, new_invoice.payment_hash), PaymentStatus::Settled);
     }
-    assert_eq!(get_status(&world, C, paid_invoice.payment_hash), PaymentStatus::Failed);
-    assert_eq!(get_status(&world, C, new_invoice.payment_hash), PaymentStatus::Settled);
 }
 
 #[test]
 fn cooperative_close_in_the_lost_period_makes_a_pending_payment_unknown() {
-    let mut world = start_line();
-    let payment_hash = send_payment(&mut world, &[A, B], Settle, 1000);
-    world.back_up_disk(A);
-    world.close_channel(B, AB, false);
-    world.run_for(5000);
-    assert!(is_closed(&world, AB));
-    world.inject_fault(A, StaleDisk, 0);
-    assert_promises(&mut world);
-    assert!(world.find_switch(A).unwrap().get_info().has_lost_data);
-    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Pending);
+    for restore in list_restores() {
+        let mut world = start_line();
+        let payment_hash = send_payment(&mut world, &[A, B], Settle, 1000);
+        world.back_up_disk(A);
+        world.close_channel(B, AB, false);
+        world.run_for(5000);
+        assert!(is_closed(&world, AB));
+        restore_disk(&mut world, A, restore, 0);
+        assert_promises(&mut world);
+        assert!(world.find_switch(A).unwrap().get_info().has_lost_data);
+        assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Pending);
+    }
 }
 
 /// The two settled amounts add up to the third, so the payout alone does not identify them.
@@ -119,10 +124,10 @@ fn payout_is_split_into_the_unseen_settles_and_upfront_fees() {
     assert_promises(&mut world);
 
     let statuses = invoices.map(|invoice| get_invoice_status(&world, B, &invoice));
-    assert_eq!(statuses, [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Cancelled]);
+    assert_eq!(statuses, [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Accepted]);
     let (totals, upfront_fee) = (get_totals(&world, B), get_totals(&world, A).upfront_fee_paid_msat);
     assert!(upfront_fee > Msat::ZERO);
-    assert_eq!((totals.upfront_fee_earned_msat, totals.success_fee_earned_msat), (upfront_fee, Msat::ZERO));
+    assert_eq!((totals.upfront_fee_earned_msat, get_income(&world, B)), (upfront_fee, Msat::ZERO));
 }
 
 #[test]
@@ -141,19 +146,21 @@ fn release_that_reaches_only_the_ledger_fails_a_registered_payment() {
 
 #[test]
 fn receipts_in_the_lost_period_are_not_income_after_the_peers_force_close() {
-    let mut world = start_line();
-    let invoices = [(); 2].map(|()| create_invoice(&mut world, B, build_request(Settle, 0)));
-    world.back_up_disk(B);
-    for invoice in &invoices {
-        pay_invoice(&mut world, &[A, B], invoice, None);
-        world.run_for(1000);
+    for restore in list_restores() {
+        let mut world = start_line();
+        let invoices = [(); 2].map(|()| create_invoice(&mut world, B, build_request(Settle, 0)));
+        world.back_up_disk(B);
+        for invoice in &invoices {
+            pay_invoice(&mut world, &[A, B], invoice, None);
+            world.run_for(1000);
+        }
+        restore_disk(&mut world, B, restore, 1000);
+        world.close_channel(A, AB, true);
+        assert_promises(&mut world);
+        let switch = world.find_switch(B).unwrap();
+        assert!(switch.list_invoices(0).all(|view| view.status == InvoiceStatus::OutcomeUnknown));
+        assert_eq!(switch.totals().success_fee_earned_msat, Msat::ZERO);
     }
-    world.inject_fault(B, StaleDisk, 1000);
-    world.close_channel(A, AB, true);
-    assert_promises(&mut world);
-    let switch = world.find_switch(B).unwrap();
-    assert!(switch.list_invoices(0).all(|view| view.status == InvoiceStatus::OutcomeUnknown));
-    assert_eq!(switch.totals().success_fee_earned_msat.0, 0);
 }
 
 #[test]
@@ -166,6 +173,7 @@ fn forwarder_pays_on_its_closing_channel_after_a_late_registration() {
     world.close_channel(B, BC, true);
     assert_promises(&mut world);
     assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
-    assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT);
+    assert_late_settles(&world, C, 1);
+    assert_gain(&world, C, 1);
     assert_eq!(world.find_switch(C).unwrap().find_invoice(&payment_hash).unwrap().status, InvoiceStatus::Settled);
 }
