@@ -11,8 +11,8 @@ pub const MAX_SLOT_COUNT: u16 = 483;
 pub const MAX_PROOF_HTLC_COUNT: usize = 4096;
 /// The furthest that an outgoing expiry may lie ahead of the current tick.
 pub const MAX_EXPIRY_TICKS: u64 = 2500;
-/// The longest hold that an invoice may announce. It leaves room in an expiry for a short route.
-pub const MAX_HOLD_TICKS: u64 = 2400;
+/// The longest hold that an invoice may announce. It leaves room in an expiry for six hops with default deltas.
+pub const MAX_HOLD_TICKS: u64 = 2200;
 /// The largest capacity or amount. `MAX_PROOF_HTLC_COUNT` such amounts sum without overflow.
 pub const MAX_AMOUNT: Msat = Msat(1 << 50);
 

@@ -18,6 +18,7 @@ pub(crate) struct NodeTime(pub u64);
 pub(crate) struct Clock {
     time: Time,
     now: NodeTime,
+    started_at: NodeTime,
     /// The end of the node's last known downtime: its start, or a pause of the process.
     resumed_at: NodeTime,
 }
@@ -45,7 +46,7 @@ impl Clock {
 
     pub fn new(time: Time, stored_time: Option<NodeTime>) -> Self {
         let now = stored_time.unwrap_or(NodeTime(time.wall.0));
-        Self { time, now, resumed_at: now }
+        Self { time, now, started_at: now, resumed_at: now }
     }
 
     /// `first_timeout` is the time at which the node had asked to run.
@@ -63,6 +64,11 @@ impl Clock {
 
     pub fn wall_time(&self) -> Timestamp {
         self.time.wall
+    }
+
+    /// Returns when the process started, as the wall clock now has it.
+    pub fn compute_start_time(&self) -> Timestamp {
+        Timestamp(self.time.wall.0.saturating_sub(self.now.ms_since(self.started_at)))
     }
 
     /// The time by which expired data is deleted. It ignores a forward step of the wall clock.

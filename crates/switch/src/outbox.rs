@@ -86,9 +86,11 @@ impl Outbox {
         }
     }
 
-    pub fn require_commit(&mut self) { self.is_commit_required = true; }
+    pub fn require_commit(&mut self) {
+        self.is_commit_required = true;
+    }
 
-pub fn is_commit_required(&self) -> bool {
+    pub fn is_commit_required(&self) -> bool {
         self.is_commit_required
     }
 

@@ -26,7 +26,7 @@ pub(super) fn check_atomicity(context: &Context, violations: &mut Violations) ->
         }
         let is_received = row.invoice == Some(InvoiceStatus::Settled);
         let is_invoice_known = is_received || !context.has_lost_history[row.payment.receiver as usize];
-        if result.status != PaymentStatus::Pending && is_invoice_known && !context.spans_long_outage(&row) {
+        if result.status != PaymentStatus::Pending && is_invoice_known {
             compared_count += 1;
             violations.require(result.is_settled() == is_received, || {
                 let invoice = row.invoice.map_or("no invoice".into(), |status| format!("{status:?}"));
@@ -48,9 +48,7 @@ pub(super) fn check_atomicity(context: &Context, violations: &mut Violations) ->
     }
     let paid_msat = context.flows.iter().map(|flows| flows.success_fee_msat).sum();
     let earned_msat = context.records.nodes.iter().map(|record| widen(record.totals.success_fee_earned_msat)).sum();
-    if context.long_outages.is_empty() {
-        context.check_fee_sums("success", paid_msat, earned_msat, violations);
-    }
+    context.check_fee_sums("success", paid_msat, earned_msat, violations);
     format!(
         "sender and receiver compared on {compared_count} payments; {settled_count} settled for {paid_msat} msat of \
          success fees, and nodes recorded {earned_msat} msat"

@@ -79,13 +79,19 @@ fn check_accounts(context: &Context, violations: &mut Violations) {
     }
     for record in &context.records.nodes {
         let payout_msat = payouts_by_node.get(&record.node_id).copied().unwrap_or(0);
-        let expected_msat = widen(INITIAL_ACCOUNT_BALANCE) + payout_msat - widen(record.ledger_fee_paid_msat);
+        let expected_msat =
+            widen(INITIAL_ACCOUNT_BALANCE) + payout_msat + get_net_late_settles(context, record.node_id)
+                - widen(record.ledger_fee_paid_msat);
         let balance = ledger.find_account(record.node_id).map_or(Msat::ZERO, |account| account.balance_msat);
         violations.require(widen(balance) == expected_msat, || {
             let node = context.describe_node(record.node);
             format!("{node}: the ledger account holds {balance} msat, expected {expected_msat} from payouts and fees")
         });
     }
+}
+
+fn get_net_late_settles(context: &Context, node_id: NodeId) -> i128 {
+    context.records.ledger.find_account(node_id).and_then(|account| account.net_late_settle_msat).unwrap_or(0).into()
 }
 
 /// Returns the number of nodes whose balance was checked exactly.
@@ -102,20 +108,18 @@ fn check_node_balances(context: &Context, violations: &mut Violations) -> usize 
     let mut exact_count = 0;
     // Funds that are still in flight violate promise 2 and belong to neither balance.
     for record in context.records.nodes.iter().filter(|record| is_drained[record.node as usize]) {
-        let (flows, change_msat) = (&context.flows[record.node as usize], changes_msat[record.node as usize]);
+        let flows = &context.flows[record.node as usize];
+        let change_msat = changes_msat[record.node as usize] + get_net_late_settles(context, record.node_id);
         let earned_msat = widen(record.totals.success_fee_earned_msat) + widen(record.totals.upfront_fee_earned_msat);
         let fee_msat = flows.success_fee_msat + flows.upfront_fee_msat;
         let expected_msat = flows.received_msat - flows.sent_msat - fee_msat + earned_msat;
         let is_consistent = if flows.unknown_row_count > 0 {
             true
-        } else if context.had_long_outage(record.node) {
-            // A node that misses a dispute window can lose its HTLCs, but never gains.
-            change_msat <= expected_msat || context.has_lost_history[record.node as usize]
         } else if context.has_lost_history[record.node as usize] {
             change_msat >= expected_msat
         } else {
             exact_count += 1;
-            change_msat == expected_msat
+            change_msat == expected_msat + context.get_unpaid_upfront_fees(record)
         };
         violations.require(is_consistent, || {
             format!(

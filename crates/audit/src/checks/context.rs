@@ -37,7 +37,7 @@ pub(super) struct Context<'a> {
     pub has_lost_history: Vec<bool>,
     /// By node.
     pub flows: Vec<Flows>,
-    /// The node outages of at least `max_stall_ticks`, which promises 6 and 7 do not cover.
+    /// The node outages of at least `max_stall_ticks`, after which a peer may close a channel.
     pub long_outages: Vec<Fault>,
 }
 
@@ -62,7 +62,7 @@ impl<'a> Context<'a> {
             sender.upfront_fee_msat += widen(row.result.upfront_fee_msat);
             sender.unknown_row_count += usize::from(context.is_result_lost(&row));
             // The receiver's record counts only where the sender's does not determine the outcome.
-            let is_received = if context.is_result_lost(&row) || context.spans_long_outage(&row) {
+            let is_received = if context.is_result_lost(&row) {
                 row.invoice == Some(InvoiceStatus::Settled)
             } else {
                 row.result.is_settled()
@@ -94,10 +94,9 @@ impl<'a> Context<'a> {
         self.has_lost_history[row.payment.sender as usize] && row.result.is_unknown()
     }
 
-    /// Returns whether the row was in flight when a long outage began.
-    pub fn spans_long_outage(&self, row: &RowRecord) -> bool {
-        let lifetime_ms = row.payment.time_ms..=row.payment.time_ms.saturating_add(row.result.latency_ms);
-        self.long_outages.iter().any(|outage| lifetime_ms.contains(&outage.time_ms))
+    /// A node that misses a dispute window keeps the upfront fees of the adds that never reached its peer.
+    pub fn get_unpaid_upfront_fees(&self, record: &NodeRecord) -> i128 {
+        if self.had_long_outage(record.node) { widen(record.totals.surplus_msat) } else { 0 }
     }
 
     pub fn had_long_outage(&self, node: NodeIndex) -> bool {

@@ -71,23 +71,18 @@ fn check_rows(context: &Context, violations: &mut Violations) {
     }
 }
 
-/// Returns whether both ends lost their disks after the invoice was created, so that neither can rule out its payment.
+/// Returns whether the sender lost its disk after the invoice was created, so that it cannot rule out an earlier payment.
 fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
     let (payment, result) = (row.payment, row.result);
-    let has_lost_disk = |node, lead_ms| {
-        context.scenario.faults.iter().any(|fault| {
-            fault.target == FaultTarget::Node(node)
-                && fault.action.loses_history()
-                && payment.time_ms.saturating_sub(lead_ms + MAX_RESTART_MS) <= fault.compute_end_ms()
-                && fault.time_ms <= payment.time_ms.saturating_add(result.latency_ms)
-        })
-    };
     result.status == PaymentStatus::Pending
         && result.failure_reason.as_deref() == Some(OUTCOME_UNKNOWN)
-        && result.attempt_count > 0
         && row.invoice != Some(InvoiceStatus::Settled)
-        && has_lost_disk(payment.sender, MAX_INVOICE_LEAD_MS)
-        && has_lost_disk(payment.receiver, 0)
+        && context.scenario.faults.iter().any(|fault| {
+            fault.target == FaultTarget::Node(payment.sender)
+                && fault.action.loses_history()
+                && payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS + MAX_RESTART_MS) <= fault.compute_end_ms()
+                && fault.time_ms <= payment.time_ms.saturating_add(result.latency_ms)
+        })
 }
 
 /// An outage of the node, of a peer or of the ledger can delay a failure past its deadline.

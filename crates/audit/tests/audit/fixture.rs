@@ -33,6 +33,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
     };
     let nodes = build_nodes();
     let build_account = |record: &NodeRecord| AccountRecord {
+        net_late_settle_msat: None,
         node_id: record.node_id,
         balance_msat: INITIAL_ACCOUNT_BALANCE,
         fee_paid_msat: Msat::ZERO,

@@ -226,12 +226,12 @@ fn a_lost_disk_is_no_violation_and_hides_no_transfer_at_its_peer() {
 }
 
 #[test]
-fn an_unknown_outcome_requires_that_both_ends_lost_the_invoice() {
+fn an_unknown_outcome_requires_that_the_sender_lost_its_disk_during_the_invoice() {
     for (fault_times_ms, expected) in [
         ([7000, 10_010], Verdict::Held),
         ([2000, 10_010], Verdict::Violated),
-        ([7000, 7000], Verdict::Violated),
-        ([7000, 20_000], Verdict::Violated),
+        ([7000, 7000], Verdict::Held),
+        ([7000, 20_000], Verdict::Held),
         ([20_000, 10_010], Verdict::Violated),
     ] {
         let audit = audit_edited_run(|scenario, records| {

@@ -83,6 +83,9 @@ pub struct AccountRecord {
     pub fee_paid_msat: Msat,
     /// The fees that the balance could not cover. The next payout repays them.
     pub fee_debt_msat: Msat,
+    /// The late settles that the account has received, less those that it has paid. Only a list of all accounts has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub net_late_settle_msat: Option<i64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -198,7 +201,13 @@ impl LedgerState {
     pub fn get_account(&self, node_id: NodeId) -> AccountRecord {
         let (funds, fee_debt_msat) =
             self.accounts.get(&node_id).map(|account| (account.funds, account.fee_debt)).unwrap_or_default();
-        AccountRecord { node_id, balance_msat: funds.balance_msat, fee_paid_msat: funds.fee_paid_msat, fee_debt_msat }
+        AccountRecord {
+            node_id,
+            balance_msat: funds.balance_msat,
+            fee_paid_msat: funds.fee_paid_msat,
+            fee_debt_msat,
+            net_late_settle_msat: None,
+        }
     }
 
     /// Whether `node_id` has a balance or an unclosed channel.
@@ -209,7 +218,19 @@ impl LedgerState {
     }
 
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = AccountRecord> {
-        self.accounts.keys().map(|node_id| self.get_account(*node_id))
+        let mut sums = BTreeMap::<NodeId, i64>::new();
+        for (payee, settle) in
+            self.late_settles.iter().flat_map(|(payee, settles)| std::iter::repeat(payee).zip(settles))
+        {
+            for node_id in self.channels[&settle.scid].nodes {
+                let (sum, amount_msat) = (sums.entry(node_id).or_default(), settle.htlc.amount.0.cast_signed());
+                *sum = sum.saturating_add(if node_id == *payee { amount_msat } else { -amount_msat });
+            }
+        }
+        self.accounts.keys().map(move |node_id| AccountRecord {
+            net_late_settle_msat: sums.get(node_id).copied(),
+            ..self.get_account(*node_id)
+        })
     }
 
     pub fn get_channel(&self, scid: Scid) -> Option<&ChannelRecord> {

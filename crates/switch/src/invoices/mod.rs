@@ -26,6 +26,8 @@ const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
 #[derive(Default)]
 pub(crate) struct InvoiceRegistry {
     history: History<InvoiceRecord>,
+    /// Invoices from before the start that were cancelled since, and that a rollback of the disk could have hidden as paid.
+    presumed_cancellations: Vec<u64>,
 }
 
 impl InvoiceRegistry {
@@ -124,8 +126,11 @@ impl InvoiceRegistry {
         self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
     }
 
-    /// Disables the open invoices from before the start, which a lost period may have settled or cancelled.
+    /// Disables the invoices that were open at the start, which a lost period may have settled or cancelled.
     pub fn doubt_stored_invoices(&mut self, context: &mut Context) {
+        for index in std::mem::take(&mut self.presumed_cancellations) {
+            self.set_state(context, index, InvoiceState::OutcomeUnknown);
+        }
         let indices: Vec<_> = self.history.iter_from(0).map(|record| record.index).collect();
         indices.into_iter().for_each(|index| self.doubt_invoice(context, index));
     }
@@ -154,6 +159,9 @@ impl InvoiceRegistry {
         }
         if is_final {
             context.waits.cancel(Task::Invoice { index });
+        }
+        if state == InvoiceState::Cancelled && index < self.history.first_new_index() {
+            self.presumed_cancellations.push(index);
         }
     }
 

@@ -42,6 +42,8 @@ pub(crate) struct OutboundPayments {
     active_count: usize,
     /// Payments that wait for a newer graph.
     waiting_indices: Vec<u64>,
+    /// Payments that have failed since the start, and that a rollback of the disk could have hidden as paid.
+    presumed_failures: Vec<u64>,
     window: SendWindow,
 }
 
@@ -221,6 +223,17 @@ impl OutboundPayments {
         self.window.finish_payment(index);
     }
 
+    /// Withdraws the failures that were reported before the disk turned out to be stale.
+    pub fn doubt_failures(&mut self, context: &mut Context) {
+        for index in take(&mut self.presumed_failures) {
+            if let Some(record @ PaymentRecord { state: PaymentState::Failed { .. }, .. }) = self.history.get_mut(index)
+            {
+                record.state = PaymentState::OutcomeUnknown;
+                context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
+            }
+        }
+    }
+
     /// Continues the payments that wait for a newer graph.
     pub fn wake_waiting_payments(&mut self, context: &mut Context) {
         take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
@@ -275,6 +288,10 @@ impl OutboundPayments {
                 } else {
                     PaymentState::Failed { reason: active.last_failure.take().unwrap_or_else(|| reason.into()) }
                 };
+                if created_at < context.clock.compute_start_time() || index < self.history.first_new_index() {
+                    self.presumed_failures.truncate(context.config.history_limit);
+                    self.presumed_failures.push(index);
+                }
                 self.resolve_payment(context, index, state);
             }
         }

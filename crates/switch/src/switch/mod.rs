@@ -57,7 +57,7 @@ pub struct Switch {
     ledger: LedgerSession,
     submissions: Submissions,
     registry: RegistryQueries,
-    started_at: NodeTime,
+
     /// When the changes on which no message depends are written.
     commit_deadline: Option<NodeTime>,
 }
@@ -97,7 +97,7 @@ impl Switch {
             router: Router::new(graph),
             submissions: Submissions::default(),
             registry: RegistryQueries::default(),
-            started_at: context.now(),
+
             commit_deadline: Some(context.now()),
             context,
             state,

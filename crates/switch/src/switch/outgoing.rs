@@ -69,15 +69,15 @@ impl Switch {
     /// Handles the payee's `opening`.
     pub(super) fn fulfill_outgoing(&mut self, key: HtlcKey, opening: Opening) {
         let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
-let (source, is_undecided, now) = (outgoing.source, outgoing.is_undecided(), self.context.now());
-// Even a late fulfill shows which of several orphans with a plain lock was paid upstream.
-if outgoing.fulfilled_at.is_none() && (is_undecided || source == Source::Unknown) {
-self.free_slot(key, true);
-self.state.circuits.update_outgoing(key, |outgoing| outgoing.fulfilled_at = Some(now));
-}
+        let (source, is_undecided, now) = (outgoing.source, outgoing.is_undecided(), self.context.now());
+        // Even a late fulfill shows which of several orphans with a plain lock was paid upstream.
+        if outgoing.fulfilled_at.is_none() && (is_undecided || source == Source::Unknown) {
+            self.free_slot(key, true);
+            self.state.circuits.update_outgoing(key, |outgoing| outgoing.fulfilled_at = Some(now));
+        }
         match source {
             _ if !is_undecided => self.pay_orphan(key),
-Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, opening),
+            Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, opening),
             Source::Payment { index } if index >= self.state.recovery.lost_period().first_new_payment_index => {
                 self.settle_outgoing(key, opening)
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
-    LockHash, Scid, Tick, Timestamp,
+    LockHash, Scid, Tick,
     ledger::PayoutAnswer,
     lock::LockKind,
     proof::{Htlc, SettledHtlc},
@@ -51,8 +51,10 @@ impl Switch {
     pub(super) fn verify_if_caught_up(&mut self, scid: Scid) {
         let link = self.state.links.get(scid);
         if !self.state.recovery.is_verified(scid) && (link.has_caught_up() || link.info().phase == LinkPhase::PaidOut) {
-            if self.state.recovery.is_channel_stale(scid) { self.context.outbox.require_commit(); }
-self.state.recovery.verify_channel(scid);
+            if self.state.recovery.is_channel_stale(scid) {
+                self.context.outbox.require_commit();
+            }
+            self.state.recovery.verify_channel(scid);
             self.wake_link(scid);
             self.wake_all_orphans();
         }
@@ -167,7 +169,8 @@ self.state.recovery.verify_channel(scid);
     /// Handles a paid incoming HTLC whose successor is unknown.
     pub(super) fn credit_orphan(&mut self, scid: Scid, settle: SettledHtlc) {
         let Self { context, state, .. } = self;
-        if state.links.get(scid).info().was_rebuilt {
+        // Only this node's own fulfill can have opened an attempt lock of its invoice.
+        if state.links.get(scid).info().was_rebuilt || settle.opening.attempt_secret.is_some() {
             state.invoices.doubt_paid_invoice(context, settle.opening.preimage, settle.amount);
         }
         if !state.recovery.is_channel_stale(scid) && !state.recovery.record().has_lost_data {
@@ -189,7 +192,8 @@ self.state.recovery.verify_channel(scid);
         let lock = outgoing.htlc.lock;
         let next_expiry =
             self.state.circuits.find_orphans(lock.hash).map(|(expiry, _)| expiry).find(|expiry| *expiry > lock.expiry);
-        if self.state.recovery.is_complete() && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
+        if self.state.recovery.is_complete()
+            && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
             && let Some(opening) =
                 self.state.recovery.take_orphan_settle(&outgoing.htlc, next_expiry.unwrap_or(Tick(u64::MAX)))
         {
@@ -251,12 +255,13 @@ self.state.recovery.verify_channel(scid);
     fn mark_stale(&mut self, may_be_new_node: bool) {
         let Self { context, state, .. } = self;
         let lost_period = LostPeriod {
-            end: Timestamp(context.clock.wall_time().0.saturating_sub(context.now().ms_since(self.started_at))),
+            end: context.clock.compute_start_time(),
             first_new_invoice_index: state.invoices.history().first_new_index(),
             first_new_payment_index: state.payments.history().first_new_index(),
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
         state.invoices.doubt_stored_invoices(context);
+        state.payments.doubt_failures(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {
             if let HtlcRef::Incoming(key) = htlc {
                 self.orphan_incoming(key, None);

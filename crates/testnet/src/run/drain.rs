@@ -49,5 +49,8 @@ pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: 
 async fn read_idle_totals(node: Arc<LocalNode>) -> Result<Option<Totals>> {
     let info = node.client.get_info().await?;
     // A closing channel counts as inactive.
-    Ok((is_usable(&info) && info.pending_htlc_count + info.pending_payment_count == 0).then_some(info.totals))
+    Ok((is_usable(&info)
+        && info.pending_htlc_count + info.pending_payment_count == 0
+        && info.pending_late_settle_msat.0 == 0)
+        .then_some(info.totals))
 }
