@@ -1,13 +1,14 @@
 //! An honest node that reaches the ledger loses nothing to a cheating peer.
 
 use sablewire_api::{
+    ForwardError,
     HoldAction::{Fail, Settle},
     InvoiceRequest, PaymentStatus,
 };
 use sablewire_proto::{
-    Msat, Preimage, Tick,
+    Msat, Preimage, Scid, Tick,
     proof::{ProofHeader, Signed, hash_htlcs},
-    wire::{PeerMessage, RemovalKind},
+    wire::{PeerMessage, RemovalKind, Update},
 };
 use sablewire_scenario::FaultAction::Kill;
 use sablewire_sim::{
@@ -170,4 +171,37 @@ fn htlc_that_could_outlast_a_close_is_refused() {
     assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
     assert_promises(&mut world);
     assert!(is_open(&world, AB));
+}
+
+/// B refuses the original while C is away. A then sends two copies of that add, on its channel or on a parallel one.
+#[test]
+fn copied_onion_is_forwarded_once_instead_of_the_original() {
+    for copy_scid in [AB, Scid(3)] {
+        let mut world = start_network(&[[A, B], [B, C], [A, B]], |_| {});
+        world.mark_cheater(A);
+        world.partition_hosts(B, C, 100);
+        world.run_for(10);
+        let messages = drop_messages(&mut world, B, A);
+        send_payment(&mut world, &[A, B, C], Settle, 0);
+        world.run_for(1000);
+        let PeerMessage::Update(original) = messages.borrow()[0].clone() else { panic!("expected the add") };
+        let mut channel = get_channel(&world, A, copy_scid);
+        for _ in 0..2 {
+            let mut add = original.delta.adds[0];
+            add.htlc.id = channel.outgoing.proof.header.body.next_htlc_id;
+            let mut delta = channel.build_delta(Vec::new(), vec![add]);
+            delta.header = Signed::new(delta.header.body, &world.get_keyring(A), &world.network_id);
+            let update = Update { delta, ..(*original).clone() };
+            channel.apply_outgoing_update(update.clone());
+            world.inject_payload(A, B, Payload::Peer(PeerMessage::Update(Box::new(update))));
+            world.run_for(20);
+        }
+        assert_eq!(world.refusals, [(B, ForwardError::PeerUnavailable), (B, ForwardError::OnionReplayed)]);
+        assert_eq!(get_totals(&world, B).outgoing_add_count, 1);
+        world.inject_fault(A, Kill, 0);
+        reconnect_hosts(&mut world, A, B);
+        assert_promises(&mut world);
+        assert_gain(&world, C, 1);
+        assert!(compute_gain(&world, B) > 0);
+    }
 }

@@ -1,49 +1,15 @@
 //! Honest nodes that restore a backup or start with an empty disk while HTLCs are pending.
 
-use std::{cell::Cell, rc::Rc};
-
 use sablewire_api::{
+    ChannelState,
     HoldAction::{Fail, Settle, Wait},
     InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
 };
-use sablewire_proto::{Msat, Scid, Tick, graph::ChannelPolicy, invoice::Invoice, wire::PeerMessage};
-use sablewire_scenario::{
-    FaultAction::{EmptyDisk, Kill},
-    NodeIndex,
-};
+use sablewire_proto::{Msat, Scid, graph::ChannelPolicy, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
 
 use crate::support::*;
-
-const E: NodeIndex = 4;
-/// Later than every fault in these tests.
-const EXPIRY: Tick = Tick(1000);
-
-fn send_held_payment(world: &mut World, path: &[NodeIndex], hold_ms: u64) -> Invoice {
-    let invoice = create_invoice(world, path[path.len() - 1], build_request(Settle, hold_ms));
-    pay_invoice(world, path, &invoice, Some(EXPIRY));
-    world.run_for(20);
-    invoice
-}
-
-/// An acknowledged add is not retransmitted, so a payee that loses it also loses its onion.
-fn wait_for_acknowledgement(world: &mut World, payer: NodeIndex, scid: Scid) {
-    assert!(world.run_until(10_000, |world| get_channel(world, payer, scid).unacknowledged_updates().is_empty()));
-}
-
-/// Delivers every message, and counts the adds whose onion is zeroed.
-fn count_invalid_onions(world: &mut World) -> Rc<Cell<usize>> {
-    let onion_count = Rc::new(Cell::new(0));
-    let counter = onion_count.clone();
-    world.set_interceptor(move |_, envelope| {
-        if let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload {
-            let zeroed = update.routing.iter().filter(|routing| routing.onion.0.iter().all(|byte| *byte == 0));
-            counter.set(counter.get() + zeroed.count());
-        }
-        true
-    });
-    onion_count
-}
 
 #[test]
 fn second_restore_does_not_revive_an_add_whose_incoming_htlc_was_failed() {
@@ -136,9 +102,13 @@ fn rebuild_adopts_the_release_in_the_reestablish() {
     let invoice = create_swap_invoice(&mut world, B, Fail);
     pay_invoice(&mut world, &[A, B], &invoice, None);
     world.run_for(100);
+    let lock = get_lock(&world, A, AB);
+    assert_eq!(get_channel(&world, B, AB).incoming.release.body.htlc_ids.len(), 1);
+    assert_eq!(get_channel(&world, A, AB).outgoing.release.body.htlc_ids, []);
     register_preimages(&mut world, C, [SWAP_PREIMAGE]);
     world.inject_fault(A, EmptyDisk, 0);
     assert_promises(&mut world);
+    assert!(world.get_ledger_state().is_registered_in_time(&lock));
     assert_eq!(get_balance(&world, A, AB), DEPOSIT);
 }
 
@@ -154,7 +124,10 @@ fn unmatched_settle_survives_a_restart() {
     reconnect_hosts(&mut world, A, B);
     world.mark_cheater(D);
     register_preimages(&mut world, D, [SWAP_PREIMAGE]);
-    world.run_for(25_000);
+    world.run_for(1000);
+    let totals = get_totals(&world, B);
+    assert_eq!([totals.incoming_add_count, totals.outgoing_add_count, totals.refused_forward_count], [1, 0, 0]);
+    world.run_for(24_000);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
     assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);
 
@@ -276,5 +249,34 @@ fn restarted_payer_keeps_acknowledged_proofs_against_a_forked_backup() {
         world.inject_fault(A, Kill, 0);
         world.run_for(5000);
         assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+    }
+}
+
+/// B has A's `Shutdown`, and has agreed to the close unless an HTLC is pending. A forgets it and pays as soon as it can.
+#[test]
+fn peer_that_lost_its_shutdown_causes_no_violation() {
+    for (has_pending_htlc, ledger_outage_ms) in combine_cases([false, true], [0, 1000]) {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        send_held_payment(&mut world, &[A, B], if has_pending_htlc { 5000 } else { 0 });
+        world.run_for(1000);
+        world.back_up_disk(A);
+        let answers = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, A));
+        world.close_channel(A, AB, false);
+        world.run_for(100);
+        let answers = answers.take();
+        assert!(matches!(answers[0], Payload::Peer(PeerMessage::Shutdown { .. })));
+        assert_eq!(matches!(answers.last(), Some(Payload::Peer(PeerMessage::CloseSigned(_)))), !has_pending_htlc);
+        restore_disk(&mut world, A, Restore::Backup, 0);
+        world.partition_hosts(A, LEDGER, ledger_outage_ms);
+        reconnect_hosts(&mut world, A, B);
+        wait_until(&mut world, |world| {
+            let view = world.find_switch(A).and_then(|switch| switch.find_channel(AB));
+            view.is_some_and(|view| view.is_active || view.state != ChannelState::Open)
+        });
+        pay_invoice(&mut world, &[A, B], &invoice, None);
+        assert_promises(&mut world);
+        assert!(is_closed(&world, AB));
+        assert_eq!(world.get_ledger_state().transaction_counts().force_close, 0);
     }
 }

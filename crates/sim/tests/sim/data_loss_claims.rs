@@ -1,8 +1,11 @@
 //! Cheater A misuses the rules that let B recover from a data loss.
 
-use sablewire_api::{HoldAction::Settle, InvoiceRequest, InvoiceStatus};
+use sablewire_api::{
+    HoldAction::{Fail, Settle, Wait},
+    InvoiceRequest, InvoiceStatus, PaymentStatus,
+};
 use sablewire_proto::{
-    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Tick,
+    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Scid, Tick,
     channel::Channel,
     onion::OnionPacket,
     proof::{HashLock, Htlc, Signed},
@@ -33,7 +36,9 @@ fn forge_adds(world: &World, channel: &Channel, payment_hash: PaymentHash, add_c
 fn forge_reestablish(world: &mut World, channel: Channel) {
     world.mark_cheater(A);
     world.set_interceptor(move |world, envelope| {
-        if let (A, Payload::Peer(PeerMessage::Reestablish(message))) = (envelope.source, &mut envelope.payload) {
+        if let (A, Payload::Peer(PeerMessage::Reestablish(message))) = (envelope.source, &mut envelope.payload)
+            && message.scid == channel.scid
+        {
             message.evidence = channel.sign_evidence(&world.get_keyring(A), &world.network_id);
             message.acknowledged_sequence = channel.acknowledged_sequence();
             message.recent_settles = Some(Vec::new());
@@ -120,4 +125,85 @@ fn unmatched_settles_of_a_channel_are_bounded() {
         world.find_switch(B).unwrap().encode_snapshot().len()
     });
     assert_eq!(snapshot_sizes[0], snapshot_sizes[1]);
+}
+
+/// A shows B, which is intact and restarts, an add that B has supposedly acknowledged on the channel `scid`.
+fn claim_false_data_loss(world: &mut World, scid: Scid) {
+    let mut channel = get_channel(world, A, scid);
+    channel.apply_outgoing_update(forge_adds(world, &channel, PaymentHash([2; 32]), 1));
+    channel.acknowledge_sequence(channel.outgoing.sequence());
+    forge_reestablish(world, channel);
+    world.inject_fault(B, Kill, 0);
+    wait_until(world, |world| world.alerts.contains(&(B, Alert::UnprovenDataLoss { scid })));
+}
+
+#[test]
+fn false_data_loss_claim_affects_no_other_channel() {
+    let mut world = start_line();
+    let [open_invoice, cancelled_invoice] = [(); 2].map(|()| create_invoice(&mut world, B, build_request(Settle, 0)));
+    let refusing_invoice = create_invoice(&mut world, C, build_request(Fail, 0));
+    let pending_hashes = [Settle, Fail].map(|action| send_payment(&mut world, &[B, C], action, 3000));
+    world.partition_hosts(B, C, 2000);
+    claim_false_data_loss(&mut world, AB);
+    assert!(!world.find_switch(B).unwrap().find_channel(BC).unwrap().is_confirmed);
+    for _ in 0..2 {
+        assert!(!get_info(&world, B).has_lost_data && !get_info(&world, B).is_stale);
+        world.run_for(1000);
+        world.inject_fault(B, Kill, 0);
+        world.run_for(1000);
+    }
+    cancel_invoice(&mut world, B, cancelled_invoice.payment_hash);
+    pay_invoice(&mut world, &[C, B], &open_invoice, None);
+    pay_invoice(&mut world, &[B, C], &refusing_invoice, None);
+    assert_promises(&mut world);
+    assert_eq!(pending_hashes.map(|hash| get_status(&world, B, hash)), [PaymentStatus::Settled, PaymentStatus::Failed]);
+    assert_eq!(get_status(&world, B, refusing_invoice.payment_hash), PaymentStatus::Failed);
+    let statuses = [open_invoice, cancelled_invoice].map(|invoice| get_invoice_status(&world, B, &invoice));
+    assert_eq!(statuses, [InvoiceStatus::Settled, InvoiceStatus::Cancelled]);
+    assert!(!world.find_switch(B).unwrap().find_channel(BC).unwrap().was_rebuilt);
+}
+
+#[test]
+fn false_data_loss_claims_hide_no_payment_on_a_closing_channel() {
+    let mut world = start_network(&[[A, B], [B, C], [A, B]], |_| {});
+    let invoice = create_swap_invoice(&mut world, A, Wait);
+    pay_invoice(&mut world, &[B, A], &invoice, Some(EXPIRY));
+    world.run_for(20);
+    for scid in [Scid(3), AB] {
+        claim_false_data_loss(&mut world, scid);
+        world.close_channel(A, scid, true);
+        wait_until(&mut world, |world| !is_open(world, scid));
+    }
+    world.inject_fault(B, Kill, 0);
+    world.run_for(1000);
+    assert_eq!(get_status(&world, B, invoice.payment_hash), PaymentStatus::Pending);
+    settle_swap_invoice(&mut world, A);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, B, invoice.payment_hash), PaymentStatus::Settled);
+}
+
+/// The forged proof is ahead of the cheater's own switch, or has the sequence of its undelivered proof.
+#[test]
+fn cheater_may_adopt_its_forged_proof_of_any_sequence() {
+    for own_sequence in [0, 1] {
+        let mut world = start_line();
+        world.mark_cheater(A);
+        let update = forge_adds(&world, &get_channel(&world, A, AB), PaymentHash([2; 32]), 1);
+        let forged_header = update.delta.header.body;
+        capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(_)));
+        if own_sequence == 1 {
+            send_payment(&mut world, &[A, B], Settle, 0);
+        }
+        world.inject_payload(A, B, Payload::Peer(PeerMessage::Update(Box::new(update))));
+        world.run_for(20);
+        assert_eq!(get_header(&world, A, AB).sequence, own_sequence);
+        world.inject_fault(A, Kill, 0);
+        reconnect_hosts(&mut world, A, B);
+        wait_until(&mut world, |world| world.alerts.contains(&(A, Alert::DataLoss { scid: AB })));
+        assert_eq!(get_header(&world, A, AB).transferred, forged_header.transferred);
+        world.run_for(1000);
+        assert_route_is_usable(&mut world, &[A, B, C]);
+        assert_promises(&mut world);
+        assert_gain(&world, C, 1);
+    }
 }

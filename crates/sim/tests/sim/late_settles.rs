@@ -1,12 +1,19 @@
 //! Settles that reach their payee only through the ledger.
 
+use std::{cell::Cell, rc::Rc};
+
 use sablewire_api::{
     HoldAction::{Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::{PaymentHash, ledger::LedgerRequest};
-use sablewire_scenario::FaultAction::{Kill, PowerLoss};
+use sablewire_proto::{
+    Msat, PaymentHash,
+    invoice::Invoice,
+    ledger::{LedgerRequest, Operation},
+};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill, PowerLoss, StaleDisk};
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
+use sablewire_switch::Alert;
 
 use crate::support::*;
 
@@ -41,6 +48,7 @@ fn late_settles_survive_a_crash_at_each_write_boundary() {
 #[test]
 fn payer_that_misses_the_dispute_window_pays_by_a_late_settle() {
     let mut world = start_line();
+    let unpaid_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
     let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 100);
     drop_messages(&mut world, B, C);
     world.partition_hosts(C, LEDGER, 200 * TICK_MS);
@@ -54,6 +62,7 @@ fn payer_that_misses_the_dispute_window_pays_by_a_late_settle() {
     assert_late_settles(&world, C, 1);
     assert_eq!(get_totals(&world, C).received_msat, AMOUNT);
     assert_eq!(get_income(&world, B), get_totals(&world, A).success_fee_paid_msat);
+    assert_eq!(get_invoice_status(&world, B, &unpaid_invoice), InvoiceStatus::Open);
 }
 
 #[test]
@@ -162,4 +171,127 @@ fn late_settle_overrides_a_release_that_reached_only_the_ledger() {
     assert!(world.run_until(10_000, |world| !get_channel(world, C, BC).incoming.release.body.htlc_ids.is_empty()));
     assert_promises(&mut world);
     assert_eq!(get_totals(&world, D).received_msat, AMOUNT);
+}
+
+/// Kills B and C as A reports `settled`. Nobody registers if both outages outlast the expiry at tick 160.
+fn kill_route_after_fulfill(world: &mut World, [forwarder_outage_ms, receiver_outage_ms]: [u64; 2]) -> Invoice {
+    let invoice = create_invoice(world, C, build_request(Settle, 0));
+    pay_invoice(world, &[A, B, C], &invoice, None);
+    wait_for_status(world, A, invoice.payment_hash, PaymentStatus::Settled);
+    world.inject_fault(B, Kill, forwarder_outage_ms);
+    world.inject_fault(C, Kill, receiver_outage_ms);
+    invoice
+}
+
+#[track_caller]
+fn assert_paid_without_registration(world: &mut World, invoice: &Invoice) {
+    assert_promises(world);
+    assert_eq!(world.get_ledger_state().registrations().len(), 0);
+    assert_eq!(get_invoice_status(world, C, invoice), InvoiceStatus::Settled);
+    assert_gain(world, C, 1);
+}
+
+#[test]
+fn receiver_is_paid_after_an_outage_past_the_expiry_whatever_closes() {
+    let close_lists = [&[][..], &[(C, BC)], &[(A, AB)], &[(C, BC), (A, AB)], &[(A, AB), (C, BC)]];
+    // B returns during the dispute window, or after it.
+    for (closes, forwarder_outage_ms) in combine_cases(close_lists, [15_000, 130_000]) {
+        let mut world = start_line();
+        let invoice = kill_route_after_fulfill(&mut world, [forwarder_outage_ms + 10_000, 10_000]);
+        world.run_for(11_000);
+        for &(node, scid) in closes {
+            world.close_channel(node, scid, true);
+            wait_until(&mut world, |world| !is_open(world, scid));
+        }
+        assert!(world.find_switch(B).is_none());
+        assert_paid_without_registration(&mut world, &invoice);
+        assert_eq!(get_income(&world, B), get_totals(&world, A).success_fee_paid_msat);
+    }
+}
+
+/// B loses its disk before A's settle arrives, after it, or after the expiry.
+#[test]
+fn receiver_is_paid_although_the_forwarder_loses_its_disk_during_the_outage() {
+    for (action, loss_delay_ms) in combine_cases([EmptyDisk, StaleDisk], [0, 1000, 9000]) {
+        let mut world = start_line();
+        world.run_for(1000);
+        world.back_up_disk(B);
+        let invoice = kill_route_after_fulfill(&mut world, [0, 10_000]);
+        world.run_for(loss_delay_ms);
+        assert_eq!(get_balance(&world, B, AB) > DEPOSIT + AMOUNT, loss_delay_ms > 0);
+        world.inject_fault(B, action, 0);
+        assert_paid_without_registration(&mut world, &invoice);
+    }
+}
+
+#[test]
+fn unfunded_late_settle_is_retried_across_a_restart_until_it_is_funded() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_stall_ticks = 100);
+    world.allow_long_outages();
+    let [sender_id, forwarder_id] = [A, B].map(|node| world.plan.node_ids[node as usize]);
+    let amount = world.get_ledger_state().get_account(forwarder_id).balance_msat - AMOUNT;
+    world.execute_command(B, |switch| switch.transfer_funds(1, sender_id, amount).unwrap());
+    let invoice = kill_route_after_fulfill(&mut world, [10_000; 2]);
+    // B detaches its outgoing HTLC before A returns with the settle.
+    world.inject_fault(A, Kill, 15_000);
+    for _ in 0..2 {
+        world.run_for(20_000);
+        assert!(matches!(std::mem::take(&mut world.alerts)[..], [(B, Alert::TransactionRejected { .. })]));
+        assert_eq!(get_info(&world, B).pending_late_settle_msat, AMOUNT);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Accepted);
+        assert_late_settles(&world, C, 0);
+        world.inject_fault(B, PowerLoss, 0);
+    }
+    world.run_for(5000);
+    world.execute_command(A, |switch| switch.transfer_funds(1, forwarder_id, amount).unwrap());
+    assert_paid_without_registration(&mut world, &invoice);
+    assert_late_settles(&world, C, 1);
+    assert!(is_open(&world, BC));
+}
+
+#[test]
+fn late_settle_is_applied_once_across_restores_of_its_payer_and_payee() {
+    for (nodes, restore) in combine_cases([[B, C], [C, B]], list_restores()) {
+        let mut world = start_line();
+        let [payment_hash] = start_late_settles(&mut world);
+        nodes.into_iter().for_each(|node| world.back_up_disk(node));
+        let submission_count = Rc::new(Cell::new(0));
+        let counter = submission_count.clone();
+        world.set_interceptor(move |_, envelope| {
+            if let Payload::Request(LedgerRequest::Submit(transaction)) = &envelope.payload {
+                counter
+                    .set(counter.get() + usize::from(matches!(transaction.body.operation, Operation::SettleLate(_))));
+            }
+            true
+        });
+        wait_until(&mut world, |world| get_totals(world, C).received_msat == AMOUNT);
+        world.run_for(1000);
+        for node in nodes {
+            restore_disk(&mut world, node, restore, 0);
+            world.run_for(5000);
+        }
+        assert_promises(&mut world);
+        assert_eq!(submission_count.get(), 2);
+        assert_late_settles(&world, C, 1);
+        assert_gain(&world, C, 1);
+        assert_eq!((get_totals(&world, C).received_msat, get_income(&world, C)), (AMOUNT, Msat::ZERO));
+        assert_eq!(world.find_switch(C).unwrap().find_invoice(&payment_hash).unwrap().status, InvoiceStatus::Settled);
+    }
+}
+
+/// B closes both channels before any peer has answered. The payout that shows A's settle is too late for the other one.
+#[test]
+fn settle_that_only_a_payout_shows_is_passed_on_and_disables_no_unpaid_invoice() {
+    let mut world = start_line();
+    let unpaid_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let invoice = kill_route_after_fulfill(&mut world, [10_000; 2]);
+    [A, C].into_iter().for_each(|peer| world.partition_hosts(B, peer, 20_000));
+    world.run_for(11_000);
+    [AB, BC].into_iter().for_each(|scid| world.close_channel(B, scid, true));
+    wait_until(&mut world, |world| is_closed(world, AB) && is_closed(world, BC));
+    assert_eq!(get_totals(&world, B).settled_forward_count, 0);
+    assert_paid_without_registration(&mut world, &invoice);
+    assert!(get_balance(&world, B, AB) > DEPOSIT + AMOUNT);
+    assert_late_settles(&world, C, 1);
+    assert_eq!(get_invoice_status(&world, B, &unpaid_invoice), InvoiceStatus::Open);
 }

@@ -3,14 +3,9 @@
 use sablewire_api::{HoldAction, PaymentStatus};
 use sablewire_proto::{Scid, Tick, ledger::LedgerRequest};
 use sablewire_scenario::{FaultAction, NodeIndex};
-use sablewire_sim::World;
 use sablewire_switch::Output;
 
 use crate::support::*;
-
-fn count_payments(world: &World, status: PaymentStatus) -> usize {
-    world.resolved_payments.iter().filter(|(_, _, view)| view.status == status).count()
-}
 
 #[test]
 fn ten_thousand_htlcs_expire_on_one_tick_without_a_ledger_transaction() {
@@ -37,7 +32,7 @@ fn ten_thousand_htlcs_expire_on_one_tick_without_a_ledger_transaction() {
         assert_eq!(get_status(&world, path[0], payment_hash), PaymentStatus::Settled);
     }
     assert_eq!(world.get_ledger_state().tick(), Tick(EXPIRY.0 + 20));
-    assert_eq!(count_payments(&world, PaymentStatus::Failed), 10_000);
+    assert_eq!(count_results(&world, PaymentStatus::Failed), 10_000);
     assert_promises(&mut world);
     assert_eq!(world.get_ledger_state().transaction_counts().total(), 0);
 }
@@ -87,7 +82,7 @@ fn thousand_closes_on_a_congested_ledger_pay_out_exactly_and_do_not_spread() {
         let expected = if get_action(scid) == HoldAction::Settle { DEPOSIT + AMOUNT } else { DEPOSIT };
         assert_eq!((is_closed(&world, Scid(scid)), get_balance(&world, receiver, Scid(scid))), (true, expected));
     }
-    assert_eq!(count_payments(&world, PaymentStatus::Settled), 333);
+    assert_eq!(count_results(&world, PaymentStatus::Settled), 333);
     assert!((1001..=1040).all(|scid| is_open(&world, Scid(scid))));
 }
 

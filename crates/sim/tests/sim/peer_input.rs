@@ -1,6 +1,9 @@
 //! Valid messages in an order or a quantity that no honest peer sends. B is the node under test.
 
-use sablewire_api::{HoldAction::Wait, InvoiceRequest};
+use sablewire_api::{
+    HoldAction::{Settle, Wait},
+    InvoiceRequest,
+};
 use sablewire_proto::{
     HtlcId, Msat, Preimage, Tick,
     invoice::Invoice,
@@ -111,4 +114,26 @@ fn repeated_fulfills_on_a_closing_channel_cause_at_most_one_claim() {
         let operations = list_submitted_operations(deliver_batch(world, vec![fulfill; 100]));
         assert_eq!(operations.into_iter().map(count_claims).collect::<Vec<_>>(), expected_claim_counts);
     }
+}
+
+/// The `Shutdown` makes B sign its staged add, and the `Ack` arrives before that proof is committed.
+#[test]
+fn acknowledgement_of_an_uncommitted_proof_is_ignored() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, A, build_request(Settle, 0));
+    let (peer, options) = (world.plan.node_ids[A as usize], build_options(&world, &[B, A], None));
+    world.execute_command(B, |switch| {
+        switch.send_payment(invoice, options).unwrap();
+        for (message, expected_sequence) in [
+            (PeerMessage::Ping { scid: AB }, 0),
+            (PeerMessage::Shutdown { scid: AB }, 1),
+            (PeerMessage::Ack { scid: AB, sequence: u64::MAX }, 1),
+        ] {
+            switch.handle_peer_message(switch.codec().verify(peer, message).unwrap());
+            assert_eq!(switch.find_channel_state(AB).unwrap().outgoing.sequence(), expected_sequence);
+        }
+    });
+    assert_eq!(get_channel(&world, B, AB).unacknowledged_updates().len(), 1);
+    assert_promises(&mut world);
+    assert_gain(&world, A, 1);
 }

@@ -1,9 +1,9 @@
-//! Registered preimages of HTLCs that their payee has failed.
+//! Registered preimages of HTLCs that their payee has failed or never received.
 
-use sablewire_api::{HoldAction::*, PaymentStatus};
-use sablewire_proto::{LockHash, Msat, wire::PeerMessage};
-use sablewire_scenario::FaultAction::Kill;
-use sablewire_sim::{Payload, campaign::cheater::register_preimages};
+use sablewire_api::{ForwardError, HoldAction::*, HtlcState, PaymentStatus};
+use sablewire_proto::{LockHash, Msat, Tick, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
+use sablewire_sim::{LEDGER, Payload, campaign::cheater::register_preimages};
 
 use crate::support::*;
 
@@ -39,4 +39,94 @@ fn release_that_is_announced_and_withheld_fails_the_payment() {
     world.inject_fault(A, Kill, 0);
     assert_promises(&mut world);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+}
+
+#[test]
+fn settle_of_a_refused_htlc_is_booked_as_surplus() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    world.inject_fault(C, Kill, 1000);
+    register_swap_preimage(&mut world);
+    drop_messages(&mut world, B, A);
+    pay_invoice(&mut world, &[D, A, B, C], &invoice, None);
+    world.run_for(20);
+    assert_eq!(world.refusals, [(B, ForwardError::PeerUnavailable)]);
+    let amount = get_channel(&world, A, AB).in_flight();
+    wait_for_status(&mut world, D, invoice.payment_hash, PaymentStatus::Settled);
+    reconnect_hosts(&mut world, A, B);
+    assert_promises(&mut world);
+    let totals = get_totals(&world, B);
+    assert_eq!((totals.surplus_msat, totals.success_fee_earned_msat), (amount, Msat::ZERO));
+}
+
+#[test]
+fn registration_settles_no_undelivered_payment() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    drop_messages(&mut world, A, B);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    register_swap_preimage(&mut world);
+    let lock = get_lock(&world, A, AB);
+    wait_for_tick(&mut world, lock.expiry.saturating_add(100));
+    assert!(world.get_ledger_state().is_registered_in_time(&lock));
+    assert_eq!(get_channel(&world, B, AB).incoming.sequence(), 0);
+    world.inject_fault(A, EmptyDisk, 0);
+    reconnect_hosts(&mut world, A, B);
+    assert_promises(&mut world);
+    assert_eq!(count_results(&world, PaymentStatus::Settled), 0);
+    assert_gain(&world, A, 0);
+}
+
+/// A returns after the expiry. The registry answers first, and then only the `Reestablish` shows the release.
+#[test]
+fn registration_does_not_pay_an_attempt_whose_release_is_announced() {
+    for restore in list_restores() {
+        let mut world = start_line_with_registrant(|_| {});
+        let invoice = create_swap_invoice(&mut world, B, Wait);
+        pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
+        wait_for_acknowledgement(&mut world, A, AB);
+        // The next update stores that acknowledgement.
+        send_payment(&mut world, &[A, B], Wait, 0);
+        world.back_up_disk(A);
+        let releases = capture_messages(&mut world, |envelope| {
+            matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. }))
+        });
+        cancel_invoice(&mut world, B, invoice.payment_hash);
+        register_swap_preimage(&mut world);
+        assert_eq!(releases.borrow().len(), 1);
+        assert!(world.get_ledger_state().is_registered_in_time(&get_lock(&world, A, AB)));
+        restore_disk(&mut world, A, restore, 110 * TICK_MS);
+        world.partition_hosts(A, B, 150 * TICK_MS);
+        assert_promises(&mut world);
+        assert_eq!(count_results(&world, PaymentStatus::Settled), 0);
+        assert_gain(&world, A, 0);
+        assert!(is_open(&world, AB));
+    }
+}
+
+/// B forgets the fulfill that it relayed, and fails the forward on a frozen channel. A registers after that.
+#[test]
+fn failed_forward_that_the_ledger_pays_is_passed_on() {
+    let mut world = start_network(&[[A, B], [B, C], [D, A]], |_| {});
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    drop_messages(&mut world, A, D);
+    pay_invoice(&mut world, &[D, A, B, C], &invoice, Some(Tick(100)));
+    world.run_for(20);
+    let [incoming_lock, outgoing_lock] = [get_lock(&world, A, AB), get_lock(&world, B, BC)];
+    world.partition_hosts(A, LEDGER, 120 * TICK_MS);
+    world.inject_fault(C, Kill, 200 * TICK_MS);
+    world.inject_fault(B, Kill, 0);
+    world.run_for(1000);
+    world.close_channel(B, AB, true);
+    wait_for_tick(&mut world, Tick(115));
+    assert_eq!(world.find_switch(B).unwrap().list_channel_htlcs(AB).next().unwrap().state, HtlcState::Failed);
+    assert_eq!(get_channel(&world, B, AB).incoming.release.body.htlc_ids, []);
+    wait_for_tick(&mut world, incoming_lock.expiry);
+    assert!(
+        (outgoing_lock.expiry..incoming_lock.expiry).contains(&find_registration_tick(&world, incoming_lock).unwrap())
+    );
+    reconnect_hosts(&mut world, A, D);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, D, invoice.payment_hash), PaymentStatus::Settled);
+    assert_gain(&world, C, 1);
 }

@@ -1,6 +1,7 @@
 //! What senders and receivers report after a force-close or a data loss.
 
 use sablewire_api::{
+    ForwardError,
     HoldAction::{Fail, Settle},
     InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
@@ -120,6 +121,9 @@ fn payout_is_split_into_the_unseen_settles_and_upfront_fees() {
         send_payment(&mut world, &[A, B, C], Settle, 0);
     }
     world.run_for(200);
+    let unseen_amount =
+        get_header(&world, A, AB).transferred - get_channel(&world, B, AB).incoming.proof.header.body.transferred;
+    assert_eq!(unseen_amount, Msat(3 * AMOUNT.0) + get_totals(&world, A).upfront_fee_paid_msat);
     world.close_channel(A, AB, true);
     assert_promises(&mut world);
 
@@ -157,6 +161,8 @@ fn receipts_in_the_lost_period_are_not_income_after_the_peers_force_close() {
         restore_disk(&mut world, B, restore, 1000);
         world.close_channel(A, AB, true);
         assert_promises(&mut world);
+        assert_eq!(get_channel(&world, B, AB).incoming.sequence(), 0);
+        assert_gain(&world, B, 2);
         let switch = world.find_switch(B).unwrap();
         assert!(switch.list_invoices(0).all(|view| view.status == InvoiceStatus::OutcomeUnknown));
         assert_eq!(switch.totals().success_fee_earned_msat, Msat::ZERO);
@@ -176,4 +182,19 @@ fn forwarder_pays_on_its_closing_channel_after_a_late_registration() {
     assert_late_settles(&world, C, 1);
     assert_gain(&world, C, 1);
     assert_eq!(world.find_switch(C).unwrap().find_invoice(&payment_hash).unwrap().status, InvoiceStatus::Settled);
+}
+
+/// `assert_promises` compares the fees in the totals with those in the history.
+#[test]
+fn upfront_fee_of_an_add_that_only_a_payout_shows_is_in_the_history() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.inject_fault(B, Isolate, 2000);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.close_channel(A, AB, true);
+    assert_promises(&mut world);
+    assert_eq!(world.refusals, [(B, ForwardError::AddNotReceived)]);
+    let upfront_fee = get_totals(&world, A).upfront_fee_paid_msat;
+    assert!(upfront_fee > Msat::ZERO);
+    assert_eq!((get_totals(&world, B).upfront_fee_earned_msat, get_income(&world, B)), (upfront_fee, Msat::ZERO));
 }

@@ -1,22 +1,27 @@
 //! Small checked networks for directed tests. Set `SABLEWIRE_SIM_TRACE` to print every message and fault.
 
-use std::{cell::RefCell, fmt::Debug, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    fmt::Debug,
+    rc::Rc,
+};
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_api::{
-    ChannelState, Hold, HoldAction, InvoiceRequest, InvoiceStatus, NodeInfo, PaymentOptions, PaymentStatus, Totals,
+    ChannelState, CommandError, Hold, HoldAction, InvoiceRequest, InvoiceStatus, NodeInfo, PaymentOptions,
+    PaymentStatus, PaymentView, Totals,
 };
 use sablewire_proto::{
-    MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick,
+    LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick,
     channel::Channel,
     graph::ChannelPolicy,
     invoice::Invoice,
     ledger::ChannelStatus,
-    proof::{ChannelEvidence, HashLock},
+    proof::{ChannelEvidence, HashLock, ProofHeader},
     wire::PeerMessage,
 };
 use sablewire_scenario::{FaultAction, INITIAL_ACCOUNT_BALANCE, NodeIndex, Scenario, Topology};
-use sablewire_sim::{LEDGER, Payload, World, WorldConfig};
+use sablewire_sim::{Envelope, LEDGER, Payload, World, WorldConfig, campaign::cheater::register_preimages};
 
 pub const TICK_MS: u64 = 50;
 /// Exceeds the longest delay of a reconnection.
@@ -28,6 +33,9 @@ pub const A: NodeIndex = 0;
 pub const B: NodeIndex = 1;
 pub const C: NodeIndex = 2;
 pub const D: NodeIndex = 3;
+pub const E: NodeIndex = 4;
+/// Later than every fault in these tests.
+pub const EXPIRY: Tick = Tick(1000);
 pub const AB: Scid = Scid(1);
 pub const BC: Scid = Scid(2);
 /// The preimage of [`create_swap_invoice`].
@@ -71,6 +79,20 @@ pub fn start_line() -> World {
     start_network(&[[A, B], [B, C]], |_| {})
 }
 
+/// Starts the route D-A-B-C, and the cheater E beside it for [`register_swap_preimage`].
+pub fn start_line_with_registrant(configure: impl FnOnce(&mut WorldConfig)) -> World {
+    let mut world = start_network(&[[A, B], [B, C], [D, A], [E, E + 1]], configure);
+    world.mark_cheater(E);
+    world
+}
+
+/// Makes E register [`SWAP_PREIMAGE`], as any other payment with that hash could.
+pub fn register_swap_preimage(world: &mut World) {
+    register_preimages(world, E, [SWAP_PREIMAGE]);
+    let lock_hash = LockHash::new(SWAP_PREIMAGE.compute_hash(), None);
+    wait_until(world, |world| world.get_ledger_state().get_registration(&lock_hash).is_some());
+}
+
 pub fn build_request(action: HoldAction, duration_ms: u64) -> InvoiceRequest {
     InvoiceRequest { amount_msat: AMOUNT, hold: Some(Hold { duration_ms, action }), ..InvoiceRequest::default() }
 }
@@ -107,6 +129,19 @@ pub fn pay_invoice(world: &mut World, path: &[NodeIndex], invoice: &Invoice, exp
     world.execute_command(path[0], |switch| switch.send_payment(invoice.clone(), options).unwrap());
 }
 
+/// Pays `invoice` on routes that the sender chooses.
+pub fn pay_with_retries(world: &mut World, sender: NodeIndex, invoice: &Invoice) -> Result<PaymentView, CommandError> {
+    world.execute_command(sender, |switch| switch.send_payment(invoice.clone(), PaymentOptions::default())).unwrap()
+}
+
+pub fn cancel_invoice(world: &mut World, receiver: NodeIndex, payment_hash: PaymentHash) {
+    world.execute_command(receiver, |switch| switch.cancel_invoice(&payment_hash)).unwrap().unwrap();
+}
+
+pub fn count_results(world: &World, status: PaymentStatus) -> usize {
+    world.resolved_payments.iter().filter(|(_, _, view)| view.status == status).count()
+}
+
 /// Starts a payment of [`AMOUNT`] and runs until its adds have arrived.
 pub fn send_payment(world: &mut World, path: &[NodeIndex], action: HoldAction, hold_ms: u64) -> PaymentHash {
     let invoice = create_invoice(world, path[path.len() - 1], build_request(action, hold_ms));
@@ -141,6 +176,15 @@ pub fn get_lock(world: &World, payer: NodeIndex, scid: Scid) -> HashLock {
     get_channel(world, payer, scid).outgoing.proof.htlcs[0].lock
 }
 
+/// Returns the header of the newest proof that `payer` has signed on the channel `scid`.
+pub fn get_header(world: &World, payer: NodeIndex, scid: Scid) -> ProofHeader {
+    get_channel(world, payer, scid).outgoing.proof.header.body
+}
+
+pub fn find_registration_tick(world: &World, lock: HashLock) -> Option<Tick> {
+    world.get_ledger_state().get_registration(&lock.hash).map(|registration| registration.tick)
+}
+
 /// Returns the payout once the channel is closed.
 pub fn get_balance(world: &World, node: NodeIndex, scid: Scid) -> Msat {
     world.find_switch(node).unwrap().find_channel(scid).unwrap().local_balance_msat
@@ -170,6 +214,10 @@ pub fn get_dispute_window_ms(world: &World) -> u64 {
     world.config.ledger.dispute_window_ticks * TICK_MS
 }
 
+pub fn is_synced(world: &World, node: NodeIndex) -> bool {
+    world.find_switch(node).is_some_and(|switch| switch.get_info().is_synced)
+}
+
 pub fn is_open(world: &World, scid: Scid) -> bool {
     world.get_ledger_state().get_channel(scid).unwrap().status == ChannelStatus::Open
 }
@@ -190,6 +238,62 @@ pub fn drop_messages(world: &mut World, source: NodeIndex, target: NodeIndex) ->
         is_delivered
     });
     delivered_messages
+}
+
+pub fn send_held_payment(world: &mut World, path: &[NodeIndex], hold_ms: u64) -> Invoice {
+    let invoice = create_invoice(world, path[path.len() - 1], build_request(HoldAction::Settle, hold_ms));
+    pay_invoice(world, path, &invoice, Some(EXPIRY));
+    world.run_for(20);
+    invoice
+}
+
+/// An acknowledged add is not retransmitted, so a payee that loses it also loses its onion.
+pub fn wait_for_acknowledgement(world: &mut World, payer: NodeIndex, scid: Scid) {
+    assert!(world.run_until(10_000, |world| get_channel(world, payer, scid).unacknowledged_updates().is_empty()));
+}
+
+/// Delivers every message, and counts the adds whose onion is zeroed.
+pub fn count_invalid_onions(world: &mut World) -> Rc<Cell<usize>> {
+    let onion_count = Rc::new(Cell::new(0));
+    let counter = onion_count.clone();
+    world.set_interceptor(move |_, envelope| {
+        if let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload {
+            let zeroed = update.routing.iter().filter(|routing| routing.onion.0.iter().all(|byte| *byte == 0));
+            counter.set(counter.get() + zeroed.count());
+        }
+        true
+    });
+    onion_count
+}
+
+/// Drops the messages that `is_dropped` selects, and returns the list to which they are added.
+pub fn capture_messages(
+    world: &mut World,
+    is_dropped: impl Fn(&Envelope) -> bool + 'static,
+) -> Rc<RefCell<Vec<Payload>>> {
+    let dropped_payloads = Rc::new(RefCell::new(Vec::new()));
+    let payloads = dropped_payloads.clone();
+    world.set_interceptor(move |_, envelope| {
+        let is_dropped = is_dropped(envelope);
+        payloads.borrow_mut().extend(is_dropped.then(|| envelope.payload.clone()));
+        !is_dropped
+    });
+    dropped_payloads
+}
+
+/// Delivers every message, and returns the list to which those from `source` to the peer `target` are added.
+pub fn record_messages(world: &mut World, source: NodeIndex, target: NodeIndex) -> Rc<RefCell<Vec<PeerMessage>>> {
+    let recorded_messages = Rc::new(RefCell::new(Vec::new()));
+    let messages = recorded_messages.clone();
+    world.set_interceptor(move |_, envelope| {
+        if let Payload::Peer(message) = &envelope.payload
+            && (envelope.source, envelope.target) == (source, target)
+        {
+            messages.borrow_mut().push(message.clone());
+        }
+        true
+    });
+    recorded_messages
 }
 
 /// Removes the interceptor and replaces the connection that it has damaged.
@@ -218,7 +322,7 @@ pub fn restore_disk(world: &mut World, node: NodeIndex, restore: Restore, outage
                 world.partition_hosts(node, peer, RECONNECT_TIMEOUT_MS);
             }
             world.inject_fault(node, FaultAction::Kill, 0);
-            wait_until(world, |world| world.find_switch(node).is_some_and(|switch| switch.get_info().is_synced));
+            wait_until(world, |world| is_synced(world, node));
             world.roll_back_disk(node, outage_ms);
         }
         Restore::HiddenRollback => world.roll_back_disk(node, outage_ms),
@@ -237,6 +341,23 @@ pub fn combine_cases<T: Copy + Debug, U: Debug>(
 #[track_caller]
 pub fn wait_until(world: &mut World, condition: impl FnMut(&World) -> bool) {
     assert!(world.run_until(300_000, condition), "the condition is false after 300 s");
+}
+
+#[track_caller]
+pub fn wait_for_tick(world: &mut World, tick: Tick) {
+    wait_until(world, |world| world.get_ledger_state().tick() >= tick);
+}
+
+#[track_caller]
+pub fn wait_for_status(world: &mut World, sender: NodeIndex, payment_hash: PaymentHash, status: PaymentStatus) {
+    wait_until(world, |world| world.find_switch(sender).is_some() && get_status(world, sender, payment_hash) == status);
+}
+
+/// Asserts that a new payment along `path` settles at once.
+#[track_caller]
+pub fn assert_route_is_usable(world: &mut World, path: &[NodeIndex]) {
+    let payment_hash = send_payment(world, path, HoldAction::Settle, 0);
+    assert_eq!(get_status(world, path[0], payment_hash), PaymentStatus::Settled);
 }
 
 /// Asserts that the ledger has paid `payee` exactly `expected_count` late settles, each of [`AMOUNT`].

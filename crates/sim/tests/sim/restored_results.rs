@@ -1,0 +1,170 @@
+//! A restored sender or receiver learns of a registration, a fulfill or a settle that concerns the lost period.
+
+use sablewire_api::{
+    CommandError,
+    HoldAction::{Settle, Wait},
+    HtlcState, InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
+};
+use sablewire_proto::{Tick, ledger::LedgerEvent, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, Pause};
+use sablewire_sim::{LEDGER, Payload};
+
+use crate::support::*;
+
+#[test]
+fn fulfill_does_not_settle_a_payment_that_expired_in_the_lost_period() {
+    for restore in list_revealed_restores() {
+        let mut world = start_line();
+        drop_messages(&mut world, B, A);
+        let payment_hash = send_payment(&mut world, &[A, B], Settle, 0);
+        world.back_up_disk(A);
+        world.inject_fault(B, Isolate, 200 * TICK_MS);
+        wait_for_status(&mut world, A, payment_hash, PaymentStatus::Failed);
+        restore_disk(&mut world, A, restore, 100 * TICK_MS);
+        // The fulfill must precede the expiry statement.
+        let answers = capture_messages(&mut world, |envelope| {
+            envelope.target == A && matches!(envelope.payload, Payload::Event(LedgerEvent::Registry(_)))
+        });
+        wait_until(&mut world, |world| {
+            world
+                .find_switch(A)
+                .is_some_and(|switch| switch.list_htlcs().any(|view| view.state == HtlcState::Fulfilled))
+        });
+        world.set_interceptor(|_, _| true);
+        answers.take().into_iter().for_each(|answer| world.inject_payload(LEDGER, A, answer));
+        assert_promises(&mut world);
+        assert_eq!(count_results(&world, PaymentStatus::Settled), 0);
+        assert_gain(&world, A, 0);
+    }
+}
+
+/// B claims the HTLC through the registry and loses that. A, which is restored too, repeats the add without its onion.
+#[test]
+fn paid_htlc_without_a_valid_onion_leaves_no_invoice_open() {
+    for restore in list_restores() {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        world.back_up_disk(B);
+        drop_messages(&mut world, B, A);
+        pay_invoice(&mut world, &[A, B], &invoice, None);
+        world.back_up_disk(A);
+        wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+        restore_disk(&mut world, B, restore, 0);
+        restore_disk(&mut world, A, Restore::Backup, 0);
+        let invalid_onion_count = count_invalid_onions(&mut world);
+        assert_promises(&mut world);
+        assert_eq!(invalid_onion_count.get(), 1);
+        assert_gain(&world, B, 1);
+        assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
+    }
+}
+
+#[test]
+fn invoice_that_only_a_payout_pays_does_not_stay_open() {
+    for restore in list_restores() {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        world.back_up_disk(B);
+        pay_invoice(&mut world, &[A, B], &invoice, None);
+        drop_messages(&mut world, A, B);
+        world.run_for(500);
+        assert_eq!((get_header(&world, A, AB).transferred, get_balance(&world, B, AB)), (AMOUNT, DEPOSIT));
+        restore_disk(&mut world, B, restore, 1000);
+        world.close_channel(A, AB, true);
+        assert_promises(&mut world);
+        assert_gain(&world, B, 1);
+        assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
+    }
+}
+
+/// A shows the forgotten release after the expiry, and its removal arrives only after `max_stall_ticks`.
+#[test]
+fn registration_of_a_released_htlc_settles_no_invoice_and_closes_no_channel() {
+    for restore in list_revealed_restores() {
+        let mut world = start_line_with_registrant(|config| config.switch.max_stall_ticks = 200);
+        let invoice = create_swap_invoice(&mut world, B, Wait);
+        pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
+        let lock = get_lock(&world, A, AB);
+        world.run_for(20);
+        world.back_up_disk(B);
+        capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(PeerMessage::Update(_))));
+        cancel_invoice(&mut world, B, invoice.payment_hash);
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
+        register_swap_preimage(&mut world);
+        assert!(world.get_ledger_state().is_registered_in_time(&lock));
+        world.partition_hosts(A, B, 150 * TICK_MS);
+        restore_disk(&mut world, B, restore, 0);
+        world.run_for(1000);
+        let result =
+            world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
+        assert!(matches!(result, Some(Err(CommandError::Unavailable(_)))), "{result:?}");
+        wait_for_tick(&mut world, Tick(400));
+        let incoming = get_channel(&world, B, AB).incoming;
+        assert!(incoming.release.body.contains(incoming.proof.htlcs[0].id));
+        reconnect_hosts(&mut world, A, B);
+        assert_promises(&mut world);
+        assert_ne!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
+        assert_gain(&world, B, 0);
+        assert!(is_open(&world, AB));
+    }
+}
+
+#[test]
+fn repeated_request_is_not_failed_while_the_receiver_is_down() {
+    for restore in list_restores().map(Some).chain([None]) {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+        world.run_for(1000);
+        world.back_up_disk(A);
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.run_for(1000);
+        assert_gain(&world, C, 1);
+        world.inject_fault(C, Kill, 20_000);
+        match restore {
+            Some(restore) => restore_disk(&mut world, A, restore, 0),
+            None => world.inject_fault(A, EmptyDisk, 0),
+        }
+        world.run_for(1000);
+        assert_eq!(pay_with_retries(&mut world, A, &invoice).unwrap().attempt_count, 0);
+        world.run_for(10_000);
+        assert_result(&world, A, invoice.payment_hash, PaymentStatus::Pending, OUTCOME_UNKNOWN);
+        assert_promises(&mut world);
+        assert_gain(&world, C, 1);
+    }
+}
+
+#[test]
+fn invoice_that_was_cancelled_in_the_lost_period_is_not_payable() {
+    for restore in list_revealed_restores() {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+        world.back_up_disk(C);
+        cancel_invoice(&mut world, C, invoice.payment_hash);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Cancelled);
+        restore_disk(&mut world, C, restore, 0);
+        world.run_for(1000);
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        assert_promises(&mut world);
+        assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "invoice_outcome_unknown");
+        assert_gain(&world, C, 0);
+    }
+}
+
+#[test]
+fn invoice_that_settled_after_the_backup_is_unknown_while_the_peer_is_paused() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.back_up_disk(C);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Settled);
+    world.inject_fault(B, Pause, 5000);
+    restore_disk(&mut world, C, Restore::Backup, 0);
+    for duration_ms in [0, 4000] {
+        world.run_for(duration_ms);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::OutcomeUnknown);
+        assert!(get_info(&world, C).is_stale);
+    }
+    assert_promises(&mut world);
+    assert!(!get_info(&world, C).is_stale);
+    assert_gain(&world, C, 1);
+}
