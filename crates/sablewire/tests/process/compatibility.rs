@@ -8,30 +8,15 @@ use std::{
 
 use serde_json::json;
 
-use crate::network::*;
+use crate::{network::*, testbed::*};
 
-const AMOUNT_MSAT: u64 = 1_000_000;
-/// The default policy's fees for `AMOUNT_MSAT`.
-const SUCCESS_FEE_MSAT: u64 = 1100;
+/// The default policy's upfront fee for `AMOUNT_MSAT`.
 const UPFRONT_FEE_MSAT: u64 = 11;
 /// A held payment expires in 1920 ticks, and the upfront fee is for 300.
 const HELD_UPFRONT_FEE_MSAT: u64 = UPFRONT_FEE_MSAT * 1920 / 300;
 
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
-}
-
-/// Omits the logs, and the token files, which a node writes at each start.
-fn copy_directory(source: &Path, target: &Path) {
-    fs::create_dir_all(target).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        let (source, target) = (entry.path(), target.join(entry.file_name()));
-        if source.is_dir() {
-            copy_directory(&source, &target);
-        } else if source.extension().is_none_or(|extension| extension != "log" && extension != "token") {
-            fs::copy(source, target).unwrap();
-        }
-    }
 }
 
 #[test]
