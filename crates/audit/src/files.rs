@@ -37,6 +37,8 @@ const NODES: Schema = (
     "nodes.csv",
     "node,success_fee_earned_msat,upfront_fee_earned_msat,ledger_fee_paid_msat,node_id,has_lost_data,pending_htlc_count",
 );
+/// The records of release 0.1.0 lack these.
+const OPTIONAL_TOTALS: [&str; 2] = ["surplus_msat", "received_late_settle_count"];
 const REVENUE_SAMPLES: Schema = ("revenue_samples.csv", "time_ms,node,success_fee_earned_msat,upfront_fee_earned_msat");
 const SLOT_SAMPLES: Schema = ("slot_samples.csv", "time_ms,scid,node,outgoing_htlc_count");
 const RESOURCE_SAMPLES: Schema = (
@@ -91,6 +93,8 @@ pub fn read_run(directory: &Path) -> Result<(Scenario, RunRecords), FileError> {
     let aliases = AliasIndex::new(&scenario.topology);
     let missing_result = PaymentResult { failure_reason: None, ..PaymentResult::unknown() };
     let total_names: Vec<_> = list_totals(&Totals::default()).map(|(name, _)| name).collect();
+    let node_header =
+        OPTIONAL_TOTALS.iter().fold(build_node_header(), |header, name| header.replace(name, &format!("{name}?")));
     let row_count = scenario.payments.len();
     let records = RunRecords {
         run,
@@ -99,7 +103,7 @@ pub fn read_run(directory: &Path) -> Result<(Scenario, RunRecords), FileError> {
             row.parse_optional("status", parse_variant)
         })?,
         channels: read_rows(directory, CHANNELS, |row| parse_channel_end(row, &aliases))?,
-        nodes: read_rows(directory, (NODES.0, &build_node_header()), |row| parse_node(row, &aliases, &total_names))?,
+        nodes: read_rows(directory, (NODES.0, &node_header), |row| parse_node(row, &aliases, &total_names))?,
         ledger: JsonFile::read(&directory.join(LEDGER_FILE))?.parse()?,
         samples: read_samples(directory, &aliases)?,
     };
@@ -193,7 +197,10 @@ fn parse_channel_end(row: &Row, aliases: &AliasIndex) -> Result<ChannelEnd, File
 }
 
 fn parse_node(row: &Row, aliases: &AliasIndex, total_names: &[String]) -> Result<NodeRecord, FileError> {
-    let parse_total = |name: &String| Ok((name.clone(), row.parse(name, parse_integer)?));
+    let parse_total = |name: &String| {
+        let is_omitted = OPTIONAL_TOTALS.contains(&name.as_str()) && row.get_text(name).is_empty();
+        Ok((name.clone(), if is_omitted { 0 } else { row.parse(name, parse_integer)? }))
+    };
     let totals = total_names.iter().map(parse_total).collect::<Result<serde_json::Value, FileError>>()?;
     Ok(NodeRecord {
         node: row.parse("node", |alias| aliases.find_node(alias))?,

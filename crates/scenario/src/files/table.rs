@@ -61,6 +61,7 @@ impl Table<'_> {
 }
 
 /// Parses each non-empty row. The header must name all `columns`, in any order; other columns are ignored.
+/// A name with the suffix `?` is optional, and its field is empty if the header lacks it.
 pub fn read_table<T>(
     path: &Path,
     columns: &[&str],
@@ -76,8 +77,13 @@ pub fn read_table<T>(
     let mut record = StringRecord::new();
     read_record(&mut record)?;
     let header: Vec<String> = record.iter().map(normalize_name).collect();
-    for &column in columns {
+    for &declared_column in columns {
+        let column = declared_column.trim_end_matches('?');
         let indices: Vec<usize> = (0..header.len()).filter(|&index| header[index] == column).collect();
+        if indices.is_empty() && column != declared_column {
+            table.columns.push((column, usize::MAX));
+            continue;
+        }
         let [index] = indices[..] else {
             let problem = if indices.is_empty() { "lacks" } else { "repeats" };
             return Err(table.build_error(&record, format!("the header {problem} this column")).with_field(column));

@@ -37,7 +37,6 @@ fn dispute_from_format_1_is_paid_out_and_explained() {
         assert_eq!(answer.paid_proofs.map(|[proof, _]| proof.paid_ids), expected_paid_ids);
         let settles = answer.peer_state.recent_updates.settles;
         let opening = Opening::plain(Preimage([8; 32]));
-        assert_eq!(settles.htlcs[0], SettledHtlc { id: HtlcId(0), amount: Msat::ZERO, expiry: Tick(0), opening });
-        assert_eq!(settles.complete_from_id, HtlcId(u64::MAX));
+        assert_eq!(settles[0], SettledHtlc { id: HtlcId(0), amount: Msat::ZERO, expiry: Tick(0), opening });
     }
 }
