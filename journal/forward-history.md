@@ -18,6 +18,28 @@ Only the last one was built. The others were rejected on paper.
 The history is synced only before a WAL snapshot and at the end of a segment, because a restart replays the later
 forwards from the WAL.
 
+## Damage and clock steps
+
+The first version trusted its files and its clock. A deleted file made `export` succeed without its rows, one flipped bit
+ended it, and at the next start cost all later frames of the open file. After a clock step of 30 days, every later forward
+kept the future time, and retention deleted by it.
+
+- **Gaps are found by index, not by checksum.** Indices are consecutive, so one comparison covers deleted, truncated,
+  swapped and damaged files. The reader gets the switch's next index, which covers the last file too. A search that meets
+  a damaged header falls back to reading every segment.
+- **Reporting a gap in a download.** An extra CSV line would leave `curl` with status 0. An abort alone names no cause,
+  and can drop buffered rows. Checking every file first would delay the first row by a whole scan. A trailer has none of
+  these faults, and a client that accepts no trailers gets the abort.
+- **Runs.** A time range for each segment would make every time query read all headers, 610 for 10 million forwards, and
+  old files have none. Instead, a step back by more than 1 s starts a new segment and a new run. Each header names its
+  run's start, and the binary search is repeated for each run, of which there is normally one.
+- **Retention uses running time.** At a start, 30 days of downtime and a step of 30 days look the same. A limit on how fast
+  the retention clock may follow the wall clock still deletes early during a long step, and a clock that starts in 1970
+  makes new forwards look old. Counting only monotonic running time has neither fault. It keeps files longer by the node's
+  downtime, and the size limit still applies.
+
+The table below was measured before these changes.
+
 ## Measurements
 
 `cargo bench --bench operator_commands`: a running release node with 1,000 channels and synthetic history in the page

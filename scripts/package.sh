@@ -14,7 +14,9 @@ trap 'rm -rf "$prefix"' EXIT
 install -D "$binary" "$prefix/bin/sablewire"
 mkdir -p target "$prefix"/share/{doc/sablewire,bash-completion/completions}
 "$binary" completions bash > "$prefix/share/bash-completion/completions/sablewire"
-cp -r README.md docs examples "$prefix/share/doc/sablewire"
+cp -r ./*.md docs examples "$prefix/share/doc/sablewire"
 archive=target/$("$binary" --version | tr ' ' -)-$(uname -m).tar.gz
-tar -C "$prefix" --owner=0 --group=0 -czf "$archive" bin share
+# An entry for a directory would replace an existing symbolic link, or change an existing directory's mode and owner.
+(cd "$prefix" && find bin share -type f -print0 | sort -z) |
+    tar -C "$prefix" --owner=0 --group=0 --mode=u=rwX,go=rX -czf "$archive" --null -T -
 realpath "$archive"

@@ -94,6 +94,17 @@ impl ForwardTotals {
         }
     }
 
+    pub fn saturating_add(self, other: Self) -> Self {
+        Self {
+            settled_count: self.settled_count.saturating_add(other.settled_count),
+            failed_count: self.failed_count.saturating_add(other.failed_count),
+            local_failed_count: self.local_failed_count.saturating_add(other.local_failed_count),
+            settled_msat: self.settled_msat.saturating_add(other.settled_msat),
+            success_fee_msat: self.success_fee_msat.saturating_add(other.success_fee_msat),
+            upfront_fee_msat: self.upfront_fee_msat.saturating_add(other.upfront_fee_msat),
+        }
+    }
+
     pub fn saturating_sub(self, earlier: Self) -> Self {
         Self {
             settled_count: self.settled_count.saturating_sub(earlier.settled_count),
@@ -116,8 +127,8 @@ pub struct ChannelForwardTotals {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeeReport {
-    /// False if the node has lost data, or if a bound of the range lies in deleted history. The oldest retained forward
-    /// then replaces that bound.
+    /// False if the node has lost data or forwards of the range, or if a bound of the range lies in deleted history. The
+    /// oldest retained forward then replaces that bound.
     pub is_complete: bool,
     pub total: ForwardTotals,
     /// The channels with forwards in the range.

@@ -15,10 +15,15 @@ use tokio::sync::mpsc;
 /// The longest line, and the largest request body that is not streamed.
 pub const MAX_BODY_BYTES: usize = 1 << 20;
 
+/// The trailer field of a download that names a defect of the forward history.
+pub const WARNING_TRAILER: &str = "sablewire-warning";
+
 pub enum OutgoingBody {
     Complete(Option<Bytes>),
     /// Ends when every sender is dropped. An error aborts the connection, so that the peer sees the truncation.
     Streamed(mpsc::Receiver<io::Result<Bytes>>),
+    /// Like `Streamed`, and may end with trailers.
+    Framed(mpsc::Receiver<io::Result<Frame<Bytes>>>),
 }
 
 impl hyper::body::Body for OutgoingBody {
@@ -29,6 +34,7 @@ impl hyper::body::Body for OutgoingBody {
         match self.get_mut() {
             Self::Complete(bytes) => Poll::Ready(bytes.take().map(Ok)),
             Self::Streamed(chunks) => chunks.poll_recv(context),
+            Self::Framed(frames) => return frames.poll_recv(context),
         }
         .map_ok(Frame::data)
     }
@@ -40,7 +46,7 @@ impl hyper::body::Body for OutgoingBody {
     fn size_hint(&self) -> SizeHint {
         match self {
             Self::Complete(bytes) => SizeHint::with_exact(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64)),
-            Self::Streamed(_) => SizeHint::default(),
+            Self::Streamed(_) | Self::Framed(_) => SizeHint::default(),
         }
     }
 }
@@ -65,21 +71,31 @@ pub struct LineReader {
     body: Incoming,
     unread: Bytes,
     partial_line: Vec<u8>,
+    /// Excludes the line terminator.
     max_line_bytes: usize,
+    /// The rest of a line that was too long is still to come.
+    is_skipping: bool,
 }
 
 impl LineReader {
     pub fn new(body: Incoming, max_line_bytes: usize) -> Self {
-        Self { body, unread: Bytes::new(), partial_line: Vec::new(), max_line_bytes }
+        Self { body, unread: Bytes::new(), partial_line: Vec::new(), max_line_bytes, is_skipping: false }
     }
 
     /// Returns the next line that is not blank, or `None` at the end of the body. Cancellation safe.
+    /// After [`LineError::TooLong`], it continues with the next line.
     pub async fn read_line(&mut self) -> Result<Option<Vec<u8>>, LineError> {
         let line = &mut self.partial_line;
         loop {
             let consumed_length = io::BufRead::read_until(&mut &self.unread[..], b'\n', line);
             bytes::Buf::advance(&mut self.unread, consumed_length.expect("reading a slice cannot fail"));
-            if line.len() > self.max_line_bytes {
+            let content = line.strip_suffix(b"\n").unwrap_or(line);
+            let is_too_long = content.strip_suffix(b"\r").unwrap_or(content).len() > self.max_line_bytes;
+            if self.is_skipping {
+                self.is_skipping = !line.ends_with(b"\n");
+                line.drain(..content.len());
+            } else if is_too_long {
+                self.is_skipping = !std::mem::take(line).ends_with(b"\n");
                 return Err(LineError::TooLong(self.max_line_bytes));
             }
             let is_blank = line.trim_ascii().is_empty();

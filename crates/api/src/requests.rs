@@ -34,6 +34,9 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// The `start_index` of the next page, or `None` at the end of the list.
     pub next_index: Option<u64>,
+    /// Each names items that the page lacks because a file is damaged or missing.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

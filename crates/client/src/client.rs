@@ -183,7 +183,10 @@ impl Client {
     }
 
     async fn download(&self, path: &str) -> Result<Download> {
-        Ok(Download { body: self.pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await? })
+        Ok(Download {
+            body: self.pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await?,
+            warning: None,
+        })
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

@@ -95,6 +95,7 @@ impl ConnectionPool {
             .uri(path)
             .header(header::HOST, &self.address)
             .header(header::AUTHORIZATION, &self.authorization)
+            .header(header::TE, "trailers")
             .body(body)
             .map_err(|error| self.describe_connect_error(error))?;
         let mut connection = tokio::time::timeout(self.connect_timeout, self.acquire_connection())

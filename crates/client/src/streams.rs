@@ -7,17 +7,23 @@ use hyper::body::Incoming;
 use crate::ClientError;
 use sablewire_api::{
     Event,
-    ndjson::{LineReader, MAX_BODY_BYTES},
+    ndjson::{LineReader, MAX_BODY_BYTES, WARNING_TRAILER},
 };
 
 pub struct Download {
     pub(crate) body: Incoming,
+    /// After the last chunk, the defects of the node's forward history, if it has any. The rest was delivered.
+    pub warning: Option<String>,
 }
 
 impl Download {
     /// Returns `None` at the end of a complete download, and an error for a truncated one.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
-        Ok(self.body.frame().await.transpose()?.map(|frame| frame.into_data().unwrap_or_default()))
+        let Some(frame) = self.body.frame().await.transpose()? else { return Ok(None) };
+        if let Some(warning) = frame.trailers_ref().and_then(|trailers| trailers.get(WARNING_TRAILER)) {
+            self.warning = Some(String::from_utf8_lossy(warning.as_bytes()).into_owned());
+        }
+        Ok(Some(frame.into_data().unwrap_or_default()))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
     sync::Arc,
 };
@@ -52,18 +53,25 @@ pub struct BackupSummary {
     pub local_balance_msat: Msat,
     pub pending_htlc_count: usize,
     pub history_segment_count: usize,
+    /// The defects that the history had when the backup was made. They do not prevent a restore.
+    #[serde(skip)]
+    pub history_warnings: Vec<String>,
 }
 
-/// Passes the file to `write_chunk`, one history segment at a time.
+/// Passes the file to `write_chunk`, one history segment at a time. Returns a description of each defect of the history.
 pub(crate) fn write_backup(
     state: NodeState,
     history_directory: &Path,
     history_end: Option<HistoryPosition>,
+    next_forward_index: u64,
     write_chunk: &dyn Fn(Vec<u8>) -> io::Result<()>,
-) -> io::Result<()> {
+) -> io::Result<Vec<String>> {
     write_chunk(MAGIC.into())?;
-    write_chunk(encode_frame(&state))?;
-    for first_index in history::list_segments(history_directory)? {
+    let state_frame = encode_frame(&state);
+    drop(state);
+    write_chunk(state_frame)?;
+    let (first_indices, mut warnings) = (history::list_segments(history_directory)?, Vec::new());
+    for (segment_index, &first_index) in first_indices.iter().enumerate() {
         let Some(end) = history_end.filter(|end| first_index <= end.segment_first_index) else { break };
         let mut content = match fs::read(history::get_segment_path(history_directory, first_index)) {
             // Retention has deleted the segment since it was listed.
@@ -73,9 +81,12 @@ pub(crate) fn write_backup(
         if first_index == end.segment_first_index {
             content.truncate(end.segment_length as usize);
         }
+        let end_index = next_forward_index.min(*first_indices.get(segment_index + 1).unwrap_or(&u64::MAX));
+        warnings.extend(history::describe_damage(first_index..end_index, &content));
         write_chunk(encode_frame(&Entry::HistorySegment { first_index, content }))?;
     }
-    write_chunk(encode_frame(&Entry::End))
+    write_chunk(encode_frame(&Entry::End))?;
+    Ok(warnings)
 }
 
 /// Checks that the file is complete and undamaged, that it is this node's, and that its state loads.
@@ -89,14 +100,35 @@ pub fn restore_backup(path: &Path, config: &NodeConfig, seed: &Seed) -> anyhow::
     let data_directory = &fs::canonicalize(&config.data_directory).unwrap_or_else(|_| config.data_directory.clone());
     let parent_directory = files::get_parent_directory(data_directory)?;
     files::create_private_directory(&parent_directory)?;
-    let staging_root = tempfile::tempdir_in(parent_directory)?;
+    let staging_root =
+        tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir_in(&parent_directory)?;
     let staging_directory = staging_root.path().join("data");
     let summary = read_backup(path, config, seed, Some(&staging_directory))?;
+    if let Some(owner) = find_node_owner([data_directory, &config.seed_file, &parent_directory]) {
+        change_owner(&staging_directory, &owner)
+            .with_context(|| format!("cannot give the data directory to uid {}", owner.uid()))?;
+    }
     // A rename never replaces a directory that has entries.
     fs::rename(&staging_directory, data_directory)
         .with_context(|| format!("cannot create data_directory {}", data_directory.display()))?;
     files::sync_parent_directory(data_directory)?;
     Ok(summary)
+}
+
+/// If this process is root, returns the metadata of the first of `paths` that another user owns.
+fn find_node_owner(paths: [&Path; 3]) -> Option<fs::Metadata> {
+    let owner = paths.iter().filter_map(|path| path.metadata().ok()).find(|metadata| metadata.uid() != 0);
+    owner.filter(|_| rustix::process::geteuid().is_root())
+}
+
+/// Durably gives `path` and everything below it the user and group of `owner`.
+fn change_owner(path: &Path, owner: &fs::Metadata) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| change_owner(&entry?.path(), owner))?;
+    }
+    let file = File::open(path)?;
+    fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+    file.sync_all()
 }
 
 fn read_backup(
@@ -127,11 +159,20 @@ fn read_backup(
         files::create_private_directory(&get_history_directory(directory))?;
     }
 
-    let mut history_segment_count = 0;
-    while let Entry::HistorySegment { first_index, content } = read_frame(&mut reader)? {
+    let (mut history_segment_count, mut history_warnings) = (0, Vec::new());
+    let mut entry = read_frame(&mut reader)?;
+    while let Entry::HistorySegment { first_index, content } = entry {
+        entry = read_frame(&mut reader)?;
+        let end_index = match entry {
+            Entry::HistorySegment { first_index, .. } => first_index,
+            Entry::End => switch.next_forward_index(),
+        };
         history_segment_count += 1;
+        history_warnings.extend(history::describe_damage(first_index..end_index, &content));
         if let Some(directory) = output_directory.map(get_history_directory) {
             files::create_private_file(&history::get_segment_path(&directory, first_index), &content)?;
+            let position = HistoryPosition { segment_first_index: first_index, segment_length: content.len() as u64 };
+            history::record_synced_position(&directory, position)?;
         }
     }
     ensure!(reader.fill_buf()?.is_empty(), "data follows the last frame");
@@ -145,5 +186,6 @@ fn read_backup(
         local_balance_msat: channels.map(|channel| channel.local_balance_msat).sum(),
         pending_htlc_count: info.pending_htlc_count,
         history_segment_count,
+        history_warnings,
     })
 }

@@ -12,6 +12,7 @@ use sablewire_proto::{
     NodeId,
     graph::{MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
 };
+pub use sablewire_store::SyncMode;
 pub use sablewire_switch::config::SwitchConfig;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,10 @@ pub struct NodeConfig {
     /// The directory of a `sablewire sharedlog` process, which makes many nodes' records durable in one write. It is off by
     /// default because those nodes then fail together. Set it where their writes exceed one disk. See journal/shared-log.md.
     pub shared_log_directory: Option<PathBuf>,
+    /// `buffered` takes a page for each record, nearly tripling a small node's WAL. Select it where direct I/O is slow.
+    /// See journal/wal.md.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub wal_sync_mode: SyncMode,
     /// A graph file that the nodes of one machine share through a memory map. Without it the node downloads the graph.
     pub graph_file: Option<PathBuf>,
     /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. The default
@@ -139,6 +144,7 @@ impl NodeConfig {
             seed_file: default_seed_file(),
             data_directory: default_data_directory(),
             shared_log_directory: None,
+            wal_sync_mode: SyncMode::default(),
             graph_file: None,
             worker_threads: None,
             batch_interval_ms: 0,
@@ -231,6 +237,10 @@ fn validate_address(key: &str, address: &str) -> anyhow::Result<()> {
         "{key} {address:?} is not a host:port of at most {MAX_ADDRESS_BYTES} bytes"
     );
     Ok(())
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn default_seed_file() -> PathBuf {

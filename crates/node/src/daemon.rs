@@ -1,6 +1,6 @@
 //! Startup: recovers the node from its disk, binds its sockets and starts its tasks.
 
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
@@ -13,7 +13,7 @@ use sablewire_routing::Graph;
 use sablewire_store::{
     SharedWal, WalOptions,
     files::raise_descriptor_limit,
-    witness::{Verdict, get_counter_directory},
+    witness::{StaleReason, Verdict, get_counter_directory},
 };
 use sablewire_switch::{Environment, Switch};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
@@ -30,7 +30,7 @@ use crate::{
     connection::Network,
     driver::{Driver, DriverHandle, Pacer, ResumeTime},
     environment::create_environment,
-    history::{HistoryWriter, get_history_directory},
+    history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
     seed::read_seed_file,
 };
@@ -67,7 +67,12 @@ impl Daemon {
     pub fn run(self) -> anyhow::Result<()> {
         let Self { config, seed, graph, tls } = self;
         install_logger(config.log);
-        raise_descriptor_limit()?;
+        let descriptor_limit = raise_descriptor_limit()?;
+        anyhow::ensure!(
+            descriptor_limit >= MIN_DESCRIPTOR_COUNT,
+            "the node needs {MIN_DESCRIPTOR_COUNT} file descriptors, and `ulimit -Hn` is {descriptor_limit}"
+        );
+        let create_table = |max_count| ConnectionTable::new(limit_listener_connections(max_count, descriptor_limit));
 
         let resume_time = ResumeTime::default();
         let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
@@ -113,9 +118,9 @@ impl Daemon {
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
         let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger, pacer));
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
-        workers.spawn(ConnectionTable::new(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
+        workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
-        workers.spawn(ConnectionTable::new(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
+        workers.spawn(create_table(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
         tracing::info!(
             node_id = %info.node_id,
             listen_address = %config.listen_address,
@@ -137,28 +142,32 @@ fn recover_state(
     environment: Environment,
     now: Timestamp,
 ) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
-    let (wal, recovered) = SharedWal::open(
+    let (mut wal, recovered) = SharedWal::open(
         &config.data_directory,
         config.shared_log_directory.as_deref(),
         Some(&get_counter_directory()),
-        WalOptions::default(),
+        WalOptions { sync_mode: config.wal_sync_mode, ..WalOptions::default() },
     )?;
     let verdict = wal.witness.get_verdict();
     match verdict {
         Verdict::Stale(_) => tracing::warn!("the data directory is {verdict}"),
         Verdict::Current | Verdict::Empty => tracing::info!("the data directory is {verdict}"),
     }
-    let switch = Switch::recover(environment, now, recovered.snapshot.as_deref(), recovered.records)?;
+    let switch = Switch::recover(environment.clone(), now, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);
-    let mut history = HistoryWriter::open(&directory, config.history)?;
+    let history = HistoryWriter::open(&directory, config.history)?;
     if history.next_index() > switch.next_forward_index() {
-        let new_path = directory.with_extension(now.to_string());
-        tracing::warn!(?new_path, "the forward history is newer than the WAL; moving it aside");
-        fs::rename(&directory, new_path)?;
-        history = HistoryWriter::open(&directory, config.history)?;
+        let (lost_indices, archive_directory) =
+            (switch.next_forward_index()..history.next_index(), directory.with_extension(now.to_string()));
+        tracing::warn!(?lost_indices, ?archive_directory, "the forward history is newer than the WAL; truncating it");
+        wal.witness.mark_stale(StaleReason::RecordsMissing)?;
+        truncate_history(&directory, lost_indices.start, &archive_directory)?;
+        // The switch must start from the new verdict.
+        drop((switch, wal));
+        return recover_state(config, environment, now);
     }
-    history.apply_retention(now)?;
+    history.apply_retention()?;
     Ok((switch, wal, history))
 }
 
@@ -172,8 +181,11 @@ fn build_runtime(builder: &mut runtime::Builder) -> std::io::Result<runtime::Run
 }
 
 fn install_logger(config: LogConfig) {
-    let logger =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_max_level(match config.level {
+    let logger = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .with_target(false)
+        .with_max_level(match config.level {
             LogLevel::Error => tracing::Level::ERROR,
             LogLevel::Warn => tracing::Level::WARN,
             LogLevel::Info => tracing::Level::INFO,

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 pub use sablewire_api::ndjson::MAX_BODY_BYTES;
+use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
+
+pub const MIN_DESCRIPTOR_COUNT: u64 = 2 * RESERVED_DESCRIPTOR_COUNT as u64;
 
 /// Evicting this many per `MIN_EVICTION_AGE` drains a full listen backlog within the handshake timeout.
 pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 512;
@@ -40,3 +43,8 @@ pub const MAX_UNSENT_EVENT_COUNT: usize = 32;
 pub const MAX_EVENT_COUNT: usize = 4096;
 /// The attack alerts that are retained.
 pub const MAX_INCIDENT_COUNT: usize = 64;
+
+/// Each of the two listeners may fill a quarter of the descriptors for sockets, which leaves half for channel peers.
+pub fn limit_listener_connections(max_count: usize, descriptor_limit: u64) -> usize {
+    (descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT.into()) / 4).min(max_count as u64) as usize
+}

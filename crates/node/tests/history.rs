@@ -5,11 +5,12 @@ use std::{cell::RefCell, fs, ops::Range, path::Path};
 use sablewire_api::*;
 use sablewire_node::{
     config::HistoryConfig,
-    history::{HistoryReader, HistoryWriter, export_csv, get_segment_path, list_segments},
+    history::{HistoryReader, HistoryWriter, export_csv, get_segment_path, list_segments, truncate_history},
 };
 use sablewire_proto::{Msat, Scid, Timestamp};
 
 const EVENT_COUNT: u64 = 3000;
+const DAY_MS: u64 = 86_400_000;
 const RARE_SCID: Scid = Scid(99);
 const UNKNOWN_SCID: Scid = Scid(404);
 
@@ -36,18 +37,29 @@ fn create_event(index: u64) -> ForwardEvent {
     }
 }
 
+/// The clock is 30 days ahead during two periods, the second of which ends with a segment.
+fn create_event_with_clock_steps(index: u64) -> ForwardEvent {
+    let step_ms = if matches!(index, 500..1250 | 2500..2560) { 30 * DAY_MS } else { 0 };
+    let event = create_event(index);
+    ForwardEvent { resolved_at_ms: event.resolved_at_ms.add_ms(step_ms), ..event }
+}
+
 fn append_events(directory: &Path, indices: Range<u64>) {
-    let mut writer = HistoryWriter::open(directory, HistoryConfig::default()).unwrap();
+    write_events(directory, HistoryConfig::default(), indices.map(create_event));
+}
+
+fn write_events(directory: &Path, config: HistoryConfig, events: impl Iterator<Item = ForwardEvent>) {
+    let mut writer = HistoryWriter::open(directory, config).unwrap();
     writer.segment_event_count = 64;
-    for index in indices {
-        writer.append(create_event(index));
+    for event in events {
+        writer.append(event);
         writer.flush_if_full().unwrap();
     }
     writer.flush().unwrap();
 }
 
 fn read_all_pages(directory: &Path, mut query: ForwardQuery) -> Vec<u64> {
-    let reader = HistoryReader::open(directory).unwrap();
+    let reader = HistoryReader::open(directory, 0).unwrap();
     let mut indices = Vec::new();
     loop {
         let page = reader.read_page(&query).unwrap();
@@ -62,15 +74,29 @@ fn read_all_pages(directory: &Path, mut query: ForwardQuery) -> Vec<u64> {
 
 #[test]
 fn pages_reports_and_exports_equal_a_full_scan() {
+    assert_queries_equal_a_full_scan(create_event);
+}
+
+#[test]
+fn clock_steps_hide_and_delete_no_forward() {
+    assert_queries_equal_a_full_scan(create_event_with_clock_steps);
+}
+
+fn assert_queries_equal_a_full_scan(create_event: fn(u64) -> ForwardEvent) {
     let directory = tempfile::tempdir().unwrap();
-    append_events(directory.path(), 0..EVENT_COUNT);
-    let reader = HistoryReader::open(directory.path()).unwrap();
+    let config = HistoryConfig { max_age_days: 1, ..HistoryConfig::default() };
+    for indices in [0..1000, 1000..2560, 2560..EVENT_COUNT] {
+        write_events(directory.path(), config, indices.map(create_event));
+    }
+    let reader = HistoryReader::open(directory.path(), 0).unwrap();
     for (start_ms, end_ms) in [
         (None, None),
         (Some(1003), Some(1016)),
         (Some(1016), None),
         (Some(1020), Some(1010)),
         (Some(5000), None),
+        (None, Some(1027)),
+        (Some(1020), Some(30 * DAY_MS + 1008)),
         (Some(0), Some(1001)),
     ] {
         let (start_ms, end_ms) = (start_ms.map(Timestamp), end_ms.map(Timestamp));
@@ -141,7 +167,7 @@ fn damage_in_an_earlier_segment_is_an_error() {
     let mut content = fs::read(&path).unwrap();
     *content.last_mut().unwrap() ^= 1;
     fs::write(path, content).unwrap();
-    let error = HistoryReader::open(directory.path()).unwrap().find_event(70).unwrap_err();
+    let error = HistoryReader::open(directory.path(), 0).unwrap().find_event(70).unwrap_err();
     assert!(error.to_string().contains("is damaged"), "{error}");
 }
 
@@ -151,11 +177,15 @@ fn retention_deletes_old_segments_and_keeps_lifetime_totals() {
     let by_size = HistoryConfig { max_size_mib: 0, ..HistoryConfig::default() };
     for (config, expected_segments) in [(by_age, vec![64, 128, 192]), (by_size, vec![192])] {
         let directory = tempfile::tempdir().unwrap();
-        append_events(directory.path(), 0..250);
-        HistoryWriter::open(directory.path(), config).unwrap().apply_retention(Timestamp(86_400_000 + 1001)).unwrap();
+        append_events(directory.path(), 0..128);
+        let mut writer = HistoryWriter::open(directory.path(), config).unwrap();
+        writer.running_time.initial_ms += DAY_MS + 1;
+        writer.sync().unwrap();
+        append_events(directory.path(), 128..250);
+        HistoryWriter::open(directory.path(), config).unwrap().apply_retention().unwrap();
         assert_eq!(list_segments(directory.path()).unwrap(), expected_segments);
 
-        let reader = HistoryReader::open(directory.path()).unwrap();
+        let reader = HistoryReader::open(directory.path(), 0).unwrap();
         let lifetime = reader.compute_fee_report(TimeRange::default()).unwrap();
         assert_eq!((lifetime.is_complete, lifetime.total.upfront_fee_msat), (true, Msat(500)));
         assert!(
@@ -177,5 +207,82 @@ fn discard_unsynced_writes_keeps_exactly_the_synced_events() {
         append_events(directory.path(), synced_count..10);
         sablewire_node::history::discard_unsynced_writes(directory.path()).unwrap();
         assert_eq!(HistoryWriter::open(directory.path(), HistoryConfig::default()).unwrap().next_index(), synced_count);
+    }
+}
+
+fn flip_bit(directory: &Path, first_index: u64, offset: usize) {
+    let path = get_segment_path(directory, first_index);
+    let mut content = fs::read(&path).unwrap();
+    content[offset] ^= 1;
+    fs::write(path, content).unwrap();
+}
+
+/// Checks that exactly `lost_indices` are missing, that every query which lacks one says so, and that a fee report
+/// which claims to be complete is exact.
+#[track_caller]
+fn assert_loss_is_reported(directory: &Path, events: &[ForwardEvent], lost_indices: &[Range<u64>]) {
+    let reader = HistoryReader::open(directory, events.len() as u64).unwrap();
+    let is_lost = |event: &&ForwardEvent| lost_indices.iter().any(|indices| indices.contains(&event.index));
+    let times = [None, Some(1001), Some(1004), Some(1013), Some(30 * DAY_MS + 1006)].map(|time| time.map(Timestamp));
+    for (start_ms, end_ms) in times.into_iter().flat_map(|start_ms| times.map(|end_ms| (start_ms, end_ms))) {
+        let query = ForwardQuery { start_ms, end_ms, limit: 1000, ..ForwardQuery::default() };
+        let matches = || events.iter().filter(|event| query.matches(event));
+        let expected: Vec<_> = matches().filter(|event| !is_lost(event)).map(|event| event.index).collect();
+        assert_eq!(read_all_pages(directory, query), expected, "{lost_indices:?} {query:?}");
+        let warnings = export_csv(&reader, &query, &|_| Ok(())).unwrap();
+        assert!(!warnings.is_empty() || expected.len() == matches().count(), "{lost_indices:?} {query:?}");
+        assert!(warnings.is_empty() || !lost_indices.is_empty(), "{warnings:?}");
+        let report = reader.compute_fee_report(TimeRange { start_ms, end_ms }).unwrap();
+        let event_count = report.total.get_count(None) as usize;
+        let max_error = if report.is_complete { 0 } else { events.iter().filter(is_lost).count() };
+        assert!(event_count >= expected.len(), "{lost_indices:?} {query:?} {event_count}");
+        assert!(event_count.abs_diff(matches().count()) <= max_error, "{lost_indices:?} {query:?} {event_count}");
+    }
+}
+
+#[test]
+fn damage_to_any_segment_is_reported_and_hides_no_intact_forward() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, events) = (directory.path(), Vec::from_iter((0..1400).map(create_event_with_clock_steps)));
+    write_events(directory, HistoryConfig::default(), events.iter().cloned());
+    let bounds = [list_segments(directory).unwrap(), vec![1400]].concat();
+    let first_path = get_segment_path(directory, 0);
+    let first_content = fs::read(&first_path).unwrap();
+    for indices in bounds[1..].windows(2).map(|pair| pair[0]..pair[1]) {
+        let path = get_segment_path(directory, indices.start);
+        let content = fs::read(&path).unwrap();
+        flip_bit(directory, indices.start, 1);
+        assert_loss_is_reported(directory, &events, &[]);
+        fs::remove_file(&path).unwrap();
+        assert_loss_is_reported(directory, &events, std::slice::from_ref(&indices));
+        fs::write(&path, &first_content).and_then(|()| fs::write(&first_path, &content)).unwrap();
+        assert_loss_is_reported(directory, &events, &[0..64, indices]);
+        fs::write(&path, content).and_then(|()| fs::write(&first_path, &first_content)).unwrap();
+    }
+}
+
+#[test]
+fn writer_continues_after_damage_to_the_synced_part_of_its_segment() {
+    let events = Vec::from_iter((0..300).map(create_event));
+    for (offset, lost_indices) in [(20, None), (1500, Some(64..84))] {
+        let directory = tempfile::tempdir().unwrap();
+        [0..84, 84..100].into_iter().for_each(|indices| append_events(directory.path(), indices));
+        HistoryWriter::open(directory.path(), HistoryConfig::default()).unwrap().sync().unwrap();
+        flip_bit(directory.path(), 64, offset);
+        append_events(directory.path(), 100..300);
+        assert_loss_is_reported(directory.path(), &events, lost_indices.as_slice());
+    }
+}
+
+#[test]
+fn truncation_keeps_exactly_the_earlier_events() {
+    for end_index in [0, 64, 70, 199] {
+        let [directory, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        append_events(directory.path(), 0..200);
+        truncate_history(directory.path(), end_index, archive.path()).unwrap();
+        assert!(read_all_pages(directory.path(), ForwardQuery::default()).into_iter().eq(0..end_index));
+        assert!(read_all_pages(archive.path(), ForwardQuery::default()).ends_with(&Vec::from_iter(end_index..200)));
+        append_events(directory.path(), end_index..300);
+        assert_loss_is_reported(directory.path(), &Vec::from_iter((0..300).map(create_event)), &[]);
     }
 }

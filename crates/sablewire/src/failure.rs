@@ -4,6 +4,8 @@ use std::process::ExitCode;
 
 use sablewire_audit::Audit;
 
+use crate::stderr::print_diagnostic;
+
 pub type CommandResult<T = ()> = Result<T, Failure>;
 
 /// The `?` operator converts any error into `Incomplete`.
@@ -30,7 +32,7 @@ impl Failure {
             Self::InvalidInput(error) => (2, format!("{error:#}")),
             Self::Incomplete(error) => (3, format!("{error:#}")),
         };
-        eprintln!("error: {message}");
+        print_diagnostic(format_args!("error: {message}"));
         ExitCode::from(exit_status)
     }
 }

@@ -1,11 +1,14 @@
 //! The `sablewire` command line.
 
 mod commands;
+mod deadline;
 mod failure;
+mod history_damage;
 mod launcher;
 mod node_connection;
 mod output;
 mod query_options;
+mod stderr;
 
 use std::process::ExitCode;
 
@@ -19,8 +22,16 @@ struct CommandLine {
     command: commands::Command,
 }
 
+/// Makes a write beyond `ulimit -f` fail with an error, which names its cause.
+#[allow(unsafe_code)]
+fn ignore_file_size_signal() {
+    // SAFETY: `SIG_IGN` installs no handler.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
+
 // No async runtime exists here: each command builds the one that it needs, and a small node starts no thread.
 fn main() -> ExitCode {
+    ignore_file_size_signal();
     let binding = sablewire_testnet::bind_to_supervisor().map_err(Into::into);
     match binding.and_then(|()| CommandLine::parse().command.run()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -12,7 +12,10 @@ use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_p
 use sablewire_proto::crypto::Seed;
 use sablewire_scenario::files::read_text;
 
-use crate::failure::{CommandResult, Failure};
+use crate::{
+    failure::{CommandResult, Failure},
+    stderr::print_warning,
+};
 
 #[derive(clap::Args)]
 pub struct ConfigFile {
@@ -102,23 +105,21 @@ impl NodeConnection {
 
 fn warn_about_state(info: &NodeInfo) {
     if !info.is_synced {
-        eprintln!(
-            "warning: the node has no recent ledger heartbeat, so channels may be missing and figures may be stale"
-        );
+        print_warning("the node has no recent ledger heartbeat, so channels may be missing and figures may be stale");
     }
     if info.unconfirmed_channel_count > 0 {
         let NodeInfo { unconfirmed_channel_count, channel_count, .. } = info;
-        eprintln!(
-            "warning: {unconfirmed_channel_count} of {channel_count} channels are unconfirmed, so figures may be stale \
+        print_warning(format_args!(
+            "{unconfirmed_channel_count} of {channel_count} channels are unconfirmed, so figures may be stale \
              until their peers answer"
-        );
+        ));
     }
 }
 
 pub fn warn_about_history(info: &NodeInfo) {
     warn_about_state(info);
     if info.has_lost_data {
-        eprintln!("warning: the node has lost data; totals, forwards, payments and invoices omit the lost period");
+        print_warning("the node has lost data; totals, forwards, payments and invoices omit the lost period");
     }
 }
 

@@ -8,7 +8,10 @@ use sablewire_scenario::files::values::escape_control_characters;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::failure::CommandResult;
+use crate::{
+    failure::CommandResult,
+    stderr::{print_diagnostic, print_warning},
+};
 
 /// A heading, and the JSON pointer of its value within a row. Of several pointers separated by `|`, the first
 /// whose value is present and not an empty string applies.
@@ -82,12 +85,13 @@ impl OutputFormat {
     }
 
     pub fn print_page(&self, page: &Page<impl Serialize>, columns: &[Column]) -> CommandResult {
+        page.warnings.iter().for_each(print_warning);
         if self.json {
             return print_json(page);
         }
         self.print_table(&page.items, columns)?;
         if let Some(next_index) = page.next_index {
-            eprintln!("The next page starts at --start-index {next_index}");
+            print_diagnostic(format_args!("The next page starts at --start-index {next_index}"));
         }
         Ok(())
     }

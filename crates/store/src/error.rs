@@ -15,6 +15,8 @@ pub enum StoreError {
     MissingTail { marker_path: PathBuf },
     #[error("cannot open {path}: {error}")]
     Open { path: PathBuf, error: io::Error },
+    #[error("{path} is missing, but the log's other file has data; put the file back, or restore a backup")]
+    MissingFile { path: PathBuf },
     #[error("cannot write {path}: {error}")]
     Write { path: PathBuf, error: io::Error },
     #[error("another copy of {directory} is running from {other_directory}; only one copy may run at a time")]

@@ -7,14 +7,17 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
-use rustix::io::ReadWriteFlags;
+use rustix::io::{Errno, ReadWriteFlags};
+use rustix::process::{Resource, getrlimit};
 
 use crate::{SECTOR_SIZE, Segment, Storage, StoreError, files};
 
 /// How a write is made durable. Both modes give the same guarantee.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum SyncMode {
-    /// One `O_DIRECT` write with `RWF_DSYNC`. Behaves as `Buffered` where `statx` reports no direct I/O support.
+    /// One `O_DIRECT` write with `RWF_DSYNC`. Behaves as `Buffered` where `statx` reports no direct I/O support, or
+    /// an alignment above the page size.
     #[default]
     Direct,
     /// A page-aligned buffered write, then `fdatasync`. Works on every file system. Off by default because it takes
@@ -45,7 +48,14 @@ impl FileStorage {
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { directory }),
             Err(TryLockError::Error(error)) => return Err(wrap_error(error)),
         }
-        if !directory.join(Segment::Even.get_file_name()).exists() {
+        // Both files are durably created before either is written.
+        let [even_path, odd_path] = Segment::ALL.map(|segment| directory.join(segment.get_file_name()));
+        for (path, other_path) in [(&even_path, &odd_path), (&odd_path, &even_path)] {
+            if !fs::exists(path).map_err(wrap_error)? && other_path.metadata().is_ok_and(|other| other.len() > 0) {
+                return Err(StoreError::MissingFile { path: path.clone() });
+            }
+        }
+        if !even_path.exists() {
             // Whoever created `directory` may not have synced its entry. A parent cannot be synced if it is
             // unreadable, or on a read-only file system such as SquashFS.
             match files::sync_parent_directory(&directory) {
@@ -78,7 +88,18 @@ fn open_segment(directory: &Path, segment: Segment) -> Result<File, StoreError> 
 fn get_direct_alignment(file: &File) -> Option<usize> {
     let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok()?;
     let alignment = status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize;
-    (status.stx_mask & StatxFlags::DIOALIGN.bits() != 0 && alignment != 0).then_some(alignment.max(SECTOR_SIZE))
+    choose_direct_alignment(alignment).filter(|_| status.stx_mask & StatxFlags::DIOALIGN.bits() != 0)
+}
+
+/// Every record is padded to the alignment, and OpenZFS reports its record size of 128 KiB.
+fn choose_direct_alignment(reported_alignment: usize) -> Option<usize> {
+    (1..=rustix::param::page_size()).contains(&reported_alignment).then_some(reported_alignment.max(SECTOR_SIZE))
+}
+
+/// The kernel shortens a write that crosses the file size limit, and then rejects it as unaligned.
+fn convert_direct_write_error(errno: Errno, end_offset: usize) -> io::Error {
+    let exceeds_limit = getrlimit(Resource::Fsize).current.is_some_and(|limit| end_offset as u64 > limit);
+    files::explain_write_error(if errno == Errno::INVAL && exceeds_limit { Errno::FBIG } else { errno }.into())
 }
 
 impl Storage for FileStorage {
@@ -96,14 +117,15 @@ impl Storage for FileStorage {
         let file = &self.files[segment as usize];
         if self.direct_alignment.is_none() {
             self.needs_sync[segment as usize] = true;
-            return file.write_all_at(bytes, offset as u64);
+            return file.write_all_at(bytes, offset as u64).map_err(files::explain_write_error);
         }
         while !bytes.is_empty() {
             // The per-write flag replaces `OFlags::DSYNC`, which rustix defines as `O_SYNC`: that would also commit
             // the file's modification time.
             let written_length = rustix::io::retry_on_intr(|| {
                 rustix::io::pwritev2(file, &[IoSlice::new(bytes)], offset as u64, ReadWriteFlags::DSYNC)
-            })?;
+            })
+            .map_err(|errno| convert_direct_write_error(errno, offset + bytes.len()))?;
             if written_length == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
@@ -124,5 +146,17 @@ impl Storage for FileStorage {
     fn truncate_segment(&mut self, segment: Segment, length: usize) -> io::Result<()> {
         self.needs_sync[segment as usize] = true;
         self.files[segment as usize].set_len(length as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn direct_io_is_not_used_with_an_alignment_above_the_page_size() {
+        for (alignment, expected) in [(0, None), (4, Some(512)), (4096, Some(4096)), (128 << 10, None)] {
+            assert_eq!(choose_direct_alignment(alignment), expected, "alignment {alignment}");
+        }
     }
 }

@@ -24,14 +24,14 @@ pub fn create_private_directory(directory: &Path) -> io::Result<()> {
 /// Creates `path` atomically, so that no reader sees part of `content`. Fails if it exists.
 pub fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {
     let mut file = create_temporary_sibling(path)?;
-    file.write_all(content)?;
+    file.write_all(content).map_err(explain_write_error)?;
     persist_file(file, path)
 }
 
 /// Creates or replaces `path` atomically.
 pub fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut file = create_temporary_sibling(path)?;
-    file.write_all(content)?;
+    file.write_all(content).map_err(explain_write_error)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     sync_parent_directory(path)
@@ -62,6 +62,16 @@ pub fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
 /// Call it before recovery reads `file`: after a failed sync, Linux keeps the unwritten pages and marks them clean.
 pub fn drop_cached_pages(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// Names `ulimit -f` if it caused `error`. The process must ignore `SIGXFSZ` to get such an error.
+pub fn explain_write_error(error: io::Error) -> io::Error {
+    match getrlimit(Resource::Fsize).current {
+        Some(limit) if error.kind() == io::ErrorKind::FileTooLarge => {
+            io::Error::new(error.kind(), format!("the file size limit (`ulimit -f`) of {limit} bytes is reached"))
+        }
+        _ => error,
+    }
 }
 
 /// Raises the soft limit on file descriptors to the hard limit, and returns that.

@@ -17,7 +17,7 @@ pub use handshake::Transport;
 pub use listener::{ConnectionSlot, ConnectionTable, MIN_EVICTION_AGE};
 pub use reader::MessageReader;
 use sablewire_proto::{NodeId, wire::WIRE_VERSION};
-pub use socket::{MAX_LOOKUP_COUNT, bind_listener};
+pub use socket::{MAX_LOOKUP_COUNT, RESERVED_DESCRIPTOR_COUNT, bind_listener};
 pub use writer::MessageWriter;
 
 /// A frame starts with its length as a big-endian `u16`.

@@ -5,7 +5,10 @@ use std::{
     convert::Infallible,
     fmt::Display,
     io,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -15,6 +18,8 @@ use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, sleep_until},
 };
+
+use crate::socket::accept_stream;
 
 /// A younger connection is not evicted, so that a burst of valid clients waits in the listen backlog instead of
 /// aborting each other's handshakes.
@@ -43,6 +48,7 @@ pub struct ConnectionSlot {
     key: SlotKey,
     identity: Option<NodeId>,
     eviction: Arc<Notify>,
+    can_be_protected: AtomicBool,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -66,7 +72,7 @@ impl ConnectionTable {
         F: Future<Output = Result<(), E>> + Send + 'static,
     {
         for arrival_index in 0.. {
-            match listener.accept().await {
+            match accept_stream(&listener).await {
                 Ok((stream, remote_address)) => {
                     let slot = self.acquire_slot(arrival_index).await;
                     let task = Box::pin(serve(stream, slot));
@@ -93,13 +99,24 @@ impl ConnectionTable {
         let key = SlotKey { evictable_at: Instant::now() + MIN_EVICTION_AGE, arrival_index };
         let eviction = Arc::new(Notify::new());
         self.evictable.lock().unwrap().insert(key, Arc::clone(&eviction));
-        ConnectionSlot { table: Arc::clone(self), key, identity: None, eviction, _permit: permit }
+        ConnectionSlot {
+            table: Arc::clone(self),
+            key,
+            identity: None,
+            eviction,
+            can_be_protected: true.into(),
+            _permit: permit,
+        }
     }
 
     /// Evicts at most one connection, once it has reached `MIN_EVICTION_AGE`.
     async fn evict_oldest_if_full(&self) -> Infallible {
         while self.connection_count() == self.capacity {
-            let Some(key) = self.evictable.lock().unwrap().keys().next().copied() else { break };
+            let Some(key) = self.evictable.lock().unwrap().keys().next().copied() else {
+                // A protected connection can become evictable.
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
             if Instant::now() < key.evictable_at {
                 sleep_until(key.evictable_at).await;
             } else if let Some(eviction) = self.evictable.lock().unwrap().remove(&key) {
@@ -114,7 +131,15 @@ impl ConnectionTable {
 impl ConnectionSlot {
     /// Exempts the connection from eviction by a full table.
     pub fn protect_from_eviction(&self) {
-        self.table.evictable.lock().unwrap().remove(&self.key);
+        if self.can_be_protected.load(Ordering::Relaxed) {
+            self.table.evictable.lock().unwrap().remove(&self.key);
+        }
+    }
+
+    /// Overrides every earlier and later [`Self::protect_from_eviction`].
+    pub fn allow_eviction(&self) {
+        self.can_be_protected.store(false, Ordering::Relaxed);
+        self.table.evictable.lock().unwrap().insert(self.key, Arc::clone(&self.eviction));
     }
 
     /// Evicts the connection that last claimed `node_id`, even if it is protected. Call it at most once.

@@ -3,10 +3,15 @@
 use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
+    os::fd::{AsRawFd, OwnedFd},
     sync::Arc,
     time::Duration,
 };
 
+use rustix::{
+    io::Errno,
+    net::{AddressFamily, SocketFlags, SocketType},
+};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
@@ -17,6 +22,8 @@ use tokio::{
 const LISTEN_BACKLOG: u32 = 4096;
 /// The blocking threads that the host name lookups of one [`crate::Transport`] and its clones can occupy.
 pub const MAX_LOOKUP_COUNT: usize = 8;
+/// No connection keeps a descriptor with a lower number, so this many remain for files however many connections exist.
+pub const RESERVED_DESCRIPTOR_COUNT: u16 = 64;
 
 /// A cancelled lookup keeps its thread. Without a limit, the host names of a few peers could fill the runtime's
 /// blocking pool and its unbounded queue, and keep the node from reaching the ledger.
@@ -77,9 +84,25 @@ async fn connect_socket(socket: TcpSocket, address: SocketAddr) -> io::Result<Tc
 /// Outgoing sockets set `SO_REUSEADDR` too: otherwise one whose ephemeral port equals the listening port of a stopped
 /// node would make that node's next `bind` fail.
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket =
+        rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK, None)?;
+    let socket = TcpSocket::from_std_stream(move_above_reserve(socket)?.into());
     socket.set_reuseaddr(true)?;
     Ok(socket)
+}
+
+pub(crate) async fn accept_stream(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    let (stream, remote_address) = listener.accept().await?;
+    Ok((TcpStream::from_std(move_above_reserve(stream.into_std()?.into())?.into())?, remote_address))
+}
+
+fn move_above_reserve(socket: OwnedFd) -> io::Result<OwnedFd> {
+    if socket.as_raw_fd() >= RESERVED_DESCRIPTOR_COUNT.into() {
+        return Ok(socket);
+    }
+    // `EINVAL`, the only other error, means that the whole limit is within the reserve.
+    rustix::io::fcntl_dupfd_cloexec(socket, RESERVED_DESCRIPTOR_COUNT.into()).map_err(|_| Errno::MFILE.into())
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The HTTP/JSON API. docs/api.md and `assets/openapi.json` describe it.
 
 mod channels;
+mod downloads;
 mod events;
 mod history;
 mod invoices;
@@ -11,6 +12,7 @@ mod pipeline;
 mod request;
 mod response;
 mod router;
+mod socket;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +41,7 @@ use tokio_rustls::{
     },
 };
 
+use self::socket::{SharedStream, wait_for_failure};
 use crate::{
     config::{NodeConfig, TlsConfig},
     driver::DriverHandle,
@@ -92,13 +95,21 @@ impl Api {
         stream.set_nodelay(true)?;
         // Ends an event stream whose client has vanished.
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        tokio::select! {
+            biased;
+            result = self.serve_stream(SharedStream(&stream), &slot) => result,
+            result = wait_for_failure(&stream, &slot) => Ok(result?),
+        }
+    }
+
+    async fn serve_stream(self: Arc<Self>, stream: SharedStream<'_>, slot: &ConnectionSlot) -> anyhow::Result<()> {
         match self.tls.clone() {
             Some(tls) => {
                 let handshake = timeout(self.read_timeout, tls.accept(stream));
                 let handshake = slot.run_until_evicted(async { handshake.await? });
-                Box::pin(self.serve_http(handshake.await?, &slot)).await
+                Box::pin(self.serve_http(handshake.await?, slot)).await
             }
-            None => self.serve_http(stream, &slot).await,
+            None => self.serve_http(stream, slot).await,
         }
     }
 
@@ -113,6 +124,7 @@ impl Api {
             Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request, slot).await) })
         });
         let connection = http1::Builder::new()
+            .half_close(true)
             .timer(TokioTimer::new())
             .header_read_timeout(read_timeout)
             .max_header_size(MAX_HEADER_BYTES)

@@ -3,6 +3,7 @@
 use std::{io, pin::Pin, sync::Arc};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use sablewire_api::{
     ndjson::{LineError, LineReader, OutgoingBody, encode_line},
     *,
@@ -19,6 +20,7 @@ use crate::{
     token::Scope,
 };
 
+type LineResult = Result<Option<Vec<u8>>, LineError>;
 type ResultFuture = Pin<Box<dyn Future<Output = ApiResult<PipelineResult>> + Send>>;
 
 fn encode_response(id: Option<u64>, result: ApiResult<PipelineResult>) -> Bytes {
@@ -29,7 +31,7 @@ fn encode_response(id: Option<u64>, result: ApiResult<PipelineResult>) -> Bytes 
 ///
 /// The connection's task hands over one HTTP chunk at a time. On a single thread, the driver would run, and write,
 /// between any two of them if each were enqueued at once. See journal/load-generator.md.
-async fn read_available_lines(reader: &mut LineReader) -> Vec<Result<Option<Vec<u8>>, LineError>> {
+async fn read_available_lines(reader: &mut LineReader) -> Vec<LineResult> {
     let (mut lines, mut byte_count) = (vec![reader.read_line().await], 0);
     while let Some(Ok(Some(line))) = lines.last() {
         byte_count += line.len();
@@ -46,19 +48,28 @@ async fn read_available_lines(reader: &mut LineReader) -> Vec<Result<Option<Vec<
 }
 
 impl Api {
-    pub(super) fn open_pipeline(self: Arc<Self>, request: Request, scope: Scope) -> Response {
+    pub(super) async fn open_pipeline(self: Arc<Self>, request: Request, scope: Scope) -> Response {
+        let expects_continue = request.headers().contains_key(hyper::header::EXPECT);
+        let mut reader = LineReader::new(request.into_body(), MAX_BODY_BYTES);
+        let mut first_line = None;
+        if expects_continue {
+            // hyper sends `100 Continue` only if the body is polled before the response exists.
+            first_line = reader.read_line().now_or_never();
+            tokio::task::yield_now().await;
+        }
         let (responses, response_body) = mpsc::channel(MAX_UNSENT_RESULT_COUNT);
-        tokio::spawn(self.serve_pipeline(LineReader::new(request.into_body(), MAX_BODY_BYTES), responses, scope));
+        tokio::spawn(self.serve_pipeline(first_line, reader, responses, scope));
         build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Streamed(response_body))
     }
 
     async fn serve_pipeline(
         self: Arc<Self>,
+        first_line: Option<LineResult>,
         mut reader: LineReader,
         responses: mpsc::Sender<io::Result<Bytes>>,
         scope: Scope,
     ) {
-        let mut lines = Vec::new().into_iter();
+        let mut lines = Vec::from_iter(first_line).into_iter();
         loop {
             let Some(line) = lines.next() else {
                 lines = read_available_lines(&mut reader).await.into_iter();
@@ -68,7 +79,11 @@ impl Api {
                 Ok(Some(line)) => line,
                 Ok(None) => return,
                 Err(error) => {
-                    return drop(responses.send(Ok(encode_response(None, Err(reject_argument(error))))).await);
+                    let _ = responses.send(Ok(encode_response(None, Err(reject_argument(&error))))).await;
+                    match error {
+                        LineError::TooLong(_) => continue,
+                        LineError::Http(_) => return,
+                    }
                 }
             };
             match self.enqueue_command(&line, scope).await {

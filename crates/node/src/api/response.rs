@@ -58,5 +58,5 @@ pub fn collect_page<T>(items: impl Iterator<Item = T>, limit: usize, get_index: 
     let mut items: Vec<T> = items.take(limit + 1).collect();
     let next_index = items.get(limit).map(get_index);
     items.truncate(limit);
-    Page { items, next_index }
+    Page { items, next_index, warnings: Vec::new() }
 }

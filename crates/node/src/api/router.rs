@@ -56,7 +56,8 @@ impl Api {
     async fn route_request(self: Arc<Self>, request: Request, scope: Scope) -> ApiResult<Response> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let segments: Vec<&str> = uri.path().split('/').skip(1).collect();
-        let route = (method.as_str(), &segments[..]);
+        // hyper omits the body of a response to `HEAD`.
+        let route = (if method == hyper::Method::HEAD { "GET" } else { method.as_str() }, &segments[..]);
         let required_scope = match route {
             (_, ["v1", "backup"]) => Scope::Admin,
             ("GET", _) => Scope::ReadOnly,
@@ -72,7 +73,7 @@ impl Api {
         Ok(match route {
             ("GET", ["v1", "getinfo"]) => build_json_response(self.get_info().await?),
             ("GET", ["v1", "events"]) => self.stream_events(parse_query(&request)?).await?,
-            ("GET", ["v1", "backup"]) => self.download_backup().await?,
+            ("GET", ["v1", "backup"]) => self.download_backup(request).await?,
             ("POST", ["v1", "drain"]) => build_json_response(self.set_draining(self.read_json(request).await?).await?),
             ("POST", ["v1", "stop"]) => {
                 self.read_json::<EmptyBody>(request).await?;
@@ -129,10 +130,10 @@ impl Api {
                 let key = parse_path_segment("idempotency_key", key)?;
                 build_json_response(self.get_payment(key, parse_query(&request)?).await?)
             }
-            ("POST", ["v1", "pipeline"]) => self.open_pipeline(request, scope),
+            ("POST", ["v1", "pipeline"]) => self.open_pipeline(request, scope).await,
 
             ("GET", ["v1", "forwards"]) => build_json_response(self.list_forwards(parse_query(&request)?).await?),
-            ("GET", ["v1", "forwards.csv"]) => self.export_forwards(parse_query(&request)?).await?,
+            ("GET", ["v1", "forwards.csv"]) => self.export_forwards(request).await?,
             ("GET", ["v1", "forwards", index]) => {
                 build_json_response(self.get_forward(parse_path_segment("index", index)?).await?)
             }

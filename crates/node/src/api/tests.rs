@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use futures_util::FutureExt;
 use sablewire_api::{ErrorCode, PipelineCommand, PipelineRequest, PipelineResponse, ndjson::OutgoingBody};
 use sablewire_transport::{ConnectionTable, bind_listener};
 use serde_json::json;
@@ -60,7 +61,8 @@ async fn unread_pipeline_stops_at_its_limit_and_loses_no_result() {
     // The test takes the response body in place of the socket.
     let (responses, mut response_receiver) = mpsc::channel(1);
     let service = service_fn(move |request| {
-        assert!(responses.try_send(Arc::clone(&api).open_pipeline(request, crate::Scope::Invoice)).is_ok());
+        let response = Arc::clone(&api).open_pipeline(request, crate::Scope::Invoice).now_or_never().unwrap();
+        assert!(responses.try_send(response).is_ok());
         std::future::pending::<Result<response::Response, Infallible>>()
     });
     tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(server), service));
@@ -82,8 +84,12 @@ async fn unread_pipeline_stops_at_its_limit_and_loses_no_result() {
 async fn download_beyond_the_limit_is_refused_until_a_client_disconnects() {
     let directory = tempfile::tempdir().unwrap();
     let api = create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 });
-    let start_download =
-        || api.start_download("text/csv", |_, write_chunk| (0..9).try_for_each(|_| write_chunk(vec![0])));
+    let start_download = || {
+        let download = api.reserve_download(false)?;
+        ApiResult::Ok(
+            api.start_download(download, "text/csv", |_, write_chunk| write_chunk(vec![0]).map(|()| Vec::new())),
+        )
+    };
     let mut responses: Vec<_> = (0..MAX_DOWNLOAD_COUNT).map(|_| start_download().unwrap()).collect();
     assert_eq!(start_download().err().map(|error| error.code), Some(ErrorCode::Unavailable));
 
@@ -104,12 +110,12 @@ async fn abandoned_history_queries_count_until_they_finish() {
     let mut finish_senders = Vec::new();
     for _ in 0..MAX_HISTORY_QUERY_COUNT {
         let (finish_sender, finish_receiver) = std::sync::mpsc::channel::<()>();
-        abandon_request(api.run_history_query(move |_| Ok(finish_receiver.recv()))).await;
+        abandon_request(api.run_history_query(0, move |_| Ok(finish_receiver.recv()))).await;
         finish_senders.push(finish_sender);
     }
-    assert!(timeout(SHORT_TIMEOUT, api.run_history_query(|_| Ok(()))).await.is_err());
+    assert!(timeout(SHORT_TIMEOUT, api.run_history_query(0, |_| Ok(()))).await.is_err());
     finish_senders.pop();
-    api.run_history_query(|_| Ok(())).await.unwrap();
+    api.run_history_query(0, |_| Ok(())).await.unwrap();
 }
 
 #[tokio::test]

@@ -10,12 +10,12 @@ use crate::explain::get_rule_name;
 const HEADER: &str = "index,status,received_at_ms,resolved_at_ms,incoming_scid,outgoing_scid,amount_msat,\
                       success_fee_msat,upfront_fee_msat,is_endorsed,bucket,refusal_rule\n";
 
-/// Passes the rows to `write_chunk`, one segment at a time.
+/// Passes the rows to `write_chunk`, one segment at a time. Returns a description of each gap.
 pub fn export_csv(
     reader: &HistoryReader,
     query: &ForwardQuery,
     write_chunk: &dyn Fn(Vec<u8>) -> io::Result<()>,
-) -> io::Result<()> {
+) -> io::Result<Vec<String>> {
     write_chunk(HEADER.into())?;
     let mut scan = reader.start_scan(query)?;
     while let Some(events) = scan.read_next_segment()? {
@@ -38,5 +38,5 @@ pub fn export_csv(
         }
         write_chunk(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)?;
     }
-    Ok(())
+    Ok(scan.gaps.iter().map(ToString::to_string).collect())
 }

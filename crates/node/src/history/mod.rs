@@ -6,14 +6,24 @@
 //! before each snapshot.
 
 mod export;
+mod fees;
+mod header;
+mod index;
 mod power_loss;
 mod reader;
+mod running_time;
+mod scan;
 mod segment;
+mod summary;
+mod truncation;
 mod writer;
 
 pub use export::export_csv;
 pub use power_loss::discard_unsynced_writes;
+pub(crate) use power_loss::record_synced_position;
 pub use reader::HistoryReader;
-pub(crate) use segment::get_known_outgoing_scid;
+pub(crate) use segment::describe_damage;
 pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list_segments};
+pub(crate) use summary::get_known_outgoing_scid;
+pub use truncation::truncate_history;
 pub use writer::HistoryWriter;

@@ -1,4 +1,4 @@
-//! Lets a test network emulate a power loss. The history's tail is the only data that a node writes without syncing.
+//! What a power loss can take from the history. Its tail is the only data that a node writes without syncing.
 
 use std::{
     fs::{self, File},
@@ -7,13 +7,16 @@ use std::{
     path::Path,
 };
 
-use super::segment::{HistoryPosition, Summary, get_segment_path, list_segments};
+use super::{
+    header::Header,
+    segment::{HistoryPosition, get_segment_path, list_segments},
+};
 use crate::frame::read_frame;
 
-/// The node never reads this file, so it needs no sync.
+/// An old value is still a lower bound, so the file needs no sync.
 const POSITION_FILE_NAME: &str = "synced-position";
 
-pub(super) fn record_synced_position(directory: &Path, position: HistoryPosition) -> io::Result<()> {
+pub fn record_synced_position(directory: &Path, position: HistoryPosition) -> io::Result<()> {
     let file = File::options()
         .write(true)
         .create(true)
@@ -23,16 +26,21 @@ pub(super) fn record_synced_position(directory: &Path, position: HistoryPosition
     file.write_all_at(&sablewire_proto::encode(&(position.segment_first_index, position.segment_length)), 0)
 }
 
+/// Returns `None` if no sync of the segment that starts at `first_index` is recorded.
+pub fn read_synced_length(directory: &Path, first_index: u64) -> Option<u64> {
+    let (segment_first_index, segment_length): (u64, u64) =
+        borsh::from_slice(&fs::read(directory.join(POSITION_FILE_NAME)).ok()?).ok()?;
+    (segment_first_index == first_index).then_some(segment_length)
+}
+
 /// Truncates the history of a stopped node to what it had synced.
 pub fn discard_unsynced_writes(directory: &Path) -> io::Result<()> {
     let Some(&first_index) = list_segments(directory)?.last() else { return Ok(()) };
     let mut file = File::options().read(true).write(true).open(get_segment_path(directory, first_index))?;
-    let position =
-        fs::read(directory.join(POSITION_FILE_NAME)).and_then(|bytes| borsh::from_slice::<(u64, u64)>(&bytes));
-    let synced_length = match position {
-        Ok((segment_first_index, segment_length)) if segment_first_index == first_index => segment_length,
-        _ if read_frame::<Summary>(&mut file).is_ok() => file.stream_position()?,
-        _ => 0,
+    let synced_length = match read_synced_length(directory, first_index) {
+        Some(length) => length,
+        None if read_frame::<Header>(&mut file).is_ok() => file.stream_position()?,
+        None => 0,
     };
     file.set_len(synced_length.min(file.metadata()?.len()))
 }

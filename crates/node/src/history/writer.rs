@@ -9,42 +9,57 @@ use std::{
 
 use sablewire_api::ForwardEvent;
 use sablewire_proto::Timestamp;
+use sablewire_store::files;
 
-use super::segment::{HistoryPosition, Summary, get_segment_path, list_segments, read_header, read_segment};
+use super::{
+    header::{Header, Run},
+    power_loss::{read_synced_length, record_synced_position},
+    running_time::RunningTime,
+    segment::{HistoryPosition, get_segment_path, list_segments, read_header, read_segment},
+};
 use crate::{config::HistoryConfig, frame::encode_frame};
 
 /// The events that share one `write` call.
-const FRAME_EVENT_COUNT: usize = 64;
+pub const FRAME_EVENT_COUNT: usize = 64;
 /// Retention deletes whole segments, so a small `max_size_mib` needs small segments.
 const EVENT_COUNT_PER_RETAINED_MIB: usize = 2048;
+/// An event that precedes its predecessor by at most this much takes the predecessor's time, and starts no new run.
+const MAX_TIME_ADJUSTMENT_MS: u64 = 1000;
 const DAY_MS: u64 = 86_400_000;
 
 struct OpenSegment {
     file: File,
     first_index: u64,
     event_count: usize,
+    last_resolved_at: Timestamp,
     needs_sync: bool,
 }
 
 pub struct HistoryWriter {
     /// The events after which a new segment starts. A query decodes whole segments.
     pub segment_event_count: usize,
-    directory: PathBuf,
+    pub running_time: RunningTime,
     config: HistoryConfig,
+    directory: PathBuf,
     segment: Option<OpenSegment>,
     unwritten_events: Vec<ForwardEvent>,
     next_index: u64,
     last_resolved_at: Timestamp,
 }
 
+fn choose_segment_event_count(config: HistoryConfig) -> usize {
+    EVENT_COUNT_PER_RETAINED_MIB * config.max_size_mib.clamp(1, 8) as usize
+}
+
 impl HistoryWriter {
     /// Opens or creates the history, and drops what a crash left incomplete.
     pub fn open(directory: &Path, config: HistoryConfig) -> io::Result<Self> {
-        crate::files::create_private_directory(directory)?;
+        files::create_private_directory(directory)?;
         let mut writer = Self {
-            segment_event_count: EVENT_COUNT_PER_RETAINED_MIB * config.max_size_mib.clamp(1, 8) as usize,
-            directory: directory.to_owned(),
+            segment_event_count: choose_segment_event_count(config),
             config,
+            running_time: RunningTime::load(directory),
+            directory: directory.to_owned(),
             segment: None,
             unwritten_events: Vec::new(),
             next_index: 0,
@@ -52,43 +67,54 @@ impl HistoryWriter {
         };
         for first_index in list_segments(directory)?.into_iter().rev() {
             let path = get_segment_path(directory, first_index);
-            crate::files::drop_cached_pages(&File::open(&path)?)?;
-            let segment = match read_segment(&path) {
-                Err(error) if matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData) => {
-                    tracing::warn!(?path, %error, "setting aside a history segment with an invalid header");
-                    fs::rename(&path, path.with_extension("invalid"))?;
-                    continue;
-                }
-                result => result?,
-            };
+            files::drop_cached_pages(&File::open(&path)?)?;
+            let mut segment = read_segment(directory, first_index)?;
+            if segment.header.is_none() && segment.events.is_empty() {
+                tracing::warn!(?path, "setting aside a history segment that holds nothing valid under its name");
+                fs::rename(&path, path.with_extension("invalid"))?;
+                continue;
+            }
             let file = OpenOptions::new().append(true).open(&path)?;
-            if segment.has_invalid_tail {
-                tracing::warn!(?path, segment.valid_length, "truncating a history segment at an invalid frame");
-                file.set_len(segment.valid_length)?;
+            // The WAL replays what was not synced. Earlier damage stays, because intact frames may follow it.
+            let synced_length = read_synced_length(directory, first_index).unwrap_or(1);
+            if let Some(region) = segment.invalid_regions.iter().find(|region| region.offset >= synced_length) {
+                tracing::warn!(?path, region.offset, "truncating a history segment at an incomplete frame");
+                file.set_len(region.offset)?;
+                segment.events.truncate(region.preceding_event_count);
             }
             // The previous process may have been killed between creating the file and syncing its directory.
-            crate::files::sync_parent_directory(&path)?;
-            let last_event = segment.events.last();
-            writer.next_index = last_event.map_or(first_index, |event| event.index + 1);
-            writer.last_resolved_at = last_event.map_or(segment.header.last_resolved_at, |event| event.resolved_at_ms);
-            writer.segment =
-                Some(OpenSegment { file, first_index, event_count: segment.events.len(), needs_sync: true });
+            files::sync_parent_directory(&path)?;
+            writer.next_index = segment.get_next_index();
+            let header = segment.header.unwrap_or_default();
+            let last_resolved_at =
+                segment.events.last().map_or(header.get_start_time(first_index), |event| event.resolved_at_ms);
+            writer.running_time.initial_ms = writer.running_time.initial_ms.max(header.running_time_ms);
+            writer.last_resolved_at = last_resolved_at;
+            let event_count = segment.events.len();
+            writer.segment = Some(OpenSegment { file, first_index, event_count, last_resolved_at, needs_sync: true });
             break;
         }
         Ok(writer)
+    }
+
+    pub fn set_config(&mut self, config: HistoryConfig) -> io::Result<()> {
+        (self.config, self.segment_event_count) = (config, choose_segment_event_count(config));
+        self.apply_retention()
     }
 
     pub fn next_index(&self) -> u64 {
         self.next_index
     }
 
-    /// Ignores an event that is already stored. Raises `resolved_at_ms` to the previous event's if the clock went back.
+    /// Ignores an event that is already stored.
     pub fn append(&mut self, mut event: ForwardEvent) {
         if event.index < self.next_index {
             return;
         }
         self.next_index = event.index + 1;
-        event.resolved_at_ms = event.resolved_at_ms.max(self.last_resolved_at);
+        if self.last_resolved_at.ms_since(event.resolved_at_ms) <= MAX_TIME_ADJUSTMENT_MS {
+            event.resolved_at_ms = event.resolved_at_ms.max(self.last_resolved_at);
+        }
         self.last_resolved_at = event.resolved_at_ms;
         self.unwritten_events.push(event);
     }
@@ -101,13 +127,24 @@ impl HistoryWriter {
     /// Makes all events visible to readers.
     pub fn flush(&mut self) -> io::Result<()> {
         let events = mem::take(&mut self.unwritten_events);
-        let Some(first_event) = events.first() else { return Ok(()) };
-        if self.segment.as_ref().is_none_or(|segment| segment.event_count >= self.segment_event_count) {
-            self.start_segment(first_event.index)?;
-            self.apply_retention(first_event.resolved_at_ms)?;
+        let is_same_run = |event: &ForwardEvent, next: &ForwardEvent| event.resolved_at_ms <= next.resolved_at_ms;
+        events.chunk_by(is_same_run).try_for_each(|events| self.write_frame(events)).map_err(files::explain_write_error)
+    }
+
+    /// `events` is not empty, and in ascending order of time.
+    fn write_frame(&mut self, events: &[ForwardEvent]) -> io::Result<()> {
+        let can_continue = |segment: &OpenSegment| {
+            segment.event_count < self.segment_event_count
+                && segment.last_resolved_at <= events[0].resolved_at_ms
+                && (segment.event_count > 0 || segment.first_index == events[0].index)
+        };
+        if !self.segment.as_ref().is_some_and(can_continue) {
+            self.start_segment(&events[0])?;
+            self.apply_retention()?;
         }
         let segment = self.segment.as_mut().expect("start_segment opened a segment");
         segment.event_count += events.len();
+        segment.last_resolved_at = events[events.len() - 1].resolved_at_ms;
         segment.needs_sync = true;
         segment.file.write_all(&encode_frame(&events))
     }
@@ -120,9 +157,9 @@ impl HistoryWriter {
         {
             segment.file.sync_data()?;
             let position = self.get_end_position()?.expect("a segment is open");
-            super::power_loss::record_synced_position(&self.directory, position)?;
+            record_synced_position(&self.directory, position)?;
         }
-        Ok(())
+        if self.segment.is_some() { self.running_time.save(&self.directory) } else { Ok(()) }
     }
 
     /// Returns the end of the flushed events, or `None` if there are none.
@@ -132,36 +169,54 @@ impl HistoryWriter {
         Ok(Some(HistoryPosition { segment_first_index: segment.first_index, segment_length }))
     }
 
-    fn start_segment(&mut self, first_index: u64) -> io::Result<()> {
-        let mut header = Summary::default();
+    fn start_segment(&mut self, first_event: &ForwardEvent) -> io::Result<()> {
+        let (first_index, started_at) = (first_event.index, first_event.resolved_at_ms);
         if let Some(previous) = &self.segment {
             previous.file.sync_data()?;
-            let content = read_segment(&get_segment_path(&self.directory, previous.first_index))?;
-            header = content.header;
-            header.add_events(&content.events);
         }
+        // The newest segments, back to one whose header is intact.
+        let (mut segments, mut header) = (Vec::new(), None);
+        for index in list_segments(&self.directory)?.into_iter().rev().filter(|index| *index < first_index) {
+            let mut segment = read_segment(&self.directory, index)?;
+            header = segment.header.take();
+            segments.push(segment);
+            if header.is_some() {
+                break;
+            }
+        }
+        let is_run_known = header.is_some() && segments.len() == 1;
+        let mut header = Header { running_time_ms: self.running_time.read_ms(), ..header.unwrap_or_default() };
+        segments.iter().rev().for_each(|segment| header.add_events(&segment.events));
+        let previous_ended_at = header.summary.last_resolved_at;
+        if !is_run_known || started_at < previous_ended_at {
+            let previous_segment_first_index = segments.first().map_or(0, |segment| segment.first_index);
+            header.run = Run { first_index, started_at, previous_segment_first_index, previous_ended_at };
+        }
+        // The header is durable before retention deletes the events that it summarizes. A segment of this name has none.
         let path = get_segment_path(&self.directory, first_index);
-        // The header is durable before retention deletes the events that it summarizes.
-        let file = crate::files::create_private_file(&path, &encode_frame(&header))?;
-        self.segment = Some(OpenSegment { file, first_index, event_count: 0, needs_sync: false });
+        files::replace_private_file(&path, &encode_frame(&header))?;
+        let file = OpenOptions::new().append(true).open(path)?;
+        self.segment =
+            Some(OpenSegment { file, first_index, event_count: 0, last_resolved_at: started_at, needs_sync: false });
         Ok(())
     }
 
     /// Deletes whole segments, oldest first, and never the open one.
-    pub fn apply_retention(&self, now: Timestamp) -> io::Result<()> {
+    pub fn apply_retention(&self) -> io::Result<()> {
         let first_indices = list_segments(&self.directory)?;
-        let paths: Vec<_> = first_indices.iter().map(|index| get_segment_path(&self.directory, *index)).collect();
-        let sizes = paths.iter().map(|path| Ok(fs::metadata(path)?.len())).collect::<io::Result<Vec<_>>>()?;
+        let read_size = |index: &u64| Ok(fs::metadata(get_segment_path(&self.directory, *index))?.len());
+        let sizes = first_indices.iter().map(read_size).collect::<io::Result<Vec<_>>>()?;
         let mut total_size: u64 = sizes.iter().sum();
-        for (pair, size) in paths.windows(2).zip(sizes) {
+        for (pair, size) in first_indices.windows(2).zip(sizes) {
             // A damaged header has no age; the size limit deletes its predecessor.
-            let age_ms = read_header(&pair[1]).map_or(0, |header| now.ms_since(header.last_resolved_at));
+            let age_ms = read_header(&self.directory, pair[1])
+                .map_or(0, |header| self.running_time.read_ms().saturating_sub(header.running_time_ms));
             if total_size <= u64::from(self.config.max_size_mib) << 20
                 && age_ms <= u64::from(self.config.max_age_days) * DAY_MS
             {
                 break;
             }
-            fs::remove_file(&pair[0])?;
+            fs::remove_file(get_segment_path(&self.directory, pair[0]))?;
             total_size -= size;
         }
         Ok(())

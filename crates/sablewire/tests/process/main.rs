@@ -3,7 +3,10 @@
 mod access;
 mod cluster;
 mod compatibility;
+mod damage;
+mod environment;
 mod experiments;
+mod http;
 mod jamming_controls;
 mod launcher;
 mod limits;

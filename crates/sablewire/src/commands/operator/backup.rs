@@ -1,10 +1,11 @@
 use std::{io::Write, path::PathBuf};
 
 use anyhow::{Context, anyhow};
-use sablewire_node::files::{create_temporary_sibling, persist_file};
+use sablewire_node::files::{create_temporary_sibling, explain_write_error, persist_file};
 
 use crate::{
     failure::{CommandResult, Failure},
+    history_damage::HistoryDamage,
     node_connection::NodeConnection,
 };
 
@@ -13,6 +14,8 @@ use crate::{
 pub struct Arguments {
     /// Must not exist.
     output_file: PathBuf,
+    #[command(flatten)]
+    damage: HistoryDamage,
     #[command(flatten)]
     node: NodeConnection,
 }
@@ -27,8 +30,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
     arguments.node.call_api(async |client| {
         let mut download = client.download_backup().await?;
         while let Some(chunk) = download.read_chunk().await? {
-            file.write_all(&chunk).with_context(describe_file)?;
+            file.write_all(&chunk).map_err(explain_write_error).with_context(describe_file)?;
         }
-        persist_file(file, path).map(drop).with_context(describe_file)
+        persist_file(file, path).with_context(describe_file)?;
+        arguments.damage.check_warnings(download.warning.as_slice(), "the backup was written and can be restored")
     })
 }

@@ -1,8 +1,8 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use sablewire_api::HtlcState;
 
-use crate::{failure::CommandResult, node_connection::NodeConnection};
+use crate::{deadline::Deadline, failure::CommandResult, node_connection::NodeConnection};
 
 /// Refuses new HTLCs and waits for the pending ones to resolve.
 #[derive(clap::Args)]
@@ -21,28 +21,28 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    let timeout_seconds = arguments.timeout_seconds;
+    let deadline = Deadline::new(timeout_seconds);
     arguments.node.call_api(async |client| {
-        client.set_draining(!arguments.resume).await?;
+        deadline.limit_request(client.set_draining(!arguments.resume)).await??;
         if arguments.resume {
             return Ok(());
         }
-        let started_at = Instant::now();
         loop {
             // Peers keep sending HTLCs that are refused at once, so the failed ones never reach zero under load.
-            let pending_count =
-                client.list_htlcs().await?.iter().filter(|htlc| htlc.state != HtlcState::Failed).count();
+            let htlcs = deadline.limit_request(client.list_htlcs()).await??;
+            let pending_count = htlcs.iter().filter(|htlc| htlc.state != HtlcState::Failed).count();
             if pending_count == 0 {
                 break;
             }
-            let timeout_seconds = arguments.timeout_seconds;
             anyhow::ensure!(
-                started_at.elapsed().as_secs() < timeout_seconds,
+                !deadline.has_passed(),
                 "{pending_count} HTLCs are still pending after {timeout_seconds} s; the node stays draining"
             );
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         if arguments.stop {
-            super::stop::stop_node(&client).await?;
+            deadline.limit_request(super::stop::stop_node(&client)).await??;
         }
         Ok(())
     })

@@ -1,5 +1,6 @@
 use crate::{
-    failure::CommandResult, node_connection::NodeConnection, output::write_stdout, query_options::ForwardFilter,
+    failure::CommandResult, history_damage::HistoryDamage, node_connection::NodeConnection, output::write_stdout,
+    query_options::ForwardFilter,
 };
 
 /// Writes the forwards and their success and upfront fees to stdout as CSV, oldest first.
@@ -7,6 +8,8 @@ use crate::{
 pub struct Arguments {
     #[command(flatten)]
     filter: ForwardFilter,
+    #[command(flatten)]
+    damage: HistoryDamage,
     #[command(flatten)]
     node: NodeConnection,
 }
@@ -17,6 +20,6 @@ pub fn run(arguments: Arguments) -> CommandResult {
         while let Some(chunk) = download.read_chunk().await? {
             write_stdout(&chunk)?;
         }
-        anyhow::Ok(())
+        arguments.damage.check_warnings(download.warning.as_slice(), "the intact forwards were exported")
     })
 }

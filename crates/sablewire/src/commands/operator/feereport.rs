@@ -6,6 +6,7 @@ use crate::{
     node_connection::NodeConnection,
     output::{OutputFormat, print_json},
     query_options::TimeOptions,
+    stderr::print_warning,
 };
 
 /// Shows the income of each outgoing channel, with success and upfront fees apart.
@@ -26,7 +27,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let report =
         arguments.node.query_history(async |client| client.get_fee_report(&arguments.time.to_range()).await)?;
     if !report.is_complete {
-        eprintln!("warning: the report may be inexact, because forwards in its range were deleted or lost");
+        print_warning("the report may be inexact, because forwards in its range were deleted or lost");
     }
     if arguments.format.json {
         return print_json(&report);

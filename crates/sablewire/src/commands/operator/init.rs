@@ -15,6 +15,7 @@ use sablewire_proto::{
 use crate::{
     failure::{CommandResult, Failure},
     output::OutputFormat,
+    stderr::print_diagnostic,
 };
 
 /// Creates a node's directory with a new seed phrase and a commented configuration file.
@@ -74,7 +75,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
         .and_then(|_| create_private_file(&config_file, config_text.as_bytes()))
         .with_context(|| format!("cannot write to directory {}", arguments.directory.display()))?;
     if !arguments.recover {
-        eprintln!("The 24 words in {} control the node's funds. Keep a copy offline.", seed_file.display());
+        print_diagnostic(format_args!(
+            "The 24 words in {} control the node's funds. Keep a copy offline.",
+            seed_file.display()
+        ));
     }
     arguments.format.print_fields(&serde_json::json!({
         "node_id": Keys::from_seed(&seed).node_id(),

@@ -7,6 +7,7 @@ use crate::{
     failure::{CommandResult, Failure},
     node_connection::ConfigFile,
     output::OutputFormat,
+    stderr::print_warning,
 };
 
 /// Creates the data directory from a backup. At its next start the node catches up from its peers and the ledger.
@@ -29,6 +30,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     }
     verify_backup(&arguments.backup_file, &config, &seed).map_err(Failure::InvalidInput)?;
     let summary = restore_backup(&arguments.backup_file, &config, &seed)?;
-    eprintln!("warning: these figures are from the time of the backup; start the node to obtain the current ones");
+    summary.history_warnings.iter().for_each(print_warning);
+    print_warning("these figures are from the time of the backup; start the node to obtain the current ones");
     arguments.format.print_fields(&summary)
 }

@@ -2,17 +2,21 @@ use std::time::Duration;
 
 use sablewire_client::{Client, ClientError};
 
-use crate::{failure::CommandResult, node_connection::NodeConnection};
+use crate::{deadline::Deadline, failure::CommandResult, node_connection::NodeConnection};
 
 /// Stops the node at once. Pending HTLCs resume when it starts again.
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Fail if the node has not stopped after this long.
+    #[arg(long, default_value_t = 60)]
+    timeout_seconds: u64,
     #[command(flatten)]
     node: NodeConnection,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    arguments.node.call_api(async |client| stop_node(&client).await)
+    let deadline = Deadline::new(arguments.timeout_seconds);
+    arguments.node.call_api(async |client| anyhow::Ok(deadline.limit_request(stop_node(&client)).await??))
 }
 
 /// Returns once the node no longer answers, or has been restarted.

@@ -4,6 +4,7 @@ use sablewire_node::backup::verify_backup;
 
 use crate::{
     failure::{CommandResult, Failure},
+    history_damage::HistoryDamage,
     node_connection::ConfigFile,
     output::OutputFormat,
 };
@@ -13,6 +14,8 @@ use crate::{
 pub struct Arguments {
     backup_file: PathBuf,
     #[command(flatten)]
+    damage: HistoryDamage,
+    #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
     config_file: ConfigFile,
@@ -20,7 +23,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let (config, seed) = arguments.config_file.load_with_seed()?;
+    let summary = verify_backup(&arguments.backup_file, &config, &seed).map_err(Failure::InvalidInput)?;
+    arguments.format.print_fields(&summary)?;
     arguments
-        .format
-        .print_fields(&verify_backup(&arguments.backup_file, &config, &seed).map_err(Failure::InvalidInput)?)
+        .damage
+        .check_warnings(&summary.history_warnings, "the backup can be restored")
+        .map_err(Failure::InvalidInput)
 }

@@ -1,0 +1,98 @@
+//! Fee reports: for each run, the difference between the cumulative totals at the range's two bounds.
+
+use std::{collections::BTreeMap, io};
+
+use sablewire_api::{ChannelForwardTotals, FeeReport, ForwardQuery, ForwardTotals, TimeRange};
+use sablewire_proto::Timestamp;
+
+use super::{
+    index::{RunSegments, SegmentIndex, ignore_damage},
+    scan::Scan,
+    summary::Summary,
+};
+
+/// The totals at one bound of a range.
+struct Bound {
+    summary: Summary,
+    /// The earlier events that `summary` omits. `None` if the bound may lie within a gap.
+    lost_count: Option<u64>,
+}
+
+pub fn compute_fee_report(index: &SegmentIndex, range: TimeRange) -> io::Result<FeeReport> {
+    ignore_damage(subtract_bounds(index, range))?.map_or_else(|| sum_events(index, range), Ok)
+}
+
+fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRange) -> io::Result<FeeReport> {
+    let Some(last_segment_index) = index.first_indices.len().checked_sub(1) else {
+        return Ok(build_report(&[], index.end_index == 0));
+    };
+    let (origin, end) =
+        (Bound { summary: Summary::default(), lost_count: Some(0) }, end_ms.unwrap_or(Timestamp(u64::MAX)));
+    if start_ms.or(end_ms).is_none() {
+        return Ok(build_report(&[[origin, read_bound_in_segment(index, last_segment_index, end)?]], true));
+    }
+    // The events that retention has deleted count either all or not at all.
+    let is_exact = index.first_indices[0] == 0 || index.read_header(0)?.max_resolved_at < start_ms.unwrap_or(end);
+    let mut bounds = Vec::new();
+    if start_ms.is_none() {
+        bounds.push([origin, read_bound_at_header(index, 0)?]);
+    }
+    let start = start_ms.unwrap_or_default().min(end);
+    for run in index.list_runs()? {
+        bounds.push([find_bound(index, &run, start)?, find_bound(index, &run, end)?]);
+    }
+    Ok(build_report(&bounds, is_exact))
+}
+
+fn find_bound(index: &SegmentIndex, run: &RunSegments, time: Timestamp) -> io::Result<Bound> {
+    if run.ended_at.is_some_and(|ended_at| ended_at < time) {
+        return read_bound_at_header(index, run.segments.end);
+    }
+    match index.find_segments_before(run, time)? {
+        end if end == run.segments.start => read_bound_at_header(index, end),
+        end => read_bound_in_segment(index, end - 1, time),
+    }
+}
+
+fn read_bound_at_header(index: &SegmentIndex, segment_index: usize) -> io::Result<Bound> {
+    let summary = index.read_header(segment_index)?.summary;
+    Ok(Bound { lost_count: index.first_indices[segment_index].checked_sub(summary.total.get_count(None)), summary })
+}
+
+fn read_bound_in_segment(index: &SegmentIndex, segment_index: usize, time: Timestamp) -> io::Result<Bound> {
+    let (segment, gaps) = index.read_segment(segment_index)?;
+    let mut summary = segment.header.ok_or(io::ErrorKind::InvalidData)?.summary;
+    let events = &segment.events[..segment.events.partition_point(|event| event.resolved_at_ms < time)];
+    summary.add_events(events);
+    let next_index = events.last().map_or(segment.first_index, |event| event.index + 1);
+    let is_at_gap = gaps.iter().any(|gap| gap.indices.start == next_index);
+    Ok(Bound { lost_count: next_index.checked_sub(summary.total.get_count(None)).filter(|_| !is_at_gap), summary })
+}
+
+/// Needs no header. The result omits the events that retention has deleted.
+fn sum_events(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRange) -> io::Result<FeeReport> {
+    let query = ForwardQuery { start_ms, end_ms, ..ForwardQuery::default() };
+    let (mut scan, mut summary) = (Scan::start(index, &query)?, Summary::default());
+    while let Some(events) = scan.read_next_segment()? {
+        summary.add_events(&events);
+    }
+    let bounds = [Summary::default(), summary].map(|summary| Bound { summary, lost_count: Some(0) });
+    Ok(build_report(&[bounds], scan.gaps.is_empty() && index.first_indices[0] == 0))
+}
+
+fn build_report(bounds: &[[Bound; 2]], mut is_complete: bool) -> FeeReport {
+    let zero = ForwardTotals::default();
+    let (mut total, mut channels) = (zero, BTreeMap::new());
+    for [start, end] in bounds {
+        is_complete &= start.lost_count.is_some() && start.lost_count == end.lost_count;
+        total = total.saturating_add(end.summary.total.saturating_sub(start.summary.total));
+        for &ChannelForwardTotals { scid, incoming, outgoing } in &end.summary.channels {
+            let earlier = start.summary.get_channel(scid);
+            let channel = channels.entry(scid).or_insert(ChannelForwardTotals { scid, ..Default::default() });
+            channel.incoming = channel.incoming.saturating_add(incoming.saturating_sub(earlier.incoming));
+            channel.outgoing = channel.outgoing.saturating_add(outgoing.saturating_sub(earlier.outgoing));
+        }
+    }
+    let channels = channels.into_values().filter(|channel| channel.incoming != zero || channel.outgoing != zero);
+    FeeReport { is_complete, total, channels: channels.collect() }
+}

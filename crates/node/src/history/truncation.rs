@@ -1,0 +1,36 @@
+//! Removes the events that a stale WAL does not know, because the switch will use their indices again.
+
+use std::{fs, io, path::Path};
+
+use sablewire_store::files;
+
+use super::{
+    power_loss::record_synced_position,
+    segment::{HistoryPosition, get_segment_path, list_segments, read_segment},
+    writer::FRAME_EVENT_COUNT,
+};
+use crate::frame::encode_frame;
+
+/// Keeps the events before `end_index`, and leaves the original of each changed segment in `archive_directory`.
+/// No writer may be open. After a crash, call it again.
+pub fn truncate_history(directory: &Path, end_index: u64, archive_directory: &Path) -> io::Result<()> {
+    files::create_private_directory(archive_directory)?;
+    for first_index in list_segments(directory)?.into_iter().rev() {
+        let [path, archive_path] = [directory, archive_directory].map(|parent| get_segment_path(parent, first_index));
+        files::replace_private_file(&archive_path, &fs::read(&path)?)?;
+        if first_index >= end_index {
+            fs::remove_file(&path)?;
+            files::sync_parent_directory(&path)?;
+            continue;
+        }
+        let mut segment = read_segment(directory, first_index)?;
+        segment.events.retain(|event| event.index < end_index);
+        // A damaged header stays invalid.
+        let mut content = segment.header.map_or_else(|| encode_frame(&()), |header| encode_frame(&header));
+        content.extend(segment.events.chunks(FRAME_EVENT_COUNT).flat_map(|events| encode_frame(&events)));
+        files::replace_private_file(&path, &content)?;
+        let position = HistoryPosition { segment_first_index: first_index, segment_length: content.len() as u64 };
+        return record_synced_position(directory, position);
+    }
+    Ok(())
+}
