@@ -10,6 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     ClientError, Download, EventStream, Pipeline,
     connection::{ConnectionPool, load_tls_connector},
+    pinning::load_pinned_connector,
 };
 use sablewire_api::{
     ndjson::{OutgoingBody, encode_line},
@@ -35,6 +36,12 @@ impl Client {
     /// Uses TLS, and trusts only the PEM certificates in `certificate_file`.
     pub fn with_tls(address: impl ToString, token: &str, certificate_file: &Path) -> io::Result<Self> {
         let tls = load_tls_connector(certificate_file)?;
+        Ok(Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, Some(tls))) })
+    }
+
+    /// Uses TLS, and accepts only the first PEM certificate in `certificate_file`, even if it does not name `address`.
+    pub fn with_pinned_certificate(address: impl ToString, token: &str, certificate_file: &Path) -> io::Result<Self> {
+        let tls = load_pinned_connector(certificate_file)?;
         Ok(Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, Some(tls))) })
     }
 

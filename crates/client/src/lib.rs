@@ -3,6 +3,7 @@
 mod client;
 mod connection;
 mod error;
+mod pinning;
 mod pipeline;
 mod streams;
 

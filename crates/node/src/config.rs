@@ -78,7 +78,7 @@ pub struct LedgerEndpoint {
 pub struct ApiConfig {
     /// An address that is not a loopback address requires `tls`.
     pub listen_address: SocketAddr,
-    /// Changing it revokes all tokens at the next start.
+    /// Changing it revokes all tokens at the next start or reload.
     pub token_generation: u32,
     pub tls: Option<TlsConfig>,
 }

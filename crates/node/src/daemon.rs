@@ -1,6 +1,10 @@
 //! Startup: recovers the node from its disk, binds its sockets and starts its tasks.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
@@ -19,20 +23,23 @@ use sablewire_switch::{Environment, Switch};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
 use tokio::{
     runtime,
+    signal::unix::{SignalKind, signal},
     sync::{Semaphore, mpsc},
 };
-use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    api::{self, Api},
+    api::{Api, Credentials},
     clock::Clock,
-    config::{LogConfig, LogFormat, LogLevel, NodeConfig},
+    config::NodeConfig,
     connection::Network,
     driver::{Driver, DriverHandle, Pacer, ResumeTime},
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
+    logger::Logger,
+    reload::Reloader,
     seed::read_seed_file,
+    tls::ServerIdentity,
 };
 
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
@@ -43,10 +50,11 @@ const MAX_BLOCKING_THREAD_COUNT: usize = MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_
 
 /// A node whose input files have been read and validated.
 pub struct Daemon {
+    config_path: PathBuf,
     config: NodeConfig,
     seed: Seed,
     graph: Option<Graph>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ServerIdentity>,
 }
 
 impl Daemon {
@@ -56,17 +64,18 @@ impl Daemon {
         Ok(Self {
             seed: read_seed_file(&config.seed_file)?,
             graph: config.graph_file.as_deref().map(open_graph).transpose()?,
-            tls: config.api.tls.as_ref().map(api::load_tls_acceptor).transpose()?,
+            tls: config.api.tls.as_ref().map(ServerIdentity::load).transpose()?,
+            config_path: config_path.to_owned(),
             config,
         })
     }
 
     /// Runs the node on the calling thread until it is stopped through the API or a write fails.
     ///
-    /// There is no signal handler: all that the node has acknowledged is durable, so any signal may end it.
+    /// SIGHUP reloads the configuration. Any other signal may end the node: all that it has acknowledged is durable.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { config, seed, graph, tls } = self;
-        install_logger(config.log);
+        let Self { config_path, config, seed, graph, tls } = self;
+        let logger = Logger::install(config.log);
         let descriptor_limit = raise_descriptor_limit()?;
         anyhow::ensure!(
             descriptor_limit >= MIN_DESCRIPTOR_COUNT,
@@ -79,6 +88,7 @@ impl Daemon {
         let driver_runtime = build_runtime(
             runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
         )?;
+        let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
         let mut clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let environment = create_environment(&config, keyring.clone(), graph);
@@ -103,7 +113,12 @@ impl Daemon {
 
         let (input_sender, inputs) = mpsc::channel(MAX_INPUT_COUNT);
         let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
-        let api = Arc::new(Api::new(&config, &seed, keyring.clone(), tls, DriverHandle { calls: call_sender })?);
+        let handle = DriverHandle { calls: call_sender };
+        let api =
+            Arc::new(Api::new(&config, keyring.clone(), Credentials::issue(&config, &seed, tls)?, handle.clone()));
+        let reloader =
+            Reloader { config_path, config: config.clone(), seed, logger, api: Arc::clone(&api), driver: handle };
+        workers.spawn(reloader.handle_signals(hangups));
         let network = Arc::new(Network {
             transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
             codec: switch.codec(),
@@ -178,21 +193,4 @@ fn choose_worker_count(channel_count: usize) -> usize {
 
 fn build_runtime(builder: &mut runtime::Builder) -> std::io::Result<runtime::Runtime> {
     builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build()
-}
-
-fn install_logger(config: LogConfig) {
-    let logger = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .with_target(false)
-        .with_max_level(match config.level {
-            LogLevel::Error => tracing::Level::ERROR,
-            LogLevel::Warn => tracing::Level::WARN,
-            LogLevel::Info => tracing::Level::INFO,
-            LogLevel::Debug => tracing::Level::DEBUG,
-        });
-    match config.format {
-        LogFormat::Text => logger.init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
 }

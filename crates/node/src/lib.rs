@@ -20,8 +20,11 @@ mod frame;
 pub mod history;
 mod input;
 pub mod limits;
+mod logger;
 mod outbox;
+mod reload;
 pub mod seed;
+pub mod tls;
 pub mod token;
 
 pub use config::NodeConfig;

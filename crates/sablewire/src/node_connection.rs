@@ -8,7 +8,9 @@ use std::{
 use anyhow::{Context, ensure};
 use sablewire_api::{ErrorCode, NodeInfo};
 use sablewire_client::{Client, ClientError};
-use sablewire_node::{NodeConfig, Scope, seed::read_seed_file, token::get_token_path};
+use sablewire_node::{
+    NodeConfig, Scope, seed::read_seed_file, tls::get_served_certificate_path, token::get_token_path,
+};
 use sablewire_proto::crypto::Seed;
 use sablewire_scenario::files::read_text;
 
@@ -98,8 +100,14 @@ impl NodeConnection {
         }
         let token_file =
             self.token_file.clone().unwrap_or_else(|| get_token_path(&config.data_directory, Scope::Admin));
-        let certificate_file = self.certificate_file.clone().or(config.api.tls.map(|tls| tls.certificate_file));
-        build_client(&address.to_string(), &token_file, certificate_file.as_deref())
+        let (None, Some(tls)) = (&self.certificate_file, config.api.tls) else {
+            return build_client(&address.to_string(), &token_file, self.certificate_file.as_deref());
+        };
+        // The configured file may have been renewed since the node loaded it.
+        let served_path = get_served_certificate_path(&config.data_directory);
+        let path = if served_path.exists() { served_path } else { tls.certificate_file };
+        Client::with_pinned_certificate(address, &read_token(&token_file)?, &path)
+            .with_context(|| path.display().to_string())
     }
 }
 
@@ -132,9 +140,14 @@ fn classify_error(error: anyhow::Error) -> Failure {
     }
 }
 
-fn build_client(address: &str, token_file: &Path, certificate_file: Option<&Path>) -> anyhow::Result<Client> {
+fn read_token(token_file: &Path) -> anyhow::Result<String> {
     let token = read_text(token_file).context("cannot read the token file, which the node writes when it starts")?;
     ensure!(token.trim().bytes().all(|byte| byte.is_ascii_graphic()), "{} holds no API token", token_file.display());
+    Ok(token)
+}
+
+fn build_client(address: &str, token_file: &Path, certificate_file: Option<&Path>) -> anyhow::Result<Client> {
+    let token = read_token(token_file)?;
     match certificate_file {
         Some(path) => Client::with_tls(address, &token, path).with_context(|| path.display().to_string()),
         None => Ok(Client::new(address, &token)),

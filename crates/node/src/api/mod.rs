@@ -16,12 +16,17 @@ mod socket;
 #[cfg(test)]
 mod tests;
 
-use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    path::PathBuf,
+    sync::{Arc, RwLock},
+    time::Duration,
+};
 
 use anyhow::Context;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use sablewire_api::{ApiError, create_tls_provider};
+use sablewire_api::ApiError;
 use sablewire_proto::{
     NodeId,
     crypto::{Keys, Seed},
@@ -30,33 +35,39 @@ use sablewire_transport::ConnectionSlot;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::Semaphore,
+    sync::{Notify, Semaphore},
     time::timeout,
 };
-use tokio_rustls::{
-    TlsAcceptor,
-    rustls::{
-        ServerConfig,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    },
-};
+use tokio_rustls::TlsAcceptor;
 
 use self::socket::{SharedStream, wait_for_failure};
-use crate::{
-    config::{NodeConfig, TlsConfig},
-    driver::DriverHandle,
-    limits::*,
-    token::TokenVerifier,
-};
+use crate::{config::NodeConfig, driver::DriverHandle, limits::*, tls::ServerIdentity, token::TokenVerifier};
 
 pub type ApiResult<T> = Result<T, ApiError>;
+
+/// The part of the API that a reload replaces.
+pub struct Credentials {
+    tokens: TokenVerifier,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Credentials {
+    /// Also writes what local commands need to the data directory.
+    pub fn issue(config: &NodeConfig, seed: &Seed, tls: Option<ServerIdentity>) -> anyhow::Result<Self> {
+        if let Some(tls) = &tls {
+            tls.write_certificate(&config.data_directory).context("cannot copy the certificate to data_directory")?;
+        }
+        let tokens = TokenVerifier::issue_tokens(seed, config.api.token_generation, &config.data_directory);
+        Ok(Self { tokens: tokens.context("cannot write the token files")?, tls: tls.map(|tls| tls.acceptor) })
+    }
+}
 
 pub struct Api {
     driver: DriverHandle,
     keyring: Arc<Keys>,
     network_id: NodeId,
-    tokens: TokenVerifier,
-    tls: Option<TlsAcceptor>,
+    credentials: RwLock<Credentials>,
+    revocation: Notify,
     history_directory: PathBuf,
     is_fault_injection_enabled: bool,
     pipeline_permits: Arc<Semaphore>,
@@ -67,20 +78,13 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(
-        config: &NodeConfig,
-        seed: &Seed,
-        keyring: Arc<Keys>,
-        tls: Option<TlsAcceptor>,
-        driver: DriverHandle,
-    ) -> anyhow::Result<Self> {
-        Ok(Self {
+    pub fn new(config: &NodeConfig, keyring: Arc<Keys>, credentials: Credentials, driver: DriverHandle) -> Self {
+        Self {
             driver,
             keyring,
             network_id: config.ledger.network_id,
-            tokens: TokenVerifier::issue_tokens(seed, config.api.token_generation, &config.data_directory)
-                .context("cannot write the token files")?,
-            tls,
+            credentials: RwLock::new(credentials),
+            revocation: Notify::new(),
             history_directory: crate::history::get_history_directory(&config.data_directory),
             is_fault_injection_enabled: config.testing.enable_fault_injection,
             pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
@@ -88,7 +92,17 @@ impl Api {
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
             open_permits: Arc::new(Semaphore::new(MAX_PENDING_OPEN_COUNT)),
             read_timeout: API_READ_TIMEOUT,
-        })
+        }
+    }
+
+    /// New requests need the new tokens, and new connections get the new certificate.
+    pub fn set_credentials(&self, credentials: Credentials) {
+        *self.credentials.write().unwrap() = credentials;
+    }
+
+    /// A pipeline or an event stream presents its token only once, so revoking the tokens must end them.
+    pub fn close_connections(&self) {
+        self.revocation.notify_waiters();
     }
 
     pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
@@ -97,13 +111,15 @@ impl Api {
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
         tokio::select! {
             biased;
-            result = self.serve_stream(SharedStream(&stream), &slot) => result,
+            () = self.revocation.notified() => anyhow::bail!("the tokens were revoked"),
+            result = Arc::clone(&self).serve_stream(SharedStream(&stream), &slot) => result,
             result = wait_for_failure(&stream, &slot) => Ok(result?),
         }
     }
 
     async fn serve_stream(self: Arc<Self>, stream: SharedStream<'_>, slot: &ConnectionSlot) -> anyhow::Result<()> {
-        match self.tls.clone() {
+        let tls = self.credentials.read().unwrap().tls.clone();
+        match tls {
             Some(tls) => {
                 let handshake = timeout(self.read_timeout, tls.accept(stream));
                 let handshake = slot.run_until_evicted(async { handshake.await? });
@@ -132,17 +148,4 @@ impl Api {
             .serve_connection(TokioIo::new(stream), service);
         slot.run_until_evicted(async { Ok(connection.await?) }).await
     }
-}
-
-pub fn load_tls_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
-    let certificates = CertificateDer::pem_file_iter(&config.certificate_file)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("api.tls.certificate_file {}", config.certificate_file.display()))?;
-    let key = PrivateKeyDer::from_pem_file(&config.key_file)
-        .with_context(|| format!("api.tls.key_file {}", config.key_file.display()))?;
-    let server_config = ServerConfig::builder_with_provider(create_tls_provider())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificates, key);
-    Ok(Arc::new(server_config.context("api.tls")?).into())
 }

@@ -50,7 +50,12 @@ impl Api {
 
     fn authenticate(&self, request: &Request) -> Option<Scope> {
         let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        self.tokens.find_scope(token.trim()).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+        self.credentials
+            .read()
+            .unwrap()
+            .tokens
+            .find_scope(token.trim())
+            .filter(|_| scheme.eq_ignore_ascii_case("bearer"))
     }
 
     async fn route_request(self: Arc<Self>, request: Request, scope: Scope) -> ApiResult<Response> {

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::*;
-use crate::config::LedgerEndpoint;
+use crate::config::{LedgerEndpoint, TlsConfig};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -21,7 +21,7 @@ fn create_api(directory: &Path, driver: DriverHandle) -> Api {
     let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
     config.data_directory = directory.to_owned();
     std::fs::create_dir_all(crate::get_history_directory(directory)).unwrap();
-    Api::new(&config, &seed, Arc::new(Keys::from_seed(&seed)), None, driver).unwrap()
+    Api::new(&config, Arc::new(Keys::from_seed(&seed)), Credentials::issue(&config, &seed, None).unwrap(), driver)
 }
 
 fn encode_invoice_command(invoice_count: usize) -> Vec<u8> {
@@ -146,9 +146,9 @@ async fn read_timeout_ends_each_stage_of_a_request() {
         let directory = tempfile::tempdir().unwrap();
         let api = Arc::new(Api {
             read_timeout: SHORT_TIMEOUT,
-            tls: uses_tls.then(|| load_tls_acceptor(&tls_config).unwrap()),
             ..create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 })
         });
+        api.credentials.write().unwrap().tls = uses_tls.then(|| ServerIdentity::load(&tls_config).unwrap().acceptor);
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         stream.write_all(request.as_bytes()).await.unwrap();

@@ -13,4 +13,5 @@ mod limits;
 mod network;
 mod payments;
 mod recovery;
+mod reload;
 mod scenarios;

@@ -1,0 +1,50 @@
+//! The API's certificate.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Context;
+use sablewire_api::create_tls_provider;
+use sablewire_store::files::replace_private_file;
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+use crate::config::TlsConfig;
+
+/// Returns the path of the copy of the certificate that the node serves. Local commands pin it.
+pub fn get_served_certificate_path(data_directory: &Path) -> PathBuf {
+    data_directory.join("served.crt")
+}
+
+pub(crate) struct ServerIdentity {
+    pub acceptor: TlsAcceptor,
+    certificate_pem: Vec<u8>,
+}
+
+impl ServerIdentity {
+    pub fn load(config: &TlsConfig) -> anyhow::Result<Self> {
+        let describe_file = || format!("api.tls.certificate_file {}", config.certificate_file.display());
+        let certificate_pem = fs::read(&config.certificate_file).with_context(describe_file)?;
+        let certificates =
+            Result::from_iter(CertificateDer::pem_slice_iter(&certificate_pem)).with_context(describe_file)?;
+        let key = PrivateKeyDer::from_pem_file(&config.key_file)
+            .with_context(|| format!("api.tls.key_file {}", config.key_file.display()))?;
+        let server_config = ServerConfig::builder_with_provider(create_tls_provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(certificates, key);
+        Ok(Self { acceptor: Arc::new(server_config.context("api.tls")?).into(), certificate_pem })
+    }
+
+    pub fn write_certificate(&self, data_directory: &Path) -> io::Result<()> {
+        replace_private_file(&get_served_certificate_path(data_directory), &self.certificate_pem)
+    }
+}
