@@ -1,7 +1,13 @@
-//! The Prometheus text format. Labels are numbers, hexadecimal ids and fixed names, never anyone's text.
+//! `GET /metrics`. Labels are numbers, hexadecimal ids and fixed names, never anyone's text.
 
-use std::fmt::{Display, Write};
+use std::fmt;
 
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric, text},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
 use sablewire_api::*;
 
 use super::{
@@ -9,83 +15,139 @@ use super::{
     response::{Response, build_text_response},
 };
 
-/// `samples` pairs each label list with its value. A name that ends with `_total` is a counter.
-fn write_family(text: &mut String, name: &str, samples: impl IntoIterator<Item = (String, impl Display)>) {
-    let metric_type = if name.ends_with("_total") { "counter" } else { "gauge" };
-    let _ = writeln!(text, "# TYPE sablewire_{name} {metric_type}");
-    for (labels, value) in samples {
-        let _ = match labels.is_empty() {
-            true => writeln!(text, "sablewire_{name} {value}"),
-            false => writeln!(text, "sablewire_{name}{{{labels}}} {value}"),
-        };
-    }
+/// The node's state at one scrape.
+#[derive(Debug)]
+struct Scrape {
+    info: NodeInfo,
+    channels: Vec<ChannelView>,
+    alerts: Vec<AttackAlert>,
+    admission: AdmissionView,
+    peers: Vec<PeerView>,
 }
 
-fn write_node_metrics(text: &mut String, info: &NodeInfo) {
-    for (name, value) in serde_json::json!(info.totals).as_object().into_iter().flatten() {
+/// Each metric has a name, a value and a help text.
+fn encode_metrics<M: EncodeMetric>(
+    encoder: &mut DescriptorEncoder,
+    create_metric: fn(u64) -> M,
+    metrics: &[(&str, u64, &str)],
+) -> fmt::Result {
+    metrics.iter().try_for_each(|&(name, value, help)| {
+        let metric = create_metric(value);
+        metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+    })
+}
+
+fn encode_gauge_family(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    mut samples: impl Iterator<Item = (impl EncodeLabelSet, u64)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    samples.try_for_each(|(labels, value)| family.encode_family(&labels)?.encode_gauge(&value))
+}
+
+impl Scrape {
+    fn encode_totals(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let totals = &self.info.totals;
+        let counters = [
+            ("success_fee_earned_msat", totals.success_fee_earned_msat.0, "Success fees earned by forwarding."),
+            ("success_fee_paid_msat", totals.success_fee_paid_msat.0, "Success fees paid for payments."),
+            ("upfront_fee_paid_msat", totals.upfront_fee_paid_msat.0, "Upfront fees paid for payment attempts."),
+            ("sent_msat", totals.sent_msat.0, "Amounts of settled payments, without fees."),
+            ("received_msat", totals.received_msat.0, "Amounts received for invoices."),
+            ("incoming_add", totals.incoming_add_count, "HTLCs that peers have added."),
+            ("incoming_removed", totals.incoming_removed_count, "Incoming HTLCs removed by a proof or a close."),
+            ("outgoing_add", totals.outgoing_add_count, "HTLCs that this node has added."),
+            ("settled_forward", totals.settled_forward_count, "Forwards that settled."),
+            ("failed_forward", totals.failed_forward_count, "Forwards that failed downstream or expired."),
+            ("refused_forward", totals.refused_forward_count, "Forwards that this node refused."),
+            ("observed_refusal", self.admission.observed_refusal_count, "HTLCs admitted only by observe_only."),
+            ("expired_htlc", totals.expired_htlc_count, "Outgoing HTLCs that reached their expiry unanswered."),
+            ("late_failure", totals.late_failure_count, "Forwards failed upstream at or after their expiry."),
+            ("signed_proof", totals.signed_proof_count, "Channel proofs that this node has signed."),
+            ("wal_record", totals.wal_record_count, "Records appended to the WAL."),
+        ];
+        encode_metrics(encoder, ConstCounter::new, &counters)?;
         // A forward credits the whole upfront fee on arrival and debits the later hops' share, so this one can fall.
-        let suffix = if name == "upfront_fee_earned_msat" { "" } else { "_total" };
-        write_family(text, &format!("{}{suffix}", name.trim_end_matches("_count")), [(String::new(), value)]);
+        let gauge = ("upfront_fee_earned_msat", totals.upfront_fee_earned_msat.0, "Upfront fees earned.");
+        encode_metrics(encoder, ConstGauge::new, &[gauge])
     }
-    for (name, value) in [
-        ("is_synced", info.is_synced.into()),
-        ("is_draining", info.is_draining.into()),
-        ("has_lost_data", info.has_lost_data.into()),
-        ("channels", info.channel_count as u64),
-        ("active_channels", info.active_channel_count as u64),
-        ("unconfirmed_channels", info.unconfirmed_channel_count as u64),
-        ("pending_htlcs", info.pending_htlc_count as u64),
-        ("pending_payments", info.pending_payment_count as u64),
-    ] {
-        write_family(text, name, [(String::new(), value)]);
+
+    fn encode_node_state(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let info = &self.info;
+        let gauges = [
+            ("is_synced", info.is_synced.into(), "1 if the node has a recent ledger heartbeat."),
+            ("is_draining", info.is_draining.into(), "1 if the node is draining."),
+            ("has_lost_data", info.has_lost_data.into(), "1 if totals and histories omit a lost period."),
+            ("channels", info.channel_count as u64, "Channels that are not closed."),
+            ("active_channels", info.active_channel_count as u64, "Channels that can carry new HTLCs."),
+            ("unconfirmed_channels", info.unconfirmed_channel_count as u64, "Channels whose state may be stale."),
+            ("pending_htlcs", info.pending_htlc_count as u64, "Unresolved incoming and outgoing HTLCs."),
+            ("pending_payments", info.pending_payment_count as u64, "Payments without a final status."),
+        ];
+        encode_metrics(encoder, ConstGauge::new, &gauges)?;
+        let ledger_gauges = [
+            ("tick", info.tick.0, "The ledger's tick, estimated from the last heartbeat."),
+            ("ledger_balance_msat", info.account.balance_msat.0, "Funds in the ledger account, outside channels."),
+            ("ledger_fee_paid_msat", info.account.fee_paid_msat.0, "Fees paid to the ledger."),
+        ];
+        if info.is_synced { encode_metrics(encoder, ConstGauge::new, &ledger_gauges) } else { Ok(()) }
     }
-    for (name, value) in [
-        ("tick", info.tick.0),
-        ("ledger_balance_msat", info.account.balance_msat.0),
-        ("ledger_fee_paid_msat", info.account.fee_paid_msat.0),
-    ] {
-        write_family(text, name, info.is_synced.then(|| (String::new(), value)));
+
+    fn encode_channels(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let format_labels =
+            |channel: &ChannelView| [("scid", channel.scid.to_string()), ("peer", channel.peer.to_string())];
+        let labels: Vec<_> = self.channels.iter().map(format_labels).collect();
+        let mut encode_gauge = |name, help, get_value: &dyn Fn(&ChannelView) -> u64| {
+            let samples = labels.iter().map(|labels| &labels[..]).zip(self.channels.iter().map(get_value));
+            encode_gauge_family(encoder, &format!("channel_{name}"), help, samples)
+        };
+        encode_gauge("is_active", "1 if the channel can carry new HTLCs.", &|channel| channel.is_active.into())?;
+        encode_gauge("is_confirmed", "0 if the channel's state may be stale.", &|channel| channel.is_confirmed.into())?;
+        encode_gauge("has_alert", "1 while an attack alert is active.", &|channel| {
+            self.alerts.iter().any(|alert| alert.is_active && alert.scid == channel.scid).into()
+        })?;
+        encode_gauge("local_balance_msat", "This node's balance.", &|channel| channel.local_balance_msat.0)?;
+        encode_gauge("remote_balance_msat", "The peer's balance.", &|channel| channel.remote_balance_msat.0)?;
+        encode_gauge("in_flight_msat", "The amount in unresolved HTLCs.", &|channel| channel.in_flight_msat.0)?;
+        encode_gauge("incoming_htlcs", "Incoming slots in use.", &|channel| channel.incoming_htlc_count.into())?;
+        encode_gauge("outgoing_htlcs", "Outgoing slots in use.", &|channel| channel.outgoing_htlc_count.into())
+    }
+
+    fn encode_admission(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let buckets = self.admission.channels.iter().flat_map(|ChannelBuckets { scid, buckets }| {
+            [("general", buckets.general), ("protected", buckets.protected), ("congestion", buckets.congestion)]
+                .map(|(name, usage)| ([("scid", scid.to_string()), ("bucket", name.to_owned())], usage))
+        });
+        let counts = buckets.clone().map(|(labels, usage)| (labels, usage.htlc_count.into()));
+        encode_gauge_family(encoder, "bucket_htlcs", "Outgoing HTLCs in an admission bucket.", counts)?;
+        let amounts = buckets.map(|(labels, usage)| (labels, usage.amount_msat));
+        encode_gauge_family(encoder, "bucket_msat", "The amount in an admission bucket.", amounts)?;
+        let get_standing =
+            |peer: &PeerView| ([("peer", peer.node_id.to_string())], peer.reputation.is_in_good_standing.into());
+        let help = "1 if the peer's reputation is in good standing.";
+        encode_gauge_family(encoder, "peer_is_in_good_standing", help, self.peers.iter().map(get_standing))
     }
 }
 
-fn write_channel_metrics(text: &mut String, channels: &[ChannelView], alerts: &[AttackAlert]) {
-    let mut write_gauge = |name, get_value: &dyn Fn(&ChannelView) -> u64| {
-        let get_labels = |channel: &ChannelView| format!(r#"scid="{}",peer="{}""#, channel.scid, channel.peer);
-        write_family(text, name, channels.iter().map(|channel| (get_labels(channel), get_value(channel))));
-    };
-    write_gauge("channel_is_active", &|channel| channel.is_active.into());
-    write_gauge("channel_is_confirmed", &|channel| channel.is_confirmed.into());
-    write_gauge("channel_has_alert", &|channel| {
-        alerts.iter().any(|alert| alert.is_active && alert.scid == channel.scid).into()
-    });
-    write_gauge("channel_local_balance_msat", &|channel| channel.local_balance_msat.0);
-    write_gauge("channel_remote_balance_msat", &|channel| channel.remote_balance_msat.0);
-    write_gauge("channel_in_flight_msat", &|channel| channel.in_flight_msat.0);
-    write_gauge("channel_incoming_htlcs", &|channel| channel.incoming_htlc_count.into());
-    write_gauge("channel_outgoing_htlcs", &|channel| channel.outgoing_htlc_count.into());
-}
-
-fn write_admission_metrics(text: &mut String, admission: &AdmissionView, peers: &[PeerView]) {
-    write_family(text, "observed_refusal_total", [(String::new(), admission.observed_refusal_count)]);
-    let buckets = admission.channels.iter().flat_map(|ChannelBuckets { scid, buckets }| {
-        [("general", buckets.general), ("protected", buckets.protected), ("congestion", buckets.congestion)]
-            .map(|(name, usage)| (format!(r#"scid="{scid}",bucket="{name}""#), usage))
-    });
-    write_family(text, "bucket_htlcs", buckets.clone().map(|(labels, usage)| (labels, usage.htlc_count)));
-    write_family(text, "bucket_msat", buckets.map(|(labels, usage)| (labels, usage.amount_msat)));
-    let get_standing =
-        |peer: &PeerView| (format!(r#"peer="{}""#, peer.node_id), u8::from(peer.reputation.is_in_good_standing));
-    write_family(text, "peer_is_in_good_standing", peers.iter().map(get_standing));
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_totals(&mut encoder)?;
+        self.encode_node_state(&mut encoder)?;
+        self.encode_channels(&mut encoder)?;
+        self.encode_admission(&mut encoder)
+    }
 }
 
 impl Api {
     pub(super) async fn render_metrics(&self) -> ApiResult<Response> {
         let (info, mut channels, alerts) = tokio::try_join!(self.get_info(), self.list_channels(), self.list_alerts())?;
         channels.retain(|channel| channel.state != ChannelState::Closed);
-        let mut text = String::new();
-        write_node_metrics(&mut text, &info);
-        write_channel_metrics(&mut text, &channels, &alerts);
-        write_admission_metrics(&mut text, &self.get_admission().await?, &self.list_peers().await?);
-        Ok(build_text_response("text/plain; version=0.0.4; charset=utf-8", text))
+        let (admission, peers) = (self.get_admission().await?, self.list_peers().await?);
+        let (mut registry, mut body) = (Registry::with_prefix("sablewire"), String::new());
+        registry.register_collector(Box::new(Scrape { info, channels, alerts, admission, peers }));
+        text::encode(&mut body, &registry).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        Ok(build_text_response("application/openmetrics-text; version=1.0.0; charset=utf-8", body))
     }
 }

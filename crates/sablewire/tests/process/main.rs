@@ -10,6 +10,7 @@ mod http;
 mod jamming_controls;
 mod launcher;
 mod limits;
+mod metrics;
 mod network;
 mod payments;
 mod recovery;
