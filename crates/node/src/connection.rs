@@ -18,7 +18,7 @@ use sablewire_proto::{
     wire::{MAX_MESSAGE_BYTES, PeerMessage},
 };
 use sablewire_switch::MessageCodec;
-use sablewire_transport::{Connection, ConnectionSlot, MessageReader, MessageWriter, Transport};
+use sablewire_transport::{Connection, ConnectionSlot, MessageReader, MessageWriter, Transport, TransportError};
 use tokio::{
     net::TcpStream,
     runtime,
@@ -28,7 +28,7 @@ use tokio::{
 
 use crate::{
     input::{Candidate, Generation, Input},
-    limits::{MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
+    limits::{DELIVERY_TIMEOUT, MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
 };
 
@@ -62,15 +62,21 @@ impl Network {
         slot.run_until_evicted(async { self.offer_connection(self.transport.accept(stream).await?).await }).await
     }
 
-    pub async fn dial_peer(self: Arc<Self>, peer: NodeId, address: String) {
-        let dial = async { self.offer_connection(self.transport.connect(&*address, peer).await?).await };
-        if let Err(error) = dial.await {
-            tracing::debug!(%peer, ?address, %error, "cannot connect to peer");
+    /// Only a dial that `is_urgent` repeats its TCP attempt sooner than the kernel does.
+    pub async fn dial_peer(self: Arc<Self>, peer: NodeId, address: String, is_urgent: bool) {
+        let mut transport = self.transport.clone();
+        if !is_urgent {
+            transport.connect_retry_interval = transport.handshake_timeout;
         }
-        self.send_input(Input::DialEnded { peer }).await;
+        let dial = async { self.offer_connection(transport.connect(&*address, peer).await?).await };
+        let result = dial.await.inspect_err(|error| tracing::debug!(%peer, ?address, %error, "cannot connect to peer"));
+        let is_unreachable =
+            result.is_err_and(|error| error.downcast_ref().is_some_and(TransportError::is_unreachable));
+        self.send_input(Input::DialEnded { peer, is_unreachable }).await;
     }
 
     async fn offer_connection(&self, mut connection: Connection) -> anyhow::Result<()> {
+        connection.writer.set_delivery_timeout(DELIVERY_TIMEOUT)?;
         let mut generation = None;
         if connection.remote_id < self.transport.keyring.node_id() {
             let reader = &mut connection.reader;
@@ -182,7 +188,7 @@ mod tests {
     #[tokio::test]
     async fn full_input_queue_blocks_the_sender_and_loses_no_message() {
         let (inputs, mut input_receiver) = mpsc::channel(MAX_INPUT_COUNT);
-        while inputs.try_send(Input::DialEnded { peer: NodeId([0; 32]) }).is_ok() {}
+        while inputs.try_send(Input::DialEnded { peer: NodeId([0; 32]), is_unreachable: false }).is_ok() {}
         let (mut peer_end, mut sent_count) = (connect_peer(inputs).await, 0);
         // The node stops reading, so the socket fills.
         while time::timeout(Duration::from_millis(200), peer_end.writer.flush()).await.is_ok() {

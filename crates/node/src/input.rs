@@ -25,6 +25,7 @@ pub enum Input {
     /// Follows the dial's `PeerConnected`, if it succeeded.
     DialEnded {
         peer: NodeId,
+        is_unreachable: bool,
     },
     Ledger(Box<ClientEvent>),
 }

@@ -29,6 +29,7 @@ use crate::{
 
 const NOISE_PROTOCOL: &str = "Noise_NN_25519_AESGCM_SHA256";
 const DEFAULT_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const HELLO_BYTES: usize = 2 + 32;
 const REQUEST_BYTES: usize = 32 + HELLO_BYTES;
 const RESPONSE_BYTES: usize = REQUEST_BYTES + TAG_BYTES;
@@ -67,6 +68,8 @@ pub struct Transport {
     pub max_message_bytes: usize,
     /// Covers name resolution, the TCP connection and the handshake.
     pub handshake_timeout: Duration,
+    /// How often a TCP connection that gets no answer is attempted again.
+    pub connect_retry_interval: Duration,
     host_resolver: HostResolver,
 }
 
@@ -77,6 +80,7 @@ impl Transport {
             network_id,
             max_message_bytes,
             handshake_timeout: DEFAULT_HANDSHAKE_TIMEOUT,
+            connect_retry_interval: DEFAULT_CONNECT_RETRY_INTERVAL,
             host_resolver: HostResolver::new(),
         }
     }
@@ -85,7 +89,7 @@ impl Transport {
     pub async fn connect(&self, address: impl ToString, expected_id: NodeId) -> Result<Connection, TransportError> {
         self.run_with_timeout(Box::pin(async {
             let addresses = self.host_resolver.resolve_address(address.to_string()).await?;
-            let mut stream = connect_stream(&addresses, self.handshake_timeout).await?;
+            let mut stream = connect_stream(&addresses, self.handshake_timeout, self.connect_retry_interval).await?;
             stream.set_nodelay(true)?;
             let mut noise = create_builder()?.build_initiator()?;
             stream.write_all(&self.write_hello(&mut noise)?).await?;

@@ -57,3 +57,14 @@ pub enum TransportError {
     #[error("message length {length} exceeds the limit of {limit} bytes")]
     MessageTooLong { length: usize, limit: usize },
 }
+
+impl TransportError {
+    /// Returns whether the remote end did not answer at all, as during a network outage.
+    pub fn is_unreachable(&self) -> bool {
+        use std::io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+        match self {
+            Self::Io(error) => matches!(error.kind(), HostUnreachable | NetworkDown | NetworkUnreachable | TimedOut),
+            error => matches!(error, Self::HandshakeTimeout(_)),
+        }
+    }
+}

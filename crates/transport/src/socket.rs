@@ -16,7 +16,7 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
     task::spawn_blocking,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -59,17 +59,40 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Gives each address an equal share of `total_timeout`, because the kernel waits minutes for one that drops packets.
-pub(crate) async fn connect_stream(addresses: &[SocketAddr], total_timeout: Duration) -> io::Result<TcpStream> {
+pub(crate) async fn connect_stream(
+    addresses: &[SocketAddr],
+    total_timeout: Duration,
+    retry_interval: Duration,
+) -> io::Result<TcpStream> {
     let Some((&last_address, earlier_addresses)) = addresses.split_last() else {
         return Err(io::Error::new(io::ErrorKind::NotFound, "the host name resolves to no address"));
     };
-    let connect = |address| async move { connect_socket(create_socket(address)?, address).await };
+    let connect = |address| connect_with_retries(address, retry_interval);
     for &address in earlier_addresses {
         if let Ok(Ok(stream)) = timeout(total_timeout / addresses.len() as u32, connect(address)).await {
             return Ok(stream);
         }
     }
     connect(last_address).await
+}
+
+/// The kernel waits 1 s and more before it repeats a SYN, so a second socket sends a new one every `retry_interval`.
+/// The first stays open for a round trip that is longer than that.
+async fn connect_with_retries(address: SocketAddr, retry_interval: Duration) -> io::Result<TcpStream> {
+    let connect = || async move { connect_socket(create_socket(address)?, address).await };
+    let retries = async {
+        sleep(retry_interval).await;
+        loop {
+            if let Ok(result) = timeout(retry_interval, connect()).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = connect() => result,
+        result = retries => result,
+    }
 }
 
 async fn connect_socket(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpStream> {
@@ -130,8 +153,25 @@ mod tests {
         let _listeners = [full_socket, socket].map(|socket| socket.listen(0).unwrap());
         let _backlog_entry = TcpStream::connect(full_address).await.unwrap();
         let addresses = [full_address, address];
-        let stream = timeout(Duration::from_secs(30), connect_stream(&addresses, SHORT_TIMEOUT)).await.unwrap();
+        let stream =
+            timeout(Duration::from_secs(30), connect_stream(&addresses, SHORT_TIMEOUT, SHORT_TIMEOUT)).await.unwrap();
         assert_eq!(stream.unwrap().peer_addr().unwrap(), address);
+    }
+
+    #[tokio::test]
+    async fn connection_succeeds_before_the_kernel_repeats_a_dropped_syn() {
+        let (socket, address) = bind_socket();
+        let listener = socket.listen(0).unwrap();
+        let _backlog_entry = TcpStream::connect(address).await.unwrap();
+        let mut plain_attempt = std::pin::pin!(TcpStream::connect(address));
+        let mut retried_attempt = std::pin::pin!(connect_with_retries(address, SHORT_TIMEOUT));
+        assert!(timeout(SHORT_TIMEOUT, &mut plain_attempt).await.is_err());
+        assert!(timeout(SHORT_TIMEOUT, &mut retried_attempt).await.is_err());
+        listener.accept().await.unwrap();
+        tokio::select! {
+            _ = plain_attempt => panic!("the kernel's retransmission took the free backlog entry"),
+            result = retried_attempt => assert_eq!(result.unwrap().peer_addr().unwrap(), address),
+        }
     }
 
     #[tokio::test]

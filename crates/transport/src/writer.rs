@@ -1,6 +1,6 @@
 //! The sending half of a connection.
 
-use std::{io, mem, sync::Arc};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use snow::StatelessTransportState;
@@ -22,6 +22,13 @@ pub struct MessageWriter {
 impl MessageWriter {
     pub(crate) fn new(stream: OwnedWriteHalf, cipher: Arc<StatelessTransportState>, ciphertext: Vec<u8>) -> Self {
         Self { stream, cipher, nonce: 0, plaintext: Vec::new(), ciphertext, written_bytes: 0 }
+    }
+
+    /// Makes the connection fail if the remote kernel acknowledges nothing, or has no room, for `timeout`. Otherwise it
+    /// resumes after an outage only at its next retransmission, which can take as long as the outage did.
+    pub fn set_delivery_timeout(&self, timeout: Duration) -> io::Result<()> {
+        let timeout_ms = timeout.as_millis().min(i32::MAX as u128) as u32;
+        Ok(rustix::net::sockopt::set_tcp_user_timeout(self.stream.as_ref(), timeout_ms)?)
     }
 
     /// Appends `message` to the queue without sending it.

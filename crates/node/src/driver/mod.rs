@@ -203,7 +203,7 @@ impl Driver {
 
     fn handle_input(&mut self, input: Input) {
         match input {
-            Input::DialEnded { peer } => self.end_dial(peer),
+            Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
             _ if self.network.is_isolated() => {}
             Input::PeerConnected(candidate) => self.adopt_connection(candidate),
             Input::PeerMessages { peer, connection_id, .. } | Input::PeerDisconnected { peer, connection_id, .. }

@@ -1,7 +1,7 @@
 //! Keeps one connection to each channel peer, and none to anyone else.
 //!
-//! A node that starts or returns from an outage dials all its peers at once. Redials therefore matter only after a
-//! network failure, and can back off without delaying a recovery.
+//! A node that starts dials all its peers at once, so redials to one that refuses connections can back off without
+//! delaying its recovery. Nothing announces the end of a network outage, so redials to an unreachable peer do not.
 
 use std::{collections::BTreeSet, fmt::Display, sync::Arc};
 
@@ -17,6 +17,8 @@ use crate::{
 
 /// The delay before each consecutive dial. The last one repeats.
 const REDIAL_DELAYS_MS: [u64; 6] = [20, 200, 500, 1000, 2000, 5000];
+/// An unreachable peer is dialled without backoff until it has been disconnected for this long.
+const URGENT_DIAL_PERIOD_MS: u64 = 600_000;
 /// A connection that ends sooner does not reset the backoff.
 const STABLE_CONNECTION_MS: u64 = 1000;
 
@@ -33,10 +35,17 @@ enum DialState {
 struct Peer {
     connection: Option<ConnectionHandle<QueuedMessage>>,
     connected_at: Timestamp,
+    disconnected_at: Timestamp,
     /// Of the last adopted connection, if the peer assigns it.
     generation: Option<Generation>,
     dial_state: DialState,
     redial_count: usize,
+}
+
+impl Peer {
+    fn is_dial_urgent(&self, now: Timestamp) -> bool {
+        now.ms_since(self.disconnected_at) < URGENT_DIAL_PERIOD_MS
+    }
 }
 
 pub struct PeerTable {
@@ -96,7 +105,7 @@ impl Driver {
             self.remove_peer(node_id, &"no channel is open");
         }
         for node_id in channel_peers {
-            self.peers.peers.entry(node_id).or_default();
+            self.peers.peers.entry(node_id).or_insert(Peer { disconnected_at: self.now, ..Peer::default() });
             self.peers.schedule_dial(node_id, self.now, false);
         }
     }
@@ -124,14 +133,18 @@ impl Driver {
             peer.dial_state = DialState::Idle;
             if let Some(node) = self.switch.find_node(&node_id).filter(|_| !self.network.is_isolated()) {
                 peer.dial_state = DialState::Running;
-                self.network.workers.spawn(Arc::clone(&self.network).dial_peer(node_id, node.address));
+                let is_urgent = peer.is_dial_urgent(self.now);
+                self.network.workers.spawn(Arc::clone(&self.network).dial_peer(node_id, node.address, is_urgent));
             }
         }
     }
 
-    pub(super) fn end_dial(&mut self, node_id: NodeId) {
+    pub(super) fn end_dial(&mut self, node_id: NodeId, is_unreachable: bool) {
         if let Some(peer) = self.peers.peers.get_mut(&node_id).filter(|peer| peer.dial_state == DialState::Running) {
             peer.dial_state = DialState::Idle;
+            if is_unreachable && peer.is_dial_urgent(self.now) {
+                peer.redial_count = 1;
+            }
             self.peers.schedule_dial(node_id, self.now, true);
         }
     }
@@ -162,6 +175,7 @@ impl Driver {
         if peer.connection.take().is_none() {
             return;
         }
+        peer.disconnected_at = self.now;
         if self.now.ms_since(peer.connected_at) >= STABLE_CONNECTION_MS {
             peer.redial_count = 0;
         }

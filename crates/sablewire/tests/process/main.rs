@@ -12,6 +12,7 @@ mod launcher;
 mod limits;
 mod metrics;
 mod network;
+mod partition;
 mod payments;
 mod recovery;
 mod reload;
