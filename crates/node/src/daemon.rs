@@ -1,6 +1,10 @@
 //! Startup: recovers the node from its disk, binds its sockets and starts its tasks.
 
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use sablewire_ledger::LedgerClient;
@@ -12,26 +16,29 @@ use sablewire_routing::Graph;
 use sablewire_store::{
     SharedWal, WalOptions,
     files::raise_descriptor_limit,
-    witness::{Verdict, get_counter_directory},
+    witness::{StaleReason, Verdict, get_counter_directory},
 };
 use sablewire_switch::{DiskState, Environment, Switch, Time};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
 use tokio::{
     runtime,
+    signal::unix::{SignalKind, signal},
     sync::{Semaphore, mpsc},
 };
-use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    api::{self, Api},
+    api::{Api, Credentials},
     clock::Clock,
-    config::{LogConfig, LogFormat, LogLevel, NodeConfig},
+    config::NodeConfig,
     connection::Network,
     driver::{Driver, DriverHandle, Pacer, ResumeTime},
     environment::create_environment,
-    history::{HistoryWriter, get_history_directory},
+    history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
+    logger::Logger,
+    reload::Reloader,
     seed::read_seed_file,
+    tls::ServerIdentity,
 };
 
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
@@ -42,10 +49,11 @@ const MAX_BLOCKING_THREAD_COUNT: usize = MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_
 
 /// A node whose input files have been read and validated.
 pub struct Daemon {
+    config_path: PathBuf,
     config: NodeConfig,
     seed: Seed,
     graph: Option<Graph>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ServerIdentity>,
 }
 
 impl Daemon {
@@ -55,24 +63,31 @@ impl Daemon {
         Ok(Self {
             seed: read_seed_file(&config.seed_file)?,
             graph: config.graph_file.as_deref().map(open_graph).transpose()?,
-            tls: config.api.tls.as_ref().map(api::load_tls_acceptor).transpose()?,
+            tls: config.api.tls.as_ref().map(ServerIdentity::load).transpose()?,
+            config_path: config_path.to_owned(),
             config,
         })
     }
 
     /// Runs the node on the calling thread until it is stopped through the API or a write fails.
     ///
-    /// There is no signal handler: all that the node has acknowledged is durable, so any signal may end it.
+    /// SIGHUP reloads the configuration. Any other signal may end the node: all that it has acknowledged is durable.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { config, seed, graph, tls } = self;
-        install_logger(config.log);
-        raise_descriptor_limit()?;
+        let Self { config_path, config, seed, graph, tls } = self;
+        let logger = Logger::install(config.log);
+        let descriptor_limit = raise_descriptor_limit()?;
+        anyhow::ensure!(
+            descriptor_limit >= MIN_DESCRIPTOR_COUNT,
+            "the node needs {MIN_DESCRIPTOR_COUNT} file descriptors, and `ulimit -Hn` is {descriptor_limit}"
+        );
+        let create_table = |max_count| ConnectionTable::new(limit_listener_connections(max_count, descriptor_limit));
 
         let resume_time = ResumeTime::default();
         let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
         let driver_runtime = build_runtime(
             runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
         )?;
+        let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let environment = create_environment(&config, keyring.clone(), graph);
@@ -97,7 +112,12 @@ impl Daemon {
 
         let (input_sender, inputs) = mpsc::channel(MAX_INPUT_COUNT);
         let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
-        let api = Arc::new(Api::new(&config, &seed, keyring.clone(), tls, DriverHandle { calls: call_sender })?);
+        let handle = DriverHandle { calls: call_sender };
+        let api =
+            Arc::new(Api::new(&config, keyring.clone(), Credentials::issue(&config, &seed, tls)?, handle.clone()));
+        let reloader =
+            Reloader { config_path, config: config.clone(), seed, logger, api: Arc::clone(&api), driver: handle };
+        workers.spawn(reloader.handle_signals(hangups));
         let network = Arc::new(Network {
             transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
             codec: switch.codec(),
@@ -112,9 +132,9 @@ impl Daemon {
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
         let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger, pacer));
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
-        workers.spawn(ConnectionTable::new(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
+        workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
-        workers.spawn(ConnectionTable::new(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
+        workers.spawn(create_table(MAX_API_CONNECTION_COUNT).accept_connections(api_listener, serve_client));
         tracing::info!(
             node_id = %info.node_id,
             listen_address = %config.listen_address,
@@ -136,14 +156,17 @@ fn recover_state(
     environment: Environment,
     time: Time,
 ) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
-    let (wal, recovered) = SharedWal::open(
+    let (mut wal, recovered) = SharedWal::open(
         &config.data_directory,
         config.shared_log_directory.as_deref(),
         Some(&get_counter_directory()),
-        WalOptions::default(),
+        WalOptions { sync_mode: config.wal_sync_mode, ..WalOptions::default() },
     )?;
     let verdict = wal.witness.get_verdict();
-    tracing::info!("the data directory is {verdict}");
+    match verdict {
+        Verdict::Stale(_) => tracing::warn!("the data directory is {verdict}"),
+        Verdict::Current | Verdict::Empty => tracing::info!("the data directory is {verdict}"),
+    }
     let disk_state = match verdict {
         Verdict::Current => DiskState::Current,
         Verdict::Empty => DiskState::Empty,
@@ -152,14 +175,18 @@ fn recover_state(
     let switch = Switch::recover(environment, time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);
-    let mut history = HistoryWriter::open(&directory, config.history)?;
+    let history = HistoryWriter::open(&directory, config.history)?;
     if history.next_index() > switch.next_forward_index() {
-        let new_path = directory.with_extension(time.wall.to_string());
-        tracing::warn!(?new_path, "the forward history is newer than the WAL; moving it aside");
-        fs::rename(&directory, new_path)?;
-        history = HistoryWriter::open(&directory, config.history)?;
+        let (lost_indices, archive_directory) =
+            (switch.next_forward_index()..history.next_index(), directory.with_extension(time.wall.to_string()));
+        tracing::warn!(?lost_indices, ?archive_directory, "the forward history is newer than the WAL; truncating it");
+        wal.witness.mark_stale(StaleReason::RecordsMissing)?;
+        truncate_history(&directory, lost_indices.start, &archive_directory)?;
+        // The switch must start from the new verdict.
+        drop((switch, wal));
+        return recover_state(config, environment, time);
     }
-    history.apply_retention(time.wall)?;
+    history.apply_retention()?;
     Ok((switch, wal, history))
 }
 
@@ -170,18 +197,4 @@ fn choose_worker_count(channel_count: usize) -> usize {
 
 fn build_runtime(builder: &mut runtime::Builder) -> std::io::Result<runtime::Runtime> {
     builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build()
-}
-
-fn install_logger(config: LogConfig) {
-    let logger =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_max_level(match config.level {
-            LogLevel::Error => tracing::Level::ERROR,
-            LogLevel::Warn => tracing::Level::WARN,
-            LogLevel::Info => tracing::Level::INFO,
-            LogLevel::Debug => tracing::Level::DEBUG,
-        });
-    match config.format {
-        LogFormat::Text => logger.init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
 }

@@ -17,7 +17,7 @@ pub use handshake::Transport;
 pub use listener::{ConnectionSlot, ConnectionTable, MIN_EVICTION_AGE};
 pub use reader::MessageReader;
 use sablewire_proto::{NodeId, wire::WIRE_VERSION};
-pub use socket::{MAX_LOOKUP_COUNT, bind_listener};
+pub use socket::{MAX_LOOKUP_COUNT, RESERVED_DESCRIPTOR_COUNT, bind_listener};
 pub use writer::MessageWriter;
 
 /// A frame starts with its length as a big-endian `u16`.
@@ -56,4 +56,15 @@ pub enum TransportError {
     InvalidSignature(NodeId),
     #[error("message length {length} exceeds the limit of {limit} bytes")]
     MessageTooLong { length: usize, limit: usize },
+}
+
+impl TransportError {
+    /// Returns whether the remote end did not answer at all, as during a network outage.
+    pub fn is_unreachable(&self) -> bool {
+        use std::io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+        match self {
+            Self::Io(error) => matches!(error.kind(), HostUnreachable | NetworkDown | NetworkUnreachable | TimedOut),
+            error => matches!(error, Self::HandshakeTimeout(_)),
+        }
+    }
 }

@@ -40,7 +40,7 @@ fn opening_paying_and_closing_gives_exact_ledger_balances() {
 fn idempotency_key_opens_one_channel_despite_concurrent_requests_and_a_lost_disk() {
     let mut network = Network::start();
     let peer = network.carol.node_id.to_string();
-    let arguments = ["openchannel", &peer, "5000", "--idempotency-key", "first"];
+    let arguments = ["openchannel", &peer, "1000000", "--idempotency-key", "first"];
     let open_channel = |node: &Node| get_integer(&node.run_json_command(&arguments), "/scid");
     let alice = &mut network.alice;
     let scids = std::thread::scope(|scope| {
@@ -56,7 +56,7 @@ fn idempotency_key_opens_one_channel_despite_concurrent_requests_and_a_lost_disk
     assert_command_fails(&alice.directory, &[&arguments[..], &["--push-msat", "1"]].concat(), 2, "push_msat 0");
     assert_eq!(alice.get("/v1/getinfo")["channel_count"], 2);
     assert_ne!(
-        alice.run_json_command(&["openchannel", &peer, "5000", "--idempotency-key", "second"])["scid"],
+        alice.run_json_command(&["openchannel", &peer, "1000000", "--idempotency-key", "second"])["scid"],
         scids[0]
     );
 }

@@ -208,7 +208,7 @@ impl Switch {
         self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
     }
 
-    /// Forwards a retransmitted add once its outgoing channel has shown that it was not forwarded before.
+    /// Forwards a retransmitted add once its two channels have shown that it was neither forwarded nor refused before.
     pub(super) fn forward_deferred_offer(&mut self, key: HtlcKey) {
         if let Some(IncomingHtlc {
             state: IncomingState::Pending,
@@ -216,7 +216,7 @@ impl Switch {
             placement: Placement::InChannel,
             ..
         }) = self.state.circuits.get_incoming(key)
-            && self.state.recovery.is_verified(offer.scid)
+            && self.state.recovery.is_verified(key.scid) && self.state.recovery.is_verified(offer.scid)
         {
             let offer = Offer::clone(offer);
             self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::None);
