@@ -1,169 +1,356 @@
 //! What can happen next. No action has a duration or a timer, so every delay, pause and clock error is included.
 
+use sablewire_proto::lock::LockKind;
+
 use crate::{
-    RouteModel,
-    node::Node,
-    state::{IncomingState, LAST_TICK, NODE_COUNT, Proof, RECEIVER, Release, SENDER, State},
+    configuration::{Configuration, Hop, Rollback, get_node_name},
+    ledger::list_cheater_evidence,
+    node::Reestablish,
+    rules::Rule,
+    state::{
+        BackupPhase, Evidence, IncomingState, Link, LinkPhase, OutgoingState, PAYEE, PAYER, PayeeEnd, PayerEnd, Proof,
+        Release, Source, State, Status, Successor, Task,
+    },
 };
 
+/// The `usize` is the index of a lock, a node or, unless stated, a hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     AdvanceTick,
-    RegisterPreimage,
-    /// A step of the honest node with this index.
-    Node(usize, Step),
+    /// Has the index of a lock.
+    RegisterOpening(usize),
+    /// Has the index of a node.
+    Node(usize, NodeStep),
+    Channel(usize, ChannelStep),
+    Payer(usize, PayerStep),
+    Payee(usize, PayeeStep),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
-    ReceiveAdd { is_accepted: bool },
-    ReceiveRemoval(Proof),
-    ReceiveFulfill,
-    ReceiveRelease(Release),
+pub enum NodeStep {
     RevealPreimage,
     CancelInvoice,
-    SendRelease,
-    SendRemoval,
-    QueryIncoming,
-    QueryOutgoing,
-    ReachStallTimeout,
-    CloseUpstream,
-    CloseDownstream,
-    ReconcilePayout,
-    Sync,
     Crash,
+    CrashBeforeWritingFulfill { hop: usize },
+    TakeBackup,
+    RestoreBackup(Rollback),
+    VerifyOtherChannel { is_loss_proven: bool },
 }
 
-impl RouteModel {
-    /// Lists the actions that eventually happen: retransmissions between honest peers, deadlines and the response to a
-    /// close. A state that none of them changes is quiescent.
-    pub(crate) fn list_guaranteed_actions(&self, state: &State, actions: &mut Vec<Action>) {
-        if state.tick < LAST_TICK {
-            actions.push(Action::AdvanceTick);
-        }
-        for index in (0..NODE_COUNT).filter(|index| self.is_honest(*index)) {
-            let node = &state.nodes[index];
-            let mut add_if = |is_enabled, step| add_step(actions, is_enabled, index, step);
-            if index != SENDER {
-                let (sent, held) = (state.sent[index - 1].proof, node.upstream.evidence.proof);
-                add_if(held == Proof::Initial && sent != held, Step::ReceiveAdd { is_accepted: false });
-                add_if(
-                    held == Proof::Added && matches!(sent, Proof::Settled | Proof::Removed),
-                    Step::ReceiveRemoval(sent),
-                );
-                add_if(
-                    node.incoming == Some(IncomingState::Failed) && !state.sent[index - 1].has_release,
-                    Step::SendRelease,
-                );
-                add_if(node.incoming.is_some(), Step::QueryIncoming);
-                let has_payer_submitted = !self.is_honest(index - 1) || state.nodes[index - 1].downstream.is_frozen();
-                let is_closed = has_payer_submitted && node.upstream.is_frozen();
-                add_if(is_closed && node.depends_on_settle(), Step::ReconcilePayout);
-                add_if(state.is_closing(index - 1) && !node.upstream.is_frozen(), Step::CloseUpstream);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChannelStep {
+    /// Two honest ends exchange their `Reestablish`.
+    Reconnect,
+    PayOut {
+        cheater_evidence: Option<Evidence>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PayerStep {
+    SendPayment,
+    ReceiveReestablish(Evidence),
+    ReceiveFulfill,
+    ReceiveRelease(Release),
+    ReceiveAck { sequence: u8 },
+    QueryRegistry,
+    SignRemoval,
+    ReachStallTimeout,
+    SettleLate,
+    Freeze,
+    BookPayout,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PayeeStep {
+    ReceiveReestablish(Reestablish),
+    ReceiveAdd { is_admitted: bool },
+    ForwardDeferredAdd { is_admitted: bool },
+    ReceiveRemoval(Proof),
+    ReceiveLateSettle,
+    QueryRegistry,
+    SignRelease,
+    Freeze,
+    BookPayout,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fairness {
+    /// The action happens if it stays enabled: a message between honest peers, a deadline, or the response to a close.
+    Guaranteed,
+    /// A fault, the choice of a user, or a message of the cheater.
+    Optional,
+}
+
+use Fairness::{Guaranteed, Optional};
+
+impl Configuration {
+    /// Calls `visit` with each enabled action.
+    pub(crate) fn visit_actions(&self, state: &State, visit: &mut dyn FnMut(Fairness, Action)) {
+        if state.tick < self.last_tick {
+            visit(Guaranteed, Action::AdvanceTick);
+            for index in 0..=self.hops[self.hops.len() - 1].lock_index {
+                let has_claim = |hop: usize| {
+                    let claims = &state.channels[hop].has_queued_claim;
+                    self.hops[hop].lock_index == index && (claims[PAYER] || claims[PAYEE])
+                };
+                // The cheater always knows the opening.
+                if !state.locks[index].is_registered && (self.cheater.is_some() || (0..self.hops.len()).any(has_claim))
+                {
+                    visit(Optional, Action::RegisterOpening(index));
+                }
             }
-            if index != RECEIVER {
-                add_if(state.sent[index].has_fulfill && is_fulfill_repeated(state, index), Step::ReceiveFulfill);
-                add_if(
-                    state.sent[index].has_release && node.downstream.evidence.release == Release::Empty,
-                    Step::ReceiveRelease(Release::Named),
-                );
-                add_if(node.outgoing.is_some(), Step::SendRemoval);
-                add_if(node.outgoing.is_some(), Step::QueryOutgoing);
-                // Honest nodes must drain without this timeout.
-                add_if(node.outgoing.is_some() && self.cheater.is_some(), Step::ReachStallTimeout);
-                add_if(state.is_closing(index) && !node.downstream.is_frozen(), Step::CloseDownstream);
+        }
+        for (hop, &Hop { payer, payee, .. }) in self.hops.iter().enumerate() {
+            if self.is_honest(payer) {
+                self.visit_payer_steps(state, hop, |fairness, step| visit(fairness, Action::Payer(hop, step)));
+            }
+            if self.is_honest(payee) {
+                self.visit_payee_steps(state, hop, |fairness, step| visit(fairness, Action::Payee(hop, step)));
+            }
+            self.visit_channel_steps(state, hop, |fairness, step| visit(fairness, Action::Channel(hop, step)));
+            match self.find_cheating_side(hop) {
+                Some(PAYER) => self.visit_payer_cheats(state, hop, |step| visit(Optional, Action::Payee(hop, step))),
+                Some(_) => self.visit_payee_cheats(state, hop, |step| visit(Optional, Action::Payer(hop, step))),
+                None => {}
             }
         }
+        self.visit_node_steps(state, |fairness, index, step| visit(fairness, Action::Node(index, step)));
     }
 
-    /// Lists the faults, the choices of users, and the cheater's messages. The cheater always knows the preimage.
-    pub(crate) fn list_optional_actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let claim_deadline = if self.cheater.is_some() { LAST_TICK } else { state.claim_deadline };
-        if state.registration_tick.is_none() && state.tick < claim_deadline {
-            actions.push(Action::RegisterPreimage);
-        }
-        let may_close = state.count_closes() < self.max_close_count;
-        for index in (0..NODE_COUNT).filter(|index| self.is_honest(*index)) {
-            let node = &state.nodes[index];
-            let mut add_if = |is_enabled, step| add_step(actions, is_enabled, index, step);
-            add_if(state.disks[index].is_some(), Step::Sync);
-            add_if(state.disks[index].is_some() || node.outgoing.is_some(), Step::Crash);
-            if index != SENDER {
-                let (is_payer_cheating, held) = (!self.is_honest(index - 1), node.upstream.evidence.proof);
-                let has_add = held == Proof::Initial && (is_payer_cheating || state.sent[index - 1].proof != held);
-                add_if(has_add, Step::ReceiveAdd { is_accepted: true });
-                add_if(has_add && is_payer_cheating, Step::ReceiveAdd { is_accepted: false });
-                add_if(is_payer_cheating && held == Proof::Added, Step::ReceiveRemoval(Proof::Settled));
-                add_if(is_payer_cheating && held == Proof::Added, Step::ReceiveRemoval(Proof::Removed));
-                add_if(may_close && !node.upstream.is_frozen(), Step::CloseUpstream);
-            }
-            if index == RECEIVER {
-                add_if(node.incoming == Some(IncomingState::Pending), Step::RevealPreimage);
-                add_if(node.incoming == Some(IncomingState::Pending), Step::CancelInvoice);
-                continue;
-            }
-            let is_payee_cheating = !self.is_honest(index + 1) && state.sent[index].proof != Proof::Initial;
-            let is_fulfill_forgotten = state.sent[index].has_fulfill && !is_fulfill_repeated(state, index);
-            add_if(is_payee_cheating || is_fulfill_forgotten, Step::ReceiveFulfill);
-            for release in [Release::Empty, Release::Named, Release::Later] {
-                add_if(is_payee_cheating, Step::ReceiveRelease(release));
-            }
-            add_if(may_close && !node.downstream.is_frozen(), Step::CloseDownstream);
-        }
-    }
-
-    pub(crate) fn apply_action(&self, state: &State, action: Action) -> State {
-        let mut next = *state;
+    pub(crate) fn describe_action(&self, action: Action) -> String {
+        let get_names = |hop: usize| [self.hops[hop].payer, self.hops[hop].payee].map(get_node_name);
+        let describe_hop = |hop: usize| format!("hop {hop} ({})", String::from_iter(get_names(hop)));
         match action {
-            Action::AdvanceTick => next.tick += 1,
-            Action::RegisterPreimage => next.registration_tick = Some(next.tick),
-            Action::Node(index, step) => Node::execute_step(self, &mut next, index, step),
+            Action::AdvanceTick | Action::RegisterOpening(_) => format!("ledger: {action:?}"),
+            Action::Node(index, step) => format!("{}: {step:?}", get_node_name(index)),
+            Action::Channel(hop, step) => format!("{}: {step:?}", describe_hop(hop)),
+            Action::Payer(hop, step) => format!("{} on {}: {step:?}", get_names(hop)[PAYER], describe_hop(hop)),
+            Action::Payee(hop, step) => format!("{} on {}: {step:?}", get_names(hop)[PAYEE], describe_hop(hop)),
         }
-        self.canonicalize_state(&mut next);
-        next
     }
 
-    /// Resets the fields that no later action or property reads, so that equivalent states are explored once.
-    fn canonicalize_state(&self, state: &mut State) {
-        // A registration decides every lock: each has either expired already or never will.
-        if state.registration_tick.is_some() {
-            state.tick = LAST_TICK;
-        }
-        if state.claim_deadline <= state.tick || self.cheater.is_some() {
-            state.claim_deadline = 0;
-        }
-        for index in SENDER..RECEIVER {
-            let node = &mut state.nodes[index];
-            let is_released = matches!(node.downstream.evidence.release, Release::Named);
-            let Some(outgoing) = &mut node.outgoing else {
-                state.sent[index].has_fulfill = false;
-                continue;
-            };
-            if outgoing.is_source_resolved || index == SENDER {
-                (outgoing.is_fulfilled, outgoing.is_recovered) = (false, false);
+    fn visit_node_steps(&self, state: &State, mut visit: impl FnMut(Fairness, usize, NodeStep)) {
+        let status = state.nodes[self.receiver].status;
+        if self.is_honest(self.receiver) && matches!(status, Status::Open | Status::Pending) {
+            visit(Optional, self.receiver, NodeStep::CancelInvoice);
+            if status == Status::Pending {
+                visit(Optional, self.receiver, NodeStep::RevealPreimage);
             }
-            outgoing.is_recovered &= !outgoing.is_fulfilled;
-            outgoing.has_statement &= !outgoing.will_settle && !is_released;
-            state.sent[index].has_fulfill &= !outgoing.is_source_resolved && !is_released;
+        }
+        for &index in &self.crashing_nodes {
+            let mut hops = self.incoming_hops[index].iter().chain(&self.outgoing_hops[index]);
+            if hops.any(|&hop| !self.is_finished(state, hop)) {
+                visit(Optional, index, NodeStep::Crash);
+            }
+            for &hop in &self.outgoing_hops[index] {
+                let outgoing = &state.payers[hop].htlc;
+                if (outgoing.state, outgoing.source) == (OutgoingState::Offered, Source::Forward)
+                    && outgoing.is_fulfilled
+                    && state.payees[hop - 1].htlc.state == IncomingState::Fulfilled
+                {
+                    visit(Optional, index, NodeStep::CrashBeforeWritingFulfill { hop });
+                }
+            }
+        }
+        let Some((index, rollback)) = self.rollback else { return };
+        match state.backup.phase {
+            BackupPhase::None => visit(Optional, index, NodeStep::TakeBackup),
+            BackupPhase::Taken => visit(Optional, index, NodeStep::RestoreBackup(rollback)),
+            BackupPhase::Restored if state.nodes[index].has_unverified_channel => {
+                visit(Guaranteed, index, NodeStep::VerifyOtherChannel { is_loss_proven: false });
+                if !state.nodes[index].has_lost_period {
+                    visit(Optional, index, NodeStep::VerifyOtherChannel { is_loss_proven: true });
+                }
+            }
+            BackupPhase::Restored => {}
         }
     }
 
-    pub(crate) fn is_quiescent(&self, state: &State) -> bool {
-        let mut actions = Vec::new();
-        self.list_guaranteed_actions(state, &mut actions);
-        actions.into_iter().all(|action| self.apply_action(state, action) == *state)
+    fn visit_channel_steps(&self, state: &State, hop: usize, mut visit: impl FnMut(Fairness, ChannelStep)) {
+        let (channel, cheating_side) = (&state.channels[hop], self.find_cheating_side(hop));
+        if channel.is_closed {
+            return;
+        }
+        if !channel.is_disputed() {
+            if !channel.is_connected && cheating_side.is_none() {
+                visit(Guaranteed, ChannelStep::Reconnect);
+            }
+        } else if let Some(side) = cheating_side {
+            for evidence in list_cheater_evidence(state, hop, side) {
+                visit(Guaranteed, ChannelStep::PayOut { cheater_evidence: Some(evidence) });
+            }
+        } else if channel.has_submitted[PAYER] && channel.has_submitted[PAYEE] {
+            visit(Guaranteed, ChannelStep::PayOut { cheater_evidence: None });
+        } else if self.can_miss_dispute_window {
+            visit(Optional, ChannelStep::PayOut { cheater_evidence: None });
+        }
     }
-}
 
-fn add_step(actions: &mut Vec<Action>, is_enabled: bool, node_index: usize, step: Step) {
-    if is_enabled {
-        actions.push(Action::Node(node_index, step));
+    fn visit_payer_steps(&self, state: &State, hop: usize, mut visit: impl FnMut(Fairness, PayerStep)) {
+        let PayerEnd { link, htlc, acknowledged_sequence, .. } = &state.payers[hop];
+        let (channel, peer_link) = (&state.channels[hop], &state.payees[hop].link);
+        let Hop { payment_index, expiry, .. } = self.hops[hop];
+        if !state.is_payment_started[payment_index] && self.first_hops[payment_index] == hop {
+            visit(Optional, PayerStep::SendPayment);
+        }
+        if channel.is_fulfill_in_flight {
+            let is_repeated = channel.is_connected && !channel.is_disputed();
+            visit(if is_repeated { Guaranteed } else { Optional }, PayerStep::ReceiveFulfill);
+        }
+        if self.can_receive(state, hop, link) {
+            if (peer_link.release, link.release) == (Release::Named, Release::Empty) {
+                visit(Guaranteed, PayerStep::ReceiveRelease(Release::Named));
+            } else if peer_link.proof.sequence() > *acknowledged_sequence && self.is_ack_relevant(state, hop) {
+                visit(Guaranteed, PayerStep::ReceiveAck { sequence: peer_link.proof.sequence() });
+            }
+        }
+        match htlc.task {
+            Task::Query => visit(Guaranteed, PayerStep::QueryRegistry),
+            Task::Settle | Task::Remove | Task::Detach => visit(Guaranteed, PayerStep::SignRemoval),
+            Task::SettleLate => visit(Guaranteed, PayerStep::SettleLate),
+            Task::AwaitStallTimeout if state.tick >= expiry => {
+                // Honest nodes must drain their channels without this timeout.
+                visit(if self.cheater.is_some() { Guaranteed } else { Optional }, PayerStep::ReachStallTimeout)
+            }
+            Task::AwaitStallTimeout | Task::None => {}
+        }
+        if let Some(fairness) = self.find_freeze_fairness(state, hop, link) {
+            visit(fairness, PayerStep::Freeze);
+        } else if channel.is_closed && link.phase == LinkPhase::Frozen {
+            visit(Guaranteed, PayerStep::BookPayout);
+        }
     }
-}
 
-/// A payee repeats its fulfill on every connection for as long as it remembers the preimage.
-fn is_fulfill_repeated(state: &State, channel_index: usize) -> bool {
-    let incoming = state.nodes[channel_index + 1].incoming;
-    matches!(incoming, Some(IncomingState::Fulfilled | IncomingState::Lapsed | IncomingState::Owed))
-        && !state.is_closing(channel_index)
+    fn visit_payee_steps(&self, state: &State, hop: usize, mut visit: impl FnMut(Fairness, PayeeStep)) {
+        let PayeeEnd { link, htlc, has_received_late_settle, .. } = &state.payees[hop];
+        let (channel, sent_proof) = (&state.channels[hop], state.payers[hop].link.proof);
+        if sent_proof.sequence() > link.proof.sequence() && self.can_receive(state, hop, link) {
+            if link.proof == Proof::Initial {
+                visit(Guaranteed, PayeeStep::ReceiveAdd { is_admitted: true });
+                visit(Optional, PayeeStep::ReceiveAdd { is_admitted: false });
+            } else {
+                visit(Guaranteed, PayeeStep::ReceiveRemoval(sent_proof));
+            }
+        }
+        if matches!((htlc.state, htlc.successor), (IncomingState::Pending, Successor::Deferred))
+            && !state.payers[hop + 1].link.is_unverified
+            && (!link.is_unverified || !self.has_rule(Rule::DeferredAddAwaitsIncomingChannel))
+        {
+            visit(Guaranteed, PayeeStep::ForwardDeferredAdd { is_admitted: true });
+            visit(Optional, PayeeStep::ForwardDeferredAdd { is_admitted: false });
+        }
+        if htlc.is_query_due {
+            visit(Guaranteed, PayeeStep::QueryRegistry);
+        }
+        if htlc.state == IncomingState::Failed && !htlc.is_detached && link.is_active && link.release == Release::Empty
+        {
+            visit(Guaranteed, PayeeStep::SignRelease);
+        }
+        if channel.has_late_settle && !has_received_late_settle {
+            visit(Guaranteed, PayeeStep::ReceiveLateSettle);
+        }
+        if let Some(fairness) = self.find_freeze_fairness(state, hop, link) {
+            visit(fairness, PayeeStep::Freeze);
+        } else if channel.is_closed && link.phase == LinkPhase::Frozen {
+            visit(Guaranteed, PayeeStep::BookPayout);
+        }
+    }
+
+    /// Visits what a cheating payer can make the payee of `hop` receive.
+    fn visit_payer_cheats(&self, state: &State, hop: usize, mut visit: impl FnMut(PayeeStep)) {
+        let PayeeEnd { link, htlc, has_received_late_settle, .. } = &state.payees[hop];
+        if htlc.exists() && !has_received_late_settle {
+            visit(PayeeStep::ReceiveLateSettle);
+        }
+        match link.proof {
+            _ if !self.can_receive(state, hop, link) => {}
+            Proof::Initial => {
+                [true, false].into_iter().for_each(|is_admitted| visit(PayeeStep::ReceiveAdd { is_admitted }))
+            }
+            Proof::Added => [Proof::Settled, Proof::Removed, Proof::Detached]
+                .map(PayeeStep::ReceiveRemoval)
+                .into_iter()
+                .for_each(&mut visit),
+            _ => {}
+        }
+        if link.is_frozen() {
+            return;
+        }
+        for proof in [Proof::Initial, Proof::Added, Proof::Settled, Proof::Removed] {
+            let mut visit_message = |acknowledged_sequence, has_recent_settles| {
+                let evidence = Evidence { proof, release: Release::Empty };
+                visit(PayeeStep::ReceiveReestablish(Reestablish {
+                    evidence,
+                    acknowledged_sequence,
+                    has_recent_settles,
+                }));
+            };
+            if !state.channels[hop].is_connected {
+                visit_message(0, false);
+            }
+            // It claims that the payee has lost updates.
+            if proof.sequence() > link.proof.sequence() {
+                visit_message(proof.sequence(), false);
+                if proof == Proof::Settled {
+                    visit_message(proof.sequence(), true);
+                }
+            }
+        }
+    }
+
+    /// Visits what a cheating payee can make the payer of `hop` receive.
+    fn visit_payee_cheats(&self, state: &State, hop: usize, mut visit: impl FnMut(PayerStep)) {
+        let link = &state.payers[hop].link;
+        if link.proof == Proof::Added {
+            visit(PayerStep::ReceiveFulfill);
+        }
+        if self.can_receive(state, hop, link) && link.proof != Proof::Initial {
+            visit(PayerStep::ReceiveAck { sequence: link.proof.sequence() });
+            [Release::Empty, Release::Named, Release::Later].map(PayerStep::ReceiveRelease).into_iter().for_each(visit);
+        } else if !state.channels[hop].is_connected && !link.is_frozen() {
+            for release in [Release::Empty, Release::Named] {
+                visit(PayerStep::ReceiveReestablish(Evidence { proof: Proof::Initial, release }));
+            }
+        }
+    }
+
+    fn can_receive(&self, state: &State, hop: usize, link: &Link) -> bool {
+        let channel = &state.channels[hop];
+        channel.is_connected && !channel.is_closed && (link.is_active || !self.has_rule(Rule::FreezeAtClose))
+    }
+
+    /// Returns `None` if the end with `link` can neither start a force-close nor respond to one.
+    fn find_freeze_fairness(&self, state: &State, hop: usize, link: &Link) -> Option<Fairness> {
+        if link.is_frozen() || self.max_close_count == 0 {
+            None
+        } else if state.channels[hop].is_disputed() {
+            Some(Guaranteed)
+        } else {
+            let close_count = (0..self.hops.len()).filter(|&other| state.channels[other].is_disputed()).count();
+            (close_count < self.max_close_count && !self.is_finished(state, hop)).then_some(Optional)
+        }
+    }
+
+    /// Returns whether the honest ends of `hop` have dropped its HTLC for good, so that no fault can change it.
+    pub(crate) fn is_finished(&self, state: &State, hop: usize) -> bool {
+        let is_end_finished = |node_index, link: &Link, has_record: bool| {
+            let is_removed = link.proof.sequence() == 2 || matches!(link.phase, LinkPhase::PaidOut);
+            let has_backup = self.can_roll_back(node_index) && matches!(state.backup.phase, BackupPhase::Taken);
+            !self.is_honest(node_index) || (is_removed && !has_record && !has_backup)
+        };
+        let (payer, payee) = (&state.payers[hop], &state.payees[hop]);
+        is_end_finished(self.hops[hop].payer, &payer.link, payer.htlc.exists())
+            && is_end_finished(self.hops[hop].payee, &payee.link, payee.htlc.exists())
+    }
+
+    /// Returns whether a step can read the payer's acknowledged sequence of `hop`.
+    pub(crate) fn is_ack_relevant(&self, state: &State, hop: usize) -> bool {
+        let outgoing = &state.payers[hop].htlc;
+        (outgoing.is_detached && outgoing.state == OutgoingState::Settling)
+            || (outgoing.source == Source::Payment && self.lock_kind == LockKind::Plain)
+            || (self.can_roll_back(self.hops[hop].payee)
+                && (state.backup.phase != BackupPhase::Restored || state.payees[hop].link.is_unverified)
+                && !state.channels[hop].is_disputed())
+    }
 }

@@ -1,20 +1,32 @@
-//! Runs the full model check, then removes each rule in turn and prints the counterexample.
+//! Runs a suite of model checks on all cores, and prints each result.
 
-use std::process::ExitCode;
+use std::{num::NonZero, process::ExitCode, thread::available_parallelism};
 
-use sablewire_model::{NODE_COUNT, RouteModel, Rule};
+use sablewire_model::{list_full_checks, list_large_checks, list_mutants, list_quick_checks};
+
+const USAGE: &str = "usage: sablewire-model [quick | mutants | full | large] [part of a configuration's name]";
 
 fn main() -> ExitCode {
-    let mut is_success = true;
-    for cheater in (0..NODE_COUNT).map(Some).chain([None]) {
-        let result = RouteModel::new(cheater).run_check();
-        is_success &= result.violations.is_empty() && result.unreached.is_empty();
-        println!("cheater {cheater:?}: {result:?}");
+    let mut arguments = std::env::args().skip(1);
+    let (suite, filter) = (arguments.next().unwrap_or("full".into()), arguments.next().unwrap_or_default());
+    let mut checks = match suite.as_str() {
+        "quick" => list_quick_checks(),
+        "mutants" => list_mutants(),
+        "full" => [list_mutants(), list_quick_checks(), list_full_checks()].concat(),
+        "large" => list_large_checks(),
+        _ => Vec::new(),
+    };
+    checks.retain(|check| check.configuration.to_string().contains(&filter));
+    if checks.is_empty() {
+        eprintln!("no configuration matches suite {suite:?} and filter {filter:?}\n{USAGE}");
+        return ExitCode::FAILURE;
     }
-    for rule in Rule::ALL {
-        let violations = rule.build_model_without().run_check().violations;
-        is_success &= !violations.is_empty();
-        println!("without {rule:?}: {:?}", violations.first());
+    let (thread_count, mut failure_count) = (available_parallelism().map_or(1, NonZero::get), 0);
+    for check in &checks {
+        let result = check.search_breadth_first(thread_count);
+        println!("{} {}: {result}", if result.is_expected { "ok" } else { "FAILED" }, check.configuration);
+        failure_count += usize::from(!result.is_expected);
     }
-    if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    println!("{failure_count} of {} checks failed", checks.len());
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

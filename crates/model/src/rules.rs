@@ -1,26 +1,43 @@
-//! The rules that can be removed one at a time.
+//! The rules that can be removed one at a time, to show that the check detects the absence of each.
 
-use crate::RouteModel;
+use sablewire_switch::resolver::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// Every message but a forwarder's fulfill is sent after the state that it depends on is durable.
-    SyncBeforeSend,
+    // The absence of each of these changes a decision of the resolver.
+    /// An incoming HTLC that is owed is booked, not failed.
+    OwedIncomingIsBooked,
+    /// An outgoing HTLC that is owed is paid.
+    OwedOutgoingIsPaid,
+    /// An incoming HTLC is not failed while its successor is pending.
+    PendingIncomingWaits,
+    /// An incoming orphan is failed only by an answer from the last tick at which its successor can be claimed.
+    OrphanAwaitsLastClaimTick,
+    /// An outgoing HTLC whose source is paid is settled even after its release.
+    SettleOverridesRelease,
+    /// The same holds after its expiry.
+    SettleOverridesExpiry,
+    /// An unclaimable outgoing HTLC stays in its channel while its source can be settled.
+    UndecidedOutgoingWaits,
+    /// If that source is absent, the HTLC is detached, not deleted.
+    AbsentSourceDetaches,
+    /// A sender does not report success at a registration that may be another payment's.
+    SharedLockWaits,
+    /// A stale channel books no registration.
+    StaleChannelWaits,
+    /// Nor does a forwarder's unverified channel.
+    UnverifiedForwarderWaits,
+
+    // These are applied by the rest of the switch, or by the ledger.
     /// An HTLC expires by the ledger's statement, not by the clock alone.
     ExpiryNeedsStatement,
     /// A payee accepts an unpaid removal only after its own release, or with the ledger's statement.
     RemovalNeedsJustification,
     /// A forwarder pays after it is paid, not at the fulfill.
     SettleFollowsUpstream,
-    /// A node that holds the preimage does not fail the incoming HTLC.
-    FulfilledIsNeverFailed,
-    /// A fulfilled outgoing HTLC is kept past its expiry until the incoming one is resolved.
-    KeepFulfilledCircuit,
-    /// The same holds after a restart, which may have forgotten a fulfill.
-    KeepRecoveredCircuit,
-    /// A settle is passed on even for an HTLC that this node has released.
-    SettleOverridesRelease,
-    /// The ledger drops a claim from its submitter's incoming expiry on.
+    /// A restart may have forgotten a relayed fulfill, so every stored forward counts as fulfilled.
+    RestartAssumesRelay,
+    /// The ledger drops a claim from its submitter's expiry on.
     ClaimHasDeadline,
     /// A payer refuses a release that omits an HTLC which an earlier one named.
     ReleaseIsIrrevocable,
@@ -28,45 +45,60 @@ pub enum Rule {
     ReleaseVoidsOlderProofs,
     /// A node accepts no proof or release after it has submitted its evidence.
     FreezeAtClose,
-    /// A force-close first signs the settles that the node has decided to pay.
-    SignSettlesAtClose,
-    /// On a closing channel the sender reports success at the registration, not at the fulfill.
-    SenderAwaitsRegistration,
-    /// A payee that missed its registration learns from the payout whether the payer's last proof settled the HTLC.
-    ReconcilePayout,
-    /// On a closing channel the sender reports success only if the peer's evidence does not release the HTLC.
-    SenderReadsFinalRelease,
+    /// The HTLCs that a payout leaves unpaid are detached, not deleted.
+    PayoutDetaches,
+    /// A payee books the settles that its payer lists with its evidence.
+    PayoutListsSettles,
+    /// A signed settle that the payout lacks is repeated as a late settle.
+    MissedSettleIsRepeated,
+    /// A payer lists its last settles for a payee that is behind.
+    ReestablishListsSettles,
+    /// A peer that skips updates must pay for each omitted HTLC for which the node may have given value.
+    GapMustPayExposedHtlcs,
+    /// A retransmitted add is not refused before its outgoing channel is verified.
+    RetransmittedAddWaits,
+    /// An outgoing orphan is paid if an incoming HTLC with its lock was.
+    OrphanSettleIsPassedOn,
+    /// A restored open invoice becomes `outcome_unknown`.
+    RestoredInvoiceIsDoubted,
+    /// A payment that fails after a data loss becomes `outcome_unknown`.
+    RestoredPaymentNeverFails,
+    /// A restored payment settles at a timely registration, not at the fulfill.
+    RestoredPaymentAwaitsRegistration,
+    /// A detached successor may have been paid by a lost late settle, so the registry is asked before a release.
+    DetachedSuccessorAsksRegistry,
+    /// A deferred add is not forwarded before its incoming channel is verified too.
+    DeferredAddAwaitsIncomingChannel,
+    /// The claims of a lost period reach a block before the restored node asks the registry, or never.
+    RestoreFollowsQueuedClaims,
+    /// An invoice accepts no HTLC while it is accepted or settled.
+    InvoiceAcceptsOneHtlc,
 }
 
 impl Rule {
-    pub const ALL: [Self; 16] = [
-        Self::SyncBeforeSend,
-        Self::ExpiryNeedsStatement,
-        Self::RemovalNeedsJustification,
-        Self::SettleFollowsUpstream,
-        Self::FulfilledIsNeverFailed,
-        Self::KeepFulfilledCircuit,
-        Self::KeepRecoveredCircuit,
-        Self::SettleOverridesRelease,
-        Self::ClaimHasDeadline,
-        Self::ReleaseIsIrrevocable,
-        Self::ReleaseVoidsOlderProofs,
-        Self::FreezeAtClose,
-        Self::SignSettlesAtClose,
-        Self::SenderAwaitsRegistration,
-        Self::ReconcilePayout,
-        Self::SenderReadsFinalRelease,
-    ];
-
-    /// Returns a model without this rule, with the cheater and the closes against which the rule protects.
-    pub fn build_model_without(self) -> RouteModel {
-        let (cheater, max_close_count) = match self {
-            Self::RemovalNeedsJustification => (Some(0), 0),
-            Self::ReleaseIsIrrevocable | Self::ReleaseVoidsOlderProofs | Self::SettleFollowsUpstream => (Some(2), 0),
-            Self::SignSettlesAtClose | Self::SenderAwaitsRegistration | Self::ReconcilePayout => (Some(1), 1),
-            Self::FreezeAtClose | Self::SenderReadsFinalRelease => (Some(2), 1),
-            _ => (None, 0),
-        };
-        RouteModel { cheater, removed_rule: Some(self), max_close_count }
+    /// Returns what a resolver without this rule decides in place of `decision`.
+    pub(crate) fn mutate_decision(self, circuit: Circuit, answer: Option<Answer>, decision: Decision) -> Decision {
+        use Decision::{Ask, Detach, Fail, Settle, Wait};
+        let (is_owed, is_expired) = (answer == Some(Answer::Owed), answer == Some(Answer::Expired));
+        let is_released = matches!(circuit.view, View::Outgoing { is_released: true, .. });
+        let is_owed_on = |sync_state| is_owed && !is_released && circuit.sync_state == sync_state;
+        match (self, circuit.view, decision) {
+            (Self::OwedIncomingIsBooked, View::Incoming(_), Settle)
+            | (Self::PendingIncomingWaits, View::Incoming(Downstream::Pending), Wait)
+            | (Self::UndecidedOutgoingWaits, View::Outgoing { upstream: Upstream::Undecided, .. }, Wait)
+            | (Self::AbsentSourceDetaches, _, Detach) => Fail,
+            (Self::OwedOutgoingIsPaid, View::Outgoing { upstream: Upstream::Unpaid, .. }, Settle) => Wait,
+            (Self::OrphanAwaitsLastClaimTick, View::Incoming(Downstream::HiddenUntil(_)), Ask(_))
+                if answer.is_some() =>
+            {
+                Fail
+            }
+            (Self::SettleOverridesRelease, _, Settle) if is_released => Fail,
+            (Self::SettleOverridesExpiry, _, Settle) if is_expired => Fail,
+            (Self::SharedLockWaits, View::Outgoing { upstream: Upstream::SharedLock, .. }, Wait) => Settle,
+            (Self::StaleChannelWaits, _, Wait) if is_owed_on(SyncState::Stale) => Settle,
+            (Self::UnverifiedForwarderWaits, _, Wait) if is_owed_on(SyncState::Unverified) => Settle,
+            _ => decision,
+        }
     }
 }

@@ -1,33 +1,40 @@
-//! The state space. Channel `i` has node `i` as its payer and node `i + 1` as its payee.
+//! The state space. The records have the names of those in `sablewire_switch::circuit`.
+//!
+//! Every field is one byte, so a state is hashed and compared as a slice. Doing that field by field dominates the search
+//! in an unoptimized build. For the same reason an enum has a variant `None` in place of an `Option`.
 
-use crate::RouteModel;
+use std::hash::{Hash, Hasher};
 
-pub const NODE_COUNT: usize = 4;
-pub(crate) const CHANNEL_COUNT: usize = NODE_COUNT - 1;
-pub(crate) const SENDER: usize = 0;
-pub(crate) const RECEIVER: usize = NODE_COUNT - 1;
-/// Ticks matter only relative to the expiries, so one tick stands for each interval between two of them.
-pub(crate) const LAST_TICK: u8 = CHANNEL_COUNT as u8;
+use bytemuck::{NoUninit, bytes_of};
 
-pub(crate) fn get_expiry(channel_index: usize) -> u8 {
-    LAST_TICK - channel_index as u8
-}
+use crate::{array::define_array, configuration::Hop};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+define_array!(FlagPair, bool, [0, 1]);
+define_array!(Submissions, Evidence, [0, 1]);
+define_array!(BackupPayers, PayerEnd, [0, 1]);
+define_array!(BackupPayees, PayeeEnd, [0, 1]);
+define_array!(Locks, Lock, [0, 1]);
+define_array!(Payers, PayerEnd, [0, 1, 2, 3]);
+define_array!(Payees, PayeeEnd, [0, 1, 2, 3]);
+define_array!(Channels, Channel, [0, 1, 2, 3]);
+define_array!(Nodes, NodeState, [0, 1, 2, 3]);
+define_array!(Histories, History, [0, 1, 2, 3]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
 pub enum Proof {
     #[default]
     Initial,
-    /// Sequence 1, with the HTLC.
     Added,
-    /// Sequence 2, with the amount transferred.
     Settled,
-    /// Sequence 2, unpaid.
     Removed,
+    /// The same proof as `Removed`, from an update with `RemovalKind::Detached`.
+    Detached,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
 pub enum Release {
-    /// Sequence 1 or lower, without the HTLC.
     #[default]
     Empty,
     /// Sequence 1, with the HTLC.
@@ -36,113 +43,335 @@ pub enum Release {
     Later,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Evidence {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(C)]
+pub struct Evidence {
     pub proof: Proof,
     pub release: Release,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct ChannelEnd {
-    pub evidence: Evidence,
-    /// What this end gave to the ledger when it started a force-close or learned of one.
-    pub submitted: Option<Evidence>,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum LinkPhase {
+    #[default]
+    Open,
+    Frozen,
+    PaidOut,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct Link {
+    pub proof: Proof,
+    pub release: Release,
+    pub phase: LinkPhase,
+    pub is_unverified: bool,
+    pub is_stale: bool,
+    /// This end has a session, whether or not its connection still exists.
+    pub is_active: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum RegistryProgress {
+    #[default]
+    Idle,
+    Owed,
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
 pub(crate) enum IncomingState {
+    #[default]
+    None,
     Pending,
+    Rejected,
     Fulfilled,
     Lapsed,
-    Owed,
+    Paid,
     Failed,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum Successor {
+    #[default]
+    None,
+    Forward,
+    Prepaid,
+    Invoice,
+    Unknown,
+    /// `Unknown` with an offer.
+    Deferred,
+}
+
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct IncomingHtlc {
+    pub state: IncomingState,
+    pub successor: Successor,
+    pub is_detached: bool,
+    pub registry: RegistryProgress,
+    pub is_query_due: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum OutgoingState {
+    #[default]
+    None,
+    /// Includes `Answered`, which differs only in holding no slot.
+    Offered,
+    Failed,
+    Settling,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum Source {
+    #[default]
+    None,
+    Forward,
+    Payment,
+    Unknown,
+}
+
+/// What the last decision about an outgoing HTLC has scheduled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum Task {
+    #[default]
+    None,
+    Query,
+    AwaitStallTimeout,
+    Settle,
+    Remove,
+    Detach,
+    SettleLate,
+}
+
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
 pub(crate) struct OutgoingHtlc {
-    pub is_source_resolved: bool,
+    pub state: OutgoingState,
+    pub source: Source,
+    pub is_detached: bool,
     pub is_fulfilled: bool,
-    pub will_settle: bool,
-    /// Lost in a crash.
-    pub has_statement: bool,
-    /// Set by a crash.
-    pub is_recovered: bool,
+    pub is_added_since_start: bool,
+    pub registry: RegistryProgress,
+    pub task: Task,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+/// What the payer of a hop knows about it.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct PayerEnd {
+    pub link: Link,
+    pub htlc: OutgoingHtlc,
+    pub acknowledged_sequence: u8,
+    pub is_onion_erased: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct PayeeEnd {
+    pub link: Link,
+    pub htlc: IncomingHtlc,
+    pub retransmitted_sequence: u8,
+    pub has_orphan_settle: bool,
+    pub has_received_late_settle: bool,
+    pub has_booked_surplus: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum Status {
+    /// An open invoice, or a payment without a record.
+    #[default]
+    Open,
+    /// An accepted invoice, or a payment with an attempt.
+    Pending,
+    Settled,
+    /// A cancelled invoice, or a failed payment.
+    Failed,
+    OutcomeUnknown,
+}
+
+/// What a node knows besides its channels. A sender has one payment, and the receiver one invoice.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
 pub(crate) struct NodeState {
-    pub upstream: ChannelEnd,
-    pub downstream: ChannelEnd,
-    pub incoming: Option<IncomingState>,
-    pub outgoing: Option<OutgoingHtlc>,
-    /// Whether the sender or the receiver has told its user that the payment succeeded, or that it failed.
-    pub reported_success: Option<bool>,
+    pub status: Status,
+    pub accepted_hop: u8,
+    /// The payment or the invoice precedes the last start.
+    pub is_stored: bool,
+    /// The payment or the invoice precedes the end of the lost period.
+    pub is_restored: bool,
+    /// The status has become `Failed` since the last start, and is withdrawn if the disk turns out to be stale.
+    pub is_failure_presumed: bool,
+    pub has_lost_period: bool,
+    /// A channel that is on no route is unverified.
+    pub has_unverified_channel: bool,
+}
+
+/// The connection of a channel, and the ledger's record of it.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct Channel {
+    /// Each end can receive the other's proofs and releases.
+    pub is_connected: bool,
+    pub is_fulfill_in_flight: bool,
+    /// Indexed by `PAYER` and `PAYEE`, like `submissions`.
+    pub has_submitted: FlagPair,
+    pub submissions: Submissions,
+    /// For each end, whether its claim may be on its way into a block.
+    pub has_queued_claim: FlagPair,
+    pub is_closed: bool,
+    pub has_late_settle: bool,
+    /// A lost period has sent or submitted the proof that detaches the HTLC. Only the properties read it.
+    pub is_detachment_lost: bool,
+}
+
+pub(crate) const PAYER: usize = 0;
+pub(crate) const PAYEE: usize = 1;
+
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct Lock {
+    pub is_registered: bool,
+    pub registration_tick: u8,
+}
+
+/// What a node has done, whatever its disk says. Only the properties read it.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct History {
+    pub has_reported_settled: bool,
+    pub has_reported_failed: bool,
     pub has_revealed_preimage: bool,
+    /// The node has accepted, fulfilled, settled or failed a payment after a rollback that nothing had revealed yet.
+    pub has_acted_in_hidden_rollback: bool,
 }
 
-/// Every message that was ever sent on a channel. Each can arrive at any later time, and repeatedly.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct SentMessages {
-    /// The newest proof. The earlier ones are implied.
-    pub proof: Proof,
-    pub has_release: bool,
-    pub has_fulfill: bool,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum BackupPhase {
+    #[default]
+    None,
+    Taken,
+    Restored,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct State {
+/// The disk of the node that can roll back. The ends are indexed by payment.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct Backup {
+    pub phase: BackupPhase,
+    pub node: NodeState,
+    pub payers: BackupPayers,
+    pub payees: BackupPayees,
+}
+
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub struct State {
     pub(crate) tick: u8,
-    pub(crate) registration_tick: Option<u8>,
-    /// The latest deadline among the claims that may be on their way into a block.
-    pub(crate) claim_deadline: u8,
-    pub(crate) nodes: [NodeState; NODE_COUNT],
-    /// Each node's durable state, if that differs from its memory.
-    pub(crate) disks: [Option<NodeState>; NODE_COUNT],
-    pub(crate) sent: [SentMessages; CHANNEL_COUNT],
-    /// An outage has lasted longer than `max_stall_ticks`.
-    pub(crate) has_stalled: bool,
+    pub(crate) locks: Locks,
+    pub(crate) is_payment_started: FlagPair,
+    pub(crate) payers: Payers,
+    pub(crate) payees: Payees,
+    pub(crate) channels: Channels,
+    pub(crate) nodes: Nodes,
+    pub(crate) histories: Histories,
+    pub(crate) backup: Backup,
 }
 
-impl ChannelEnd {
-    pub fn is_frozen(&self) -> bool {
-        self.submitted.is_some()
+impl Proof {
+    pub(crate) fn sequence(self) -> u8 {
+        match self {
+            Self::Initial => 0,
+            Self::Added => 1,
+            Self::Settled | Self::Removed | Self::Detached => 2,
+        }
     }
 }
 
-impl NodeState {
-    /// Whether the incoming HTLC cannot be claimed, but its payer may still settle it.
-    pub fn depends_on_settle(&self) -> bool {
-        self.incoming == Some(IncomingState::Lapsed)
-            || (self.incoming == Some(IncomingState::Failed) && self.outgoing.is_some())
+impl Link {
+    pub fn is_frozen(&self) -> bool {
+        !matches!(self.phase, LinkPhase::Open)
+    }
+
+    pub fn to_evidence(self) -> Evidence {
+        Evidence { proof: self.proof, release: self.release }
+    }
+}
+
+impl IncomingHtlc {
+    pub fn exists(&self) -> bool {
+        !matches!(self.state, IncomingState::None)
+    }
+
+    pub fn is_in_channel(&self) -> bool {
+        self.exists() && !self.is_detached
+    }
+
+    pub fn has_opening(&self) -> bool {
+        matches!(self.state, IncomingState::Fulfilled | IncomingState::Lapsed | IncomingState::Paid)
+    }
+
+    pub fn is_orphan(&self) -> bool {
+        matches!(self.successor, Successor::Unknown | Successor::Deferred) && !self.is_detached
+    }
+
+    pub fn is_exposed(&self) -> bool {
+        match self.state {
+            IncomingState::Pending => self.successor != Successor::Invoice,
+            state => matches!(state, IncomingState::Fulfilled | IncomingState::Paid),
+        }
+    }
+}
+
+impl OutgoingHtlc {
+    pub fn exists(&self) -> bool {
+        !matches!(self.state, OutgoingState::None)
+    }
+
+    pub fn is_in_channel(&self) -> bool {
+        self.exists() && !self.is_detached
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        matches!(self.state, OutgoingState::Offered)
+    }
+}
+
+impl Channel {
+    pub fn is_disputed(&self) -> bool {
+        self.has_submitted[PAYER] || self.has_submitted[PAYEE]
     }
 }
 
 impl State {
-    /// An honest sender has sent its add.
-    pub(crate) fn new(model: &RouteModel) -> Self {
-        let mut state = Self::default();
-        if model.is_honest(SENDER) {
-            state.nodes[SENDER].outgoing = Some(OutgoingHtlc::default());
-            state.nodes[SENDER].downstream.evidence.proof = Proof::Added;
-            state.sent[SENDER].proof = Proof::Added;
-        }
-        state
+    pub(crate) fn is_registered_in_time(&self, hop: &Hop) -> bool {
+        let lock = &self.locks[hop.lock_index];
+        lock.is_registered && lock.registration_tick < hop.expiry
     }
 
-    pub(crate) fn is_registered_in_time(&self, channel_index: usize) -> bool {
-        self.registration_tick.is_some_and(|tick| tick < get_expiry(channel_index))
+    /// Returns whether the ledger signs an expiry statement for `hop`.
+    pub(crate) fn is_expired(&self, hop: &Hop) -> bool {
+        self.tick >= hop.expiry && !self.is_registered_in_time(hop)
     }
+}
 
-    /// Whether the ledger signs an expiry statement for the channel's HTLC.
-    pub(crate) fn is_expired(&self, channel_index: usize) -> bool {
-        self.tick >= get_expiry(channel_index) && !self.is_registered_in_time(channel_index)
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write(bytes_of(self));
     }
+}
 
-    pub(crate) fn is_closing(&self, channel_index: usize) -> bool {
-        self.nodes[channel_index].downstream.is_frozen() || self.nodes[channel_index + 1].upstream.is_frozen()
-    }
-
-    pub(crate) fn count_closes(&self) -> usize {
-        (0..CHANNEL_COUNT).filter(|index| self.is_closing(*index)).count()
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        bytes_of(self) == bytes_of(other)
     }
 }

@@ -1,0 +1,82 @@
+//! Force-closes and payouts.
+
+use super::Node;
+use crate::{
+    rules::Rule,
+    state::{Channel, Link, LinkPhase, OutgoingState, PAYEE, PAYER, PayerEnd, Proof, Release, Task},
+};
+
+/// Ends the session and submits the evidence of `link`, unless the ledger has it already or has paid out without it.
+fn freeze_link(link: &mut Link, channel: &mut Channel, side: usize) {
+    if link.is_frozen() {
+        return;
+    }
+    (link.phase, link.is_active) = (LinkPhase::Frozen, false);
+    if !channel.is_closed && !channel.has_submitted[side] {
+        (channel.has_submitted[side], channel.submissions[side]) = (true, link.to_evidence());
+    }
+}
+
+fn finish_payout(link: &mut Link) {
+    (link.phase, link.is_unverified, link.is_stale) = (LinkPhase::PaidOut, false, false);
+}
+
+impl Node<'_> {
+    pub fn freeze_incoming(&mut self, hop: usize) {
+        self.state.payees[hop].retransmitted_sequence = 0;
+        freeze_link(&mut self.state.payees[hop].link, &mut self.state.channels[hop], PAYEE);
+    }
+
+    pub fn freeze_outgoing(&mut self, hop: usize) {
+        let PayerEnd { link, htlc, .. } = &mut self.state.payers[hop];
+        if !link.is_frozen() && !link.is_unverified && htlc.state == OutgoingState::Settling && !htlc.is_detached {
+            htlc.task = Task::Settle;
+            self.sign_updates(hop);
+        }
+        freeze_link(&mut self.state.payers[hop].link, &mut self.state.channels[hop], PAYER);
+    }
+
+    /// Restates `plan_payout` and `book_payout` for the payer.
+    pub fn book_outgoing_payout(&mut self, hop: usize) {
+        let (proof, is_paid) = self.configuration.find_paid_proof(self.state, hop);
+        let link = self.state.payers[hop].link;
+        if self.state.channels[hop].submissions[PAYEE].proof.sequence() > link.proof.sequence() {
+            self.record_data_loss(link);
+        }
+        if self.state.payers[hop].link.is_stale {
+            self.adopt_outgoing_htlc(hop, proof);
+        }
+        if proof == Proof::Added && link.proof == Proof::Settled && self.has_rule(Rule::MissedSettleIsRepeated) {
+            self.adopt_outgoing_htlc(hop, proof);
+            self.settle_outgoing(hop);
+        }
+        if proof == Proof::Added && is_paid {
+            self.settle_outgoing(hop);
+            self.delete_outgoing(hop);
+        }
+        if !self.has_rule(Rule::PayoutDetaches) && !self.configuration.first_hops.contains(&hop) {
+            self.delete_outgoing(hop);
+        }
+        let PayerEnd { link, htlc, .. } = &mut self.state.payers[hop];
+        htlc.is_detached = htlc.exists();
+        finish_payout(link);
+    }
+
+    /// Restates `plan_payout` and `book_payout` for the payee.
+    pub fn book_incoming_payout(&mut self, hop: usize) {
+        let (proof, is_paid) = self.configuration.find_paid_proof(self.state, hop);
+        let (link, payer_evidence) = (self.state.payees[hop].link, self.state.channels[hop].submissions[PAYER]);
+        if payer_evidence.release == Release::Named && link.release == Release::Empty {
+            self.record_data_loss(link);
+        }
+        let is_owed = !self.state.payees[hop].link.is_stale
+            && (link.proof, link.release) == (Proof::Added, Release::Empty)
+            && self.is_owed(hop);
+        let is_listed = payer_evidence.proof == Proof::Settled && self.has_rule(Rule::PayoutListsSettles);
+        if is_paid && link.proof != Proof::Settled && (is_owed || is_listed || proof == Proof::Added) {
+            self.apply_settle(hop);
+        }
+        self.detach_incoming(hop);
+        finish_payout(&mut self.state.payees[hop].link);
+    }
+}

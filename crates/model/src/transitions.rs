@@ -1,0 +1,172 @@
+//! The initial state, and the state that follows an action.
+
+use crate::{
+    actions::{Action, ChannelStep, Fairness, NodeStep, PayeeStep, PayerStep},
+    configuration::{Configuration, Hop},
+    node::{Node, Reestablish},
+    rules::Rule,
+    state::{IncomingState, Proof, RegistryProgress, Release, Source, State},
+};
+
+impl Configuration {
+    pub(crate) fn create_initial_state(&self) -> State {
+        let mut state = State::default();
+        for hop in 0..self.hops.len() {
+            state.channels[hop].is_connected = true;
+            (state.payers[hop].link.is_active, state.payees[hop].link.is_active) = (true, true);
+        }
+        state
+    }
+
+    /// A step and its WAL record are atomic, since a crash between them equals a crash before the step. The exception
+    /// is a relayed fulfill, which has a crash of its own.
+    pub(crate) fn apply_action(&self, state: &State, action: Action) -> State {
+        let mut next = *state;
+        match action {
+            Action::AdvanceTick => next.tick += 1,
+            Action::RegisterOpening(index) => {
+                (next.locks[index].is_registered, next.locks[index].registration_tick) = (true, next.tick)
+            }
+            Action::Node(index, step) => {
+                self.run_node(&mut next, index, |node| apply_node_step(node, step));
+                for &hop in &self.outgoing_hops[index] {
+                    // The payee may have lost its connection.
+                    self.run_node(&mut next, self.hops[hop].payee, |_| {});
+                }
+            }
+            Action::Payer(hop, step) => {
+                self.run_node(&mut next, self.hops[hop].payer, |node| apply_payer_step(node, hop, step))
+            }
+            Action::Payee(hop, step) => {
+                self.run_node(&mut next, self.hops[hop].payee, |node| apply_payee_step(node, hop, step))
+            }
+            Action::Channel(hop, ChannelStep::Reconnect) => self.reconnect_peers(&mut next, hop),
+            Action::Channel(hop, ChannelStep::PayOut { cheater_evidence }) => {
+                if let Some((side, evidence)) = self.find_cheating_side(hop).zip(cheater_evidence) {
+                    next.channels[hop].submissions[side] = evidence;
+                }
+                if self.is_payout_delayed(&next, hop) {
+                    return *state;
+                }
+                next.channels[hop].is_closed = true;
+            }
+        }
+        self.canonicalize_state(&mut next);
+        next
+    }
+
+    /// Returns whether no guaranteed action changes `state`.
+    pub(crate) fn is_quiescent(&self, state: &State) -> bool {
+        let mut is_quiescent = state.tick == self.last_tick;
+        if is_quiescent {
+            self.visit_actions(state, &mut |fairness, action| {
+                is_quiescent =
+                    is_quiescent && (fairness == Fairness::Optional || self.apply_action(state, action) == *state);
+            });
+        }
+        is_quiescent
+    }
+
+    fn run_node(&self, state: &mut State, index: usize, handle_input: impl FnOnce(&mut Node)) {
+        let mut node = Node { configuration: self, state, index };
+        handle_input(&mut node);
+        node.run_ready_tasks();
+    }
+
+    fn reconnect_peers(&self, state: &mut State, hop: usize) {
+        let (Hop { payer, payee, .. }, payee_evidence) = (self.hops[hop], state.payees[hop].link.to_evidence());
+        let message = Reestablish {
+            evidence: state.payers[hop].link.to_evidence(),
+            acknowledged_sequence: state.payers[hop].acknowledged_sequence,
+            has_recent_settles: self.has_rule(Rule::ReestablishListsSettles),
+        };
+        (state.channels[hop].is_connected, state.channels[hop].is_fulfill_in_flight) = (true, false);
+        self.run_node(state, payer, |node| node.reestablish_outgoing(hop, payee_evidence));
+        self.run_node(state, payee, |node| node.reestablish_incoming(hop, message));
+    }
+
+    /// Resets the fields that no later action or property reads, so that equivalent states are explored once.
+    fn canonicalize_state(&self, state: &mut State) {
+        let mut is_every_lock_registered = true;
+        for hop in 0..self.hops.len() {
+            if !self.is_ack_relevant(state, hop) {
+                state.payers[hop].acknowledged_sequence = 0;
+            }
+            is_every_lock_registered &= state.locks[self.hops[hop].lock_index].is_registered;
+            if self.cheater.is_some() || !self.is_claim_timely(state, hop) {
+                state.channels[hop].has_queued_claim = Default::default();
+            }
+            let (payer, payee, channel) = (&mut state.payers[hop], &mut state.payees[hop], &mut state.channels[hop]);
+            let outgoing = &mut payer.htlc;
+            channel.is_fulfill_in_flight &= matches!(payer.link.proof, Proof::Added)
+                && (outgoing.is_undecided() || matches!(outgoing.source, Source::Unknown));
+            channel.is_connected &= !payer.link.is_frozen() || !payee.link.is_frozen();
+            outgoing.is_fulfilled &= !matches!(outgoing.source, Source::None);
+            outgoing.is_added_since_start &= matches!(outgoing.source, Source::Forward) && !outgoing.is_fulfilled;
+            if payee.htlc.is_detached || matches!(payee.htlc.state, IncomingState::Paid | IncomingState::Lapsed) {
+                payee.htlc.registry = RegistryProgress::Idle;
+            }
+        }
+        state.histories[self.receiver].has_revealed_preimage &=
+            self.cheater.is_some() || self.can_roll_back(self.receiver);
+        // Each HTLC has then either expired already or never will.
+        if is_every_lock_registered {
+            state.tick = self.last_tick;
+        }
+    }
+}
+
+fn apply_node_step(node: &mut Node, step: NodeStep) {
+    match step {
+        NodeStep::RevealPreimage => node.reveal_preimage(),
+        NodeStep::CancelInvoice => node.cancel_invoice(),
+        NodeStep::Crash => node.restart_process(false),
+        NodeStep::CrashBeforeWritingFulfill { hop } => {
+            node.forget_fulfill(hop);
+            node.restart_process(false);
+        }
+        NodeStep::TakeBackup => node.take_backup(),
+        NodeStep::RestoreBackup(rollback) => node.restore_backup(rollback),
+        NodeStep::VerifyOtherChannel { is_loss_proven } => node.verify_other_channel(is_loss_proven),
+    }
+}
+
+fn apply_payer_step(node: &mut Node, hop: usize, step: PayerStep) {
+    match step {
+        PayerStep::SendPayment => node.send_payment(hop),
+        PayerStep::ReceiveReestablish(evidence) => {
+            node.state.channels[hop].is_connected = true;
+            node.reestablish_outgoing(hop, evidence);
+        }
+        PayerStep::ReceiveFulfill => node.handle_fulfill(hop),
+        PayerStep::ReceiveRelease(release) => node.handle_release(hop, release),
+        PayerStep::ReceiveAck { sequence } => node.acknowledge_sequence(hop, sequence),
+        PayerStep::QueryRegistry => node.query_outgoing(hop),
+        PayerStep::SignRemoval => node.sign_updates(hop),
+        PayerStep::ReachStallTimeout => node.reach_stall_timeout(hop),
+        PayerStep::SettleLate => node.settle_late(hop),
+        PayerStep::Freeze => node.freeze_outgoing(hop),
+        PayerStep::BookPayout => node.book_outgoing_payout(hop),
+    }
+}
+
+fn apply_payee_step(node: &mut Node, hop: usize, step: PayeeStep) {
+    match step {
+        PayeeStep::ReceiveReestablish(message) => {
+            node.state.channels[hop].is_connected = true;
+            node.reestablish_incoming(hop, message);
+        }
+        PayeeStep::ReceiveAdd { is_admitted } => node.accept_add(hop, is_admitted),
+        PayeeStep::ForwardDeferredAdd { is_admitted } => node.forward_htlc(hop, is_admitted),
+        PayeeStep::ReceiveRemoval(proof) => node.handle_removal(hop, proof),
+        PayeeStep::ReceiveLateSettle => {
+            // A cheater submits its late settle in this step.
+            node.state.channels[hop].has_late_settle = true;
+            node.receive_late_settle(hop);
+        }
+        PayeeStep::QueryRegistry => node.query_incoming(hop),
+        PayeeStep::SignRelease => node.state.payees[hop].link.release = Release::Named,
+        PayeeStep::Freeze => node.freeze_incoming(hop),
+        PayeeStep::BookPayout => node.book_incoming_payout(hop),
+    }
+}
