@@ -1,67 +1,35 @@
 //! Honest nodes that restore a backup or start with an empty disk while HTLCs are pending.
 
-use std::{cell::Cell, rc::Rc};
-
 use sablewire_api::{
+    ChannelState,
     HoldAction::{Fail, Settle, Wait},
     InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
 };
-use sablewire_proto::{Msat, Scid, Tick, graph::ChannelPolicy, invoice::Invoice, wire::PeerMessage};
-use sablewire_scenario::{
-    FaultAction::{EmptyDisk, Kill, StaleDisk},
-    NodeIndex,
-};
+use sablewire_proto::{Msat, Scid, graph::ChannelPolicy, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
 
 use crate::support::*;
 
-const E: NodeIndex = 4;
-/// Later than every fault in these tests.
-const EXPIRY: Tick = Tick(1000);
-
-fn send_held_payment(world: &mut World, path: &[NodeIndex], hold_ms: u64) -> Invoice {
-    let invoice = create_invoice(world, path[path.len() - 1], build_request(Settle, hold_ms));
-    pay_invoice(world, path, &invoice, Some(EXPIRY));
-    world.run_for(20);
-    invoice
-}
-
-/// An acknowledged add is not retransmitted, so a payee that loses it also loses its onion.
-fn wait_for_acknowledgement(world: &mut World, payer: NodeIndex, scid: Scid) {
-    assert!(world.run_until(10_000, |world| get_channel(world, payer, scid).unacknowledged_updates().is_empty()));
-}
-
-/// Delivers every message, and counts the adds whose onion is zeroed.
-fn count_invalid_onions(world: &mut World) -> Rc<Cell<usize>> {
-    let onion_count = Rc::new(Cell::new(0));
-    let counter = onion_count.clone();
-    world.set_interceptor(move |_, envelope| {
-        if let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload {
-            let zeroed = update.routing.iter().filter(|routing| routing.onion.0.iter().all(|byte| *byte == 0));
-            counter.set(counter.get() + zeroed.count());
-        }
-        true
-    });
-    onion_count
-}
-
 #[test]
 fn second_restore_does_not_revive_an_add_whose_incoming_htlc_was_failed() {
-    for upstream_outage_ms in [0, 3000] {
-        let mut world = start_line();
-        drop_messages(&mut world, B, C);
-        let invoice = send_held_payment(&mut world, &[A, B, C], 0);
-        wait_for_acknowledgement(&mut world, A, AB);
-        world.back_up_disk(B);
-        world.inject_fault(B, EmptyDisk, 0);
-        let invalid_onion_count = count_invalid_onions(&mut world);
-        world.run_for(2000);
-        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+    for restore in list_restores() {
+        for upstream_outage_ms in [0, 3000] {
+            let mut world = start_line();
+            drop_messages(&mut world, B, C);
+            let invoice = send_held_payment(&mut world, &[A, B, C], 0);
+            wait_for_acknowledgement(&mut world, A, AB);
+            world.back_up_disk(B);
+            world.inject_fault(B, EmptyDisk, 0);
+            let invalid_onion_count = count_invalid_onions(&mut world);
+            world.run_for(2000);
+            assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
 
-        world.inject_fault(A, Kill, upstream_outage_ms);
-        world.inject_fault(B, StaleDisk, 0);
-        assert_promises(&mut world);
-        assert_eq!((invalid_onion_count.get(), get_invoice_status(&world, C, &invoice)), (1, InvoiceStatus::Open));
+            world.inject_fault(A, Kill, upstream_outage_ms);
+            restore_disk(&mut world, B, restore, 0);
+            assert_promises(&mut world);
+            assert_eq!((invalid_onion_count.get(), get_invoice_status(&world, C, &invoice)), (1, InvoiceStatus::Open));
+        }
     }
 }
 
@@ -73,7 +41,8 @@ fn restored_payee_keeps_a_forwarded_add_that_is_repeated_with_an_invalid_onion()
         let invoice = send_held_payment(&mut world, &[A, B, C, D], 5000);
         wait_for_acknowledgement(&mut world, C, Scid(3));
         world.inject_fault(A, Kill, 3000);
-        world.inject_fault(B, Kill, 0);
+        world.back_up_disk(B);
+        restore_disk(&mut world, B, Restore::Backup, 0);
         world.inject_fault(C, EmptyDisk, 0);
         world.inject_fault(D, Kill, downstream_outage_ms);
         let invalid_onion_count = count_invalid_onions(&mut world);
@@ -83,30 +52,34 @@ fn restored_payee_keeps_a_forwarded_add_that_is_repeated_with_an_invalid_onion()
     }
 }
 
-/// The successor of E's HTLC expires between A's HTLC and its successor.
+/// The successor of E's HTLC expires between A's HTLC and its successor. B cannot tell which of the two plain locks
+/// pays D, so its registration charges both senders.
 #[test]
-fn restored_htlcs_of_one_hash_are_paired_by_their_terms() {
+fn orphans_of_one_plain_lock_cost_the_forwarder_nothing() {
     let mut world = start_network(&[[A, B], [B, C], [E, B], [B, D]], |_| {});
     for (path, scid, expiry) in [([A, B, C], AB, EXPIRY), ([E, B, D], Scid(3), EXPIRY.saturating_add(5))] {
         let invoice = create_swap_invoice(&mut world, path[2], Wait);
         pay_invoice(&mut world, &path, &invoice, Some(expiry));
         wait_for_acknowledgement(&mut world, path[0], scid);
     }
-    let list_linked_scids = |world: &World| -> Vec<_> {
-        world.find_switch(B).unwrap().list_htlcs().filter_map(|view| view.linked_scid).collect()
+    let list_htlcs = |world: &World| -> Vec<_> {
+        world.find_switch(B).unwrap().list_htlcs().map(|view| (view.scid, view.amount_msat, view.expiry_tick)).collect()
     };
-    let expected_scids = list_linked_scids(&world);
-    assert_eq!(expected_scids.len(), 4);
+    let expected_htlcs = list_htlcs(&world);
+    assert_eq!(expected_htlcs.len(), 4);
     world.inject_fault(B, EmptyDisk, 0);
     world.run_for(2000);
-    assert_eq!(list_linked_scids(&world), expected_scids);
+    assert_eq!(list_htlcs(&world), expected_htlcs);
 
     let payment_hash = SWAP_PREIMAGE.compute_hash();
     world.execute_command(D, |switch| switch.settle_invoice(&payment_hash, Some(SWAP_PREIMAGE)).unwrap());
     world.execute_command(C, |switch| switch.cancel_invoice(&payment_hash).unwrap());
     assert_promises(&mut world);
     let statuses = [A, E].map(|sender| get_status(&world, sender, payment_hash));
-    assert_eq!(statuses, [PaymentStatus::Failed, PaymentStatus::Settled]);
+    assert_eq!(statuses, [PaymentStatus::Settled; 2]);
+    assert!(compute_gain(&world, B) > 0);
+    assert_gain(&world, C, 0);
+    assert_gain(&world, D, 1);
 }
 
 #[test]
@@ -129,9 +102,13 @@ fn rebuild_adopts_the_release_in_the_reestablish() {
     let invoice = create_swap_invoice(&mut world, B, Fail);
     pay_invoice(&mut world, &[A, B], &invoice, None);
     world.run_for(100);
+    let lock = get_lock(&world, A, AB);
+    assert_eq!(get_channel(&world, B, AB).incoming.release.body.htlc_ids.len(), 1);
+    assert_eq!(get_channel(&world, A, AB).outgoing.release.body.htlc_ids, []);
     register_preimages(&mut world, C, [SWAP_PREIMAGE]);
     world.inject_fault(A, EmptyDisk, 0);
     assert_promises(&mut world);
+    assert!(world.get_ledger_state().is_registered_in_time(&lock));
     assert_eq!(get_balance(&world, A, AB), DEPOSIT);
 }
 
@@ -147,24 +124,21 @@ fn unmatched_settle_survives_a_restart() {
     reconnect_hosts(&mut world, A, B);
     world.mark_cheater(D);
     register_preimages(&mut world, D, [SWAP_PREIMAGE]);
-    world.run_for(25_000);
+    world.run_for(1000);
+    let totals = get_totals(&world, B);
+    assert_eq!([totals.incoming_add_count, totals.outgoing_add_count, totals.refused_forward_count], [1, 0, 0]);
+    world.run_for(24_000);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
     assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);
 
     world.inject_fault(B, Kill, 0);
     assert_promises(&mut world);
-    assert_eq!(get_totals(&world, B).success_fee_earned_msat, AMOUNT + get_totals(&world, A).success_fee_paid_msat);
-}
-
-#[track_caller]
-fn assert_one_settle_without_income(world: &mut World) {
-    assert_promises(world);
-    let totals = get_totals(world, B);
-    assert_eq!((totals.settled_forward_count, totals.success_fee_earned_msat), (1, Msat::ZERO));
+    assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);
+    assert_eq!(get_totals(&world, B).surplus_msat, AMOUNT + get_totals(&world, A).success_fee_paid_msat);
 }
 
 #[test]
-fn repeated_payment_of_a_lost_invoice_is_not_income() {
+fn repeated_payment_of_a_lost_invoice_is_not_a_fee() {
     let mut world = start_network(&[[A, B], [B, C], [D, A]], |_| {});
     send_payment(&mut world, &[B, C], Settle, 0);
     // A pays on the registration and receives no acknowledgement, so it retransmits the add and its settle.
@@ -175,22 +149,27 @@ fn repeated_payment_of_a_lost_invoice_is_not_income() {
     world.set_interceptor(|_, _| true);
     world.inject_fault(A, Kill, 2000);
     world.inject_fault(B, EmptyDisk, 0);
-    assert_one_settle_without_income(&mut world);
+    assert_promises(&mut world);
+    let totals = get_totals(&world, B);
+    assert_eq!((totals.settled_forward_count, totals.success_fee_earned_msat), (0, Msat::ZERO));
+    assert_eq!(totals.surplus_msat, AMOUNT);
 }
 
 #[test]
 fn restored_forward_whose_successor_is_already_paid_is_not_income() {
     let mut world = start_line();
-    let invoice = send_held_payment(&mut world, &[A, B, C], 2000);
+    send_held_payment(&mut world, &[A, B, C], 2000);
+    let lock = get_lock(&world, A, AB);
     world.inject_fault(A, Kill, 4000);
     world.inject_fault(B, EmptyDisk, 0);
-    assert!(world.run_until(3000, |world| world.get_ledger_state().get_registration(&invoice.payment_hash).is_some()));
+    assert!(world.run_until(3000, |world| world.get_ledger_state().get_registration(&lock.hash).is_some()));
     // B pairs the HTLCs, then pays C, and only then claims the incoming HTLC.
     world.partition_hosts(B, C, 4000);
     world.run_for(100);
     world.partition_hosts(B, LEDGER, 6000);
     world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. })));
-    assert_one_settle_without_income(&mut world);
+    assert_promises(&mut world);
+    assert_eq!((get_totals(&world, B).settled_forward_count, get_income(&world, B)), (1, Msat::ZERO));
 }
 
 /// The ledger states that the HTLC of the backup has expired before A can learn that it settled that HTLC.
@@ -208,20 +187,24 @@ fn assert_paid_payment_is_unknown(inject_faults: impl FnOnce(&mut World)) {
 
 #[test]
 fn paid_payment_of_a_backup_does_not_fail_before_the_peer_answers() {
-    assert_paid_payment_is_unknown(|world| {
-        world.inject_fault(B, Kill, 2000);
-        world.inject_fault(A, StaleDisk, 0);
-    });
+    for restore in list_revealed_restores() {
+        assert_paid_payment_is_unknown(|world| {
+            world.inject_fault(B, Kill, 2000);
+            restore_disk(world, A, restore, 0);
+        });
+    }
 }
 
 #[test]
 fn paid_payment_of_a_backup_does_not_fail_after_the_peer_has_force_closed() {
-    // A returns during the dispute window, or after it.
-    for outage_ms in [2000, 150_000] {
-        assert_paid_payment_is_unknown(|world| {
-            world.inject_fault(A, StaleDisk, outage_ms);
-            world.close_channel(B, AB, true);
-        });
+    for restore in list_revealed_restores() {
+        // A returns during the dispute window, or after it.
+        for outage_ms in [2000, 150_000] {
+            assert_paid_payment_is_unknown(|world| {
+                restore_disk(world, A, restore, outage_ms);
+                world.close_channel(B, AB, true);
+            });
+        }
     }
 }
 
@@ -247,22 +230,53 @@ fn expired_payment_of_an_intact_disk_fails_once_the_peer_answers_or_the_channel_
 
 #[test]
 fn restarted_payer_keeps_acknowledged_proofs_against_a_forked_backup() {
-    let mut world = start_line();
-    // Both ends forget the first proof, and then sign another with its sequence.
-    [A, B].into_iter().for_each(|node| world.mark_cheater(node));
-    send_payment(&mut world, &[A, B], Wait, 0);
-    world.run_for(1000);
-    world.back_up_disk(B);
-    [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 100));
-    world.run_for(1000);
-    for _ in 0..2 {
-        send_payment(&mut world, &[A, B], Settle, 0);
+    for restore in list_restores() {
+        let mut world = start_line();
+        // Both ends forget the first proof, and then sign another with its sequence.
+        [A, B].into_iter().for_each(|node| world.mark_cheater(node));
+        send_payment(&mut world, &[A, B], Wait, 0);
         world.run_for(1000);
-    }
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+        world.back_up_disk(B);
+        [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 100));
+        world.run_for(1000);
+        for _ in 0..2 {
+            send_payment(&mut world, &[A, B], Settle, 0);
+            world.run_for(1000);
+        }
+        assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
 
-    world.inject_fault(B, StaleDisk, 100);
-    world.inject_fault(A, Kill, 0);
-    world.run_for(5000);
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+        restore_disk(&mut world, B, restore, 100);
+        world.inject_fault(A, Kill, 0);
+        world.run_for(5000);
+        assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + AMOUNT);
+    }
+}
+
+/// B has A's `Shutdown`, and has agreed to the close unless an HTLC is pending. A forgets it and pays as soon as it can.
+#[test]
+fn peer_that_lost_its_shutdown_causes_no_violation() {
+    for (has_pending_htlc, ledger_outage_ms) in combine_cases([false, true], [0, 1000]) {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        send_held_payment(&mut world, &[A, B], if has_pending_htlc { 5000 } else { 0 });
+        world.run_for(1000);
+        world.back_up_disk(A);
+        let answers = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, A));
+        world.close_channel(A, AB, false);
+        world.run_for(100);
+        let answers = answers.take();
+        assert!(matches!(answers[0], Payload::Peer(PeerMessage::Shutdown { .. })));
+        assert_eq!(matches!(answers.last(), Some(Payload::Peer(PeerMessage::CloseSigned(_)))), !has_pending_htlc);
+        restore_disk(&mut world, A, Restore::Backup, 0);
+        world.partition_hosts(A, LEDGER, ledger_outage_ms);
+        reconnect_hosts(&mut world, A, B);
+        wait_until(&mut world, |world| {
+            let view = world.find_switch(A).and_then(|switch| switch.find_channel(AB));
+            view.is_some_and(|view| view.is_active || view.state != ChannelState::Open)
+        });
+        pay_invoice(&mut world, &[A, B], &invoice, None);
+        assert_promises(&mut world);
+        assert!(is_closed(&world, AB));
+        assert_eq!(world.get_ledger_state().transaction_counts().force_close, 0);
+    }
 }

@@ -1,10 +1,14 @@
 //! Valid messages in an order or a quantity that no honest peer sends. B is the node under test.
 
-use sablewire_api::{HoldAction::Wait, InvoiceRequest};
+use sablewire_api::{
+    HoldAction::{Settle, Wait},
+    InvoiceRequest,
+};
 use sablewire_proto::{
     HtlcId, Msat, Preimage, Tick,
     invoice::Invoice,
     ledger::{LedgerRequest, Operation},
+    lock::Opening,
     proof::{CloseAgreement, Signed},
     wire::{PeerMessage, Removal, RemovalKind, Update},
 };
@@ -48,7 +52,7 @@ fn add_and_its_settle_in_one_batch_are_both_forwarded() {
     world.mark_cheater(A);
     world.inject_fault(B, Pause, 100);
     pay_invoice(&mut world, &[A, B, C], &invoice, None);
-    let removal = Removal { id: HtlcId(0), kind: RemovalKind::Settled(PREIMAGE) };
+    let removal = Removal { id: HtlcId(0), kind: RemovalKind::SettledPlain(PREIMAGE) };
     let delta = get_channel(&world, A, AB).build_delta(vec![removal], Vec::new());
     let mut settle = PeerMessage::Update(Box::new(Update { delta, routing: Vec::new(), statements: Vec::new() }));
     world.find_switch(A).unwrap().codec().sign(&mut settle);
@@ -88,15 +92,48 @@ fn different_signatures_of_one_close_agreement_cause_one_transaction() {
     assert_eq!(list_submitted_operations(outputs).len(), 1);
 }
 
+/// A restored payment settles only on a timely registration. Any other needs none.
 #[test]
-fn repeated_fulfills_on_a_closing_channel_cause_one_claim() {
+fn repeated_fulfills_on_a_closing_channel_cause_at_most_one_claim() {
+    for (is_restored, expected_claim_counts) in [(false, &[][..]), (true, &[1])] {
+        let mut world = start_line();
+        let invoice = create_swap_invoice(&mut world, A);
+        pay_invoice(&mut world, &[B, A], &invoice, Some(Tick(200)));
+        world.run_for(20);
+        if is_restored {
+            world.back_up_disk(B);
+            restore_disk(&mut world, B, Restore::Backup, 0);
+            world.run_for(1000);
+        }
+        world.close_channel(B, AB, true);
+        let fulfill = PeerMessage::Fulfill { scid: AB, id: HtlcId(0), opening: Opening::plain(PREIMAGE) };
+        let count_claims = |operation| match operation {
+            Operation::RegisterPreimages(claims) => claims.len(),
+            _ => panic!("expected a registration, got {operation:?}"),
+        };
+        let operations = list_submitted_operations(deliver_batch(world, vec![fulfill; 100]));
+        assert_eq!(operations.into_iter().map(count_claims).collect::<Vec<_>>(), expected_claim_counts);
+    }
+}
+
+/// The `Shutdown` makes B sign its staged add, and the `Ack` arrives before that proof is committed.
+#[test]
+fn acknowledgement_of_an_uncommitted_proof_is_ignored() {
     let mut world = start_line();
-    let invoice = create_swap_invoice(&mut world, A);
-    pay_invoice(&mut world, &[B, A], &invoice, Some(Tick(200)));
-    world.close_channel(B, AB, true);
-    let outputs = deliver_batch(world, vec![PeerMessage::Fulfill { scid: AB, id: HtlcId(0), preimage: PREIMAGE }; 100]);
-    let [Operation::RegisterPreimages(claims)] = &list_submitted_operations(outputs)[..] else {
-        panic!("expected one registration");
-    };
-    assert_eq!(claims.len(), 1);
+    let invoice = create_invoice(&mut world, A, build_request(Settle, 0));
+    let (peer, options) = (world.plan.node_ids[A as usize], build_options(&world, &[B, A], None));
+    world.execute_command(B, |switch| {
+        switch.send_payment(invoice, options).unwrap();
+        for (message, expected_sequence) in [
+            (PeerMessage::Ping { scid: AB }, 0),
+            (PeerMessage::Shutdown { scid: AB }, 1),
+            (PeerMessage::Ack { scid: AB, sequence: u64::MAX }, 1),
+        ] {
+            switch.handle_peer_message(switch.codec().verify(peer, message).unwrap());
+            assert_eq!(switch.find_channel_state(AB).unwrap().outgoing.sequence(), expected_sequence);
+        }
+    });
+    assert_eq!(get_channel(&world, B, AB).unacknowledged_updates().len(), 1);
+    assert_promises(&mut world);
+    assert_gain(&world, A, 1);
 }

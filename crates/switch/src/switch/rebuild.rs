@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
-    LockHash, Scid, Tick, Timestamp,
+    LockHash, Scid, Tick,
     ledger::PayoutAnswer,
     lock::LockKind,
     proof::{Htlc, SettledHtlc},
@@ -51,6 +51,9 @@ impl Switch {
     pub(super) fn verify_if_caught_up(&mut self, scid: Scid) {
         let link = self.state.links.get(scid);
         if !self.state.recovery.is_verified(scid) && (link.has_caught_up() || link.info().phase == LinkPhase::PaidOut) {
+            if self.state.recovery.is_channel_stale(scid) {
+                self.context.outbox.require_commit();
+            }
             self.state.recovery.verify_channel(scid);
             self.wake_link(scid);
             self.wake_all_orphans();
@@ -106,7 +109,7 @@ impl Switch {
             self.record_data_loss(scid);
         }
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
-        let plan = plan_payout(link, is_stale, answer);
+        let mut plan = plan_payout(link, is_stale, answer);
         let signed_settles: BTreeMap<_, _> =
             link.settle_log().list_settles().iter().map(|settle| (settle.id, settle.opening)).collect();
         if is_stale {
@@ -132,6 +135,11 @@ impl Switch {
         self.collect_outgoing(scid, |_, _| true)
             .into_iter()
             .for_each(|htlc| self.detach_outgoing(HtlcKey { scid, id: htlc.id }));
+        // Storage format 1 dropped the record of an owed HTLC when it booked it.
+        let (proof, circuits) = (&self.state.links.get(scid).channel().incoming.proof, &self.state.circuits);
+        plan.settles.retain(|&SettledHtlc { id, .. }| {
+            proof.find_htlc(id).is_none() || circuits.get_incoming(HtlcKey { scid, id }).is_some()
+        });
         self.remove_incoming_htlcs(scid, plan.settles, |_| true);
         if !is_stale {
             for fee in plan.upfront_fees {
@@ -153,7 +161,7 @@ impl Switch {
         if self.state.circuits.get_incoming(key).is_some_and(|incoming| incoming.htlc == settle.to_htlc()) {
             self.credit_incoming(key, settle.opening);
             self.delete_incoming(key);
-        } else if self.state.links.get(scid).channel().incoming.proof.find_htlc(key.id).is_none() {
+        } else {
             self.credit_orphan(scid, settle);
         }
     }
@@ -161,7 +169,8 @@ impl Switch {
     /// Handles a paid incoming HTLC whose successor is unknown.
     pub(super) fn credit_orphan(&mut self, scid: Scid, settle: SettledHtlc) {
         let Self { context, state, .. } = self;
-        if state.links.get(scid).info().was_rebuilt {
+        // Only this node's own fulfill can have opened an attempt lock of its invoice.
+        if state.links.get(scid).info().was_rebuilt || settle.opening.attempt_secret.is_some() {
             state.invoices.doubt_paid_invoice(context, settle.opening.preimage, settle.amount);
         }
         if !state.recovery.is_channel_stale(scid) && !state.recovery.record().has_lost_data {
@@ -172,8 +181,8 @@ impl Switch {
         self.wake_orphans(settle.opening.compute_lock_hash());
     }
 
-    /// Pays an outgoing orphan if its incoming HTLC was paid. Several payments can share a plain lock, and the paid one
-    /// is then the one that its payee has fulfilled.
+    /// Pays an outgoing orphan if its incoming HTLC was paid, once no channel can hide another pass of its route.
+    /// Several payments can share a plain lock, and the paid one is then the one that its payee has fulfilled.
     pub(super) fn pay_orphan(&mut self, key: HtlcKey) {
         let Some(outgoing) =
             self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.source == Source::Unknown)
@@ -183,7 +192,8 @@ impl Switch {
         let lock = outgoing.htlc.lock;
         let next_expiry =
             self.state.circuits.find_orphans(lock.hash).map(|(expiry, _)| expiry).find(|expiry| *expiry > lock.expiry);
-        if (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
+        if self.state.recovery.is_complete()
+            && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
             && let Some(opening) =
                 self.state.recovery.take_orphan_settle(&outgoing.htlc, next_expiry.unwrap_or(Tick(u64::MAX)))
         {
@@ -245,12 +255,13 @@ impl Switch {
     fn mark_stale(&mut self, may_be_new_node: bool) {
         let Self { context, state, .. } = self;
         let lost_period = LostPeriod {
-            end: Timestamp(context.clock.wall_time().0.saturating_sub(context.now().ms_since(self.started_at))),
+            end: context.clock.compute_start_time(),
             first_new_invoice_index: state.invoices.history().first_new_index(),
             first_new_payment_index: state.payments.history().first_new_index(),
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
         state.invoices.doubt_stored_invoices(context);
+        state.payments.doubt_failures(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {
             if let HtlcRef::Incoming(key) = htlc {
                 self.orphan_incoming(key, None);
