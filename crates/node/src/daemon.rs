@@ -172,7 +172,8 @@ fn recover_state(
         Verdict::Empty => DiskState::Empty,
         Verdict::Stale(_) => DiskState::Stale,
     };
-    let switch = Switch::recover(environment, time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
+    let switch =
+        Switch::recover(environment.clone(), time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
 
     let directory = get_history_directory(&config.data_directory);
     let history = HistoryWriter::open(&directory, config.history)?;

@@ -87,8 +87,12 @@ impl Api {
         let (node_id, network_id) = (self.keyring.node_id(), self.network_id);
         // The call holds the permit, because it encodes the snapshot even if the client disconnects.
         let call = self.driver.read_committed_state(move |driver| {
-            let state =
-                NodeState { node_id, network_id, created_at: driver.wall_time, snapshot: driver.switch.encode_snapshot() };
+            let state = NodeState {
+                node_id,
+                network_id,
+                created_at: driver.wall_time,
+                snapshot: driver.switch.encode_snapshot(),
+            };
             (download, state, driver.history.get_end_position(), driver.switch.next_forward_index())
         });
         let (download, state, history_end, end_index) = call.await?;

@@ -253,9 +253,10 @@ pub struct RegistryAnswer {
     pub registrations: Vec<Registration>,
     /// The queried locks with `expiry <= tick` and no registration before `expiry`, if there are any.
     pub statement: Option<Signed<ExpiryStatement>>,
-/// A transaction of the querying node from another connection is still queued. It may be a claim that a restored
-/// node has forgotten.
-pub has_foreign_submission: bool, }
+    /// A transaction of the querying node from another connection is still queued. It may be a claim that a restored
+    /// node has forgotten.
+    pub has_foreign_submission: bool,
+}
 
 /// The proof by which a force-close paid one direction.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -140,7 +140,9 @@ impl LedgerService {
                 Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
                 Err(receipt) => Some(LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt }),
             },
-            LedgerRequest::QueryRegistry { request_id, locks } => Some(self.answer_registry_query(connection_id, request_id, locks)),
+            LedgerRequest::QueryRegistry { request_id, locks } => {
+                Some(self.answer_registry_query(connection_id, request_id, locks))
+            }
             LedgerRequest::QueryPayout { scid, lock_hashes } => {
                 self.state.answer_payout_query(&remote_id, scid, &lock_hashes).map(Box::new).map(LedgerEvent::Payout)
             }
@@ -283,7 +285,12 @@ impl LedgerService {
         }
     }
 
-    fn answer_registry_query(&self, connection_id: ConnectionId, request_id: u64, mut locks: Vec<HashLock>) -> LedgerEvent {
+    fn answer_registry_query(
+        &self,
+        connection_id: ConnectionId,
+        request_id: u64,
+        mut locks: Vec<HashLock>,
+    ) -> LedgerEvent {
         let tick = self.state.tick;
         locks.truncate(MAX_STATEMENT_LOCK_COUNT);
         let registrations = locks.iter().filter_map(|lock| self.state.get_registration(&lock.hash)).collect();
@@ -291,9 +298,9 @@ impl LedgerService {
         let statement = (!locks.is_empty())
             .then(|| Signed::new(ExpiryStatement { locks }, &*self.keyring, &self.keyring.node_id()));
         let author = self.connections[&connection_id].node_id;
-let mut pending = self.submitters.range((author, 0)..=(author, u64::MAX));
-let has_foreign_submission = pending.any(|(_, submitters)| !submitters.contains(&connection_id));
-LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement, has_foreign_submission })
+        let mut pending = self.submitters.range((author, 0)..=(author, u64::MAX));
+        let has_foreign_submission = pending.any(|(_, submitters)| !submitters.contains(&connection_id));
+        LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement, has_foreign_submission })
     }
 }
 

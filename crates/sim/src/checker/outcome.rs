@@ -228,7 +228,7 @@ impl Checker {
             }
         }
         let is_intact = |node: NodeIndex| !self.has_lost_data(node) && !self.nodes[node as usize].is_cheater;
-for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| is_intact(*node)) {
+        for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| is_intact(*node)) {
             let current = get_switch(world, *node).find_payment(&view.idempotency_key);
             ensure!(
                 current.as_ref().is_none_or(|current| current == view),

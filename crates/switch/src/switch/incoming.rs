@@ -163,9 +163,9 @@ impl Switch {
         match &incoming.successor {
             Successor::Forward(_) | Successor::None => match self.state.circuits.find_successor(key, incoming) {
                 Some((_, outgoing)) if outgoing.is_undecided() => Downstream::Pending,
-// A payout fails an HTLC without the registry, where a lost period may have claimed this one.
-Some((_, OutgoingHtlc { placement: Placement::Detached, .. })) => Downstream::HiddenUntil(Tick(0)),
-_ => Downstream::Failed,
+                // A payout fails an HTLC without the registry, where a lost period may have claimed this one.
+                Some((_, OutgoingHtlc { placement: Placement::Detached, .. })) => Downstream::HiddenUntil(Tick(0)),
+                _ => Downstream::Failed,
             },
             Successor::Prepaid { .. } => Downstream::HiddenUntil(Tick(0)),
             // A connected payer removes an expired HTLC itself.

@@ -215,10 +215,10 @@ impl Switch {
                 *progress = RegistryProgress::Expired(statement.clone());
             }
             match htlc {
-HtlcRef::Incoming(_) if answer.has_foreign_submission && progress.to_answer().is_none() => {
-self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(Tick(answer.tick.0 + 1)))
-}
-HtlcRef::Incoming(key) => self.advance_incoming(key, Some(answer.tick)),
+                HtlcRef::Incoming(_) if answer.has_foreign_submission && progress.to_answer().is_none() => {
+                    self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(Tick(answer.tick.0 + 1)))
+                }
+                HtlcRef::Incoming(key) => self.advance_incoming(key, Some(answer.tick)),
                 HtlcRef::Outgoing(_) => self.context.waits.wake(Task::Htlc(htlc)),
             }
         }

@@ -216,7 +216,8 @@ impl Switch {
             placement: Placement::InChannel,
             ..
         }) = self.state.circuits.get_incoming(key)
-            && self.state.recovery.is_verified(key.scid) && self.state.recovery.is_verified(offer.scid)
+            && self.state.recovery.is_verified(key.scid)
+            && self.state.recovery.is_verified(offer.scid)
         {
             let offer = Offer::clone(offer);
             self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::None);
