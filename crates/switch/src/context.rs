@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub ticks: TickClock,
     pub outbox: Outbox,
     pub waits: WaitQueue,
+    /// Every channel has been verified since the start, so none can reveal a rollback any more.
+    pub is_disk_verified: bool,
 }
 
 impl Context {

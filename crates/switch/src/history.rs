@@ -110,4 +110,11 @@ impl<T: HistoryEntry> History<T> {
         }
         evicted
     }
+
+    /// Applies `update` to each entry that `is_selected`, and returns their indices.
+    pub fn update_matching(&mut self, is_selected: impl Fn(&T) -> bool, update: impl Fn(&mut T)) -> Vec<u64> {
+        let indices: Vec<_> = self.iter_from(0).filter(|entry| is_selected(entry)).map(T::index).collect();
+        indices.iter().for_each(|index| update(self.get_mut(*index).expect("the entry was listed")));
+        indices
+    }
 }

@@ -17,7 +17,7 @@ pub(crate) enum Task {
     Heartbeat,
     ForceAcquisition,
     Submission { nonce: u64 },
-    PruneOrphanSettles,
+    FinishRecovery,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -28,7 +28,12 @@ pub(super) fn check_upfront_fees(context: &Context, violations: &mut Violations)
         });
     }
     let paid_msat = context.flows.iter().map(|flows| flows.upfront_fee_msat).sum();
-    let earned_msat = context.records.nodes.iter().map(|record| widen(record.totals.upfront_fee_earned_msat)).sum();
+    let earned_msat = context
+        .records
+        .nodes
+        .iter()
+        .map(|record| widen(record.totals.upfront_fee_earned_msat) + context.get_unpaid_upfront_fees(record))
+        .sum();
     context.check_fee_sums("upfront", paid_msat, earned_msat, violations);
     check_no_refund(context, violations);
     format!("senders paid {paid_msat} msat for {attempt_count} attempts, and nodes recorded {earned_msat} msat")

@@ -10,7 +10,6 @@ use super::{
 };
 use crate::{LEDGER, World};
 
-const DATA_LOSS_ACTIONS: [FaultAction; 3] = [FaultAction::StaleDisk, FaultAction::StaleDisk, FaultAction::EmptyDisk];
 const MAX_CLOCK_STEP_MS: u64 = 4000;
 /// 3 s, 2 h and 30 days.
 const WALL_CLOCK_STEPS_MS: [i64; 3] = [3000, 7_200_000, 2_592_000_000];
@@ -33,7 +32,7 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
         world.list_nodes().chain([LEDGER]).for_each(|host| world.get_disk(host).set_crash_point(None));
     });
     let node = world.rng.random_range(world.list_nodes());
-    if let ScheduleKind::DataLoss | ScheduleKind::DataLossAndCloses | ScheduleKind::CheaterAndDataLoss(_) = kind {
+    if kind.has_data_loss() || matches!(kind, ScheduleKind::CheaterAndDataLoss(_)) {
         for _ in 0..world.rng.random_range(1..=3) {
             let node_count = world.list_nodes().end;
             let node = match kind {
@@ -114,7 +113,7 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
             world.inject_fault(node, FaultAction::PowerLoss, outage_ms);
         }
         let node = choose_value(&mut world.rng, &path);
-        if matches!(kind, ScheduleKind::DataLoss | ScheduleKind::DataLossAndCloses) {
+        if kind.has_data_loss() {
             let delay_ms = world.rng.random_range(0..2000);
             world.schedule_action(delay_ms, move |world| inject_data_loss(world, node));
         }
@@ -131,9 +130,17 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
 }
 
 fn inject_data_loss(world: &mut World, node: NodeIndex) {
-    let (action, duration_ms) = (choose_value(&mut world.rng, &DATA_LOSS_ACTIONS), sample_duration_ms(world));
     if world.can_rebuild_from_peers(node) {
-        world.inject_fault(node, action, duration_ms);
+        replace_disk(world, node);
+    }
+}
+
+fn replace_disk(world: &mut World, node: NodeIndex) {
+    let duration_ms = sample_duration_ms(world);
+    match world.rng.random_range(0..3) {
+        0 => world.inject_fault(node, FaultAction::StaleDisk, duration_ms),
+        1 => world.inject_fault(node, FaultAction::EmptyDisk, duration_ms),
+        _ => world.roll_back_disk(node, duration_ms),
     }
 }
 
@@ -147,12 +154,9 @@ fn schedule_data_loss_at_both_ends(
     for node in nodes {
         world.mark_cheater(node);
         let backup_time_ms = lost_period_ms.start.saturating_sub(choose_value(&mut world.rng, &[0, 0, 50, 2000]));
-        let action = choose_value(&mut world.rng, &DATA_LOSS_ACTIONS);
+
         world.schedule_action(backup_time_ms, move |world| world.back_up_disk(node));
-        world.schedule_action(lost_period_ms.end, move |world| {
-            let duration_ms = sample_duration_ms(world);
-            world.inject_fault(node, action, duration_ms);
-        });
+        world.schedule_action(lost_period_ms.end, move |world| replace_disk(world, node));
     }
     // Their channels to each other may never be reestablished.
     for channel in topology.channels.iter().filter(|channel| channel.nodes.iter().all(|node| nodes.contains(node))) {

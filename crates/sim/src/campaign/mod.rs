@@ -44,9 +44,10 @@ pub enum ScheduleKind {
     ClosesAndLongOutages,
     /// Copies of one node are started while it runs, or while it is unreachable.
     SecondCopies,
-    /// Up to three times, a node whose peers have their data returns with a stale or empty disk.
+    /// Up to three times, a node whose peers have their data returns with a backup, a rolled-back machine or an empty disk.
     DataLoss,
     DataLossAndCloses,
+    DataLossAndLongOutages,
     Cheater(Cheat),
     /// Nodes return with a backup from the start of a payment, and a peer that could show the loss is silent. Half of
     /// them cannot tell at the start that their disk is stale.
@@ -61,7 +62,8 @@ pub enum ScheduleKind {
 impl ScheduleKind {
     fn sample_kind(rng: &mut ChaCha8Rng) -> Self {
         match rng.random_range(0..32) {
-            0..5 => Self::Outages,
+            0..4 => Self::Outages,
+            4 => Self::DataLossAndLongOutages,
             5..7 => Self::LongOutages,
             7..10 => Self::Closes,
             10..14 => Self::ClosesAndLongOutages,
@@ -77,7 +79,11 @@ impl ScheduleKind {
     }
 
     fn has_long_outages(self) -> bool {
-        matches!(self, Self::LongOutages | Self::ClosesAndLongOutages)
+        matches!(self, Self::LongOutages | Self::ClosesAndLongOutages | Self::DataLossAndLongOutages)
+    }
+
+    fn has_data_loss(self) -> bool {
+        matches!(self, Self::DataLoss | Self::DataLossAndCloses | Self::DataLossAndLongOutages)
     }
 
     fn has_closes(self) -> bool {

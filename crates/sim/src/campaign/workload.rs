@@ -2,11 +2,13 @@
 
 use rand::Rng;
 use sablewire_api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
-use sablewire_proto::{MAX_AMOUNT, Msat, Preimage, invoice::Invoice};
+use sablewire_proto::{MAX_AMOUNT, Msat, Preimage, invoice::Invoice, lock::LockKind};
 use sablewire_scenario::NodeIndex;
 
 use super::{
-    LOAD_DURATION_MS, ScheduleKind, choose_value,
+    LOAD_DURATION_MS, ScheduleKind,
+    cheater::Cheat,
+    choose_value,
     faults::{schedule_hidden_data_loss, schedule_late_settle},
 };
 use crate::{LEDGER, World};
@@ -33,7 +35,7 @@ pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u6
         world.schedule_action(delay_ms, move |world| {
             let path = generate_path(world);
             let is_late = preimage.0[0] == late_payment_index;
-            start_payment(world, &path, preimage, has_data_loss, is_late);
+            start_payment(world, kind, &path, preimage, has_data_loss, is_late);
             if is_late {
                 schedule_late_settle(world, path, kind);
             }
@@ -71,7 +73,14 @@ fn share_invoice(world: &mut World, invoice: &Invoice) {
 }
 
 /// A payment that `is_prompt` is settled without a hold.
-fn start_payment(world: &mut World, path: &[NodeIndex], swap_preimage: Preimage, has_data_loss: bool, is_prompt: bool) {
+fn start_payment(
+    world: &mut World,
+    kind: ScheduleKind,
+    path: &[NodeIndex],
+    swap_preimage: Preimage,
+    has_data_loss: bool,
+    is_prompt: bool,
+) {
     let (sender, receiver, rng) = (path[0], path[path.len() - 1], &mut world.rng);
     let max_hold_ms = choose_value(rng, &[0, 0, 300, 5000]);
     let duration_ms = rng.random_range(0..=max_hold_ms);
@@ -94,8 +103,12 @@ fn start_payment(world: &mut World, path: &[NodeIndex], swap_preimage: Preimage,
         route: (sender == receiver || rng.random_bool(if has_data_loss { 0.2 } else { 0.6 })).then_some(route),
         ..PaymentOptions::default()
     };
-    let Some(Ok(view)) = world.execute_command(receiver, |switch| switch.create_invoice(request)) else { return };
+    let Some(Ok(mut view)) = world.execute_command(receiver, |switch| switch.create_invoice(request)) else { return };
     let payment_hash = view.invoice.payment_hash;
+    // This cheater replays an onion in an own payment, whose lock it can choose only if that is plain.
+    if let ScheduleKind::Cheater(Cheat::ReplayOnion) | ScheduleKind::CheaterAndDataLoss(Cheat::ReplayOnion) = kind {
+        view.invoice.lock_kind = LockKind::Plain;
+    }
     if world.rng.random_bool(0.15) {
         share_invoice(world, &view.invoice);
     }

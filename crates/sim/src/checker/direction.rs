@@ -59,14 +59,11 @@ pub struct HtlcRecord {
     pub add_sequence: u64,
     pub removal_sequence: Option<u64>,
     pub is_paid: bool,
-    /// It was paid through the ledger, after it had left the channel unpaid.
-    pub is_paid_late: bool,
+
     /// A removal or a close has left it open to a late settle.
     pub is_detached: bool,
     /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
     pub is_void: bool,
-    /// A forked final proof settles the HTLC, but lacks other settles. The payout then covers only part of their sum.
-    pub is_partly_paid: bool,
     /// The payee has sent a fulfill.
     pub is_fulfilled: bool,
     /// The payee has stored a release.
@@ -245,10 +242,10 @@ impl Direction {
                 add_sequence: header.sequence,
                 removal_sequence: None,
                 is_paid: false,
-                is_paid_late: false,
+
                 is_detached: false,
                 is_void: false,
-                is_partly_paid: false,
+
                 is_fulfilled: false,
                 is_released: false,
             });

@@ -15,7 +15,7 @@ impl World {
         self.get_checker_mut().nodes[node as usize].is_cheater = true;
     }
 
-    /// Declares that an outage may exceed `max_stall_ticks`, which waives atomicity and permits a close for a late settle.
+    /// Declares that an outage may exceed `max_stall_ticks` or the dispute window, which permits a close for an overdue settle.
     pub fn allow_long_outages(&mut self) {
         self.get_checker_mut().has_long_outage = true;
     }

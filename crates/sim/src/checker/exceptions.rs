@@ -19,16 +19,14 @@ impl Checker {
     /// Returns whether the payee of the paid `hop` may have failed to pay the next one.
     pub(super) fn may_keep_payment(&self, world: &World, (direction, record): Hop) -> bool {
         let successor = self.find_htlcs(record.next_onion_id).next();
-        if successor
-            .is_some_and(|(outgoing, successor)| !self.are_ends_honest(outgoing.scid) || successor.is_partly_paid)
-        {
+        if successor.is_some_and(|(outgoing, _)| !self.are_ends_honest(outgoing.scid)) {
             return true;
         }
         // An owed HTLC is never exempt.
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
             && (self.may_have_foreign_registration(world, record.htlc.lock.hash)
-                || self.is_route_misled(record.htlc.lock.hash)
-                || (successor.is_some() && self.may_have_lost_settle(world, (direction, record))))
+                || self.is_route_misled(world, record)
+                || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, (direction, record), outgoing)))
     }
 
     /// Returns whether a sender can have lost its decision to settle the first `hop` before that left the node.
@@ -38,16 +36,16 @@ impl Checker {
 
     /// Returns whether a second payer or a cheater can have registered the plain lock `hash`.
     pub(super) fn may_have_foreign_registration(&self, world: &World, hash: LockHash) -> bool {
-        let first_hops = self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash == hash);
-        let count_payments = || {
-            first_hops
-                .filter_map(|(_, record)| self.payments_by_onion.get(&record.onion_id))
-                .collect::<BTreeSet<_>>()
-                .len()
+        let list_records =
+            || self.list_htlcs().map(|(_, record)| record).filter(|record| record.htlc.lock.hash == hash);
+        // A sender that has lost its disk can be its own second payer.
+        let count_payers = || {
+            let payments = list_records().filter_map(|record| self.payments_by_onion.get(&record.onion_id));
+            payments.map(|id| (id.sender, self.has_lost_data(id.sender).then_some(id))).collect::<BTreeSet<_>>().len()
         };
         hash.kind() == LockKind::Plain
-            && world.get_ledger_state().get_registration(&hash).is_some()
-            && (self.nodes.iter().any(|node| node.is_cheater) || count_payments() > 1)
+            && list_records().any(|record| record.is_registered_in_time(world))
+            && (self.nodes.iter().any(|node| node.is_cheater) || count_payers() > 1)
     }
 
     /// Returns whether `node` handled the invoice of `payment_hash` both before a rollback and before anything showed it.
@@ -57,28 +55,31 @@ impl Checker {
             || (record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash))
     }
 
-    /// Returns whether a clock error makes an invoice from before the data loss of its `sender` look newer than that.
-    pub(super) fn is_invoice_postdated(&self, sender: NodeIndex, payment_hash: PaymentHash) -> bool {
+    /// Returns whether a clock error makes an invoice, which `sender` paid at `paid_ms`, look newer than a later data loss.
+    pub(super) fn is_invoice_postdated(&self, sender: NodeIndex, payment_hash: PaymentHash, paid_ms: u64) -> bool {
         let mut invoices = self.nodes.iter().flat_map(|node| &node.invoice_updates).map(|view| &view.invoice);
         let created_at =
             invoices.find(|invoice| invoice.payment_hash == payment_hash).map(|invoice| invoice.created_at_ms);
-        self.nodes[sender as usize]
-            .recovery_time
-            .zip(created_at)
-            .is_some_and(|(recovery_time, created_at)| created_at >= recovery_time)
+        self.nodes[sender as usize].recovery_times.range(paid_ms..).any(|(_, time)| created_at >= Some(*time))
     }
 
-    /// Returns whether the payee of `hop` has lost its circuit, and nobody can show it that settle in time.
-    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop) -> bool {
+    /// Returns whether the payee of `hop` has lost its circuit, and nobody can show it that settle, or the `successor`.
+    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop, (_, successor): Hop) -> bool {
         let status = world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status);
         let is_unlisted = self.has_lost_htlc(direction.payer, record)
             || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }));
-        self.has_lost_htlc(direction.payee, record) && (is_unlisted || record.htlc.lock.hash.kind() == LockKind::Plain)
+        let is_detached_by_update = successor.is_detached && successor.removal_sequence.is_some();
+        self.has_lost_htlc(direction.payee, record)
+            && (is_unlisted || is_detached_by_update || record.htlc.lock.hash.kind() == LockKind::Plain)
     }
 
-    /// Returns whether the HTLCs with the lock `hash` touch a cheater, or a node that relies on one after a data loss.
-    fn is_route_misled(&self, hash: LockHash) -> bool {
-        let mut hops = self.list_htlcs().filter(|(_, record)| record.htlc.lock.hash == hash);
+    /// Returns whether the route of `record` touches a cheater, or a node that relies on one after a data loss. One that is
+    /// further downstream can only act through the registry.
+    fn is_route_misled(&self, world: &World, record: &HtlcRecord) -> bool {
+        let (lock, is_registered) = (record.htlc.lock, record.is_registered_in_time(world));
+        let mut hops = self.list_htlcs().filter(|(_, other)| {
+            other.htlc.lock.hash == lock.hash && (is_registered || other.htlc.lock.expiry >= lock.expiry)
+        });
         hops.any(|(direction, _)| {
             self.may_contradict_itself(direction.payer) || self.may_contradict_itself(direction.payee)
         })

@@ -59,8 +59,8 @@ struct NodeRecord {
     rolled_back_hashes: BTreeSet<PaymentHash>,
     /// Those that it handled again while that loss was hidden.
     repeated_hashes: BTreeSet<PaymentHash>,
-    /// The least value that its wall clock can give for a start after a loss.
-    recovery_time: Option<Timestamp>,
+    /// By the time of each loss, the least value that the wall clock can give for a start after it.
+    recovery_times: BTreeMap<u64, Timestamp>,
     invoice_updates: Vec<InvoiceView>,
     /// By index, because a restart repeats the events since the last snapshot.
     forward_events: BTreeMap<u64, ForwardEvent>,
@@ -125,14 +125,15 @@ impl Checker {
     }
 
     pub fn record_start(&mut self, node: NodeIndex, wall_time: Timestamp) {
-        if self.has_lost_data(node) {
-            let time = self.nodes[node as usize].recovery_time.get_or_insert(wall_time);
+        let record = &mut self.nodes[node as usize];
+        if let Some(loss_ms) = record.last_data_loss_ms {
+            let time = record.recovery_times.entry(loss_ms).or_insert(wall_time);
             *time = wall_time.min(*time);
         }
     }
 
     pub fn record_clock_step(&mut self, node: NodeIndex, step_ms: i64) {
-        if let Some(time) = &mut self.nodes[node as usize].recovery_time {
+        for time in self.nodes[node as usize].recovery_times.values_mut() {
             time.0 = time.0.saturating_add_signed(step_ms.min(0));
         }
     }

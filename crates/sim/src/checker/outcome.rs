@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sablewire_api::{ChannelState, ForwardStatus, PaymentStatus};
+use sablewire_api::{ChannelState, ForwardStatus, InvoiceStatus, PaymentStatus};
 use sablewire_proto::{Msat, PaymentHash, Scid, Side, ledger::ChannelRecord};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 use sablewire_switch::Switch;
@@ -76,7 +76,7 @@ impl Checker {
                 let record = direction
                     .find_htlc_mut(settle.htlc.id)
                     .filter(|record| record.htlc == settle.htlc.to_htlc() && !record.is_paid);
-                let is_unpaid = record.map(|record| (record.is_paid, record.is_paid_late) = (true, true)).is_some();
+                let is_unpaid = record.map(|record| record.is_paid = true).is_some();
                 ensure!(is_unpaid, "paid once", "{settle:?} pays an HTLC that is paid already or does not exist");
             }
         }
@@ -133,14 +133,7 @@ impl Checker {
                 }
             }
             // The payee is owed the greater of the two proofs, not the settles of both.
-            let paid_amount = values[0].max(values[1]);
-            let paid_htlcs =
-                direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none() && record.is_paid);
-            let paid_htlcs: Vec<_> = paid_htlcs.collect();
-            if paid_amount < transferred + paid_htlcs.iter().map(|record| record.htlc.amount).sum() {
-                paid_htlcs.into_iter().for_each(|record| record.is_partly_paid = !record.is_registered_in_time(world));
-            }
-            paid_amount
+            values[0].max(values[1])
         });
         for side in Side::BOTH {
             let (index, node) = (side.index(), self.directions[&(scid, side)].payer);
@@ -159,6 +152,11 @@ impl Checker {
     fn check_circuits(&self, world: &World) -> CheckResult {
         for (direction, record) in self.list_htlcs() {
             let (node, scid, htlc) = (direction.payee, direction.scid, record.htlc);
+            ensure!(
+                !record.is_void || self.has_long_outage || self.has_lost_data(direction.payer),
+                "upfront fees",
+                "the payout of channel {scid} omits the add of {htlc:?}"
+            );
             if record.next_onion_id.is_none() || !self.are_ends_honest(scid) {
                 continue;
             }
@@ -292,6 +290,13 @@ impl Checker {
             return Ok(());
         }
         ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);
+        let settled_invoices = switch.list_invoices(0).filter(|view| view.status == InvoiceStatus::Settled);
+        let invoiced: Msat = settled_invoices.map(|view| view.invoice.amount_msat).sum();
+        ensure!(
+            totals.received_msat >= invoiced,
+            "accounting",
+            "node {node} has settled {invoiced} msat, but reports {totals:?}"
+        );
         let sum_upfront_fees = |is_counted: &dyn Fn(&Direction, &HtlcRecord) -> bool| -> Msat {
             self.list_htlcs()
                 .filter(|(direction, record)| is_counted(direction, record))

@@ -12,10 +12,17 @@ use crate::World;
 /// Distinguishes a payment from a request that is repeated after a data loss, which can have the same key and index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct PaymentId {
-    sender: NodeIndex,
+    pub sender: NodeIndex,
     payment_hash: PaymentHash,
     index: u64,
     created_at: Timestamp,
+}
+
+struct Report {
+    view: PaymentView,
+    time_ms: u64,
+    /// The view is from after the drain, when every peer has had the chance to reveal a rollback.
+    is_final: bool,
 }
 
 impl PaymentId {
@@ -35,10 +42,19 @@ impl Checker {
         }
         for node in world.list_nodes().filter(|node| !self.may_contradict_itself(*node)) {
             let results = world.resolved_payments.iter().filter(|(_, sender, _)| *sender == node);
-            let results = results.map(|(time_ms, _, view)| (*time_ms, view.clone()));
-            for (time_ms, view) in results.chain(get_switch(world, node).list_payments(0).map(|view| (0, view))) {
-                let attempts = attempts.get(&(node, view.payment_hash)).map_or(&[][..], Vec::as_slice);
-                self.check_payment_status(world, node, (time_ms, &view), attempts)?;
+            let final_reports = get_switch(world, node).list_payments(0).map(|view| {
+                let time_ms =
+                    results.clone().find(|(_, _, result)| *result == view).map_or(0, |(time_ms, ..)| *time_ms);
+                Report { view, time_ms, is_final: true }
+            });
+            let reports = results.clone().map(|(time_ms, _, view)| Report {
+                view: view.clone(),
+                time_ms: *time_ms,
+                is_final: false,
+            });
+            for report in reports.chain(final_reports) {
+                let attempts = attempts.get(&(node, report.view.payment_hash)).map_or(&[][..], Vec::as_slice);
+                self.check_payment_status(world, node, report, attempts)?;
             }
         }
         Ok(())
@@ -49,23 +65,25 @@ impl Checker {
         &self,
         world: &World,
         node: NodeIndex,
-        (time_ms, view): (u64, &PaymentView),
+        Report { view, time_ms, is_final }: Report,
         attempts: &[(PaymentId, Hop)],
     ) -> CheckResult {
-        let payment_id = PaymentId::new(node, view);
+        let payment_id = PaymentId::new(node, &view);
         let mut own_attempts = attempts.iter().filter(|(id, _)| *id == payment_id).map(|(_, hop)| *hop);
         let paid_count = own_attempts.clone().filter(|(_, record)| record.is_paid).count();
-        let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash);
-        ensure!(paid_count <= 1 || is_unknowing, "one paid attempt", "node {node} paid {view:?} twice");
+        let is_unknowing = !is_final && self.has_repeated_unknowingly(node, view.payment_hash);
+        ensure!(paid_count <= 1, "one paid attempt", "node {node} paid {view:?} twice");
         match view.status {
             PaymentStatus::Pending => {
                 ensure!(self.has_lost_data(node), "known outcome", "node {node} reports {view:?}");
             }
             PaymentStatus::Failed => {
-                let was_paid_before =
-                    attempts.iter().any(|(_, (_, record))| record.is_paid && record.added_at_ms < time_ms);
-                let is_paid =
-                    paid_count > 0 || (was_paid_before && !self.is_invoice_postdated(node, view.payment_hash));
+                let mut earlier_records =
+                    attempts.iter().map(|(_, (_, record))| record).filter(|record| record.added_at_ms < time_ms);
+                let is_paid = paid_count > 0
+                    || earlier_records.any(|record| {
+                        record.is_paid && !self.is_invoice_postdated(node, view.payment_hash, record.added_at_ms)
+                    });
                 ensure!(!is_paid || is_unknowing, "failed payment is unpaid", "node {node} paid {view:?}");
             }
             // `check_circuits` follows a paid hop to the receiver. The checker does not value a cheater's channel.
@@ -90,17 +108,18 @@ impl Checker {
         }
         for node in world.list_nodes().filter(|node| self.has_honest_channels(*node)) {
             let results = self.nodes[node as usize].invoice_updates.iter().filter(|view| view.resolved_at_ms.is_some());
-            for view in get_switch(world, node).list_invoices(0).chain(results.cloned()) {
+            let final_views = get_switch(world, node).list_invoices(0).map(|view| (view, true));
+            for (view, is_final) in final_views.chain(results.map(|view| (view.clone(), false))) {
                 let payment_hash = view.invoice.payment_hash;
                 let records = last_hops.get(&(node, Some(payment_hash))).map_or(&[][..], Vec::as_slice);
                 let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
-                let may_be_paid_unasked = || {
-                    self.may_have_foreign_registration(world, LockHash::new(payment_hash, None))
-                        || self.has_repeated_unknowingly(node, payment_hash)
-                };
+                let is_shared = || self.may_have_foreign_registration(world, LockHash::new(payment_hash, None));
+                let is_unknowing = self.has_repeated_unknowingly(node, payment_hash);
                 let is_correct = match view.status {
-                    InvoiceStatus::Settled => paid_count == 1 || (paid_count > 1 && may_be_paid_unasked()),
-                    InvoiceStatus::Open | InvoiceStatus::Cancelled => paid_count == 0 || may_be_paid_unasked(),
+                    InvoiceStatus::Settled => paid_count == 1 || (paid_count > 1 && (is_unknowing || is_shared())),
+                    InvoiceStatus::Open | InvoiceStatus::Cancelled => {
+                        paid_count == 0 || (is_unknowing && !is_final) || is_shared()
+                    }
                     InvoiceStatus::OutcomeUnknown => self.has_lost_data(node),
                     // Nothing can rule out a late settle.
                     InvoiceStatus::Accepted => records.iter().any(|(direction, record)| {

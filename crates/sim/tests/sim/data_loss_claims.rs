@@ -207,3 +207,20 @@ fn cheater_may_adopt_its_forged_proof_of_any_sequence() {
         assert_gain(&world, C, 1);
     }
 }
+
+/// B's application may have paid the other leg of the swap.
+#[test]
+fn false_data_loss_claim_cannot_remove_an_accepted_hold() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+    world.run_for(20);
+    let mut channel = get_channel(&world, A, AB);
+    channel.apply_outgoing_update(forge_removal(&world, A, &channel, RemovalKind::Released));
+    channel.acknowledge_sequence(channel.outgoing.sequence());
+    forge_reestablish(&mut world, channel);
+    world.partition_hosts(A, B, 0);
+    world.run_for(1000);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Accepted);
+    assert_eq!(get_channel(&world, B, AB).incoming.proof.htlcs.len(), 1);
+}

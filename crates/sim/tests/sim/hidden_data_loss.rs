@@ -295,6 +295,7 @@ fn failure_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed() {
     world.roll_back_disk(A, 0);
     world.run_for(1500);
     assert_result(&world, A, payment_hash, PaymentStatus::Failed, "expired");
+    world.inject_fault(A, Kill, 0);
     assert_promises(&mut world);
     assert!(get_info(&world, A).has_lost_data);
     assert_gain(&world, B, 1);

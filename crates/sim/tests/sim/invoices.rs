@@ -5,9 +5,9 @@ use sablewire_api::{
     HoldAction::{Settle, Wait},
     InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::{MAX_HOLD_TICKS, Msat, PaymentHash, invoice::Invoice, lock::LockKind};
+use sablewire_proto::{MAX_HOLD_TICKS, Msat, PaymentHash, Tick, invoice::Invoice, ledger::LedgerEvent, lock::LockKind};
 use sablewire_scenario::FaultAction::Kill;
-use sablewire_sim::LEDGER;
+use sablewire_sim::{LEDGER, Payload};
 
 use crate::support::*;
 
@@ -105,4 +105,30 @@ fn hold_is_refused_or_honoured_until_its_shown_deadline() {
     world.execute_command(C, |switch| switch.settle_invoice(&invoice.payment_hash, None).unwrap());
     assert_promises(&mut world);
     assert_gain(&world, C, 1);
+}
+
+/// The payee of the other leg registers the preimage. B's application settles too late or never, and A never settles.
+#[test]
+fn swap_leg_that_is_owed_is_never_released() {
+    for is_settled_late in [true, false] {
+        let mut world = start_line_with_registrant(|_| {});
+        let invoice = create_swap_invoice(&mut world, B, Wait);
+        pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+        world.run_for(20);
+        register_swap_preimage(&mut world);
+        capture_messages(&mut world, |envelope| {
+            envelope.target == A && matches!(envelope.payload, Payload::Event(LedgerEvent::Registry(_)))
+        });
+        wait_for_tick(&mut world, Tick(EXPIRY.0 - 1));
+        if is_settled_late {
+            let result =
+                world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
+            assert!(matches!(result, Some(Err(CommandError::Conflict(_)))));
+        }
+        world.run_for(10 * TICK_MS);
+        assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
+        reconnect_hosts(&mut world, A, LEDGER);
+        assert_promises(&mut world);
+        assert_gain(&world, B, 1);
+    }
 }

@@ -9,6 +9,7 @@ mod hidden_data_loss;
 mod invoices;
 mod late_settles;
 mod mass_events;
+mod model_traces;
 mod peer_input;
 mod random_peers;
 mod registrations;

@@ -179,13 +179,9 @@ impl IncomingHtlc {
         matches!(self.state, IncomingState::Paid(_))
     }
 
-    /// The node can claim the HTLC, and has given value for it or may have to.
+    /// The node can claim the HTLC, and may have given value for it. An application does so for an accepted swap.
     pub fn is_exposed(&self) -> bool {
-        match self.state {
-            IncomingState::Pending => !matches!(self.successor, Successor::Invoice { .. }),
-            IncomingState::Fulfilled(_) | IncomingState::Paid(_) => true,
-            IncomingState::Rejected(_) | IncomingState::Lapsed(_) | IncomingState::Failed(_) => false,
-        }
+        !matches!(self.state, IncomingState::Lapsed(_) | IncomingState::Failed(_))
     }
 
     pub fn opening(&self) -> Option<Opening> {

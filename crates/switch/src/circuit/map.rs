@@ -42,12 +42,14 @@ struct ChannelHtlcs {
     counters: Counters,
 }
 
-type OrphanIndex = BTreeSet<(HashLock, HtlcRef)>;
+type OrphanIndex = BTreeSet<(HashLock, HtlcKey)>;
 
 #[derive(Default)]
 pub(crate) struct CircuitMap {
     channels: foldhash::HashMap<Scid, ChannelHtlcs>,
-    orphans: OrphanIndex,
+    /// A peer can create any number of these with one lock, so no event of one of them may visit the others.
+    incoming_orphans: OrphanIndex,
+    outgoing_orphans: OrphanIndex,
     changed: Vec<HtlcRef>,
 }
 
@@ -76,7 +78,7 @@ impl Change {
         *count = if let Self::Add = self { *count + 1 } else { *count - 1 };
     }
 
-    fn apply_to_index(self, orphans: &mut OrphanIndex, entry: (HashLock, HtlcRef)) {
+    fn apply_to_index(self, orphans: &mut OrphanIndex, entry: (HashLock, HtlcKey)) {
         match self {
             Self::Add => orphans.insert(entry),
             Self::Remove => orphans.remove(&entry),
@@ -88,7 +90,7 @@ impl Change {
             return;
         }
         if let Successor::Unknown { .. } = incoming.successor {
-            self.apply_to_index(orphans, (incoming.htlc.lock, HtlcRef::Incoming(key)));
+            self.apply_to_index(orphans, (incoming.htlc.lock, key));
         }
         self.apply_to_count(&mut counters.pending_count);
         let usage = match incoming.state {
@@ -102,7 +104,7 @@ impl Change {
 
     fn count_outgoing(self, counters: &mut Counters, orphans: &mut OrphanIndex, key: HtlcKey, outgoing: &OutgoingHtlc) {
         if outgoing.source == Source::Unknown {
-            self.apply_to_index(orphans, (outgoing.htlc.lock, HtlcRef::Outgoing(key)));
+            self.apply_to_index(orphans, (outgoing.htlc.lock, key));
         }
         if outgoing.placement == Placement::InChannel {
             self.apply_to_count(&mut counters.pending_count);
@@ -115,6 +117,11 @@ impl Change {
             _ => {}
         }
     }
+}
+
+fn find_in_index(index: &OrphanIndex, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
+    let first = (HashLock { hash, expiry: Tick(0) }, HtlcKey { scid: Scid(0), id: HtlcId(0) });
+    index.range(first..).take_while(move |(lock, _)| lock.hash == hash).map(|(lock, key)| (lock.expiry, *key))
 }
 
 impl CircuitMap {
@@ -153,14 +160,22 @@ impl CircuitMap {
     }
 
     pub fn list_orphans(&self) -> impl Iterator<Item = HtlcRef> {
-        self.orphans.iter().map(|(_, htlc)| *htlc)
+        let incoming = self.incoming_orphans.iter().map(|(_, key)| HtlcRef::Incoming(*key));
+        incoming.chain(self.outgoing_orphans.iter().map(|(_, key)| HtlcRef::Outgoing(*key)))
     }
 
-    /// Returns the orphans that `hash` locks, in ascending order of expiry.
+    pub fn find_incoming_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
+        find_in_index(&self.incoming_orphans, hash)
+    }
+
+    pub fn find_outgoing_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
+        find_in_index(&self.outgoing_orphans, hash)
+    }
+
+    /// Returns the orphans of both directions that `hash` locks, each with its expiry.
     pub fn find_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcRef)> {
-        let first = (HashLock { hash, expiry: Tick(0) }, HtlcRef::Incoming(HtlcKey { scid: Scid(0), id: HtlcId(0) }));
-        let orphans = self.orphans.range(first..).take_while(move |(lock, _)| lock.hash == hash);
-        orphans.map(|(lock, htlc)| (lock.expiry, *htlc))
+        let incoming = self.find_incoming_orphans(hash).map(|(expiry, key)| (expiry, HtlcRef::Incoming(key)));
+        incoming.chain(self.find_outgoing_orphans(hash).map(|(expiry, key)| (expiry, HtlcRef::Outgoing(key))))
     }
 
     /// Inserts, replaces or removes an incoming HTLC, and returns the previous one.
@@ -169,10 +184,10 @@ impl CircuitMap {
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.incoming.remove(&key.id);
         if let Some(previous) = &previous {
-            Change::Remove.count_incoming(&mut channel.counters, &mut self.orphans, key, previous);
+            Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, previous);
         }
         if let Some(incoming) = incoming {
-            Change::Add.count_incoming(&mut channel.counters, &mut self.orphans, key, &incoming);
+            Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, &incoming);
             channel.incoming.insert(key.id, Box::new(incoming));
         }
         previous
@@ -183,10 +198,10 @@ impl CircuitMap {
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.outgoing.remove(&key.id);
         if let Some(previous) = &previous {
-            Change::Remove.count_outgoing(&mut channel.counters, &mut self.orphans, key, previous);
+            Change::Remove.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, previous);
         }
         if let Some(outgoing) = outgoing {
-            Change::Add.count_outgoing(&mut channel.counters, &mut self.orphans, key, &outgoing);
+            Change::Add.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, &outgoing);
             channel.outgoing.insert(key.id, Box::new(outgoing));
         }
         previous
@@ -196,9 +211,9 @@ impl CircuitMap {
         let channel = self.channels.get_mut(&key.scid)?;
         let incoming = channel.incoming.get_mut(&key.id)?;
         self.changed.push(HtlcRef::Incoming(key));
-        Change::Remove.count_incoming(&mut channel.counters, &mut self.orphans, key, incoming);
+        Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, incoming);
         let result = update(incoming);
-        Change::Add.count_incoming(&mut channel.counters, &mut self.orphans, key, incoming);
+        Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, incoming);
         Some(result)
     }
 
@@ -206,9 +221,9 @@ impl CircuitMap {
         let channel = self.channels.get_mut(&key.scid)?;
         let outgoing = channel.outgoing.get_mut(&key.id)?;
         self.changed.push(HtlcRef::Outgoing(key));
-        Change::Remove.count_outgoing(&mut channel.counters, &mut self.orphans, key, outgoing);
+        Change::Remove.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);
         let result = update(outgoing);
-        Change::Add.count_outgoing(&mut channel.counters, &mut self.orphans, key, outgoing);
+        Change::Add.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);
         Some(result)
     }
 

@@ -26,8 +26,6 @@ const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
 #[derive(Default)]
 pub(crate) struct InvoiceRegistry {
     history: History<InvoiceRecord>,
-    /// Invoices from before the start that were cancelled since, and that a rollback of the disk could have hidden as paid.
-    presumed_cancellations: Vec<u64>,
 }
 
 impl InvoiceRegistry {
@@ -126,9 +124,14 @@ impl InvoiceRegistry {
         self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
     }
 
+    /// Clears every `is_presumed_unpaid`, and returns the indices that had it.
+    pub fn confirm_cancellations(&mut self) -> Vec<u64> {
+        self.history.update_matching(|record| record.is_presumed_unpaid, |record| record.is_presumed_unpaid = false)
+    }
+
     /// Disables the invoices that were open at the start, which a lost period may have settled or cancelled.
     pub fn doubt_stored_invoices(&mut self, context: &mut Context) {
-        for index in std::mem::take(&mut self.presumed_cancellations) {
+        for index in self.confirm_cancellations() {
             self.set_state(context, index, InvoiceState::OutcomeUnknown);
         }
         let indices: Vec<_> = self.history.iter_from(0).map(|record| record.index).collect();
@@ -144,7 +147,9 @@ impl InvoiceRegistry {
     }
 
     pub fn set_state(&mut self, context: &mut Context, index: u64, state: InvoiceState) {
+        let may_be_paid = !context.is_disk_verified && index < self.history.first_new_index();
         let Some(record) = self.history.get_mut(index) else { return };
+        record.is_presumed_unpaid = may_be_paid && state == InvoiceState::Cancelled;
         let is_final = !matches!(state, InvoiceState::Open | InvoiceState::Accepted(_));
         (record.state, record.resolved_at) = (state, is_final.then(|| context.clock.wall_time()));
         if state == InvoiceState::Open {
@@ -159,9 +164,6 @@ impl InvoiceRegistry {
         }
         if is_final {
             context.waits.cancel(Task::Invoice { index });
-        }
-        if state == InvoiceState::Cancelled && index < self.history.first_new_index() {
-            self.presumed_cancellations.push(index);
         }
     }
 
@@ -217,6 +219,7 @@ impl InvoiceRegistry {
             preimage,
             hold_action: hold.action,
             state: InvoiceState::Open,
+            is_presumed_unpaid: false,
             accepted_at: None,
             resolved_at: None,
             deadline: None,

@@ -42,8 +42,6 @@ pub(crate) struct OutboundPayments {
     active_count: usize,
     /// Payments that wait for a newer graph.
     waiting_indices: Vec<u64>,
-    /// Payments that have failed since the start, and that a rollback of the disk could have hidden as paid.
-    presumed_failures: Vec<u64>,
     window: SendWindow,
 }
 
@@ -115,6 +113,7 @@ impl OutboundPayments {
             amount: active.invoice.amount_msat,
             invoice_expiry: active.invoice.expires_at_ms,
             state: PaymentState::Active(Box::new(active)),
+            is_presumed_unpaid: false,
             attempt_count: 0,
             hop_count: 0,
             upfront_fee: Msat::ZERO,
@@ -223,9 +222,14 @@ impl OutboundPayments {
         self.window.finish_payment(index);
     }
 
+    /// Clears every `is_presumed_unpaid`, and returns the indices that had it.
+    pub fn confirm_failures(&mut self) -> Vec<u64> {
+        self.history.update_matching(|record| record.is_presumed_unpaid, |record| record.is_presumed_unpaid = false)
+    }
+
     /// Withdraws the failures that were reported before the disk turned out to be stale.
     pub fn doubt_failures(&mut self, context: &mut Context) {
-        for index in take(&mut self.presumed_failures) {
+        for index in self.confirm_failures() {
             if let Some(record @ PaymentRecord { state: PaymentState::Failed { .. }, .. }) = self.history.get_mut(index)
             {
                 record.state = PaymentState::OutcomeUnknown;
@@ -288,10 +292,10 @@ impl OutboundPayments {
                 } else {
                     PaymentState::Failed { reason: active.last_failure.take().unwrap_or_else(|| reason.into()) }
                 };
-                if created_at < context.clock.compute_start_time() || index < self.history.first_new_index() {
-                    self.presumed_failures.truncate(context.config.history_limit);
-                    self.presumed_failures.push(index);
-                }
+                let predates_start =
+                    created_at < context.clock.compute_start_time() || index < self.history.first_new_index();
+                self.history.get_mut(index).expect("an active payment is retained").is_presumed_unpaid =
+                    predates_start && !context.is_disk_verified;
                 self.resolve_payment(context, index, state);
             }
         }

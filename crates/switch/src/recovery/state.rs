@@ -101,9 +101,12 @@ impl Recovery {
         &self.record
     }
 
-    /// Adds a channel that the disk has, or that the ledger lists for the first time.
+    /// Adds a channel that the disk has, or that the ledger lists for the first time. One that is opened after the
+    /// first list can hide nothing.
     pub fn add_channel(&mut self, scid: Scid) {
-        self.unverified_scids.insert(scid);
+        if !self.has_channel_list {
+            self.unverified_scids.insert(scid);
+        }
         if self.record.is_channel_list_stale {
             self.record_mut().stale_scids.insert(scid);
         }
@@ -172,13 +175,10 @@ impl Recovery {
         })
     }
 
-    /// Drops the settles for which no orphan exists, once none can appear.
+    /// Drops the settles for which no orphan exists.
     pub fn prune_orphan_settles(&mut self, has_orphan: impl Fn(LockHash) -> bool) {
-        if self.is_complete() {
-            let unused_locks: Vec<_> =
-                self.orphan_settles.keys().copied().filter(|lock| !has_orphan(lock.hash)).collect();
-            unused_locks.into_iter().for_each(|lock| self.set_orphan_settle(lock, None));
-        }
+        let unused_locks: Vec<_> = self.orphan_settles.keys().copied().filter(|lock| !has_orphan(lock.hash)).collect();
+        unused_locks.into_iter().for_each(|lock| self.set_orphan_settle(lock, None));
     }
 
     pub fn orphan_settles(&self) -> &BTreeMap<HashLock, SettledHtlc> {

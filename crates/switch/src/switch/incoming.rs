@@ -14,8 +14,8 @@ use super::Switch;
 use crate::{
     books::Counter,
     circuit::{
-        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress,
-        Source, Successor,
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, OutgoingHtlc, OutgoingState, Placement,
+        RegistryProgress, Source, Successor,
     },
     gate::GateEvent,
     invoices::InvoiceState,
@@ -125,7 +125,7 @@ impl Switch {
         if let Successor::Forward(outgoing_key) = incoming.successor {
             self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(outgoing_key)));
         }
-        self.wake_orphans(incoming.htlc.lock.hash);
+        self.wake_outgoing_orphans(incoming.htlc.lock.hash);
         self.book_upfront_fee(key);
         self.state.books.increment(Counter::IncomingRemoval);
         self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
@@ -145,7 +145,7 @@ impl Switch {
         if incoming.placement == Placement::InChannel {
             self.state.books.increment(Counter::IncomingRemoval);
         }
-        self.wake_orphans(incoming.htlc.lock.hash);
+        self.wake_outgoing_orphans(incoming.htlc.lock.hash);
         if let Some((outgoing_key, _)) = self.state.circuits.find_successor(key, &incoming) {
             self.observe_settlement(key, outgoing_key, false);
             self.state.circuits.update_outgoing(outgoing_key, |outgoing| outgoing.source = Source::None);
@@ -168,9 +168,10 @@ impl Switch {
                 _ => Downstream::Failed,
             },
             Successor::Prepaid { .. } => Downstream::HiddenUntil(Tick(0)),
-            // A connected payer removes an expired HTLC itself.
-            Successor::Invoice { .. } if self.state.links.get(key.scid).is_active() => Downstream::Pending,
-            Successor::Invoice { .. } => Downstream::HiddenUntil(incoming.htlc.lock.expiry),
+            // A connected payer gets time to remove the expired HTLC itself.
+            Successor::Invoice { .. } => {
+                Downstream::HiddenUntil(incoming.htlc.lock.expiry.saturating_add(MIN_EXPIRY_TICKS))
+            }
             Successor::Unknown { offer } => {
                 Downstream::HiddenUntil(self.find_last_claim_tick(&incoming.htlc, offer.as_deref()))
             }

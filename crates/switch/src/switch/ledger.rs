@@ -211,13 +211,14 @@ impl Switch {
             else {
                 continue;
             };
+            if answer.has_foreign_submission && progress.to_answer().is_none() {
+                self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(answer.tick.saturating_add(1)));
+                continue;
+            }
             if let Some(statement) = statement.as_ref().filter(|statement| statement.body.locks.contains(&lock)) {
                 *progress = RegistryProgress::Expired(statement.clone());
             }
             match htlc {
-                HtlcRef::Incoming(_) if answer.has_foreign_submission && progress.to_answer().is_none() => {
-                    self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(Tick(answer.tick.0 + 1)))
-                }
                 HtlcRef::Incoming(key) => self.advance_incoming(key, Some(answer.tick)),
                 HtlcRef::Outgoing(_) => self.context.waits.wake(Task::Htlc(htlc)),
             }
@@ -230,14 +231,17 @@ impl Switch {
         let circuits = &mut self.state.circuits;
         let Some((lock, _)) = circuits.get_progress_mut(htlc) else { return };
         let Some(&registration) = registrations.get(&lock.hash) else { return };
-        let source = if let HtlcRef::Outgoing(key) = htlc {
-            circuits.get_outgoing(key).map(|outgoing| outgoing.source)
-        } else {
-            None
+        let related: Vec<_> = match htlc {
+            HtlcRef::Incoming(_) => {
+                circuits.find_outgoing_orphans(lock.hash).map(|(_, key)| HtlcRef::Outgoing(key)).collect()
+            }
+            HtlcRef::Outgoing(key) => match circuits.get_outgoing(key).map(|outgoing| outgoing.source) {
+                Some(Source::Forward(incoming_key)) => vec![HtlcRef::Incoming(incoming_key)],
+                Some(Source::Unknown) => circuits.find_orphans(lock.hash).map(|(_, orphan)| orphan).collect(),
+                _ => Vec::new(),
+            },
         };
-        let incoming = if let Some(Source::Forward(key)) = source { Some(HtlcRef::Incoming(key)) } else { None };
-        let orphans: Vec<_> = circuits.find_orphans(lock.hash).map(|(_, orphan)| orphan).collect();
-        for htlc in incoming.into_iter().chain(orphans).chain([htlc]) {
+        for htlc in related.into_iter().chain([htlc]) {
             if let Some((_, progress)) =
                 circuits.get_progress_mut(htlc).filter(|(lock, _)| registration.tick < lock.expiry)
             {

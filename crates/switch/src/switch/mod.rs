@@ -80,6 +80,7 @@ impl Switch {
             ticks: TickClock::new(),
             outbox: Default::default(),
             waits: Default::default(),
+            is_disk_verified: false,
             identity,
             config,
             keyring,
@@ -135,9 +136,7 @@ impl Switch {
                 Task::Heartbeat => self.ledger.request_heartbeat(context),
                 Task::ForceAcquisition => self.ledger.acquire_node(context, true),
                 Task::Submission { nonce } => self.submissions.send_transaction(context, nonce),
-                Task::PruneOrphanSettles => {
-                    state.recovery.prune_orphan_settles(|hash| state.circuits.find_orphans(hash).next().is_some());
-                }
+                Task::FinishRecovery => self.finish_recovery(),
             }
         }
     }

@@ -177,8 +177,8 @@ impl Switch {
             state.books.book_surplus(settle.amount);
         }
         state.recovery.add_orphan_settle(scid, settle);
-        context.schedule_after(Task::PruneOrphanSettles, 0);
-        self.wake_orphans(settle.opening.compute_lock_hash());
+        context.schedule_after(Task::FinishRecovery, 0);
+        self.wake_outgoing_orphans(settle.opening.compute_lock_hash());
     }
 
     /// Pays an outgoing orphan if its incoming HTLC was paid, once no channel can hide another pass of its route.
@@ -190,8 +190,13 @@ impl Switch {
             return;
         };
         let lock = outgoing.htlc.lock;
-        let next_expiry =
-            self.state.circuits.find_orphans(lock.hash).map(|(expiry, _)| expiry).find(|expiry| *expiry > lock.expiry);
+        let next_expiry = self
+            .state
+            .circuits
+            .find_orphans(lock.hash)
+            .map(|(expiry, _)| expiry)
+            .filter(|expiry| *expiry > lock.expiry)
+            .min();
         if self.state.recovery.is_complete()
             && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
             && let Some(opening) =
@@ -231,26 +236,43 @@ impl Switch {
         if !self.state.recovery.is_complete() {
             return offer.map_or(latest_tick, |offer| offer.lock.expiry.min(latest_tick));
         }
-        let claimable = circuits.find_orphans(incoming.lock.hash).filter(|&(expiry, htlc)| {
-            expiry <= latest_tick && matches!(htlc, HtlcRef::Outgoing(key) if circuits.get_outgoing(key).is_some_and(OutgoingHtlc::is_undecided))
+        let claimable = circuits.find_outgoing_orphans(incoming.lock.hash).filter(|&(expiry, key)| {
+            expiry <= latest_tick && circuits.get_outgoing(key).is_some_and(OutgoingHtlc::is_undecided)
         });
         claimable.map(|(expiry, _)| expiry).max().unwrap_or_default()
     }
 
     /// Returns whether a pending incoming HTLC can belong to the orphan `outgoing`.
     pub(super) fn may_have_orphan_source(&self, outgoing: &Htlc) -> bool {
-        let mut orphans = self.state.circuits.find_orphans(outgoing.lock.hash);
-        !self.state.recovery.is_complete()
-            || orphans.any(|(expiry, htlc)| expiry > outgoing.lock.expiry && matches!(htlc, HtlcRef::Incoming(_)))
+        let mut orphans = self.state.circuits.find_incoming_orphans(outgoing.lock.hash);
+        !self.state.recovery.is_complete() || orphans.any(|(expiry, _)| expiry > outgoing.lock.expiry)
     }
 
     pub(super) fn wake_orphans(&mut self, hash: LockHash) {
         self.state.circuits.find_orphans(hash).for_each(|(_, htlc)| self.context.waits.wake(Task::Htlc(htlc)));
     }
 
+    pub(super) fn wake_outgoing_orphans(&mut self, hash: LockHash) {
+        for (_, key) in self.state.circuits.find_outgoing_orphans(hash) {
+            self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+        }
+    }
+
+    /// Drops what was kept in case a channel shows a loss, once none can.
+    pub(super) fn finish_recovery(&mut self) {
+        let Self { context, state, .. } = self;
+        if state.recovery.is_complete() {
+            state.recovery.prune_orphan_settles(|hash| state.circuits.find_orphans(hash).next().is_some());
+            if !std::mem::replace(&mut context.is_disk_verified, true) {
+                state.invoices.confirm_cancellations();
+                state.payments.confirm_failures();
+            }
+        }
+    }
+
     pub(super) fn wake_all_orphans(&mut self) {
         self.state.circuits.list_orphans().for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
-        self.context.schedule_after(Task::PruneOrphanSettles, 0);
+        self.context.schedule_after(Task::FinishRecovery, 0);
     }
 
     fn mark_stale(&mut self, may_be_new_node: bool) {

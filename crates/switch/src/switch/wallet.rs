@@ -201,10 +201,11 @@ impl Switch {
         }
     }
 
-    /// Cancels the invoice of the failed HTLC `key` at its expiry, if no payer is connected to remove it.
+    /// Cancels the invoice of the failed HTLC `key` at its expiry, unless its payer removes it before.
     pub(super) fn cancel_expired_hold(&mut self, key: HtlcKey) {
-        let is_waiting = |index| !self.is_invoice_restored(index) && !self.state.links.get(key.scid).is_active();
-        let Some((index, incoming)) = self.find_hold(key).filter(|(index, _)| is_waiting(*index)) else { return };
+        let Some((index, incoming)) = self.find_hold(key).filter(|(index, _)| !self.is_invoice_restored(*index)) else {
+            return;
+        };
         match incoming.registry.to_answer() {
             Some(Answer::Expired) => self.state.invoices.set_state(&mut self.context, index, InvoiceState::Cancelled),
             Some(_) => {}
@@ -240,7 +241,7 @@ impl Switch {
         }
         let expiry = incoming.htlc.lock.expiry;
         if expiry.ticks_since(self.context.tick()) < MIN_EXPIRY_TICKS - 1 {
-            self.reject_hold(key);
+            // A release would void a registration by the other leg of a swap, so the expiry decides the HTLC.
             return Err(CommandError::Conflict(format!("the HTLC expires at tick {expiry}, too soon to be claimed")));
         }
         self.fulfill_incoming(key, Opening { preimage, attempt_secret });

@@ -159,3 +159,22 @@ fn statement_names_exactly_the_locks_that_expired_unregistered() {
     assert!(statement.is_signed_by(&harness.network_id, &harness.keys[C], &harness.network_id));
     assert_eq!((answer.request_id, answer.tick, answer.registrations[0]), (9, Tick(2), registration));
 }
+
+#[test]
+fn registry_answer_shows_a_queued_transaction_of_an_earlier_connection() {
+    let mut harness = Harness::without_min_capacity();
+    let new_connection = ConnectionId(100);
+    harness.service.open_connection(new_connection, harness.keys[A].node_id());
+    let has_foreign_submission = |harness: &mut Harness, connection_id| {
+        harness.service.handle_request(connection_id, LedgerRequest::QueryRegistry { request_id: 0, locks: vec![] });
+        let Some(LedgerEvent::Registry(answer)) = harness.drain_events().pop() else {
+            panic!("expected a registry answer")
+        };
+        answer.has_foreign_submission
+    };
+    harness.submit_operation(A, create_registration(0..1, 9));
+    let connections = [new_connection, ConnectionId(A as u64), ConnectionId(B as u64)];
+    assert_eq!(connections.map(|id| has_foreign_submission(&mut harness, id)), [true, false, false]);
+    harness.advance_ticks(1);
+    assert!(!has_foreign_submission(&mut harness, new_connection));
+}

@@ -204,6 +204,7 @@ impl Migration {
             preimage,
             hold_action,
             state,
+            is_presumed_unpaid: false,
             accepted_at,
             resolved_at,
             deadline,
@@ -229,6 +230,7 @@ impl Migration {
                 }
                 _ => PaymentState::OutcomeUnknown,
             },
+            is_presumed_unpaid: false,
             attempt_count: payment.attempt_count,
             hop_count: payment.hop_count,
             upfront_fee: payment.upfront_fee,

@@ -1,0 +1,59 @@
+# The exceptions that remain
+
+`crates/sim/src/checker/exceptions.rs` has every exception to promises 7 and 8, and [the protocol](../docs/protocol.md#limits)
+lists them for users. Most arguments below have one form: two histories look the same to a node, and need different actions.
+They assume the product's ground rules. A node has one disk and no trusted third party, a payment needs no ledger transaction,
+and a forwarder must not lose funds. Where only a rule of that kind prevents a fix, the entry says so.
+
+## With honest nodes and intact disks
+
+**Two payers of one plain lock.** A swap needs one registration to make every HTLC with that hash owed, on routes that the
+registrant does not know. A second payment of the same invoice looks exactly like such a route. Only the payee's release separates
+them, and an outage can withhold it past the expiry. The payer must then treat the HTLC as owed, because its own payer's deadline
+is running. Any lock that tells the two payments apart also tells the legs of a swap apart. That is the attempt lock, which every
+other invoice now has.
+
+## With a lost disk
+
+**The sender loses its decision.** It reports `settled` after one local write. If that disk is lost before the settle leaves, and
+the payee cannot register before the expiry, no record of the decision exists anywhere. The history equals one in which the
+fulfill came too late, and there the lost period may have paid by a retry, so paying is unsafe. The only remedy is a second copy
+of the decision before the report, that is, the peer's acknowledgement of the settle. The sender's result would then wait for a
+peer that may be dead, on every payment. We kept the prompt result.
+
+**A forwarder loses a late settle.** To pass it on, the restored node needs two facts: that the incoming HTLC was paid, and that
+an unpaid outgoing one belongs to it.
+
+- With a plain lock, several payments can fit one settle. The node pays the HTLC that its payee fulfills again. Without that
+  fulfill a choice is a guess, and a wrong guess pays twice. The previous design guessed by fees.
+- The upstream peer lists a bounded number of settles, and none if it has lost its own disk or the channel was closed
+  cooperatively. An unbounded list would store every payment forever, and would still be lost with that peer's disk.
+- If the lost period detached the outgoing HTLC, the newest proof looks the same as if it had settled it. The payee can say which,
+  but a cheating payee would then be paid twice. Signing the list of detached HTLCs into every proof would close this case. It
+  would also keep an entry in the proof for as long as an upstream peer stays silent, which is a free jam of the 4,096 entries.
+
+**A rollback that nothing has revealed.** A machine that returns to a snapshot, with its memory or across a reboot, is bit for bit
+a machine that has paused or crashed. Until a peer or the ledger says otherwise, the node must either report as usual, or
+withhold results after every restart until every peer has answered. The previous design withheld, and one dead peer then blocked
+results forever. Now it reports, and withdraws those failures and cancellations when the loss is revealed. Recording a counter on
+the ledger at each write would reveal every rollback, but puts the ledger on the payment path.
+
+**A receiver's clock is ahead of a restored sender's.** The sender knows no payment of its lost period, so the invoice's creation
+time is its only evidence that an invoice is new. It distrusts that time for an hour if the invoice is from its future. A smaller
+error cannot be seen. Reporting `outcome_unknown` for every failure, forever, is the only rule that needs no clock.
+
+**Both ends lose their disks.** No copy of the newest proofs exists.
+
+## With a cheater
+
+**A cheater on the route** can keep what it is paid. It needs the opening for that, so an honest payee behind it that reaches the
+ledger in time is paid by the registry. One that does not has no claim that the ledger could check.
+
+**A cheater knows the preimage of a plain lock.** Its registration equals that of a swap's other leg.
+
+**A cheater next to a lost disk** has the only copy of the channel's newest state, and can show an older one.
+
+## Outside promises 7 and 8
+
+A payer that misses the dispute window is paid out by its peer's evidence. An add that never reached that peer is not in it, so
+its upfront fee stays with the payer, which books it as `surplus_msat`. The peer did no work for that add.

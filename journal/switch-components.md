@@ -1,0 +1,40 @@
+# The switch as components
+
+## Problem
+
+The first switch was one struct, with 29 files of methods that could each change any field. States were combinations of
+flags. A wait could be a timer, a deadline, a deferred list or a flag, and the decision to pay, fail or wait was made in several
+places. Each rare failure of the campaign had added a rule, and those rules caused the next failures.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Move the methods into modules step by step | Rejected on paper. The flags were the problem, and the new lock and recovery rules change most of them |
+| Components that exchange events through a queue | Rejected on paper. One add touches the link, the gate, the circuits and the books in one durable record, so the queue would only hide a call |
+| Components with private state, and a thin router that calls them | Chosen, as a rewrite |
+
+## Result
+
+`link`, `circuit`, `invoices`, `payments`, `recovery`, `gate` and `books` own their state, and `switch/` routes between them.
+
+- **One decision.** `resolve` is a pure function of a few enums. The model check calls it.
+- **One way to wait.** A `Task` names an object, and runs at a time, at a tick or when woken. Running it means "do what the state
+  requires", so a spurious wake is harmless, and a start only wakes everything. No timer is stored.
+- **Storage.** Channels log events, because a proof is large. Every other record is logged whole when it changes, so its replay
+  has no logic.
+
+## What went wrong
+
+The first campaign failed 9 of 1,000 schedules, and the next 19 of 8,000. The causes were a late settle that was not booked
+without its record, a fulfill that was forgotten after a wait, an orphan of a looped route that was paid before every channel was
+verified, a new node's verification that was not durable, and two faults of the checker.
+
+The model check then found three losses that 16,000 schedules had not. They are in `crates/sim/tests/sim/model_traces.rs`.
+A review by a model that had not written the code found three more, none of which the campaign generates:
+
+| fault | also in 0.1.0 | fix |
+| --- | --- | --- |
+| A payer that feigns its peer's data loss could remove an accepted swap | yes | Every unanswered HTLC counts as exposed |
+| A settle that came too late released a swap leg that was owed | yes | It releases nothing. The expiry decides |
+| A peer could cause quadratic work with orphans of one lock | not examined | One index for each direction |
