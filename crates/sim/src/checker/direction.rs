@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use sablewire_proto::{
     HtlcId, MAX_SLOT_COUNT, Msat, PaymentHash, Scid, Side,
     graph::ChannelPolicy,
+    ledger::ChannelStatus,
     onion::{HopPayload, OnionPacket},
     proof::{DirectionEvidence, Htlc, Proof, ProofHeader, hash_htlcs},
     wire::{ProofDelta, RemovalKind, Update},
@@ -179,6 +180,13 @@ impl Direction {
             (record.removal_sequence, record.is_paid) = (None, false);
         }
         self.index_pending_htlcs();
+    }
+
+    /// Returns whether the channel was paid out by evidence from before the add of `record`.
+    pub fn is_omitted_from_payout(&self, world: &World, record: &HtlcRecord) -> bool {
+        let status = world.get_ledger_state().get_channel(self.scid).map(|channel| channel.status);
+        matches!(status, Some(ChannelStatus::Closed { .. }))
+            && self.submitted_evidence.iter().all(|copy| copy.sequence() < record.add_sequence)
     }
 
     /// Ends the history with the proof `sequence`, by which the channel was paid out.

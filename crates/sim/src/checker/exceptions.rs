@@ -26,6 +26,7 @@ impl Checker {
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
             && (self.may_have_foreign_registration(world, record.htlc.lock.hash)
                 || self.is_route_misled(world, record)
+                || self.is_registered_unknowingly(world, record)
                 || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, (direction, record), outgoing)))
     }
 
@@ -73,6 +74,17 @@ impl Checker {
             && (is_unlisted || is_detached_by_update || record.htlc.lock.hash.kind() == LockKind::Plain)
     }
 
+    /// Returns whether the receiver behind `record` has released its HTLC, and registered it during a hidden rollback.
+    fn is_registered_unknowingly(&self, world: &World, record: &HtlcRecord) -> bool {
+        let mut hops = self.list_htlcs().filter(|(_, last)| {
+            last.htlc.lock.hash == record.htlc.lock.hash && last.next_onion_id.is_none() && last.is_released
+        });
+        record.is_registered_in_time(world)
+            && hops.any(|(direction, last)| {
+                last.payment_hash.is_some_and(|hash| self.has_repeated_unknowingly(direction.payee, hash))
+            })
+    }
+
     /// Returns whether the route of `record` touches a cheater, or a node that relies on one after a data loss. One that is
     /// further downstream can only act through the registry.
     fn is_route_misled(&self, world: &World, record: &HtlcRecord) -> bool {
@@ -85,7 +97,7 @@ impl Checker {
         })
     }
 
-    fn has_lost_htlc(&self, node: NodeIndex, record: &HtlcRecord) -> bool {
+    pub(super) fn has_lost_htlc(&self, node: NodeIndex, record: &HtlcRecord) -> bool {
         self.nodes[node as usize].last_data_loss_ms >= Some(record.added_at_ms)
     }
 }

@@ -25,10 +25,10 @@ use std::{
     hash::BuildHasher,
 };
 
-use sablewire_api::{ForwardEvent, InvoiceView};
+use sablewire_api::{ForwardEvent, HtlcState, InvoiceView};
 use sablewire_proto::{HtlcId, LockHash, PaymentHash, Scid, Side, Tick, Timestamp};
 use sablewire_scenario::{NodeIndex, Topology};
-use sablewire_switch::Output;
+use sablewire_switch::{Output, Switch};
 
 use self::{
     direction::{Direction, HtlcRecord, OnionId},
@@ -124,7 +124,15 @@ impl Checker {
         }
     }
 
-    pub fn record_start(&mut self, node: NodeIndex, wall_time: Timestamp) {
+    pub fn record_start(&mut self, node: NodeIndex, switch: &Switch, wall_time: Timestamp) {
+        // A crash can follow the write of a fulfill and precede its message.
+        for view in switch.list_htlcs().filter(|view| view.is_incoming && view.state == HtlcState::Fulfilled) {
+            let mut directions = self.directions.values_mut();
+            let direction = directions.find(|direction| (direction.scid, direction.payee) == (view.scid, node));
+            if let Some(record) = direction.and_then(|direction| direction.find_htlc_mut(view.id)) {
+                record.is_fulfilled = true;
+            }
+        }
         let record = &mut self.nodes[node as usize];
         if let Some(loss_ms) = record.last_data_loss_ms {
             let time = record.recovery_times.entry(loss_ms).or_insert(wall_time);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
-use sablewire_proto::{LockHash, PaymentHash, Timestamp};
+use sablewire_proto::{LockHash, PaymentHash, Timestamp, lock::LockKind};
 use sablewire_scenario::NodeIndex;
 
 use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch};
@@ -115,16 +115,29 @@ impl Checker {
                 let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
                 let is_shared = || self.may_have_foreign_registration(world, LockHash::new(payment_hash, None));
                 let is_unknowing = self.has_repeated_unknowingly(node, payment_hash);
+                // Nothing proves the rollback if the payer has lost the settle, or if anybody can have opened the lock.
+                let is_unproven = self.nodes[node as usize].is_loss_hidden
+                    && records.iter().any(|(direction, record)| {
+                        record.is_paid
+                            && (self.has_lost_htlc(direction.payer, record)
+                                || record.htlc.lock.hash.kind() == LockKind::Plain)
+                    });
                 let is_correct = match view.status {
-                    InvoiceStatus::Settled => paid_count == 1 || (paid_count > 1 && (is_unknowing || is_shared())),
+                    InvoiceStatus::Settled => match paid_count {
+                        0 => is_unknowing && !is_final,
+                        1 => true,
+                        _ => is_unknowing || is_shared(),
+                    },
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => {
-                        paid_count == 0 || (is_unknowing && !is_final) || is_shared()
+                        paid_count == 0 || (is_unknowing && (!is_final || is_unproven)) || is_shared()
                     }
                     InvoiceStatus::OutcomeUnknown => self.has_lost_data(node),
                     // Nothing can rule out a late settle.
                     InvoiceStatus::Accepted => records.iter().any(|(direction, record)| {
                         (record.is_fulfilled || self.claimed_locks.contains(&record.htlc.lock.hash))
-                            && (record.is_detached || record.removal_sequence > Some(direction.received_sequence))
+                            && (record.is_detached
+                                || self.has_lost_htlc(direction.payer, record)
+                                || record.removal_sequence > Some(direction.received_sequence))
                             && !record.is_paid
                     }),
                 };

@@ -140,7 +140,11 @@ impl Checker {
                 let may_be_misled = has_lost_data && !(self.are_ends_honest(scid) && self.is_honest(outgoing.payee));
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
-                    may_be_lost || may_be_misled || !self.is_honest(node) || !successor.is_payable(world),
+                    may_be_lost
+                        || may_be_misled
+                        || outgoing.is_omitted_from_payout(world, successor)
+                        || !self.is_honest(node)
+                        || !successor.is_payable(world),
                     "no early upstream failure",
                     "node {node} released HTLC {id} of channel {scid}, but must pay {:?} on channel {}",
                     successor.htlc,

@@ -111,8 +111,8 @@ impl World {
         )
         .unwrap_or_else(|error| panic!("node {index} cannot load its stored state: {error}"));
         let node = &mut self.nodes[index as usize];
+        self.checker.iter_mut().for_each(|checker| checker.record_start(index, &switch, time.wall));
         node.process = Some(Box::new(Process { switch, wal, clock: node.clock, busy_until_us: 0, wake_at_us: None }));
-        self.checker.iter_mut().for_each(|checker| checker.record_start(index, time.wall));
         self.trace_event(format_args!("start of {index}"));
         self.run_check(|checker, world| checker.check_durable_state(world, index));
         Ok(())

@@ -301,3 +301,56 @@ fn failure_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed() {
     assert_gain(&world, B, 1);
     assert_result(&world, A, payment_hash, PaymentStatus::Pending, OUTCOME_UNKNOWN);
 }
+
+/// B has signed nothing since its backup, so only A's list of settles shows that the hold was paid.
+#[test]
+fn hold_that_expires_during_a_hidden_rollback_is_settled_by_the_peers_list() {
+    let mut world = start_line();
+    let invoice = send_held_payment(&mut world, &[A, B], 1000);
+    world.back_up_disk(B);
+    world.run_for(2000);
+    send_held_payment(&mut world, &[A, B], 20_000);
+    wait_for_tick(&mut world, EXPIRY);
+    world.partition_hosts(A, B, 2000);
+    world.roll_back_disk(B, 0);
+    world.run_for(1500);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
+}
+
+/// The lost period cancels the hold. The rolled-back B registers it before A can show the release.
+#[test]
+fn registration_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed() {
+    let mut world = start_line();
+    let invoice = send_held_payment(&mut world, &[A, B], 2000);
+    world.back_up_disk(B);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    world.run_for(1000);
+    world.partition_hosts(A, B, 30_000);
+    world.roll_back_disk(B, 0);
+    world.run_for(20_000);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
+}
+
+/// The backup was taken while the channel was stale, so the second loss is on a channel that is stale already.
+#[test]
+fn rollback_of_a_stale_disk_extends_the_lost_period() {
+    let mut world = start_line();
+    send_payment(&mut world, &[A, B], Settle, 0);
+    world.back_up_disk(A);
+    world.partition_hosts(A, B, 1000);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(500);
+    world.back_up_disk(A);
+    world.run_for(1000);
+    let invoice = send_held_payment(&mut world, &[A, B, C], 0);
+    world.run_for(1000);
+    world.inject_fault(C, Kill, 10_000);
+    world.roll_back_disk(A, 0);
+    world.run_for(1000);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    assert_payment_is_unknown(world, &invoice);
+}

@@ -110,10 +110,15 @@ impl InvoiceRegistry {
         Ok(())
     }
 
-    /// Records a payment of the invoice `index`. Returns false if it was settled or cancelled before.
+    /// Records a payment of the invoice `index`. Returns false if the invoice cannot take it.
     pub fn settle_invoice(&mut self, context: &mut Context, index: u64) -> bool {
         let state = self.history.get(index).map(|record| record.state);
-        let is_payable = !matches!(state, None | Some(InvoiceState::Settled | InvoiceState::Cancelled));
+        let is_payable = match state {
+            None | Some(InvoiceState::Settled) => false,
+            // Only a rollback of the disk can have hidden the fulfill.
+            Some(InvoiceState::Cancelled) => index < self.history.first_new_index(),
+            Some(_) => true,
+        };
         if is_payable {
             self.set_state(context, index, InvoiceState::Settled);
         }
@@ -124,32 +129,43 @@ impl InvoiceRegistry {
         self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
     }
 
-    /// Clears every `is_presumed_unpaid`, and returns the indices that had it.
-    pub fn confirm_cancellations(&mut self) -> Vec<u64> {
-        self.history.update_matching(|record| record.is_presumed_unpaid, |record| record.is_presumed_unpaid = false)
+    /// Records that a registration has settled the invoice `index`, which a release of a lost period would void.
+    pub fn mark_presumed(&mut self, index: u64) {
+        self.history.get_mut(index).into_iter().for_each(|record| record.is_presumed = true);
+    }
+
+    pub fn is_presumed_cancelled(&self, index: u64) -> bool {
+        self.history.get(index).is_some_and(|record| record.is_presumed && record.state == InvoiceState::Cancelled)
+    }
+
+    /// Clears every `is_presumed`, and returns the indices that had it.
+    pub fn confirm_results(&mut self) -> Vec<u64> {
+        self.history.update_matching(|record| record.is_presumed, |record| record.is_presumed = false)
     }
 
     /// Disables the invoices that were open at the start, which a lost period may have settled or cancelled.
     pub fn doubt_stored_invoices(&mut self, context: &mut Context) {
-        for index in self.confirm_cancellations() {
-            self.set_state(context, index, InvoiceState::OutcomeUnknown);
-        }
-        let indices: Vec<_> = self.history.iter_from(0).map(|record| record.index).collect();
-        indices.into_iter().for_each(|index| self.doubt_invoice(context, index));
+        let mut indices = self.confirm_results();
+        let stored = self.history.iter_from(0).take_while(|record| record.index < self.history.first_new_index());
+        indices.extend(stored.filter(|record| record.state == InvoiceState::Open).map(|record| record.index));
+        indices.into_iter().for_each(|index| self.set_state(context, index, InvoiceState::OutcomeUnknown));
     }
 
-    /// Does that for the one invoice that an HTLC without an onion has paid with `amount`.
+    /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `amount`.
     pub fn doubt_paid_invoice(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
         let record = self.history.find_by_hash(&preimage.compute_hash());
-        if let Some(record) = record.filter(|record| amount >= record.invoice.amount_msat) {
-            self.doubt_invoice(context, record.index);
+        if let Some(record @ &InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) = record
+            && amount >= record.invoice.amount_msat
+            && index < self.history.first_new_index()
+        {
+            self.set_state(context, index, InvoiceState::OutcomeUnknown);
         }
     }
 
     pub fn set_state(&mut self, context: &mut Context, index: u64, state: InvoiceState) {
         let may_be_paid = !context.is_disk_verified && index < self.history.first_new_index();
         let Some(record) = self.history.get_mut(index) else { return };
-        record.is_presumed_unpaid = may_be_paid && state == InvoiceState::Cancelled;
+        record.is_presumed = may_be_paid && state == InvoiceState::Cancelled;
         let is_final = !matches!(state, InvoiceState::Open | InvoiceState::Accepted(_));
         (record.state, record.resolved_at) = (state, is_final.then(|| context.clock.wall_time()));
         if state == InvoiceState::Open {
@@ -187,13 +203,6 @@ impl InvoiceRegistry {
         }
     }
 
-    fn doubt_invoice(&mut self, context: &mut Context, index: u64) {
-        let is_open = self.history.get(index).is_some_and(|record| record.state == InvoiceState::Open);
-        if is_open && index < self.history.first_new_index() {
-            self.set_state(context, index, InvoiceState::OutcomeUnknown);
-        }
-    }
-
     fn insert_invoice(&mut self, context: &mut Context, request: InvoiceRequest) -> InvoiceView {
         let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash } = request;
         let own_preimage = Preimage(context.rng.random());
@@ -219,7 +228,7 @@ impl InvoiceRegistry {
             preimage,
             hold_action: hold.action,
             state: InvoiceState::Open,
-            is_presumed_unpaid: false,
+            is_presumed: false,
             accepted_at: None,
             resolved_at: None,
             deadline: None,

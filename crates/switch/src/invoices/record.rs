@@ -24,8 +24,8 @@ pub(crate) struct InvoiceRecord {
     pub preimage: Option<Preimage>,
     pub hold_action: HoldAction,
     pub state: InvoiceState,
-    /// The invoice was cancelled while a rollback of the disk could still hide a payment of it.
-    pub is_presumed_unpaid: bool,
+    /// The final state is wrong if the disk was rolled back, which a channel can still reveal.
+    pub is_presumed: bool,
     pub accepted_at: Option<Timestamp>,
     pub resolved_at: Option<Timestamp>,
     /// The accepted HTLC's expiry, and an estimate of the last time at which it can be settled.

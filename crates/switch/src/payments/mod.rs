@@ -113,7 +113,7 @@ impl OutboundPayments {
             amount: active.invoice.amount_msat,
             invoice_expiry: active.invoice.expires_at_ms,
             state: PaymentState::Active(Box::new(active)),
-            is_presumed_unpaid: false,
+            is_presumed: false,
             attempt_count: 0,
             hop_count: 0,
             upfront_fee: Msat::ZERO,
@@ -222,9 +222,9 @@ impl OutboundPayments {
         self.window.finish_payment(index);
     }
 
-    /// Clears every `is_presumed_unpaid`, and returns the indices that had it.
+    /// Clears every `is_presumed`, and returns the indices that had it.
     pub fn confirm_failures(&mut self) -> Vec<u64> {
-        self.history.update_matching(|record| record.is_presumed_unpaid, |record| record.is_presumed_unpaid = false)
+        self.history.update_matching(|record| record.is_presumed, |record| record.is_presumed = false)
     }
 
     /// Withdraws the failures that were reported before the disk turned out to be stale.
@@ -294,7 +294,7 @@ impl OutboundPayments {
                 };
                 let predates_start =
                     created_at < context.clock.compute_start_time() || index < self.history.first_new_index();
-                self.history.get_mut(index).expect("an active payment is retained").is_presumed_unpaid =
+                self.history.get_mut(index).expect("an active payment is retained").is_presumed =
                     predates_start && !context.is_disk_verified;
                 self.resolve_payment(context, index, state);
             }

@@ -25,7 +25,7 @@ pub(crate) struct PaymentRecord {
     pub invoice_expiry: Timestamp,
     pub state: PaymentState,
     /// The payment failed while a rollback of the disk could still hide a paid attempt.
-    pub is_presumed_unpaid: bool,
+    pub is_presumed: bool,
     pub attempt_count: u32,
     /// Of the last attempt.
     pub hop_count: u32,

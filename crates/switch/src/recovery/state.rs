@@ -58,6 +58,7 @@ pub(crate) struct Recovery {
     /// Includes the stale channels.
     unverified_scids: BTreeSet<Scid>,
     has_channel_list: bool,
+    is_marked_since_start: bool,
     /// Paid incoming HTLCs whose outgoing HTLC may be an orphan, or may still become one.
     orphan_settles: BTreeMap<HashLock, SettledHtlc>,
     orphan_settle_counts: BTreeMap<Scid, usize>,
@@ -91,6 +92,11 @@ impl Recovery {
 
     pub fn is_stale(&self) -> bool {
         self.record.is_channel_list_stale || !self.record.stale_scids.is_empty()
+    }
+
+    /// The disk was found stale in this run.
+    pub fn is_marked_since_start(&self) -> bool {
+        self.is_marked_since_start
     }
 
     pub fn lost_period(&self) -> LostPeriod {
@@ -131,6 +137,7 @@ impl Recovery {
     /// Makes every channel stale that has not been verified since the start.
     pub fn mark_stale(&mut self, lost_period: LostPeriod, may_be_new_node: bool) {
         let (stale_scids, is_channel_list_stale) = (self.unverified_scids.clone(), !self.has_channel_list);
+        self.is_marked_since_start = true;
         let record = self.record_mut();
         *record = RecoveryRecord { stale_scids, is_channel_list_stale, may_be_new_node, lost_period, ..take(record) };
     }

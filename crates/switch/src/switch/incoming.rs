@@ -20,7 +20,7 @@ use crate::{
     gate::GateEvent,
     invoices::InvoiceState,
     outbox::Output,
-    resolver::{Answer, Circuit, Decision, Downstream, View, compute_claim_delay_ms, resolve},
+    resolver::{Answer, Circuit, Decision, Downstream, SyncState, View, compute_claim_delay_ms, resolve},
     waits::{Deadline, Task},
 };
 
@@ -46,11 +46,12 @@ impl Switch {
             IncomingState::Rejected(_) => Downstream::HiddenUntil(Tick(0)),
             IncomingState::Pending => self.describe_downstream(key, incoming),
         };
+        let invoice_index = if let Successor::Invoice { index, .. } = incoming.successor { Some(index) } else { None };
         let circuit = Circuit {
             view: View::Incoming(downstream),
             expiry: incoming.htlc.lock.expiry,
             sync_state: self.state.recovery.get_sync_state(key.scid),
-            is_endpoint: matches!(incoming.successor, Successor::Invoice { .. }),
+            is_endpoint: invoice_index.is_some(),
         };
         let answer = incoming.registry.to_answer().or(open_tick.map(Answer::Open));
         match (resolve(circuit, answer), incoming.registry.opening()) {
@@ -58,6 +59,9 @@ impl Switch {
                 self.fulfill_incoming(key, opening);
                 if decision == Decision::Settle {
                     self.credit_incoming(key, opening);
+                    if let (Some(index), SyncState::Unverified) = (invoice_index, circuit.sync_state) {
+                        self.state.invoices.mark_presumed(index);
+                    }
                 }
                 self.close_if_stalled(key, circuit.expiry);
             }
@@ -103,7 +107,12 @@ impl Switch {
                 self.state.books.book_receipt(htlc.amount);
             }
             (Successor::Unknown { .. }, _) => self.credit_orphan(key.scid, SettledHtlc::new(&htlc, opening)),
-            _ => self.state.books.book_surplus(htlc.amount),
+            _ => {
+                if opening.attempt_secret.is_some() {
+                    self.state.invoices.doubt_paid_invoice(&mut self.context, opening.preimage, htlc.amount);
+                }
+                self.state.books.book_surplus(htlc.amount);
+            }
         }
     }
 

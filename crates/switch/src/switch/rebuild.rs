@@ -40,7 +40,8 @@ impl Switch {
 
     /// Handles this node's own signature, on something of the channel `scid` that the disk lacks.
     pub(super) fn record_data_loss(&mut self, scid: Scid) {
-        if !self.state.recovery.is_channel_stale(scid) {
+        // A disk that was stale in an earlier run can have been rolled back again.
+        if !self.state.recovery.is_channel_stale(scid) || !self.state.recovery.is_marked_since_start() {
             self.report_stale_disk(format!("channel {scid} has a newer signature of this node"));
         }
         self.state.recovery.record_data_loss();
@@ -66,8 +67,7 @@ impl Switch {
             if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
                 self.record_data_loss(scid);
             } else {
-                self.state.links.get_mut(scid).mark_rebuilt();
-                self.context.raise_alert(Alert::UnprovenDataLoss { scid });
+                self.record_unproven_loss(scid);
             }
             let link = self.state.links.get(scid);
             if channel.outgoing.proof != link.channel().outgoing.proof {
@@ -107,6 +107,8 @@ impl Switch {
         };
         if is_loss_proven_by_payout(link, answer) {
             self.record_data_loss(scid);
+        } else if answer.peer_state.recent_updates.acknowledged_sequence > link.channel().incoming.sequence() {
+            self.record_unproven_loss(scid);
         }
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
         let mut plan = plan_payout(link, is_stale, answer);
@@ -264,7 +266,7 @@ impl Switch {
         if state.recovery.is_complete() {
             state.recovery.prune_orphan_settles(|hash| state.circuits.find_orphans(hash).next().is_some());
             if !std::mem::replace(&mut context.is_disk_verified, true) {
-                state.invoices.confirm_cancellations();
+                state.invoices.confirm_results();
                 state.payments.confirm_failures();
             }
         }
@@ -273,6 +275,12 @@ impl Switch {
     pub(super) fn wake_all_orphans(&mut self) {
         self.state.circuits.list_orphans().for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
         self.context.schedule_after(Task::FinishRecovery, 0);
+    }
+
+    /// Handles the peer's claim that this node has acknowledged updates of the channel `scid` that the disk lacks.
+    fn record_unproven_loss(&mut self, scid: Scid) {
+        self.state.links.get_mut(scid).mark_rebuilt();
+        self.context.raise_alert(Alert::UnprovenDataLoss { scid });
     }
 
     fn mark_stale(&mut self, may_be_new_node: bool) {

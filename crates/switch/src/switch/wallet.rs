@@ -194,9 +194,19 @@ impl Switch {
         index < self.state.recovery.lost_period().first_new_invoice_index
     }
 
-    /// Gives up on a restored invoice whose HTLC `key` has left the channel with an unknown result.
+    /// Gives up on the invoice of the HTLC `key`, if that may have left its channel in a lost period.
     pub(super) fn doubt_restored_hold(&mut self, key: HtlcKey) {
-        if let Some((index, _)) = self.find_hold(key).filter(|(index, _)| self.is_invoice_restored(*index)) {
+        let Some(&IncomingHtlc { successor: Successor::Invoice { index, .. }, .. }) =
+            self.state.circuits.get_incoming(key)
+        else {
+            return;
+        };
+        let invoices = &self.state.invoices;
+        let has_skipped_updates =
+            self.state.links.get(key.scid).info().was_rebuilt && index < invoices.history().first_new_index();
+        if (has_skipped_updates || self.is_invoice_restored(index))
+            && (invoices.is_accepted_for(index, key) || invoices.is_presumed_cancelled(index))
+        {
             self.state.invoices.set_state(&mut self.context, index, InvoiceState::OutcomeUnknown);
         }
     }

@@ -204,7 +204,7 @@ impl Migration {
             preimage,
             hold_action,
             state,
-            is_presumed_unpaid: false,
+            is_presumed: false,
             accepted_at,
             resolved_at,
             deadline,
@@ -230,7 +230,7 @@ impl Migration {
                 }
                 _ => PaymentState::OutcomeUnknown,
             },
-            is_presumed_unpaid: false,
+            is_presumed: false,
             attempt_count: payment.attempt_count,
             hop_count: payment.hop_count,
             upfront_fee: payment.upfront_fee,
