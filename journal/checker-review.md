@@ -188,3 +188,56 @@ schedule pays one invoice from two senders. The findings in the switch at 4f44c2
 | A peer's overpayment at a close disables every open invoice up to that amount from before the last start | Kept | Reading |
 | After any reconnection, an add for a pruned invoice with a registered hash is claimed | Kept | Reading |
 | Cancelling a restored hold releases it without asking the registry | Lost | Reading |
+
+## Review of the switch rewrite, 5a43252 to 6cd66c1
+
+A model that wrote none of the changes read those to the checker, the campaign, the audit, the model's properties, `checks/promises`
+and the existing tests, and spot-checked [the simulator tests](switch-test-review.md). It built and ran nothing. Bold verdicts were open
+at 6cd66c1. "Row" means a row of [Limits](../docs/protocol.md#limits).
+
+### Checker
+
+| change | verdict |
+| --- | --- |
+| Atomicity applies with closes and long outages. Success fees are exact. A late settle must pay an unpaid HTLC | Stricter |
+| A data loss no longer excuses `cancelled` becoming `settled`. An unknown outcome needs the node's own loss | Stricter |
+| An unpaid invoice may stay `accepted` | Looser, with intact disks too, but the status is true and follows from the design: its preimage is revealed and its HTLC detached |
+| A lost decision to settle, and a lost late settle | Within their rows. The checker lacks the row's case of a lost detachment |
+| A second payer of a plain lock | **Wider than its row:** two payments of one intact sender count, and so does a late registration |
+| A hidden rollback | **Wider than its row:** it outlasts the revelation, ends only on the switch's own alert, and excuses a paid `open` invoice and a payment that is paid twice |
+| A postdated invoice | **Wider than its row:** it covers every invoice after the sender's first recovery, with no clock error |
+| A cheater on the route excuses any hop | **Looser:** a cheater further downstream used to need a timely registration |
+| A partly paid HTLC, and a registration by a cheater outside the route | As in the release, but **their rows are gone** |
+| An add that the payout omits pays no upfront fee | **Looser, with intact disks, and without a row.** It should need a missed dispute window or a lost disk |
+| `surplus_msat` counts as income | **Looser:** it is not recomputed, so a receipt that is booked as surplus passes |
+
+### Campaign
+
+| fault | release | now | verdict |
+| --- | --- | --- | --- |
+| Closes with intact disks | 16.7% of schedules | 21.9% | More frequent |
+| Long outages | 8.3% | 18.8% | Stronger: also with closes and missed dispute windows, but never with a data loss |
+| Data loss | 37.5% | 40.6% | More frequent |
+| Cheaters | 21.9% | 21.9% | Equal |
+| A stale disk that the start cannot detect | Every stale disk | At most half of those in 12.5% of schedules | **Rarer,** and never with a cheater or at both ends |
+| Onion replay | Any payment | Plain locks, about 28% of payments | **Weaker** |
+| Second copies, shared invoices, cancellations, late settles, backward clock steps | No generator | Generated | New. The clock step makes each other random fault 7% rarer |
+| Planted bugs | 23 | 4 match the source | **The script cannot run** |
+
+### Audit, model and tests
+
+| change | verdict |
+| --- | --- |
+| The audit compares both ends and exact balances after long outages | Stricter |
+| It accepts an unknown outcome if only the sender lost its disk. Two test expectations follow | Looser, as the design requires: a stale sender never answers `failed` for an older invoice |
+| It accepts `surplus_msat` after a long outage | **Unbounded and untested,** and the sum of upfront fees omits it |
+| The model checks every hop or none with closes, and adds rollbacks and two payers | Stricter. Its only exception with honest nodes and intact disks is the second payer of a plain lock |
+| With a cheater, a paid receiver need not report `settled`, and a sender's `settled` may be unpaid | **Looser, without a row** |
+| The model bounds the faults of each configuration | Narrower: no four-node check has every crash and every close. **The mutant that sends before its write is gone** |
+| Larger capacities, an earlier refusal of an empty ledger, retention by running time, sessions by instance | Equal: each follows a change of behaviour |
+| `checks/promises` | Stricter: channel states at every checkpoint, expected statuses, and the outage checks |
+
+### Finding in the switch
+
+The payments that failed during a hidden rollback are listed only in memory. If the node restarts before a peer reveals the loss, a paid
+payment stays `failed`. The wide exception for hidden rollbacks keeps the campaign from finding this.
