@@ -136,7 +136,7 @@ Each node's configuration and log are in {directory}/network/nodes/NODE. Make a 
 Join with your own node, and receive funds over a new channel:
   sablewire init my-node --alias my-node --network-id {network_id} --ledger-address {ledger_addresses}
   sablewire node --config my-node/node.toml &
-  sablewire openchannel MY_NODE_ID 10000000000 --push-msat 5000000000 --config {payer_config}
+  sablewire openchannel MY_NODE_ID 10000000000 --push-msat 5000000000 --allow-unknown-peer --config {payer_config}
 Closing that channel moves your side to your ledger account, from which you can open channels yourself.
 
 Stop the cluster:
