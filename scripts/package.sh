@@ -14,7 +14,7 @@ trap 'rm -rf "$prefix"' EXIT
 install -D "$binary" "$prefix/bin/sablewire"
 mkdir -p target "$prefix"/share/{doc/sablewire,bash-completion/completions}
 "$binary" completions bash > "$prefix/share/bash-completion/completions/sablewire"
-cp -r ./*.md docs examples "$prefix/share/doc/sablewire"
+cp -r ./*.md LICENSE-* docs examples "$prefix/share/doc/sablewire"
 archive=target/$("$binary" --version | tr ' ' -)-$(uname -m).tar.gz
 # An entry for a directory would replace an existing symbolic link, or change an existing directory's mode and owner.
 (cd "$prefix" && find bin share -type f -print0 | sort -z) |

@@ -140,7 +140,7 @@ fn package_leaves_existing_directories_untouched() {
         fs::create_dir_all(get_path(name)).unwrap();
     }
     fs::write(get_path("checkout/scripts/package.sh"), include_str!("../../../../scripts/package.sh")).unwrap();
-    for name in ["checkout/README.md", "checkout/CHANGELOG.md", "binary"] {
+    for name in ["checkout/README.md", "checkout/CHANGELOG.md", "checkout/LICENSE-MIT", "binary"] {
         fs::write(get_path(name), "#!/bin/sh\necho sablewire 1\n").unwrap();
     }
     fs::set_permissions(get_path("prefix/share"), fs::Permissions::from_mode(0o775)).unwrap();
