@@ -43,7 +43,8 @@ struct ChannelEntry {
     nodes: [u32; 2],
 }
 
-/// One direction of a channel with its exact policy. A direction without a policy has `max_htlc_count` 0.
+/// One direction of a channel with its exact policy, in which `max_in_flight_msat` is at most the capacity.
+/// A direction without a policy has `max_htlc_count` 0.
 #[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Edge {
@@ -107,15 +108,22 @@ impl Edge {
     pub fn new(channel: &GraphChannel, payer: Side) -> Self {
         let policy =
             channel.policies[payer.index()].unwrap_or(ChannelPolicy { max_htlc_count: 0, ..Default::default() });
+        let max_in_flight_msat = policy.max_in_flight_msat.min(channel.capacity);
         Self {
             scid: channel.scid.0,
-            amounts: [policy.base_fee_msat, policy.min_htlc_msat, policy.max_htlc_msat, policy.max_in_flight_msat]
+            amounts: [policy.base_fee_msat, policy.min_htlc_msat, policy.max_htlc_msat, max_in_flight_msat]
                 .map(|amount| amount.0),
             fee_rate_ppm: policy.fee_rate_ppm,
             upfront_fee_ppm: policy.upfront_fee_ppm,
             cltv_expiry_delta: policy.cltv_expiry_delta.into(),
             max_htlc_count: policy.max_htlc_count.into(),
         }
+    }
+
+    /// The largest HTLC that the policy allows.
+    pub fn max_amount(&self) -> Msat {
+        let policy = self.to_policy();
+        policy.max_htlc_msat.min(policy.max_in_flight_msat)
     }
 
     pub fn to_policy(self) -> ChannelPolicy {
@@ -135,8 +143,8 @@ impl Edge {
 
 impl EdgeCost {
     fn new(channel: &GraphChannel, payer: Side, neighbor: u32) -> Self {
-        let policy = Edge::new(channel, payer).to_policy();
-        let max_amount = policy.max_htlc_msat.min(policy.max_in_flight_msat).min(channel.capacity);
+        let edge = Edge::new(channel, payer);
+        let (policy, max_amount) = (edge.to_policy(), edge.max_amount());
         Self {
             neighbor,
             fixed_cost: policy.base_fee_msat.0 as f32 + EXPIRY_COST_MSAT * f32::from(policy.cltv_expiry_delta),

@@ -105,6 +105,16 @@ impl GraphOverlay {
         }
     }
 
+    /// Returns the parallel channels from `payer` to `payee`.
+    pub(crate) fn find_edges(&self, payer: u32, payee: u32) -> impl Iterator<Item = &Edge> {
+        let Adjacency { edges, outgoing, .. } = self.get_adjacency(payer);
+        outgoing.iter().zip(edges).filter(move |(terms, _)| terms.neighbor == payee).map(|(_, edge)| edge)
+    }
+
+    pub(crate) fn find_edge(&self, payer: u32, payee: u32, scid: Scid) -> Option<&Edge> {
+        self.find_edges(payer, payee).find(|edge| edge.scid == scid.0)
+    }
+
     pub(crate) fn get_adjacency(&self, node_index: u32) -> Adjacency<'_> {
         match self.adjacencies.get(&node_index) {
             Some(OwnedAdjacency { edges, outgoing, incoming }) => Adjacency { edges, outgoing, incoming },

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sablewire_admission::PolicyKind;
-use sablewire_proto::{NodeId, Timestamp, crypto::Keys};
+use sablewire_proto::{NodeId, crypto::Keys};
 use sablewire_routing::{Graph, RouteHop, RouteQuery, Router};
 use sablewire_scenario::{NetworkPlan, Payment, Scenario};
 
@@ -21,14 +21,7 @@ impl ScenarioRouter {
 
     /// Ignores `payment.route`.
     pub fn find_route(&mut self, payment: &Payment) -> Option<Vec<RouteHop>> {
-        self.router.find_route(&RouteQuery {
-            source: self.node_ids[payment.sender as usize],
-            target: self.node_ids[payment.receiver as usize],
-            amount: payment.amount_msat,
-            now: Timestamp(0),
-            hop_weight: 1.0,
-            excluded_channels: &[],
-            is_first_hop_usable: &|_| true,
-        })
+        let [source, target] = [payment.sender, payment.receiver].map(|node| self.node_ids[node as usize]);
+        self.router.find_route(&RouteQuery::new(source, target, payment.amount_msat)).ok()
     }
 }

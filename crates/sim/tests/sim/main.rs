@@ -17,6 +17,7 @@ mod reports;
 mod restarts;
 mod restored_forwards;
 mod restored_results;
+mod routing;
 mod scenario;
 mod support;
 mod wal;

@@ -9,11 +9,11 @@ use sablewire_proto::{
     proof::HashLock,
     wire::AddRouting,
 };
-use sablewire_routing::Router;
+use sablewire_routing::{AttemptOutcome, Limit, Router};
 
 use super::{
     record::{ActivePayment, Attempt},
-    route::{PricedRoute, RouteError, RoutePlanner},
+    route::{PricedRoute, RoutePlanner},
 };
 use crate::{circuit::Offer, context::Context, link::LinkTable};
 
@@ -25,6 +25,8 @@ pub(super) enum Step {
     RefreshGraph,
     /// With this reason, unless the payment has a `last_failure`.
     Fail(&'static str),
+    /// As `Fail`, because no route meets this limit.
+    FailAtLimit(&'static str, Limit),
 }
 
 impl ActivePayment {
@@ -41,10 +43,13 @@ impl ActivePayment {
         }
         let attempt_secret = AttemptSecret(context.rng.random());
         let route = RoutePlanner { context, links, payment: self, attempt_secret }.plan_route(router, fee_budget);
-        let PricedRoute { hops, payloads, amount, expiry, upfront_fee } = route.map_err(|error| match error {
+        let PricedRoute { hops, payloads, amount, expiry, upfront_fee } = route.map_err(|limit| match limit {
             _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
-            RouteError::NoRoute => Step::Fail("no_route"),
-            RouteError::FeeLimitExceeded => Step::Fail("fee_limit_exceeded"),
+            Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),
+            Limit::Expiry if self.terms.final_expiry.is_some() => {
+                Step::FailAtLimit(FailureCode::ExpiryOutOfRange.as_str(), limit)
+            }
+            _ => Step::FailAtLimit("no_route", limit),
         })?;
         let hash =
             LockHash::new(self.invoice.payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret));
@@ -78,6 +83,14 @@ impl ActivePayment {
         let reason = failure.code.map_or("unreadable_failure", FailureCode::as_str);
         self.last_failure = Some(reason.into());
         let now = sablewire_proto::Timestamp(context.now().0);
+        let hop_count = failure.hop_index + 1;
+        let outcome = match failure.code {
+            Some(InsufficientBalance) => AttemptOutcome::InsufficientBalance { hop_index: hop_count },
+            // Any node up to `hop_index` may have damaged an unreadable failure.
+            None => AttemptOutcome::Failed { hop_count: 0 },
+            Some(_) => AttemptOutcome::Failed { hop_count },
+        };
+        router.record_attempt(now, &attempt.hops, self.invoice.amount_msat, outcome);
         let (incoming_scid, reporter) = attempt.hops[failure.hop_index];
         match (failure.code, attempt.hops.get(failure.hop_index + 1)) {
             // A retry after an overload would add to it.
@@ -91,13 +104,17 @@ impl ActivePayment {
                 self.exclude_channel(incoming_scid, reason)
             }
             (Some(code), Some((outgoing_scid, payee))) => {
-                let min_amount =
-                    if code == InsufficientBalance { Msat(self.invoice.amount_msat.0 / 2) } else { Msat::ZERO };
-                router.penalize_channel(now, &reporter, payee, min_amount);
+                if code != InsufficientBalance {
+                    router.penalize_pair(now, &reporter, payee);
+                }
                 if code == PeerUnavailable {
                     router.penalize_node(now, payee);
                 }
-                self.exclude_channel(*outgoing_scid, reason)
+                match self.exclude_channel(*outgoing_scid, reason) {
+                    // Another channel may have replaced it.
+                    Step::Attempt if code == UnknownChannel && !self.has_refreshed_graph => Step::RefreshGraph,
+                    step => step,
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use sablewire_proto::{
     invoice::Invoice,
     onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
 };
-use sablewire_routing::Router;
+use sablewire_routing::{AttemptOutcome, Router};
 
 use self::{
     attempt::{MAX_ATTEMPT_COUNT, Step},
@@ -203,13 +203,20 @@ impl OutboundPayments {
     }
 
     /// Returns the amount and the success fee to book, or `None` if the payment was resolved before.
-    pub fn settle_payment(&mut self, context: &mut Context, index: u64, preimage: Preimage) -> Option<(Msat, Msat)> {
+    pub fn settle_payment(
+        &mut self,
+        context: &mut Context,
+        index: u64,
+        router: &mut Router,
+        preimage: Preimage,
+    ) -> Option<(Msat, Msat)> {
         let record = self.history.get(index)?;
         let attempt = record.active()?.attempt.as_ref().expect("a payment with an outgoing HTLC has an attempt");
         if record.attempt_count == 1 && record.active()?.is_windowed() {
             self.window.record_settle(context.now(), index, attempt.hops.len() as u64);
         }
         let (amount, success_fee) = (record.amount, attempt.success_fee);
+        router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);
         self.resolve_payment(context, index, PaymentState::Settled { preimage, success_fee });
         Some((amount, success_fee))
     }
@@ -278,7 +285,7 @@ impl OutboundPayments {
                 context.schedule_after(Task::Payment { index }, GRAPH_TIMEOUT_MS);
                 context.waits.wake(Task::Heartbeat);
             }
-            Step::Fail(reason) => {
+            Step::Fail(reason) | Step::FailAtLimit(reason, _) => {
                 // An invoice from the future shows that the receiver's clock is ahead.
                 let created_at = active.invoice.created_at_ms;
                 let may_be_paid = created_at < lost_period.end
@@ -286,7 +293,14 @@ impl OutboundPayments {
                 let state = if may_be_paid || index < lost_period.first_new_payment_index {
                     PaymentState::OutcomeUnknown
                 } else {
-                    PaymentState::Failed { reason: active.last_failure.take().unwrap_or_else(|| reason.into()) }
+                    PaymentState::Failed {
+                        reason: active.last_failure.take().unwrap_or_else(|| reason.into()),
+                        route_limit: if let Step::FailAtLimit(_, limit) = step {
+                            Some(limit.as_str().into())
+                        } else {
+                            None
+                        },
+                    }
                 };
                 if created_at < context.clock.compute_start_time() || index < self.history.first_new_index() {
                     self.presumed_failures.truncate(context.config.history_limit);

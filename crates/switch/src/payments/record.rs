@@ -41,6 +41,7 @@ pub(crate) enum PaymentState {
     },
     Failed {
         reason: String,
+        route_limit: Option<Box<str>>,
     },
     /// A lost period may have paid the invoice.
     OutcomeUnknown,
@@ -122,7 +123,7 @@ impl PaymentRecord {
             &PaymentState::Settled { preimage, success_fee } => {
                 (PaymentStatus::Settled, Some(preimage), success_fee, None)
             }
-            PaymentState::Failed { reason } => (PaymentStatus::Failed, None, Msat::ZERO, Some(reason.clone())),
+            PaymentState::Failed { reason, .. } => (PaymentStatus::Failed, None, Msat::ZERO, Some(reason.clone())),
             PaymentState::OutcomeUnknown => (PaymentStatus::Pending, None, Msat::ZERO, Some(OUTCOME_UNKNOWN.into())),
         };
         PaymentView {
@@ -138,6 +139,10 @@ impl PaymentRecord {
             upfront_fee_msat: self.upfront_fee,
             preimage,
             failure_reason,
+            route_limit: match &self.state {
+                PaymentState::Failed { route_limit, .. } => route_limit.clone(),
+                _ => None,
+            },
             created_at_ms: self.created_at,
             resolved_at_ms: self.resolved_at,
         }

@@ -1,20 +1,16 @@
 //! Turns a payment into a route with each hop's amount, expiry and upfront fee.
 
 use sablewire_proto::{
-    AttemptSecret, MAX_EXPIRY_TICKS, Msat, OnionKey, Scid, Tick, Timestamp,
+    AttemptSecret, MAX_EXPIRY_TICKS, Msat, OnionKey, Tick, Timestamp,
     onion::{HopPayload, MAX_HOP_COUNT},
 };
-use sablewire_routing::{RouteHop, RouteQuery, Router};
+use sablewire_routing::{ExpiryLimits, HtlcTerms, Limit, RouteHop, RouteQuery, Router};
 
 use super::record::ActivePayment;
 use crate::{circuit::MIN_EXPIRY_TICKS, context::Context, link::LinkTable};
 
 /// Keeps a default expiry below the forwarders' limit even if their clocks are behind.
 const EXPIRY_MARGIN_TICKS: u64 = 60;
-/// The searches for one attempt. The search is approximate, so a route can fail the exact checks.
-const MAX_SEARCH_COUNT: usize = 6;
-const LOW_FEE_HOP_WEIGHT: f32 = 1e-4;
-const SHORT_ROUTE_HOP_WEIGHT: f32 = 1e3;
 
 /// The first hop's HTLC and the instructions for every hop.
 pub(crate) struct PricedRoute {
@@ -23,12 +19,6 @@ pub(crate) struct PricedRoute {
     pub amount: Msat,
     pub expiry: Tick,
     pub upfront_fee: Msat,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RouteError {
-    NoRoute,
-    FeeLimitExceeded,
 }
 
 pub(super) struct RoutePlanner<'a> {
@@ -40,92 +30,70 @@ pub(super) struct RoutePlanner<'a> {
 
 impl RoutePlanner<'_> {
     /// Returns a route whose fees are at most `fee_budget`.
-    pub fn plan_route(&self, router: &mut Router, fee_budget: Msat) -> Result<PricedRoute, RouteError> {
-        let payment = self.payment;
-        let (amount, now) = (payment.invoice.amount_msat, Timestamp(self.context.now().0));
-        let mut excluded_channels = payment.excluded_channels.clone();
-        let (mut hop_weight, mut error) = (1.0, RouteError::NoRoute);
-        for _ in 0..MAX_SEARCH_COUNT {
-            let query = RouteQuery {
-                source: self.context.node_id,
-                target: payment.invoice.receiver,
-                amount,
-                now,
-                hop_weight,
-                excluded_channels: &excluded_channels,
-                is_first_hop_usable: &|scid| {
-                    self.links.find(scid).is_some_and(|link| {
-                        link.is_usable(self.context.now())
-                            && (link.spendable_balance() >= amount || link.staged_removal_count() > 0)
-                    })
-                },
-            };
-            let is_given = payment.terms.route.is_some();
-            let hops = match &payment.terms.route {
-                Some(nodes) => router.resolve_route(&query, nodes),
-                None => router.find_route(&query),
-            };
-            let Some(hops) = hops else { break };
-            if hops.len() > MAX_HOP_COUNT {
-                hop_weight = SHORT_ROUTE_HOP_WEIGHT;
-                continue;
-            }
-            match self.price_route(hops, !is_given) {
-                Ok(route) if (route.amount - amount).saturating_add(route.upfront_fee) <= fee_budget => {
-                    return Ok(route);
-                }
-                Ok(_) if is_given || hop_weight == LOW_FEE_HOP_WEIGHT => return Err(RouteError::FeeLimitExceeded),
-                Ok(_) => (hop_weight, error) = (LOW_FEE_HOP_WEIGHT, RouteError::FeeLimitExceeded),
-                Err(_) if is_given => break,
-                Err(scid) => excluded_channels.push(scid),
-            }
-        }
-        Err(error)
+    pub fn plan_route(&self, router: &mut Router, fee_budget: Msat) -> Result<PricedRoute, Limit> {
+        let Self { context, links, payment, .. } = *self;
+        let query = RouteQuery {
+            source: context.node_id,
+            target: payment.invoice.receiver,
+            amount: payment.invoice.amount_msat,
+            now: Timestamp(context.now().0),
+            max_fee: fee_budget,
+            max_hop_count: MAX_HOP_COUNT,
+            max_upfront_fee_ppm: context.config.max_upfront_fee_ppm,
+            expiry: self.compute_expiry_limits(),
+            excluded_channels: &payment.excluded_channels,
+            get_spendable_balance: &|scid| {
+                links
+                    .find(scid)
+                    .filter(|link| link.is_usable(context.now()))
+                    .map(|link| link.compute_balance_after_removals())
+            },
+        };
+        let hops = match &payment.terms.route {
+            Some(nodes) => router.resolve_route(&query, nodes)?,
+            None => router.find_route(&query)?,
+        };
+        Ok(self.build_payloads(hops))
     }
 
-    /// Works backwards from the receiver. The error is a channel that cannot carry the payment.
-    fn price_route(&self, hops: Vec<RouteHop>, is_checked: bool) -> Result<PricedRoute, Scid> {
-        let Self { context, payment, attempt_secret, .. } = *self;
-        let (invoice, tick) = (&payment.invoice, context.tick());
-        let get_delta = |hop: &RouteHop| hop.policy.expiry_delta_ticks();
-        let total_delta: u64 = hops[1..].iter().map(get_delta).sum();
-        let max_final_ticks = (MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS).saturating_sub(total_delta);
-        let hold_ticks = invoice.hold_ms.div_ceil(context.ticks.tick_ms);
-        let min_final_ticks = context.config.min_final_expiry_ms.div_ceil(context.ticks.tick_ms);
-        let final_ticks =
-            context.config.final_expiry_ticks.max(min_final_ticks).saturating_add(hold_ticks).min(max_final_ticks);
-        if is_checked
-            && final_ticks < context.config.final_expiry_ticks.max(hold_ticks.saturating_add(MIN_EXPIRY_TICKS))
-            && let Some(slowest_hop) = hops[1..].iter().max_by_key(|hop| get_delta(hop))
-        {
-            return Err(slowest_hop.scid);
+    fn compute_expiry_limits(&self) -> ExpiryLimits {
+        let Self { context, payment, .. } = *self;
+        if let Some(final_expiry) = payment.terms.final_expiry {
+            let final_ticks = final_expiry.ticks_since(context.tick());
+            return ExpiryLimits { final_ticks, min_final_ticks: final_ticks, max_ticks: MAX_EXPIRY_TICKS };
         }
+        let (config, tick_ms) = (&context.config, context.ticks.tick_ms);
+        let hold_ticks = payment.invoice.hold_ms.div_ceil(tick_ms);
+        let claim_ticks = config.final_expiry_ticks.max(config.min_final_expiry_ms.div_ceil(tick_ms));
+        let min_final_ticks = config.final_expiry_ticks.max(hold_ticks.saturating_add(MIN_EXPIRY_TICKS));
+        ExpiryLimits {
+            final_ticks: claim_ticks.saturating_add(hold_ticks),
+            min_final_ticks: if payment.terms.route.is_some() { 0 } else { min_final_ticks },
+            max_ticks: MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS,
+        }
+    }
 
-        let (mut amount, mut upfront_fee) = (invoice.amount_msat, Msat::ZERO);
-        let mut expiry = payment.terms.final_expiry.unwrap_or(tick.saturating_add(final_ticks));
-        let mut payload = HopPayload::Receive {
-            amount,
-            expiry,
-            payment_secret: invoice.payment_secret,
-            payment_hash: invoice.payment_hash,
-            attempt_secret,
-        };
-        let mut payloads = Vec::with_capacity(hops.len());
-        for (hop_index, hop) in hops.iter().enumerate().rev() {
-            let policy = &hop.policy;
-            let is_acceptable = (policy.min_htlc_msat..=policy.max_htlc_msat.min(policy.max_in_flight_msat))
-                .contains(&amount)
-                && (hop_index == 0 || policy.upfront_fee_ppm <= context.config.max_upfront_fee_ppm);
-            payloads.push((hop.onion_key.filter(|_| is_acceptable || !is_checked).ok_or(hop.scid)?, payload));
-            if hop_index > 0 {
-                payload = HopPayload::Forward { scid: hop.scid, amount, expiry, upfront_fee };
-                upfront_fee = upfront_fee
-                    .saturating_add(policy.compute_upfront_fee(amount, expiry.ticks_since(tick).min(MAX_EXPIRY_TICKS)));
-                amount = amount.saturating_add(policy.compute_success_fee(amount));
-                expiry = expiry.saturating_add(get_delta(hop));
+    fn build_payloads(&self, hops: Vec<RouteHop>) -> PricedRoute {
+        let Self { context, payment: ActivePayment { invoice, terms, .. }, attempt_secret, .. } = *self;
+        // A given expiry that has passed counts as 0 ticks.
+        let base_tick = terms.final_expiry.map_or(context.tick(), |expiry| expiry.min(context.tick()));
+        let compute_expiry = |hop: &RouteHop| base_tick.saturating_add(hop.htlc.expiry_ticks);
+        let build_payload = |hop_index: usize| match hops.get(hop_index + 1) {
+            Some(next_hop) => {
+                let HtlcTerms { amount, upfront_fee, .. } = next_hop.htlc;
+                HopPayload::Forward { scid: next_hop.scid, amount, expiry: compute_expiry(next_hop), upfront_fee }
             }
-        }
-        payloads.reverse();
-        Ok(PricedRoute { hops, payloads, amount, expiry, upfront_fee })
+            None => HopPayload::Receive {
+                amount: invoice.amount_msat,
+                expiry: compute_expiry(&hops[hop_index]),
+                payment_secret: invoice.payment_secret,
+                payment_hash: invoice.payment_hash,
+                attempt_secret,
+            },
+        };
+        let payloads =
+            hops.iter().enumerate().map(|(hop_index, hop)| (hop.onion_key, build_payload(hop_index))).collect();
+        let HtlcTerms { amount, upfront_fee, .. } = hops[0].htlc;
+        PricedRoute { expiry: compute_expiry(&hops[0]), hops, payloads, amount, upfront_fee }
     }
 }

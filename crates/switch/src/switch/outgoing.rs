@@ -138,7 +138,9 @@ impl Switch {
                 self.fulfill_incoming(incoming_key, opening);
             }
             Some((Source::Payment { index }, _)) => {
-                if let Some((amount, success_fee)) = state.payments.settle_payment(context, index, opening.preimage) {
+                if let Some((amount, success_fee)) =
+                    state.payments.settle_payment(context, index, &mut self.router, opening.preimage)
+                {
                     state.books.book_payment(amount, success_fee);
                 }
             }

@@ -35,7 +35,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
     match payment.status {
         PaymentStatus::Settled => Ok(()),
         PaymentStatus::Failed => {
-            Err(anyhow!("the payment failed: {}", payment.failure_reason.unwrap_or_default()).into())
+            let limit = payment.route_limit.map(|limit| format!(" (route_limit {limit})")).unwrap_or_default();
+            Err(anyhow!("the payment failed: {}{limit}", payment.failure_reason.unwrap_or_default()).into())
         }
         PaymentStatus::Pending => Err(anyhow!("the node has lost the outcome of the payment").into()),
     }

@@ -23,6 +23,13 @@ impl Link {
         self.channel.spendable_balance().saturating_sub(self.staged.added_amount)
     }
 
+    /// Returns the spendable balance once the staged removals have returned the amounts of unpaid HTLCs.
+    pub fn compute_balance_after_removals(&self) -> Msat {
+        let unpaid = self.staged.removals.iter().filter(|(_, removal)| removal.kind.opening().is_none());
+        let htlcs = unpaid.filter_map(|(id, _)| self.channel.outgoing.proof.find_htlc(*id));
+        self.spendable_balance() + htlcs.map(|htlc| htlc.amount).sum()
+    }
+
     pub fn is_proof_full(&self) -> bool {
         self.channel.outgoing.proof.htlcs.len() + self.staged.adds.len() >= MAX_PROOF_HTLC_COUNT
     }

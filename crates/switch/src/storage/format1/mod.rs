@@ -225,7 +225,7 @@ impl Migration {
                     PaymentState::Settled { preimage, success_fee: payment.success_fee }
                 }
                 (_, old::PaymentStatus::Failed, _) => {
-                    PaymentState::Failed { reason: payment.failure_reason.unwrap_or_default() }
+                    PaymentState::Failed { reason: payment.failure_reason.unwrap_or_default(), route_limit: None }
                 }
                 _ => PaymentState::OutcomeUnknown,
             },

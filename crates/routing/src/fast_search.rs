@@ -1,14 +1,17 @@
-//! Bidirectional Dijkstra search.
+//! Bidirectional Dijkstra search over the approximate edges. It knows no limit on a whole route.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use crate::overlay::GraphOverlay;
+use sablewire_proto::Scid;
 
-/// The cost of one hop's latency and risk of failure: a fixed part in msat and a share of the amount.
-const HOP_COST_MSAT: f32 = 10_000.0;
-const HOP_COST_RATE: f32 = 0.002;
-/// The cost, in hops, of an amount that equals the edge's maximum. It falls with the square of the ratio.
-const FULL_EDGE_COST: f32 = 16.0;
+use crate::{cost::CostModel, overlay::GraphOverlay, query::Limit, route::Path};
+
+/// Selects edges by the range of amounts that they accept.
+#[derive(Clone, Copy)]
+pub(crate) struct AmountFilter {
+    highest_minimum: f32,
+    lowest_maximum: f32,
+}
 
 /// An edge of the searched graph.
 #[derive(Clone, Copy)]
@@ -33,9 +36,19 @@ struct Frontier {
 
 /// Buffers that searches reuse.
 #[derive(Default)]
-pub(crate) struct Search {
+pub(crate) struct FastSearch {
     forward: Frontier,
     backward: Frontier,
+}
+
+impl AmountFilter {
+    /// Applies the limits up to `last_limit`. A disabled edge has the maximum 0, and so never passes.
+    pub fn new(amount: f32, last_limit: Limit) -> Self {
+        Self {
+            highest_minimum: if last_limit >= Limit::ChannelMinimum { amount } else { f32::INFINITY },
+            lowest_maximum: if last_limit >= Limit::ChannelMaximum { amount.max(1.0) } else { 1.0 },
+        }
+    }
 }
 
 impl PathEdge {
@@ -44,8 +57,8 @@ impl PathEdge {
         Self { payer, payee, owner, edge_index }
     }
 
-    pub fn get_scid(&self, graph: &GraphOverlay) -> u64 {
-        graph.get_adjacency(self.owner).edges[self.edge_index as usize].scid
+    pub fn get_scid(&self, graph: &GraphOverlay) -> Scid {
+        Scid(graph.get_adjacency(self.owner).edges[self.edge_index as usize].scid)
     }
 }
 
@@ -79,18 +92,18 @@ impl Frontier {
     }
 }
 
-impl Search {
-    /// Returns the cheapest path between two different nodes. `hop_weight` scales the cost of a hop relative to fees.
+impl FastSearch {
+    /// Returns the cheapest path between two different nodes.
     /// `get_penalty` returns an edge's extra cost in hops, which is infinite for an unusable edge.
-    pub fn find_path(
+    pub fn find_path<'a>(
         &mut self,
-        graph: &GraphOverlay,
+        graph: &'a GraphOverlay,
         [source, target]: [u32; 2],
-        amount: f32,
-        hop_weight: f32,
+        model: CostModel,
+        filter: AmountFilter,
         get_penalty: impl Fn(PathEdge) -> f32,
-    ) -> Option<Vec<PathEdge>> {
-        let hop_cost = hop_weight * (HOP_COST_MSAT + HOP_COST_RATE * amount);
+    ) -> Option<Path<'a>> {
+        let hop_cost = model.hop_cost;
         self.forward.reset(graph.node_count(), source);
         self.backward.reset(graph.node_count(), target);
         let (mut best_cost, mut meeting_node) = (f32::INFINITY, None);
@@ -118,13 +131,17 @@ impl Search {
             frontier.scanned_edge_count += edges.len();
             for (edge_index, edge) in edges.iter().enumerate() {
                 let neighbor = edge.neighbor as usize;
-                let path_edge = PathEdge::new(is_forward, node, edge.neighbor, edge_index as u32);
-                let fee = if path_edge.payer == source { 0.0 } else { edge.fixed_cost + edge.fee_rate * amount };
-                let fill_ratio = amount / edge.max_amount;
-                let mut cost = distance + fee + hop_cost * (1.0 + FULL_EDGE_COST * fill_ratio * fill_ratio);
                 let remaining_cost = opposite.distances[neighbor].min(opposite_distance + hop_cost);
-                let is_useful = |cost: f32| cost < frontier.distances[neighbor] && cost + remaining_cost < best_cost;
-                if !is_useful(cost) || amount < edge.min_amount || amount > edge.max_amount {
+                let is_useful = |cost: f32| cost + remaining_cost < best_cost && cost < frontier.distances[neighbor];
+                if !is_useful(distance + hop_cost) {
+                    continue;
+                }
+                let path_edge = PathEdge::new(is_forward, node, edge.neighbor, edge_index as u32);
+                let mut cost = distance + model.compute_cost(edge, path_edge.payer == source);
+                if !is_useful(cost)
+                    || edge.min_amount > filter.highest_minimum
+                    || edge.max_amount < filter.lowest_maximum
+                {
                     continue;
                 }
                 cost += hop_cost * get_penalty(path_edge);
@@ -143,6 +160,8 @@ impl Search {
         self.forward.append_path(true, meeting_node?, source, &mut path);
         path.reverse();
         self.backward.append_path(false, meeting_node?, target, &mut path);
-        Some(path)
+        let resolve_edge =
+            |edge: &PathEdge| Some((graph.find_edge(edge.payer, edge.payee, edge.get_scid(graph))?, edge.payee));
+        path.iter().map(resolve_edge).collect()
     }
 }

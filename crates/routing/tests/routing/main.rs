@@ -1,5 +1,8 @@
 //! Pathfinding against a brute-force reference, and the graph's file and overlay.
 
+mod limits;
+mod liquidity;
+
 use std::{collections::HashMap, sync::Arc};
 
 use rand::{Rng, SeedableRng};
@@ -30,15 +33,7 @@ fn build_channel(scid: u64, nodes: [u8; 2], base_fees: [u64; 2]) -> GraphChannel
 }
 
 fn build_query(source: u8, target: u8) -> RouteQuery<'static> {
-    RouteQuery {
-        source: NodeId([source; 32]),
-        target: NodeId([target; 32]),
-        amount: Msat(1),
-        now: Timestamp(0),
-        hop_weight: 1.0,
-        excluded_channels: &[],
-        is_first_hop_usable: &|_| true,
-    }
+    RouteQuery::new(NodeId([source; 32]), NodeId([target; 32]), Msat(1))
 }
 
 /// Two routes from node 0 to node 3: channels 1 and 2, or the dearer channels 3 and 4.
@@ -48,8 +43,19 @@ fn build_diamond() -> Graph {
     Graph::from_snapshot(&GraphSnapshot { version: 7, nodes: (0..4).map(build_node).collect(), channels })
 }
 
+/// Each edge is a channel with one enabled direction. Their scids count from 1.
+fn build_router(edges: &[([u8; 2], ChannelPolicy)]) -> Router {
+    let build_edge = |(&(nodes, policy), scid)| GraphChannel {
+        policies: [Some(policy), None],
+        ..build_channel(scid, nodes, [0; 2])
+    };
+    let channels = edges.iter().zip(1..).map(build_edge).collect();
+    let snapshot = GraphSnapshot { version: 1, nodes: (0..=u8::MAX).map(build_node).collect(), channels };
+    Router::new(Arc::new(Graph::from_snapshot(&snapshot)))
+}
+
 fn find_scids(router: &mut Router, query: &RouteQuery) -> Option<Vec<u64>> {
-    Some(router.find_route(query)?.iter().map(|hop| hop.scid.0).collect())
+    Some(router.find_route(query).ok()?.iter().map(|hop| hop.scid.0).collect())
 }
 
 /// Bellman-Ford.
@@ -81,10 +87,12 @@ fn find_route_matches_the_least_cost_on_random_graphs() {
         let snapshot = GraphSnapshot { version: 1, nodes: (0..30).map(build_node).collect(), channels };
         let mut router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
         for target in 1..30 {
-            let cost = router.find_route(&build_query(0, target)).map(|hops| {
-                assert_eq!(hops.last().unwrap().payee, NodeId([target; 32]));
-                hops.len() as u64 * HOP_COST_MSAT + hops[1..].iter().map(|hop| hop.policy.base_fee_msat.0).sum::<u64>()
-            });
+            let cost =
+                router.find_route(&RouteQuery { max_hop_count: 29, ..build_query(0, target) }).ok().map(|hops| {
+                    assert_eq!(hops.last().unwrap().payee, NodeId([target; 32]));
+                    hops.len() as u64 * HOP_COST_MSAT
+                        + hops[1..].iter().map(|hop| hop.policy.base_fee_msat.0).sum::<u64>()
+                });
             assert_eq!(cost, expected_costs.get(&NodeId([target; 32])).copied(), "seed {seed}, target {target}");
         }
     }
@@ -93,10 +101,11 @@ fn find_route_matches_the_least_cost_on_random_graphs() {
 #[test]
 fn find_route_respects_the_query() {
     let mut router = Router::new(Arc::new(build_diamond()));
+    let get_spendable_balance = &|scid: Scid| (scid.0 == 3).then_some(Msat(1000));
     for (case_name, query, expected) in [
         ("cheapest", build_query(0, 3), Some(vec![1, 2])),
         ("excluded", RouteQuery { excluded_channels: &[Scid(2)], ..build_query(0, 3) }, Some(vec![3, 4])),
-        ("first hop", RouteQuery { is_first_hop_usable: &|scid| scid.0 == 3, ..build_query(0, 3) }, Some(vec![3, 4])),
+        ("first hop", RouteQuery { get_spendable_balance, ..build_query(0, 3) }, Some(vec![3, 4])),
         ("above capacity", RouteQuery { amount: Msat(1 << 31), ..build_query(0, 3) }, None),
         ("unknown target", build_query(0, 9), None),
     ] {
@@ -105,12 +114,12 @@ fn find_route_respects_the_query() {
 }
 
 #[test]
-fn channel_penalty_applies_from_its_amount_and_decays() {
+fn pair_penalty_decays() {
     let mut router = Router::new(Arc::new(build_diamond()));
-    router.penalize_channel(Timestamp(0), &NodeId([1; 32]), &NodeId([3; 32]), Msat(100));
-    for (amount, now, expected) in [(99, 0, [1, 2]), (100, 0, [3, 4]), (100, 60_000, [1, 2])] {
-        let query = RouteQuery { amount: Msat(amount), now: Timestamp(now), ..build_query(0, 3) };
-        assert_eq!(find_scids(&mut router, &query).unwrap(), expected, "amount {amount} at {now} ms");
+    router.penalize_pair(Timestamp(0), &NodeId([1; 32]), &NodeId([3; 32]));
+    for (now, expected) in [(0, [3, 4]), (10_000, [1, 2])] {
+        let query = RouteQuery { now: Timestamp(now), ..build_query(0, 3) };
+        assert_eq!(find_scids(&mut router, &query).unwrap(), expected, "at {now} ms");
     }
 }
 

@@ -1,0 +1,80 @@
+//! A payment and the limits that its route must respect.
+
+use sablewire_proto::{MAX_EXPIRY_TICKS, Msat, NodeId, Scid, Timestamp, onion::MAX_HOP_COUNT};
+
+#[derive(Clone, Copy)]
+pub struct RouteQuery<'a> {
+    pub source: NodeId,
+    pub target: NodeId,
+    /// The amount that `target` receives.
+    pub amount: Msat,
+    pub now: Timestamp,
+    /// The limit on the sum of all success fees and upfront fees.
+    pub max_fee: Msat,
+    pub max_hop_count: usize,
+    /// The limit on each forwarder's `upfront_fee_ppm`.
+    pub max_upfront_fee_ppm: u32,
+    pub expiry: ExpiryLimits,
+    pub excluded_channels: &'a [Scid],
+    /// Returns what `source` can spend on one of its channels, or `None` if the channel is unusable.
+    pub get_spendable_balance: &'a dyn Fn(Scid) -> Option<Msat>,
+}
+
+/// All values count from the current tick.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpiryLimits {
+    /// The last hop's expiry. It is shortened, at most to `min_final_ticks`, if the route would exceed `max_ticks`.
+    pub final_ticks: u64,
+    pub min_final_ticks: u64,
+    /// The limit on the first hop's expiry.
+    pub max_ticks: u64,
+}
+
+/// A failed search returns the first limit, in this order, that no route meets together with all earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    /// Every channel is enabled and not excluded, and its payee has announced itself.
+    Connectivity,
+    HopCount,
+    /// The first hop's spendable balance covers the amount and all fees.
+    Balance,
+    /// Each HTLC is within its channel's `max_htlc_msat`, `max_in_flight_msat` and capacity.
+    ChannelMaximum,
+    ChannelMinimum,
+    UpfrontFeeRate,
+    Expiry,
+    Fee,
+}
+
+impl Limit {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Connectivity => "connectivity",
+            Self::HopCount => "hop_count",
+            Self::Balance => "local_balance",
+            Self::ChannelMaximum => "channel_maximum",
+            Self::ChannelMinimum => "channel_minimum",
+            Self::UpfrontFeeRate => "upfront_fee_rate",
+            Self::Expiry => "expiry",
+            Self::Fee => "fee",
+        }
+    }
+}
+
+impl RouteQuery<'_> {
+    /// Returns a query that has only the protocol's limits.
+    pub fn new(source: NodeId, target: NodeId, amount: Msat) -> Self {
+        Self {
+            source,
+            target,
+            amount,
+            now: Timestamp(0),
+            max_fee: Msat(u64::MAX),
+            max_hop_count: MAX_HOP_COUNT,
+            max_upfront_fee_ppm: u32::MAX,
+            expiry: ExpiryLimits { final_ticks: 1, min_final_ticks: 1, max_ticks: MAX_EXPIRY_TICKS },
+            excluded_channels: &[],
+            get_spendable_balance: &|_| Some(Msat(u64::MAX)),
+        }
+    }
+}

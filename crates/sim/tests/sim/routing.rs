@@ -1,0 +1,149 @@
+//! The routes that a sender chooses, and what it reports if there is none.
+
+use sablewire_admission::{AdmissionConfig, PolicyKind};
+use sablewire_api::{HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_proto::{Msat, graph::ChannelPolicy};
+use sablewire_scenario::NodeIndex;
+use sablewire_sim::{World, WorldConfig};
+
+use crate::support::*;
+
+/// Each entry is a channel with the policy of both its directions.
+fn start_with_policies(channels: &[([NodeIndex; 2], ChannelPolicy)]) -> World {
+    let mut scenario = build_scenario(&channels.iter().map(|(nodes, _)| *nodes).collect::<Vec<_>>());
+    for (channel, (_, policy)) in scenario.topology.channels.iter_mut().zip(channels) {
+        channel.policies = [*policy; 2];
+    }
+    let mut config = WorldConfig::new(TICK_MS, AdmissionConfig::default());
+    (config.is_checked, config.switch.admission.policy) = (true, PolicyKind::UpfrontOnly);
+    World::new(&scenario, config).unwrap()
+}
+
+fn build_policy(fee_rate_ppm: u32, cltv_expiry_delta: u16) -> ChannelPolicy {
+    ChannelPolicy { base_fee_msat: Msat(0), fee_rate_ppm, cltv_expiry_delta, ..ChannelPolicy::default() }
+}
+
+fn complete_request(
+    world: &mut World,
+    [sender, receiver]: [NodeIndex; 2],
+    request: InvoiceRequest,
+    options: PaymentOptions,
+) -> PaymentView {
+    let invoice = create_invoice(world, receiver, request);
+    let get_view =
+        |world: &World| world.find_switch(sender).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+    world.execute_command(sender, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+    assert!(world.run_until(5000, |world| get_view(world).status != PaymentStatus::Pending));
+    get_view(world)
+}
+
+fn complete_payment(
+    world: &mut World,
+    nodes: [NodeIndex; 2],
+    amount_msat: Msat,
+    options: PaymentOptions,
+) -> PaymentView {
+    complete_request(world, nodes, InvoiceRequest { amount_msat, ..InvoiceRequest::default() }, options)
+}
+
+#[track_caller]
+fn assert_settled(view: &PaymentView, attempt_count: u32) {
+    assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, attempt_count), "{view:?}");
+}
+
+#[test]
+fn fee_limit_selects_the_low_fee_route_with_the_longer_expiry() {
+    let free = build_policy(0, 40);
+    let mut world = start_with_policies(&[
+        ([A, B], free),
+        ([B, D], build_policy(10, 144)),
+        ([A, C], free),
+        ([C, D], build_policy(150, 40)),
+    ]);
+    let options = PaymentOptions { fee_limit_msat: Some(Msat(100)), ..PaymentOptions::default() };
+    let view = complete_payment(&mut world, [A, D], AMOUNT, options);
+    assert_settled(&view, 1);
+    assert_eq!((view.success_fee_msat, view.upfront_fee_msat), (Msat(10), Msat(1)));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn expiry_limit_selects_the_short_branch_after_an_unavoidable_long_delta() {
+    let mut world = start_with_policies(&[
+        ([A, B], build_policy(0, 40)),
+        ([B, C], build_policy(0, 2016)),
+        ([C, D], build_policy(1, 200)),
+        ([D, 5], build_policy(1, 200)),
+        ([C, 4], build_policy(2000, 40)),
+        ([4, 5], build_policy(2000, 40)),
+    ]);
+    let view = complete_payment(&mut world, [A, 5], AMOUNT, PaymentOptions::default());
+    assert_settled(&view, 1);
+    assert_eq!(view.success_fee_msat, Msat(4004));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn sender_avoids_a_depleted_parallel_channel_after_one_failure() {
+    let mut world = start_with_policies(&[
+        ([A, B], build_policy(0, 40)),
+        ([B, C], build_policy(10, 40)),
+        ([B, C], build_policy(20, 40)),
+    ]);
+    assert_settled(&complete_payment(&mut world, [B, C], DEPOSIT, PaymentOptions::default()), 1);
+    assert_eq!(get_balance(&world, B, BC), Msat::ZERO);
+    assert_settled(&complete_payment(&mut world, [A, C], AMOUNT, PaymentOptions::default()), 2);
+    for options in [PaymentOptions::default(), build_options(&world, &[A, B, C], None)] {
+        world.run_for(20_000);
+        assert_settled(&complete_payment(&mut world, [A, C], AMOUNT, options), 1);
+    }
+    assert_promises(&mut world);
+}
+
+#[test]
+fn unknown_channel_failure_refreshes_the_graph_and_retries() {
+    // The checker models only the channels of the genesis state.
+    let mut world = start_network(&[[A, B], [B, C]], |config| {
+        (config.is_checked, config.switch.heartbeat_interval_ms) = (false, 10_000)
+    });
+    world.run_for(100);
+    let receiver = world.plan.node_ids[C as usize];
+    world.execute_command(B, |switch| {
+        switch.close_channel(BC, false).unwrap();
+        switch.open_channel(1, receiver, DEPOSIT, Msat::ZERO, false).unwrap();
+    });
+    assert!(world.run_until(2000, |world| {
+        is_closed(world, BC) && world.find_switch(B).unwrap().get_info().active_channel_count == 2
+    }));
+    assert_settled(&complete_payment(&mut world, [A, C], AMOUNT, PaymentOptions::default()), 2);
+}
+
+#[test]
+fn first_hop_can_spend_its_whole_balance_including_an_htlc_that_just_failed() {
+    let mut world = start_line();
+    let request = InvoiceRequest { amount_msat: DEPOSIT, ..build_request(HoldAction::Fail, 0) };
+    let view = complete_request(&mut world, [A, B], request, PaymentOptions::default());
+    assert_eq!(view.failure_reason.as_deref(), Some("payment_rejected"));
+    assert_settled(&complete_payment(&mut world, [A, B], DEPOSIT, PaymentOptions::default()), 1);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn failure_names_the_limit_that_no_route_meets() {
+    let policy = ChannelPolicy::default();
+    for (hop_count, policy, amount, expected) in [
+        (2, ChannelPolicy { max_htlc_count: 0, ..policy }, AMOUNT, ["no_route", "connectivity"]),
+        (11, policy, AMOUNT, ["no_route", "hop_count"]),
+        (2, policy, DEPOSIT, ["no_route", "local_balance"]),
+        (2, ChannelPolicy { max_in_flight_msat: AMOUNT, ..policy }, AMOUNT, ["no_route", "channel_maximum"]),
+        (2, ChannelPolicy { min_htlc_msat: Msat(2), ..policy }, Msat(1), ["no_route", "channel_minimum"]),
+        (2, ChannelPolicy { upfront_fee_ppm: 100_001, ..policy }, AMOUNT, ["no_route", "upfront_fee_rate"]),
+        (3, build_policy(0, 1200), AMOUNT, ["no_route", "expiry"]),
+        (2, build_policy(60_000, 40), AMOUNT, ["fee_limit_exceeded", "fee"]),
+    ] {
+        let mut world = start_with_policies(&(0..hop_count).map(|node| ([node, node + 1], policy)).collect::<Vec<_>>());
+        let view = complete_payment(&mut world, [A, hop_count], amount, PaymentOptions::default());
+        assert_eq!([view.failure_reason.as_deref(), view.route_limit.as_deref()], expected.map(Some));
+        assert_eq!((view.status, view.attempt_count), (PaymentStatus::Failed, 0));
+    }
+}
