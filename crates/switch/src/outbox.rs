@@ -37,7 +37,9 @@ pub enum Output {
 /// An event that needs the operator's attention.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alert {
-    #[error("the data directory is stale, because {evidence}; its open invoices now have the status outcome_unknown")]
+    #[error(
+        "the stored state is out of date, because {evidence}; its open invoices now have the status outcome_unknown"
+    )]
     StaleDisk { evidence: String },
     #[error("channel {scid} shows that this node has lost data; the channel is rebuilt from its peer or the ledger")]
     DataLoss { scid: Scid },
@@ -83,6 +85,12 @@ impl Outbox {
                 Output::Message { peer, .. } | Output::Disconnect { peer, .. } => peer != disconnected_peer,
                 _ => true,
             });
+        }
+    }
+
+    pub fn discard_ledger_requests(&mut self) {
+        for outputs in [&mut self.immediate, &mut self.after_commit] {
+            outputs.retain(|output| !matches!(output, Output::Ledger(_)));
         }
     }
 

@@ -85,12 +85,13 @@ impl std::fmt::Debug for FailurePacket {
 
 impl FailurePacket {
     /// The packet of a node that has no [`HopSecret`], because the onion was invalid or was lost with its disk.
+    /// It holds no valid code, because the next hop authenticates whatever it holds.
     pub fn unauthenticated() -> Self {
-        Self(Box::new([0; PACKET_BYTES]))
+        Self(Box::new([u8::MAX; PACKET_BYTES]))
     }
 
     pub fn new(secret: &HopSecret, code: FailureCode) -> Self {
-        let mut packet = Self::unauthenticated();
+        let mut packet = Self(Box::new([0; PACKET_BYTES]));
         packet.0[0] = code as u8;
         packet.add_layer(secret)
     }

@@ -5,7 +5,7 @@ use sablewire_api::{
     HoldAction::{Settle, Wait},
     InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::{MAX_HOLD_TICKS, Msat, PaymentHash, Tick, invoice::Invoice, ledger::LedgerEvent, lock::LockKind};
+use sablewire_proto::{MAX_HOLD_TICKS, Msat, PaymentHash, invoice::Invoice, ledger::LedgerEvent, lock::LockKind};
 use sablewire_scenario::FaultAction::Kill;
 use sablewire_sim::{LEDGER, Payload};
 
@@ -119,7 +119,7 @@ fn swap_leg_that_is_owed_is_never_released() {
         capture_messages(&mut world, |envelope| {
             envelope.target == A && matches!(envelope.payload, Payload::Event(LedgerEvent::Registry(_)))
         });
-        wait_for_tick(&mut world, Tick(EXPIRY.0 - 1));
+        wait_for_tick(&mut world, EXPIRY);
         if is_settled_late {
             let result =
                 world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));

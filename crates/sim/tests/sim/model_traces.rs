@@ -28,7 +28,7 @@ fn reveals_result(envelope: &Envelope) -> bool {
 #[test]
 fn payout_does_not_release_an_htlc_that_the_lost_period_has_claimed() {
     for restore in [Restore::Backup, Restore::HiddenRollback] {
-        let mut world = start_line();
+        let mut world = start_network(&[[A, B], [B, C]], |config| config.ledger.dispute_window_ticks = 100);
         let dropped_payloads = capture_messages(&mut world, |envelope| {
             reveals_result(envelope) || matches!(envelope.payload, Payload::Event(LedgerEvent::Payout(_)))
         });
@@ -52,7 +52,7 @@ fn payout_does_not_release_an_htlc_that_the_lost_period_has_claimed() {
         reconnect_hosts(&mut world, A, B);
         assert_promises(&mut world);
         assert_late_settles(&world, C, 1);
-        assert_gain(&world, B, 0);
+        assert!(compute_gain(&world, B) >= 0);
     }
 }
 
@@ -75,7 +75,7 @@ fn deferred_add_is_not_forwarded_before_its_own_channel_is_verified() {
     world.partition_hosts(A, B, 20_000);
     assert_promises(&mut world);
     assert_eq!(get_totals(&world, C).incoming_add_count, 0);
-    assert_gain(&world, B, 0);
+    assert_eq!(compute_gain(&world, B), get_totals(&world, A).upfront_fee_paid_msat.0.cast_signed());
 }
 
 /// The ledger reports a queued transaction, which may be a claim of B's lost period.

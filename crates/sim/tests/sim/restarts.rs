@@ -2,12 +2,13 @@
 
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_api::{
-    ForwardError,
+    ChannelState, ForwardError,
     HoldAction::{Fail, Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
+use sablewire_proto::ledger::LedgerEvent;
 use sablewire_scenario::FaultAction::{Kill, Pause, PowerLoss};
-use sablewire_sim::{LEDGER, SimulatedDisk, World};
+use sablewire_sim::{LEDGER, Payload, SimulatedDisk, World};
 use sablewire_store::Wal;
 
 use crate::support::*;
@@ -146,4 +147,28 @@ fn copy_of_an_unreachable_node_takes_over_as_stale() {
     assert_eq!(get_invoice_status(&world, B, &open_invoice), InvoiceStatus::OutcomeUnknown);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
     assert_gain(&world, C, 1);
+}
+
+/// The heartbeat precedes the grant of the new connection.
+#[test]
+fn node_subscribes_although_a_request_of_its_previous_connection_is_answered() {
+    let mut world = start_line();
+    let heartbeats = capture_messages(&mut world, |envelope| {
+        envelope.target == A && matches!(envelope.payload, Payload::Event(LedgerEvent::Heartbeat(_)))
+    });
+    world.execute_command(A, |switch| switch.request_heartbeat());
+    world.run_for(20);
+    let heartbeat = heartbeats.take().remove(0);
+    world.set_interceptor(move |world, envelope| {
+        if let Payload::Event(LedgerEvent::Ownership(_)) = envelope.payload {
+            world.inject_payload(LEDGER, A, heartbeat.clone());
+        }
+        true
+    });
+    world.partition_hosts(A, LEDGER, 0);
+    world.run_for(1000);
+    world.close_channel(B, AB, true);
+    world.run_for(1000);
+    assert_eq!(world.find_switch(A).unwrap().find_channel(AB).unwrap().state, ChannelState::Closing);
+    assert_promises(&mut world);
 }

@@ -78,6 +78,10 @@ impl LedgerSession {
         self.has_owned_node && !self.is_refused()
     }
 
+    pub fn is_subscribed(&self) -> bool {
+        matches!(self.phase, Phase::Subscribed | Phase::Ready { .. })
+    }
+
     pub fn is_refused(&self) -> bool {
         self.phase == Phase::Refused
     }
@@ -110,6 +114,7 @@ impl LedgerSession {
         if !self.is_refused() {
             (self.phase, self.is_heartbeat_pending) = (Phase::Disconnected, false);
         }
+        context.outbox.discard_ledger_requests();
         context.waits.cancel(Task::ForceAcquisition);
         // Ticks stop while the ledger is down.
         context.ticks.set_running(context.now(), false);
@@ -137,9 +142,7 @@ impl LedgerSession {
 
     /// Asks for the tick, the account and the graph changes, unless a request is pending.
     pub fn request_heartbeat(&mut self, context: &mut Context) {
-        if matches!(self.phase, Phase::Subscribed | Phase::Ready { .. })
-            && !replace(&mut self.is_heartbeat_pending, true)
-        {
+        if self.is_subscribed() && !replace(&mut self.is_heartbeat_pending, true) {
             // The ledger only returns this value.
             let sent_at = sablewire_proto::Timestamp(context.now().0);
             let request = LedgerRequest::Heartbeat { sent_at, graph_version: self.graph_version };
