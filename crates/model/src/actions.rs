@@ -92,7 +92,8 @@ impl Configuration {
             for index in 0..=self.hops[self.hops.len() - 1].lock_index {
                 let has_claim = |hop: usize| {
                     let claims = &state.channels[hop].has_queued_claim;
-                    self.hops[hop].lock_index == index && (claims[PAYER] || claims[PAYEE])
+                    self.hops[hop].lock_index == index
+                        && (claims[PAYER] || claims[PAYEE] || state.channels[hop].has_foreign_claim)
                 };
                 // The cheater always knows the opening.
                 if !state.locks[index].is_registered && (self.cheater.is_some() || (0..self.hops.len()).any(has_claim))

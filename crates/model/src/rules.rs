@@ -69,8 +69,10 @@ pub enum Rule {
     DetachedSuccessorAsksRegistry,
     /// A deferred add is not forwarded before its incoming channel is verified too.
     DeferredAddAwaitsIncomingChannel,
-    /// The claims of a lost period reach a block before the restored node asks the registry, or never.
-    RestoreFollowsQueuedClaims,
+    /// While the ledger queues a claim of the lost period, an answer about an incoming HTLC counts only if it is owed.
+    ForeignClaimDelaysIncoming,
+    /// The same holds for an outgoing HTLC, whose expiry would fail the incoming one.
+    ForeignClaimDelaysOutgoing,
     /// An invoice accepts no HTLC while it is accepted or settled.
     InvoiceAcceptsOneHtlc,
 }

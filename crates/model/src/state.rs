@@ -227,6 +227,8 @@ pub(crate) struct Channel {
     pub submissions: Submissions,
     /// For each end, whether its claim may be on its way into a block.
     pub has_queued_claim: FlagPair,
+    /// The same for a claim of the lost period.
+    pub has_foreign_claim: bool,
     pub is_closed: bool,
     pub has_late_settle: bool,
     /// A lost period has sent or submitted the proof that detaches the HTLC. Only the properties read it.

@@ -315,7 +315,8 @@ pub fn list_mutants() -> Vec<Check> {
         (Rule::RestoredPaymentAwaitsRegistration, route("AB").with_rollback('A', Known)),
         (Rule::DetachedSuccessorAsksRegistry, route("ABC").with_rollback('B', Known).with_closes(1)),
         (Rule::DeferredAddAwaitsIncomingChannel, route("ABC").with_rollback('B', Hidden).with_crashes("B")),
-        (Rule::RestoreFollowsQueuedClaims, route("ABC").with_rollback('C', Known)),
+        (Rule::ForeignClaimDelaysOutgoing, route("ABCD").with_rollback('C', Known)),
+        (Rule::ForeignClaimDelaysIncoming, route("ABC").with_rollback('C', Known)),
         (Rule::InvoiceAcceptsOneHtlc, route("AC+BC")),
     ]
     .map(|(rule, configuration)| Check::new(configuration.without_rule(rule), &[]))

@@ -95,6 +95,7 @@ impl Configuration {
             is_every_lock_registered &= state.locks[self.hops[hop].lock_index].is_registered;
             if self.cheater.is_some() || !self.is_claim_timely(state, hop) {
                 state.channels[hop].has_queued_claim = Default::default();
+                state.channels[hop].has_foreign_claim = false;
             }
             let (payer, payee, channel) = (&mut state.payers[hop], &mut state.payees[hop], &mut state.channels[hop]);
             let outgoing = &mut payer.htlc;

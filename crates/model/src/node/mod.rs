@@ -60,6 +60,9 @@ impl<'a> Node<'a> {
 
     pub fn query_incoming(&mut self, hop: usize) {
         self.apply_registration_to_orphans(hop);
+        if self.is_answer_provisional(hop) && self.has_rule(Rule::ForeignClaimDelaysIncoming) {
+            return;
+        }
         self.state.payees[hop].htlc.registry = self.query_registry(hop);
         self.advance_incoming(hop, Some(Answer::Open(Tick(self.state.tick.into()))));
     }
@@ -68,6 +71,9 @@ impl<'a> Node<'a> {
         self.apply_registration_to_orphans(hop);
         if self.state.payers[hop].htlc.source == Source::Forward && self.is_owed(hop - 1) {
             self.state.payees[hop - 1].htlc.registry = RegistryProgress::Owed;
+        }
+        if self.is_answer_provisional(hop) && self.has_rule(Rule::ForeignClaimDelaysOutgoing) {
+            return;
         }
         self.state.payers[hop].htlc.registry = self.query_registry(hop);
     }
@@ -109,6 +115,13 @@ impl<'a> Node<'a> {
         } else {
             RegistryProgress::Idle
         }
+    }
+
+    /// Returns whether the answer for `hop` has `has_foreign_submission` and no timely registration.
+    fn is_answer_provisional(&self, hop: usize) -> bool {
+        self.configuration.can_roll_back(self.index)
+            && (0..self.configuration.hops.len()).any(|other| self.state.channels[other].has_foreign_claim)
+            && !self.is_owed(hop)
     }
 
     fn is_owed(&self, hop: usize) -> bool {

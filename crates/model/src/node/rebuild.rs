@@ -33,12 +33,11 @@ impl Node<'_> {
         self.state.backup = Backup { phase: BackupPhase::Restored, ..Backup::default() };
         self.state.nodes[self.index] = backup.node;
         self.state.nodes[self.index].has_unverified_channel = self.configuration.has_other_channel;
-        let keeps_claims = !self.has_rule(Rule::RestoreFollowsQueuedClaims);
         // The ledger's channel list shows evidence that the lost period has submitted.
         let mut is_stale = rollback == Rollback::Known;
         for &hop in self.incoming_hops() {
             self.state.payees[hop] = backup.payees[hops[hop].payment_index];
-            self.state.channels[hop].has_queued_claim[PAYEE] &= keeps_claims;
+            self.state.channels[hop].has_foreign_claim = take(&mut self.state.channels[hop].has_queued_claim[PAYEE]);
             is_stale |= self.state.channels[hop].has_submitted[PAYEE] && !self.state.payees[hop].link.is_frozen();
         }
         for &hop in self.outgoing_hops() {
@@ -47,7 +46,7 @@ impl Node<'_> {
                 [self.state.payees[hop].link.proof, self.state.channels[hop].submissions[PAYER].proof];
             self.state.channels[hop].is_detachment_lost =
                 surviving_proofs.contains(&Proof::Detached) && self.state.payers[hop].link.proof != Proof::Detached;
-            self.state.channels[hop].has_queued_claim[PAYER] &= keeps_claims;
+            self.state.channels[hop].has_foreign_claim = take(&mut self.state.channels[hop].has_queued_claim[PAYER]);
             is_stale |= self.state.channels[hop].has_submitted[PAYER] && !self.state.payers[hop].link.is_frozen();
         }
         self.restart_process(is_stale);
