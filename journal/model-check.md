@@ -1,34 +1,61 @@
 # Model check
 
-**Problem.** The channel protocol was reasoned on paper, and seeded simulation samples only some interleavings.
+**Problem.** The channel protocol was reasoned on paper, and seeded simulation samples only some interleavings. The first model
+restated every rule, had one payment and no stale disk, and claimed "every hop or none" only without closes and long outages. The
+limits that later reproduced on real processes were outside what it checked.
 
-**Real code or a model.** The switch holds timers, a random generator and counters, so equal situations are never equal
-states. The model restates its rules under the same function names, and calls the real payout function. Timers became
-actions that are always enabled, and the network became the set of messages ever sent, which covers every delay and
-reconnection without queues.
+## Options
+
+| option | outcome |
+| --- | --- |
+| Check the whole `Switch` | Not built. It holds timers, a random generator and counters, so equal situations are never equal states |
+| Restate everything | The first model. Nothing tied its decisions to the code |
+| Call `resolve` and `compute_payouts`, and restate the code around them function by function | Chosen. All four bugs below were in that surrounding code, and none in `resolve`. Restating it literally, not as it was meant, is what found them |
+| One product of all faults | Too large. On A-B-C, 1,131 states become 12,000 with crashes of B, 16,000 with a close, 41,000 with a rollback of B, and 2.4 million with crashes, two closes and missed windows |
+| Several HTLCs in a channel | Not built. With one channel for each hop a proof has five values, and two payments need no new logic. It leaves the effects of a shared sequence to the simulator |
+
+Timers are actions that are always enabled. A message is delivered by reading the peer's durable state, which covers every delay
+and retransmission without queues.
 
 ## What it found
 
-No counterexample to the design's own rules. All findings concern reports on a closing channel:
+With honest nodes and intact disks: nothing. With a rolled-back disk, the following. Each fix is a rule in `rules.rs`, and
+`sablewire-model mutants NAME` prints the trace.
 
-| finding | outcome |
-| --- | --- |
-| The sender reported success at a fulfill that was too late to register | Fixed in the switch. The simulator found it too |
-| A force-close dropped a decided settle that was still waiting to share a proof | Fixed in the switch. The simulator found it too |
-| A receiver that missed its registration cancelled the invoice, and the payer's last proof then paid it | Fixed by reconciling with the payout. The simulator found it too |
-| A release that the sender never received voids an HTLC that it reported as settled | Open. The sender keeps its funds. An exact report needs the ledger to publish submitted releases, and would wait up to a dispute window |
+| finding | steps | fix |
+| --- | ---: | --- |
+| A forwarder lost funds. Its lost period had claimed the incoming HTLC and paid a late settle. After the restore, the payout failed the outgoing HTLC without any answer of the registry, and the node released an incoming HTLC that was owed | 23 | `DetachedSuccessorAsksRegistry` |
+| A forwarder lost funds. Its lost period had refused a deferred add. After a hidden rollback it forwarded that add as soon as the outgoing channel was verified | 21 | `DeferredAddAwaitsIncomingChannel` |
+| A restored receiver released an HTLC while its lost period's claim was still in the ledger's queue. The claim charged the sender, and the forwarder kept the amount | 17 | `ForeignClaimDelaysIncoming` |
+| That fix covered only queries about incoming HTLCs. A forwarder released after the expiry of its outgoing one. It takes four nodes | 22 | `ForeignClaimDelaysOutgoing` |
 
-The first two came from reading the switch in order to model it; removing their fixes from the model reproduces them in 5 steps.
+These had no fix, and widened the documented limits:
+
+- A forwarder keeps a late settle of an attempt lock too, if its lost period detached the outgoing HTLC. The payee repeats its
+  fulfill, but no signature shows whether a removal was paid, so paying on it would let a cheater be paid twice.
+- After a hidden rollback a receiver can cancel a paid invoice, accept a second payer, or claim a hold that it had released.
+  Revealing only on verified channels would prevent the last, but a restarted receiver of a swap could then not claim without its peer.
+- A stale node that force-closes harms an honest peer that misses the dispute window, as a cheater would.
+
+The first model found four wrong reports on closing channels: success at a fulfill that was too late to register, a decided settle
+dropped by a force-close, an invoice cancelled although the payer's last proof paid it, and a settle voided by an unseen release.
+Late settles and the settle list now cover them.
 
 ## Mistakes in the model
 
-- A cheating payer's empty message set was delivered as a proof, which reset the channel and produced a false violation.
-- Two reachability properties looked only at the receiver, so they could not hold with the cheater there.
-- "A cheater pays an unwilling receiver only by registering in time" was wrong: a settle passed down by honest nodes does it too.
-  The exception now depends on whether the receiver ever revealed the preimage.
+- An exception that is too wide hides a bug. "The outgoing HTLC is detached" also matched a detachment after the restore, and the
+  model then passed without the settle list. "Two payers of a plain lock" likewise passed without the sender's wait. Surviving
+  mutants showed both, and both exceptions are narrower now.
+- "A stale channel books no registration" looked unnecessary with a known rollback, because a stale forwarder submits no claim. It
+  matters when a hidden rollback is revealed after the claim, which needed a third channel in the model.
+- "Settled means paid" failed for a sender whose cheating peer releases the HTLC and never reconnects. The sender still owes it.
+- Claims had one deadline for each lock, which could not say whose claim survives a restore. They are now kept for each HTLC.
+- In the first model, a cheating payer's empty message set was delivered as a proof, and two reachability properties could not
+  hold with the cheater at the receiver.
 
 ## Cost
 
-Unoptimized, the first version explored about 13,000 states per CPU second. Hashing a state in one call instead of one per field
-raised that to about 25,000, and the full check takes 2 CPU minutes. Resetting fields that nothing reads any more merges states;
-its gain was not measured alone.
+A state consists of single bytes, and is hashed and compared as one slice. Payouts are tabulated once. An unoptimized build explores
+about 65,000 states per CPU second, against 25,000 for the first model, and an optimized one about 200,000. The gains were not
+measured separately. The tests search depth first for mutants: the two lost-funds traces then take about half and three quarters
+of the states of a breadth-first search.
