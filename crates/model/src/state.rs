@@ -327,10 +327,7 @@ impl IncomingHtlc {
     }
 
     pub fn is_exposed(&self) -> bool {
-        match self.state {
-            IncomingState::Pending => self.successor != Successor::Invoice,
-            state => matches!(state, IncomingState::Fulfilled | IncomingState::Paid),
-        }
+        !matches!(self.state, IncomingState::Lapsed | IncomingState::Failed)
     }
 }
 

@@ -27,13 +27,7 @@ impl Configuration {
             Action::RegisterOpening(index) => {
                 (next.locks[index].is_registered, next.locks[index].registration_tick) = (true, next.tick)
             }
-            Action::Node(index, step) => {
-                self.run_node(&mut next, index, |node| apply_node_step(node, step));
-                for &hop in &self.outgoing_hops[index] {
-                    // The payee may have lost its connection.
-                    self.run_node(&mut next, self.hops[hop].payee, |_| {});
-                }
-            }
+            Action::Node(index, step) => self.run_node(&mut next, index, |node| apply_node_step(node, step)),
             Action::Payer(hop, step) => {
                 self.run_node(&mut next, self.hops[hop].payer, |node| apply_payer_step(node, hop, step))
             }

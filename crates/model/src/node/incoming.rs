@@ -102,7 +102,7 @@ impl Node<'_> {
         }
     }
 
-    pub(super) fn is_payer_connected(&self, hop: usize) -> bool {
+    fn is_payer_connected(&self, hop: usize) -> bool {
         self.state.payees[hop].link.is_active && self.state.channels[hop].is_connected
     }
 
@@ -122,7 +122,6 @@ impl Node<'_> {
             }
             Successor::Forward | Successor::None => Downstream::Failed,
             Successor::Prepaid => Downstream::HiddenUntil(Tick(0)),
-            Successor::Invoice if self.is_payer_connected(hop) => Downstream::Pending,
             Successor::Invoice => Downstream::HiddenUntil(self.get_expiry(hop)),
             Successor::Unknown | Successor::Deferred => Downstream::HiddenUntil(self.find_last_claim_tick(hop)),
         }

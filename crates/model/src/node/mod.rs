@@ -59,7 +59,7 @@ impl<'a> Node<'a> {
     }
 
     pub fn query_incoming(&mut self, hop: usize) {
-        self.apply_registration_to_orphans(hop);
+        self.apply_registration_to_outgoing_orphans(hop);
         if self.is_answer_provisional(hop) && self.has_rule(Rule::ForeignClaimDelaysIncoming) {
             return;
         }
@@ -68,7 +68,10 @@ impl<'a> Node<'a> {
     }
 
     pub fn query_outgoing(&mut self, hop: usize) {
-        self.apply_registration_to_orphans(hop);
+        if self.state.payers[hop].htlc.source == Source::Unknown {
+            self.apply_registration_to_incoming_orphans(hop);
+            self.apply_registration_to_outgoing_orphans(hop);
+        }
         if self.state.payers[hop].htlc.source == Source::Forward && self.is_owed(hop - 1) {
             self.state.payees[hop - 1].htlc.registry = RegistryProgress::Owed;
         }
@@ -128,12 +131,15 @@ impl<'a> Node<'a> {
         self.query_registry(hop) == RegistryProgress::Owed
     }
 
-    fn apply_registration_to_orphans(&mut self, queried_hop: usize) {
+    fn apply_registration_to_incoming_orphans(&mut self, queried_hop: usize) {
         for &hop in self.incoming_hops() {
             if self.is_incoming_orphan(hop, queried_hop) && self.is_owed(hop) {
                 self.state.payees[hop].htlc.registry = RegistryProgress::Owed;
             }
         }
+    }
+
+    fn apply_registration_to_outgoing_orphans(&mut self, queried_hop: usize) {
         for &hop in self.outgoing_hops() {
             if self.is_outgoing_orphan(hop, queried_hop) && self.is_owed(hop) {
                 self.state.payers[hop].htlc.registry = RegistryProgress::Owed;

@@ -111,7 +111,7 @@ impl Node<'_> {
     }
 
     pub(super) fn cancel_expired_hold(&mut self, hop: usize) {
-        if self.is_hold(hop) && !self.is_restored() && !self.is_payer_connected(hop) {
+        if self.is_hold(hop) && !self.is_restored() {
             match self.state.payees[hop].htlc.registry {
                 RegistryProgress::Expired => self.set_status(Status::Failed),
                 RegistryProgress::Owed => {}
