@@ -11,7 +11,7 @@ limits that later reproduced on real processes were outside what it checked.
 | Check the whole `Switch` | Not built. It holds timers, a random generator and counters, so equal situations are never equal states |
 | Restate everything | The first model. Nothing tied its decisions to the code |
 | Call `resolve` and `compute_payouts`, and restate the code around them function by function | Chosen. All four bugs below were in that surrounding code, and none in `resolve`. Restating it literally, not as it was meant, is what found them |
-| One product of all faults | Too large. On A-B-C, 1,131 states become 12,000 with crashes of B, 16,000 with a close, 41,000 with a rollback of B, and 2.4 million with crashes, two closes and missed windows |
+| One product of all faults | Too large. On A-B-C, about 1,000 states become 10,000 to 40,000 with any one kind of fault, and over 2 million with crashes, two closes and missed windows |
 | Several HTLCs in a channel | Not built. With one channel for each hop a proof has five values, and two payments need no new logic. It leaves the effects of a shared sequence to the simulator |
 
 Timers are actions that are always enabled. A message is delivered by reading the peer's durable state, which covers every delay
