@@ -27,13 +27,7 @@ impl Configuration {
             Action::RegisterOpening(index) => {
                 (next.locks[index].is_registered, next.locks[index].registration_tick) = (true, next.tick)
             }
-            Action::Node(index, step) => {
-                self.run_node(&mut next, index, |node| apply_node_step(node, step));
-                for &hop in &self.outgoing_hops[index] {
-                    // The payee may have lost its connection.
-                    self.run_node(&mut next, self.hops[hop].payee, |_| {});
-                }
-            }
+            Action::Node(index, step) => self.run_node(&mut next, index, |node| apply_node_step(node, step)),
             Action::Payer(hop, step) => {
                 self.run_node(&mut next, self.hops[hop].payer, |node| apply_payer_step(node, hop, step))
             }
@@ -95,6 +89,7 @@ impl Configuration {
             is_every_lock_registered &= state.locks[self.hops[hop].lock_index].is_registered;
             if self.cheater.is_some() || !self.is_claim_timely(state, hop) {
                 state.channels[hop].has_queued_claim = Default::default();
+                state.channels[hop].has_foreign_claim = false;
             }
             let (payer, payee, channel) = (&mut state.payers[hop], &mut state.payees[hop], &mut state.channels[hop]);
             let outgoing = &mut payer.htlc;

@@ -59,15 +59,24 @@ impl<'a> Node<'a> {
     }
 
     pub fn query_incoming(&mut self, hop: usize) {
-        self.apply_registration_to_orphans(hop);
+        self.apply_registration_to_outgoing_orphans(hop);
+        if self.is_answer_provisional(hop) && self.has_rule(Rule::ForeignClaimDelaysIncoming) {
+            return;
+        }
         self.state.payees[hop].htlc.registry = self.query_registry(hop);
         self.advance_incoming(hop, Some(Answer::Open(Tick(self.state.tick.into()))));
     }
 
     pub fn query_outgoing(&mut self, hop: usize) {
-        self.apply_registration_to_orphans(hop);
+        if self.state.payers[hop].htlc.source == Source::Unknown {
+            self.apply_registration_to_incoming_orphans(hop);
+            self.apply_registration_to_outgoing_orphans(hop);
+        }
         if self.state.payers[hop].htlc.source == Source::Forward && self.is_owed(hop - 1) {
             self.state.payees[hop - 1].htlc.registry = RegistryProgress::Owed;
+        }
+        if self.is_answer_provisional(hop) && self.has_rule(Rule::ForeignClaimDelaysOutgoing) {
+            return;
         }
         self.state.payers[hop].htlc.registry = self.query_registry(hop);
     }
@@ -111,16 +120,26 @@ impl<'a> Node<'a> {
         }
     }
 
+    /// Returns whether the answer for `hop` has `has_foreign_submission` and no timely registration.
+    fn is_answer_provisional(&self, hop: usize) -> bool {
+        self.configuration.can_roll_back(self.index)
+            && (0..self.configuration.hops.len()).any(|other| self.state.channels[other].has_foreign_claim)
+            && !self.is_owed(hop)
+    }
+
     fn is_owed(&self, hop: usize) -> bool {
         self.query_registry(hop) == RegistryProgress::Owed
     }
 
-    fn apply_registration_to_orphans(&mut self, queried_hop: usize) {
+    fn apply_registration_to_incoming_orphans(&mut self, queried_hop: usize) {
         for &hop in self.incoming_hops() {
             if self.is_incoming_orphan(hop, queried_hop) && self.is_owed(hop) {
                 self.state.payees[hop].htlc.registry = RegistryProgress::Owed;
             }
         }
+    }
+
+    fn apply_registration_to_outgoing_orphans(&mut self, queried_hop: usize) {
         for &hop in self.outgoing_hops() {
             if self.is_outgoing_orphan(hop, queried_hop) && self.is_owed(hop) {
                 self.state.payers[hop].htlc.registry = RegistryProgress::Owed;
