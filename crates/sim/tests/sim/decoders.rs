@@ -178,6 +178,13 @@ fn failure_is_attributed_to_its_origin_or_to_the_corrupting_hop() {
 }
 
 #[test]
+fn failure_of_a_node_without_its_secret_is_unreadable() {
+    let secrets = build_route(&mut ChaCha8Rng::seed_from_u64(0), 3).secrets;
+    let packet = FailurePacket::unauthenticated().add_layer(&secrets[0]);
+    assert_eq!(packet.decrypt(&secrets), Failure { hop_index: 1, code: None });
+}
+
+#[test]
 fn onion_decoder_survives_mutation() {
     assert!(fuzz::check_onion_decoder(&[0; 858]));
     count_accepted_mutations(&[0; 858], 500, fuzz::check_onion_decoder);

@@ -307,6 +307,7 @@ fn failure_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed() {
 fn hold_that_expires_during_a_hidden_rollback_is_settled_by_the_peers_list() {
     let mut world = start_line();
     let invoice = send_held_payment(&mut world, &[A, B], 1000);
+    world.execute_command(B, |_| ());
     world.back_up_disk(B);
     world.run_for(2000);
     send_held_payment(&mut world, &[A, B], 20_000);
@@ -324,6 +325,7 @@ fn hold_that_expires_during_a_hidden_rollback_is_settled_by_the_peers_list() {
 fn registration_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed() {
     let mut world = start_line();
     let invoice = send_held_payment(&mut world, &[A, B], 2000);
+    world.execute_command(B, |_| ());
     world.back_up_disk(B);
     cancel_invoice(&mut world, B, invoice.payment_hash);
     world.run_for(1000);

@@ -90,9 +90,14 @@ impl Switch {
 
     /// Books an incoming HTLC as paid, whatever its state, and pays its successor.
     pub(super) fn credit_incoming(&mut self, key: HtlcKey, opening: Opening) {
-        let Some(incoming) = self.state.circuits.get_incoming(key).filter(|incoming| !incoming.is_paid()) else {
+        let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
+        if incoming.is_paid() {
+            // The settle confirms a result that a revealed rollback may have withdrawn.
+            if let Successor::Invoice { index, .. } = incoming.successor {
+                self.state.invoices.settle_invoice(&mut self.context, index);
+            }
             return;
-        };
+        }
         let (htlc, successor) = (incoming.htlc, incoming.successor.clone());
         let outgoing_key = self.state.circuits.find_successor(key, incoming).map(|(outgoing_key, _)| outgoing_key);
         self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Paid(opening));

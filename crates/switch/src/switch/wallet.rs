@@ -171,8 +171,9 @@ impl Switch {
                 .circuits
                 .update_incoming(key, |incoming| incoming.successor = Successor::Invoice { index, attempt_secret });
         }
-        if let Err(code) = result {
-            self.reject_incoming(key, code, may_be_claimed);
+        match result {
+            Ok(()) => context.waits.schedule(Task::Htlc(HtlcRef::Incoming(key)), Deadline::Tick(htlc.lock.expiry)),
+            Err(code) => self.reject_incoming(key, code, may_be_claimed),
         }
     }
 
