@@ -138,3 +138,14 @@ pub enum PipelineResult {
     Invoices(Vec<CreatedInvoice>),
     Error(ApiError),
 }
+
+/// Moves funds from this node's ledger account to another. The response repeats the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    /// The payee, which needs no account yet.
+    pub node_id: NodeId,
+    pub amount_msat: Msat,
+    /// A repeated request with the same key moves nothing more.
+    pub idempotency_key: Option<String>,
+}

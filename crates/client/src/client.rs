@@ -69,6 +69,11 @@ impl Client {
         self.post(&format!("/v1/channels/{scid}/close"), &CloseChannelRequest { force }).await
     }
 
+    /// Returns once the ledger has confirmed the transfer.
+    pub async fn transfer_funds(&self, transfer: &Transfer) -> Result<Transfer> {
+        self.post("/v1/transfers", transfer).await
+    }
+
     pub async fn list_htlcs(&self) -> Result<Vec<HtlcView>> {
         self.get("/v1/htlcs").await
     }

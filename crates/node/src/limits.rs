@@ -35,8 +35,8 @@ pub const MAX_PIPELINED_ITEM_COUNT: usize = 65_536;
 pub const MAX_DOWNLOAD_COUNT: usize = 4;
 /// Concurrent queries of the history files.
 pub const MAX_HISTORY_QUERY_COUNT: usize = 4;
-/// The requests to open a channel that await the ledger.
-pub const MAX_PENDING_OPEN_COUNT: usize = 512;
+/// The channel opens and transfers that await the ledger.
+pub const MAX_PENDING_TRANSACTION_COUNT: usize = 512;
 /// The result lines of one pipeline that may await its socket.
 pub const MAX_UNSENT_RESULT_COUNT: usize = 128;
 /// The lines of one event stream that may await its socket.

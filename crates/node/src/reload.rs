@@ -27,7 +27,7 @@ pub struct Reloader {
 
 /// Returns `current` with the reloadable keys of `requested`.
 fn merge_reloadable_keys(current: &NodeConfig, requested: &NodeConfig) -> NodeConfig {
-    let mut config = NodeConfig { history: requested.history, ..current.clone() };
+    let mut config = NodeConfig { switch: requested.switch.clone(), history: requested.history, ..current.clone() };
     config.log.level = requested.log.level;
     config.api.token_generation = requested.api.token_generation;
     // Only a loopback listener may lose its TLS.
@@ -72,6 +72,7 @@ impl Reloader {
         self.logger.set_level(config.log.level);
         self.config = config.clone();
         let call = self.driver.call(move |driver| {
+            driver.switch.set_config(config.switch);
             driver.history.set_config(config.history).map_err(|error| ApiError::new(ErrorCode::Internal, error))
         });
         call.await?;

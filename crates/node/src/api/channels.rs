@@ -1,25 +1,14 @@
 //! Handlers for peers, channels and their policies.
 
-use std::sync::Arc;
-
 use sablewire_api::*;
 use sablewire_proto::{NodeId, Scid, Side, ledger::Receipt};
 use sablewire_switch::{Switch, validate_policy};
 
-use super::{Api, ApiResult, request::reject_argument};
-use crate::{driver::DriverHandle, limits::MAX_PENDING_OPEN_COUNT};
+use super::{Api, ApiResult, ledger::choose_nonce, request::reject_argument};
 
 fn get_channel(switch: &Switch, scid: Scid) -> ApiResult<ChannelView> {
     let create_error = || ApiError::new(ErrorCode::NotFound, format!("this node has no channel with scid {scid}"));
     switch.find_channel(scid).ok_or_else(create_error)
-}
-
-/// The ledger opens one channel for each nonce of a node and repeats its receipt, so a key also survives a data loss.
-fn choose_open_nonce(idempotency_key: Option<&str>) -> ApiResult<u64> {
-    let Some(key) = idempotency_key else { return Ok(rand::random()) };
-    validate_idempotency_key(key).map_err(reject_argument)?;
-    let hash = blake3::derive_key("sablewire 1 open channel nonce", key.as_bytes());
-    Ok(u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a nonce")))
 }
 
 /// Fails if an earlier request with the same key and other arguments opened `scid`.
@@ -74,22 +63,11 @@ impl Api {
 
     pub(super) async fn open_channel(&self, request: OpenChannelRequest) -> ApiResult<ChannelView> {
         let OpenChannelRequest { peer, capacity_msat, push_msat, allow_unknown_peer, .. } = request;
-        let nonce = choose_open_nonce(request.idempotency_key.as_deref())?;
-        let permit = Arc::clone(&self.open_permits).try_acquire_owned().map_err(|_| {
-            let message = format!("{MAX_PENDING_OPEN_COUNT} requests to open a channel already await the ledger");
-            ApiError::new(ErrorCode::Unavailable, message)
-        })?;
-        let handle = self.driver.clone();
-        // The transaction stays pending if the client disconnects, so a task holds the permit.
-        let submission = tokio::spawn(async move {
-            let _permit = permit;
-            let call = handle.call(move |driver| {
-                driver.switch.open_channel(nonce, peer, capacity_msat, push_msat, allow_unknown_peer)?;
-                Ok(driver.watch_receipt(nonce))
-            });
-            DriverHandle::receive_reply(call.await?).await
-        });
-        match submission.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))?? {
+        let nonce = choose_nonce("sablewire 1 open channel nonce", request.idempotency_key.as_deref(), &[])?;
+        let submit = move |switch: &mut Switch| {
+            Ok(switch.open_channel(nonce, peer, capacity_msat, push_msat, allow_unknown_peer)?)
+        };
+        match self.submit_transaction(nonce, submit).await? {
             Receipt::ChannelOpened(scid) => {
                 self.driver.call(move |driver| get_opened_channel(&driver.switch, scid, &request)).await
             }

@@ -5,6 +5,7 @@ mod downloads;
 mod events;
 mod history;
 mod invoices;
+mod ledger;
 mod metrics;
 mod operations;
 mod payments;
@@ -73,7 +74,7 @@ pub struct Api {
     pipeline_permits: Arc<Semaphore>,
     download_permits: Arc<Semaphore>,
     history_permits: Arc<Semaphore>,
-    open_permits: Arc<Semaphore>,
+    transaction_permits: Arc<Semaphore>,
     read_timeout: Duration,
 }
 
@@ -90,7 +91,7 @@ impl Api {
             pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
-            open_permits: Arc::new(Semaphore::new(MAX_PENDING_OPEN_COUNT)),
+            transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
             read_timeout: API_READ_TIMEOUT,
         }
     }

@@ -105,6 +105,9 @@ impl Api {
             ("POST", ["v1", "chanpolicy"]) => {
                 build_json_response(self.update_policy(self.read_json(request).await?).await?)
             }
+            ("POST", ["v1", "transfers"]) => {
+                build_json_response(self.transfer_funds(self.read_json(request).await?).await?)
+            }
             ("GET", ["v1", "htlcs"]) => build_json_response(self.list_htlcs().await?),
             ("GET", ["v1", "admission"]) => build_json_response(self.get_admission().await?),
             ("GET", ["v1", "alerts"]) => build_json_response(self.list_alerts().await?),

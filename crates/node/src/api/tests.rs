@@ -124,7 +124,7 @@ async fn abandoned_requests_to_open_a_channel_count_against_the_limit() {
     let api = create_api(directory.path(), DriverHandle { calls });
     let request = json!({"peer": NodeId([3; 32]), "capacity_msat": 1});
     let open_channel = || api.open_channel(serde_json::from_value(request.clone()).unwrap());
-    for _ in 0..MAX_PENDING_OPEN_COUNT {
+    for _ in 0..MAX_PENDING_TRANSACTION_COUNT {
         abandon_request(open_channel()).await;
     }
     let result = timeout(API_READ_TIMEOUT, open_channel()).await.expect("the request is refused at once");

@@ -34,7 +34,7 @@ pub fn run(Arguments { seed, count, trace }: Arguments) -> CommandResult {
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         default_hook(panic);
-        get_current_seed().into_iter().for_each(|seed| eprintln!("{}", format_replay_hint(seed)));
+        get_current_seed().into_iter().for_each(|seed| crate::stderr::print_diagnostic(format_replay_hint(seed)));
     }));
     let (mut coverage, mut violation_count, start_time) = (Coverage::default(), 0, Instant::now());
     run_schedules(seed..end_seed, trace, |report| {

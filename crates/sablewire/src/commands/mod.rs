@@ -69,6 +69,7 @@ define_commands! {
     // Operator commands.
     Init => init,
     Getinfo => getinfo,
+    Transfer => transfer,
     Listpeers => listpeers,
     Listchannels => listchannels,
     Closedchannels => closedchannels,

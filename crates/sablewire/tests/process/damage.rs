@@ -202,3 +202,26 @@ fn deleted_wal_file_is_named_and_not_recreated() {
         fs::rename(moved_path, path).unwrap();
     }
 }
+
+#[test]
+fn wrong_seed_is_refused_by_a_directory_that_has_only_invoices() {
+    let network = Network::start();
+    let directory = network.directory.path().join("dave");
+    let network_id = network.bob.config.ledger.network_id.to_string();
+    run_command(network.directory.path(), &["init", "dave", "--alias", "dave", "--network-id", &network_id]);
+    let mut dave = Node::load(directory);
+    let host = network.bob.config.listen_address.ip();
+    dave.edit_config(|config| {
+        config.ledger = network.bob.config.ledger.clone();
+        (config.listen_address, config.api.listen_address) = ((host, 9770).into(), (host, 9771).into());
+    });
+    dave.restart();
+    dave.run_command(&["invoice", "1000"]);
+    dave.process = None;
+
+    fs::write(&dave.config.seed_file, "07".repeat(32)).unwrap();
+    let mut process = Process::spawn(create_command(&dave.directory, &["node"]), dave.directory.join("refusal.log"));
+    wait_until("the node exits", || process.child.try_wait().unwrap().is_some());
+    let message = process.read_log();
+    assert!(message.contains("seed") && message.contains(&dave.node_id.to_string()), "{message}");
+}

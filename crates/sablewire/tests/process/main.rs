@@ -25,3 +25,4 @@ mod restarts;
 mod scenarios;
 mod stale_data;
 mod testbed;
+mod transfers;

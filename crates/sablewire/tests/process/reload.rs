@@ -55,6 +55,23 @@ async fn sighup_applies_a_valid_file_and_names_the_keys_that_need_a_restart() {
 }
 
 #[test]
+fn sighup_changes_the_admission_settings_under_a_pending_payment() {
+    let mut network = Network::start();
+    let payment_hash = network.start_held_payment(1000);
+    network.bob.edit_config(|config| {
+        config.switch.admission.policy = sablewire_admission::PolicyKind::None;
+        config.switch.admission.observe_only = true;
+    });
+    assert!(!reload_config(&mut network.bob).contains("restart"));
+    let admission = network.bob.get("/v1/admission");
+    assert!(admission["policy"] == "none" && admission["is_observe_only"] == true, "{admission}");
+    network.settle_held_payment(&payment_hash);
+    network.bob.restart();
+    network.wait_for_channels();
+    get_payment_cost(&network.pay(1000));
+}
+
+#[test]
 fn local_commands_accept_a_certificate_for_another_name_through_its_renewal() {
     let mut network = Network::start();
     let bob = &mut network.bob;

@@ -28,5 +28,6 @@ pub mod reputation;
 pub mod restore;
 pub mod settleinvoice;
 pub mod stop;
+pub mod transfer;
 pub mod updatechanpolicy;
 pub mod verifybackup;

@@ -1,0 +1,59 @@
+//! Requests that wait for a ledger transaction.
+
+use std::sync::Arc;
+
+use sablewire_api::{ApiError, ErrorCode, Transfer, validate_idempotency_key};
+use sablewire_proto::ledger::Receipt;
+use sablewire_switch::Switch;
+
+use super::{Api, ApiResult, request::reject_argument};
+use crate::{driver::DriverHandle, limits::MAX_PENDING_TRANSACTION_COUNT};
+
+/// The ledger applies one transaction for each nonce of a node and repeats its receipt, so a key also survives a data loss.
+pub fn choose_nonce(domain: &str, idempotency_key: Option<&str>, arguments: &[u8]) -> ApiResult<u64> {
+    let Some(key) = idempotency_key else { return Ok(rand::random()) };
+    validate_idempotency_key(key).map_err(reject_argument)?;
+    let hash = blake3::derive_key(domain, &[arguments, key.as_bytes()].concat());
+    Ok(u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a nonce")))
+}
+
+impl Api {
+    /// `submit` must make the switch submit a transaction with `nonce`.
+    pub(super) async fn submit_transaction(
+        &self,
+        nonce: u64,
+        submit: impl FnOnce(&mut Switch) -> ApiResult<()> + Send + 'static,
+    ) -> ApiResult<Receipt> {
+        let permit = Arc::clone(&self.transaction_permits).try_acquire_owned().map_err(|_| {
+            let message =
+                format!("{MAX_PENDING_TRANSACTION_COUNT} channel opens and transfers already await the ledger");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        let handle = self.driver.clone();
+        // The transaction stays pending if the client disconnects, so a task holds the permit.
+        let submission = tokio::spawn(async move {
+            let _permit = permit;
+            let call = handle.call(move |driver| {
+                submit(&mut driver.switch)?;
+                Ok(driver.watch_receipt(nonce))
+            });
+            DriverHandle::receive_reply(call.await?).await
+        });
+        submission.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))?
+    }
+
+    pub(super) async fn transfer_funds(&self, transfer: Transfer) -> ApiResult<Transfer> {
+        let Transfer { node_id, amount_msat, .. } = transfer;
+        // The receipt does not name the arguments. Were they not in the nonce, it could confirm a different transfer.
+        let arguments = sablewire_proto::encode(&(node_id, amount_msat));
+        let nonce = choose_nonce("sablewire 1 transfer nonce", transfer.idempotency_key.as_deref(), &arguments)?;
+        let submit = move |switch: &mut Switch| Ok(switch.transfer_funds(nonce, node_id, amount_msat)?);
+        match self.submit_transaction(nonce, submit).await? {
+            Receipt::Applied => Ok(transfer),
+            Receipt::Rejected(reason) => {
+                Err(ApiError::new(ErrorCode::Conflict, format!("the ledger rejected the transfer: {reason}")))
+            }
+            receipt => Err(ApiError::new(ErrorCode::Internal, format!("unexpected ledger receipt {receipt:?}"))),
+        }
+    }
+}
