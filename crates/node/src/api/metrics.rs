@@ -56,6 +56,8 @@ impl Scrape {
             ("upfront_fee_paid_msat", totals.upfront_fee_paid_msat.0, "Upfront fees paid for payment attempts."),
             ("sent_msat", totals.sent_msat.0, "Amounts of settled payments, without fees."),
             ("received_msat", totals.received_msat.0, "Amounts received for invoices."),
+            ("surplus_msat", totals.surplus_msat.0, "Funds that arrived for no invoice and no forward."),
+            ("received_late_settle", totals.received_late_settle_count, "HTLCs paid into the ledger account."),
             ("incoming_add", totals.incoming_add_count, "HTLCs that peers have added."),
             ("incoming_removed", totals.incoming_removed_count, "Incoming HTLCs removed by a proof or a close."),
             ("outgoing_add", totals.outgoing_add_count, "HTLCs that this node has added."),
@@ -79,18 +81,21 @@ impl Scrape {
         let gauges = [
             ("is_synced", info.is_synced.into(), "1 if the node has a recent ledger heartbeat."),
             ("is_draining", info.is_draining.into(), "1 if the node is draining."),
+            ("is_stale", info.is_stale.into(), "1 while a channel awaits its rebuild after a stale start."),
             ("has_lost_data", info.has_lost_data.into(), "1 if totals and histories omit a lost period."),
             ("channels", info.channel_count as u64, "Channels that are not closed."),
             ("active_channels", info.active_channel_count as u64, "Channels that can carry new HTLCs."),
             ("unconfirmed_channels", info.unconfirmed_channel_count as u64, "Channels whose state may be stale."),
             ("pending_htlcs", info.pending_htlc_count as u64, "Unresolved incoming and outgoing HTLCs."),
             ("pending_payments", info.pending_payment_count as u64, "Payments without a final status."),
+            ("pending_late_settle_msat", info.pending_late_settle_msat.0, "Owed to peers through the ledger."),
         ];
         encode_metrics(encoder, ConstGauge::new, &gauges)?;
         let ledger_gauges = [
             ("tick", info.tick.0, "The ledger's tick, estimated from the last heartbeat."),
             ("ledger_balance_msat", info.account.balance_msat.0, "Funds in the ledger account, outside channels."),
             ("ledger_fee_paid_msat", info.account.fee_paid_msat.0, "Fees paid to the ledger."),
+            ("ledger_fee_debt_msat", info.fee_debt_msat.0, "Ledger fees that the account could not cover."),
         ];
         if info.is_synced { encode_metrics(encoder, ConstGauge::new, &ledger_gauges) } else { Ok(()) }
     }

@@ -62,6 +62,7 @@ fn assert_export_names_gap(node: &Node, expected_indices: impl IntoIterator<Item
 fn assert_verdict_at_restart(node: &mut Node, expected: &str) {
     node.restart();
     let log = node.process.as_ref().unwrap().read_log();
+    let (log, _) = log.rsplit_once("node started").unwrap();
     assert!(log.rsplit("the data directory is ").next().unwrap().starts_with(expected), "expected {expected}");
 }
 
