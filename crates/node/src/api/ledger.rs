@@ -35,7 +35,7 @@ impl Api {
             let _permit = permit;
             let call = handle.call(move |driver| {
                 submit(&mut driver.switch)?;
-                Ok(driver.watch_receipt(nonce))
+                Ok(driver.receipts.watch_receipt(nonce))
             });
             DriverHandle::receive_reply(call.await?).await
         });

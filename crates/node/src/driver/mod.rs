@@ -5,6 +5,7 @@ mod load;
 mod outputs;
 mod pacing;
 mod peers;
+mod receipts;
 mod views;
 
 use std::{mem, sync::Arc};
@@ -16,10 +17,7 @@ pub use handle::{Call, DriverHandle};
 pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
-use sablewire_proto::{
-    Scid, Timestamp,
-    ledger::{LedgerEvent, Receipt},
-};
+use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
 use sablewire_store::SharedWal;
 use sablewire_switch::Switch;
 use tokio::{
@@ -28,7 +26,7 @@ use tokio::{
     time::Instant,
 };
 
-use self::{handle::Reply, load::LoadEstimator, peers::PeerTable};
+use self::{handle::Reply, load::LoadEstimator, peers::PeerTable, receipts::ReceiptWaiters};
 use crate::{
     alerts::AttackDetector,
     clock::Clock,
@@ -63,8 +61,7 @@ pub struct Driver {
     replies: Vec<Reply>,
     /// By payment index.
     payment_waiters: HashMap<u64, Vec<oneshot::Sender<PaymentView>>>,
-    /// By transaction nonce.
-    receipt_waiters: HashMap<u64, Vec<oneshot::Sender<Receipt>>>,
+    pub receipts: ReceiptWaiters,
 }
 
 impl Driver {
@@ -96,7 +93,7 @@ impl Driver {
             has_topology_changed: true,
             replies: Vec::new(),
             payment_waiters: HashMap::default(),
-            receipt_waiters: HashMap::default(),
+            receipts: ReceiptWaiters::default(),
         }
     }
 
@@ -193,6 +190,7 @@ impl Driver {
             snapshot = self.wal.should_snapshot().then(|| self.switch.encode_snapshot());
         }
         self.dispatch_outputs(commit.outputs);
+        self.receipts.send_receipts();
         for incident in self.detector.check_slots(&self.switch, self.wall_time) {
             self.publish_incident(&incident);
         }
@@ -220,17 +218,22 @@ impl Driver {
                 messages.into_iter().for_each(|message| self.switch.handle_peer_message(message));
             }
             Input::PeerDisconnected { peer, error, .. } => self.disconnect_peer(peer, &error),
-            Input::Ledger(event) => match *event {
-                ClientEvent::Connected => self.switch.handle_ledger_connected(),
-                ClientEvent::Disconnected => self.switch.handle_ledger_disconnected(),
-                ClientEvent::Event(event) => {
-                    self.has_topology_changed |= matches!(
-                        event,
-                        LedgerEvent::Channels(_) | LedgerEvent::GraphSnapshot(_) | LedgerEvent::GraphUpdates { .. }
-                    );
-                    self.switch.handle_ledger_event(event);
-                }
-            },
+            Input::Ledger(event) => self.handle_ledger_event(*event),
+        }
+    }
+
+    fn handle_ledger_event(&mut self, event: ClientEvent) {
+        self.receipts.observe_event(&event);
+        match event {
+            ClientEvent::Connected => self.switch.handle_ledger_connected(),
+            ClientEvent::Disconnected => self.switch.handle_ledger_disconnected(),
+            ClientEvent::Event(event) => {
+                self.has_topology_changed |= matches!(
+                    event,
+                    LedgerEvent::Channels(_) | LedgerEvent::GraphSnapshot(_) | LedgerEvent::GraphUpdates { .. }
+                );
+                self.switch.handle_ledger_event(event);
+            }
         }
     }
 

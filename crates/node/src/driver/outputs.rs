@@ -1,7 +1,6 @@
 //! Routes the switch's outputs to connections, waiting API calls, the history and the event stream.
 
 use sablewire_api::{EventKind, PaymentView};
-use sablewire_proto::ledger::Receipt;
 use sablewire_switch::Output;
 use tokio::{
     sync::{oneshot, watch},
@@ -30,11 +29,7 @@ impl Driver {
                 Output::Message { peer, message } => self.send_to_peer(peer, (queued_at, message)),
                 Output::Disconnect { peer, reason } => self.disconnect_peer(peer, &reason),
                 Output::Ledger(request) => self.ledger.send_request(&request),
-                Output::Receipt { nonce, receipt } => {
-                    for waiter in self.receipt_waiters.remove(&nonce).unwrap_or_default() {
-                        let _ = waiter.send(receipt.clone());
-                    }
-                }
+                Output::Receipt { nonce, receipt } => self.receipts.add_receipt(nonce, &receipt),
                 Output::PaymentResolved(payment) => {
                     for waiter in self.payment_waiters.remove(&payment.index).unwrap_or_default() {
                         let _ = waiter.send(PaymentView::clone(&payment));
@@ -73,12 +68,6 @@ impl Driver {
             waiters.push(sender);
             receiver
         })
-    }
-
-    pub fn watch_receipt(&mut self, nonce: u64) -> oneshot::Receiver<Receipt> {
-        let (sender, receiver) = oneshot::channel();
-        self.receipt_waiters.entry(nonce).or_default().push(sender);
-        receiver
     }
 
     pub fn subscribe_to_events(&mut self) -> watch::Receiver<EventBuffer> {
