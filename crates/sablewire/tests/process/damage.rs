@@ -62,6 +62,7 @@ fn assert_export_names_gap(node: &Node, expected_indices: impl IntoIterator<Item
 fn assert_verdict_at_restart(node: &mut Node, expected: &str) {
     node.restart();
     let log = node.process.as_ref().unwrap().read_log();
+    let (log, _) = log.rsplit_once("node started").unwrap();
     assert!(log.rsplit("the data directory is ").next().unwrap().starts_with(expected), "expected {expected}");
 }
 
@@ -201,4 +202,27 @@ fn deleted_wal_file_is_named_and_not_recreated() {
         assert!(!path.exists());
         fs::rename(moved_path, path).unwrap();
     }
+}
+
+#[test]
+fn wrong_seed_is_refused_by_a_directory_that_has_only_invoices() {
+    let network = Network::start();
+    let directory = network.directory.path().join("dave");
+    let network_id = network.bob.config.ledger.network_id.to_string();
+    run_command(network.directory.path(), &["init", "dave", "--alias", "dave", "--network-id", &network_id]);
+    let mut dave = Node::load(directory);
+    let host = network.bob.config.listen_address.ip();
+    dave.edit_config(|config| {
+        config.ledger = network.bob.config.ledger.clone();
+        (config.listen_address, config.api.listen_address) = ((host, 9770).into(), (host, 9771).into());
+    });
+    dave.restart();
+    dave.run_command(&["invoice", "1000"]);
+    dave.process = None;
+
+    fs::write(&dave.config.seed_file, "07".repeat(32)).unwrap();
+    let mut process = Process::spawn(create_command(&dave.directory, &["node"]), dave.directory.join("refusal.log"));
+    wait_until("the node exits", || process.child.try_wait().unwrap().is_some());
+    let message = process.read_log();
+    assert!(message.contains("seed") && message.contains(&dave.node_id.to_string()), "{message}");
 }
