@@ -29,6 +29,7 @@ pub mod token;
 
 pub use config::NodeConfig;
 pub use daemon::Daemon;
+pub use driver::is_second_copy_error;
 pub use history::get_history_directory;
 pub use input::Generation;
 pub use sablewire_store::{SharedLogServer, files};

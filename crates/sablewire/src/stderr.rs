@@ -1,13 +1,8 @@
-//! Diagnostics. `eprintln!` panics if stderr is a full disk or a closed pipe.
+//! Diagnostics.
 
-use std::{
-    fmt::Display,
-    io::{self, Write},
-};
+use std::fmt::Display;
 
-pub fn print_diagnostic(line: impl Display) {
-    let _ = writeln!(io::stderr(), "{line}");
-}
+pub use sablewire_testnet::print_diagnostic;
 
 pub fn print_warning(message: impl Display) {
     print_diagnostic(format_args!("warning: {message}"));

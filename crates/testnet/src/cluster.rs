@@ -96,7 +96,7 @@ pub async fn serve_cluster(
     on_ready(cluster).await?;
     loop {
         let Err(error) = network.supervise(std::future::pending::<Result<std::convert::Infallible>>()).await;
-        eprintln!("{error:#}");
+        crate::print_diagnostic(format_args!("{error:#}"));
     }
 }
 

@@ -37,3 +37,9 @@ impl<E: Into<anyhow::Error>> From<E> for TestnetError {
         Self::Incomplete(error.into())
     }
 }
+
+/// Prints `line` to stderr. `eprintln!` panics if that is a full disk or a closed pipe.
+pub fn print_diagnostic(line: impl std::fmt::Display) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stderr(), "{line}");
+}

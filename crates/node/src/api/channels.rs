@@ -63,7 +63,7 @@ impl Api {
 
     pub(super) async fn open_channel(&self, request: OpenChannelRequest) -> ApiResult<ChannelView> {
         let OpenChannelRequest { peer, capacity_msat, push_msat, allow_unknown_peer, .. } = request;
-        let nonce = choose_nonce("sablewire 1 open channel nonce", request.idempotency_key.as_deref(), &[])?;
+        let nonce = choose_nonce("sablewire 1 open channel nonce", request.idempotency_key.as_deref())?;
         let submit = move |switch: &mut Switch| {
             Ok(switch.open_channel(nonce, peer, capacity_msat, push_msat, allow_unknown_peer)?)
         };

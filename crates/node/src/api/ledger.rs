@@ -10,10 +10,10 @@ use super::{Api, ApiResult, request::reject_argument};
 use crate::{driver::DriverHandle, limits::MAX_PENDING_TRANSACTION_COUNT};
 
 /// The ledger applies one transaction for each nonce of a node and repeats its receipt, so a key also survives a data loss.
-pub fn choose_nonce(domain: &str, idempotency_key: Option<&str>, arguments: &[u8]) -> ApiResult<u64> {
+pub fn choose_nonce(domain: &str, idempotency_key: Option<&str>) -> ApiResult<u64> {
     let Some(key) = idempotency_key else { return Ok(rand::random()) };
     validate_idempotency_key(key).map_err(reject_argument)?;
-    let hash = blake3::derive_key(domain, &[arguments, key.as_bytes()].concat());
+    let hash = blake3::derive_key(domain, key.as_bytes());
     Ok(u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a nonce")))
 }
 
@@ -44,12 +44,14 @@ impl Api {
 
     pub(super) async fn transfer_funds(&self, transfer: Transfer) -> ApiResult<Transfer> {
         let Transfer { node_id, amount_msat, .. } = transfer;
-        // The receipt does not name the arguments. Were they not in the nonce, it could confirm a different transfer.
-        let arguments = sablewire_proto::encode(&(node_id, amount_msat));
-        let nonce = choose_nonce("sablewire 1 transfer nonce", transfer.idempotency_key.as_deref(), &arguments)?;
+        let nonce = choose_nonce("sablewire 1 transfer nonce", transfer.idempotency_key.as_deref())?;
         let submit = move |switch: &mut Switch| Ok(switch.transfer_funds(nonce, node_id, amount_msat)?);
         match self.submit_transaction(nonce, submit).await? {
-            Receipt::Applied => Ok(transfer),
+            Receipt::Transferred { payee, amount } if (payee, amount) == (node_id, amount_msat) => Ok(transfer),
+            Receipt::Transferred { payee, amount } => Err(ApiError::new(
+                ErrorCode::Conflict,
+                format!("idempotency_key belongs to a transfer of amount_msat {amount} to node_id {payee}"),
+            )),
             Receipt::Rejected(reason) => {
                 Err(ApiError::new(ErrorCode::Conflict, format!("the ledger rejected the transfer: {reason}")))
             }

@@ -118,10 +118,7 @@ impl Driver {
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_INPUT_COUNT));
             let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
             self.handle_batch(batch, ready_calls.take(MAX_CALL_COUNT));
-            anyhow::ensure!(
-                !self.switch.is_second_copy(),
-                "another process is running this node, so this one stops: two copies of one seed must not run"
-            );
+            anyhow::ensure!(!self.switch.is_second_copy(), SecondCopy);
             self.commit_batch().await?;
             if self.is_stopping {
                 self.wal.close().context("cannot close the WAL")?;
@@ -246,4 +243,14 @@ impl Driver {
         }
         self.network.is_isolated.store(is_isolated, std::sync::atomic::Ordering::Relaxed);
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("another process is running this node, so this one stops: two copies of one seed must not run")]
+struct SecondCopy;
+
+/// Returns whether the node stopped for another copy. A service manager must not restart it, or it would take over at
+/// that copy's next restart.
+pub fn is_second_copy_error(error: &anyhow::Error) -> bool {
+    error.is::<SecondCopy>() || matches!(error.downcast_ref(), Some(sablewire_store::StoreError::CopyInUse { .. }))
 }

@@ -207,6 +207,11 @@ pub enum Receipt {
     /// The registration, new or earlier, of each claimed preimage that has one.
     Registered(Vec<Registration>),
     Rejected(String),
+    /// The transfer that has this nonce. A repeat with other arguments changes nothing.
+    Transferred {
+        payee: NodeId,
+        amount: Msat,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

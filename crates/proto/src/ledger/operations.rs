@@ -84,7 +84,7 @@ impl LedgerState {
         let is_repeat = self.accounts.get(&transaction.author).is_some_and(|account| {
             account.recent_nonces.contains(&transaction.nonce)
                 || account.opened_channels.contains_key(&transaction.nonce)
-        }) || self.transfer_nonces.contains(&(transaction.author, transaction.nonce));
+        }) || self.transfers.contains_key(&(transaction.author, transaction.nonce));
         let fee = if is_repeat {
             None
         } else {
@@ -292,6 +292,9 @@ impl LedgerState {
             let hashes = claims.iter().take(MAX_CLAIM_COUNT).map(|claim| claim.opening.compute_lock_hash());
             return Receipt::Registered(hashes.filter_map(|lock_hash| self.get_registration(&lock_hash)).collect());
         }
+        if let Some(&(payee, amount)) = self.transfers.get(&(transaction.author, transaction.nonce)) {
+            return Receipt::Transferred { payee, amount };
+        }
         let account = self.accounts.get(&transaction.author);
         let scid = account.and_then(|account| account.opened_channels.get(&transaction.nonce));
         scid.map_or(Receipt::Applied, |scid| Receipt::ChannelOpened(*scid))
@@ -385,7 +388,7 @@ impl LedgerState {
             }
             &Operation::Transfer { payee, amount } => {
                 self.transaction_counts.transfer += 1;
-                self.transfer_nonces.insert((author, transaction.nonce));
+                self.transfers.insert((author, transaction.nonce), (payee, amount));
                 self.transfer_funds(author, payee, amount);
                 None
             }

@@ -152,7 +152,8 @@ pub struct LedgerState {
     pub(super) late_settles: BTreeMap<NodeId, Vec<LateSettle>>,
     /// The channel, payer and HTLC id of each entry of `late_settles`.
     pub(super) late_settle_keys: BTreeSet<(Scid, Side, HtlcId)>,
-    pub(super) transfer_nonces: BTreeSet<(NodeId, u64)>,
+    /// The payee and the amount, by author and nonce.
+    pub(super) transfers: BTreeMap<(NodeId, u64), (NodeId, Msat)>,
     /// A node without an entry has the default rules.
     pub(super) channel_rules: BTreeMap<NodeId, ChannelRules>,
     pub(super) checkpoints: CheckpointHistory,

@@ -82,7 +82,7 @@ async fn run_daemon(config: LedgerConfig) -> CommandResult {
     // `openraft` logs every retry to an unreachable replica as an error; the ledger logs each outage once.
     let filter = Targets::new().with_default(LevelFilter::INFO).with_target("openraft", LevelFilter::OFF);
     tracing_subscriber::registry()
-        .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
+        .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false))
         .with(filter)
         .init();
     raise_descriptor_limit().context("cannot raise RLIMIT_NOFILE")?;

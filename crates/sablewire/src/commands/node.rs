@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use sablewire_node::Daemon;
+use sablewire_node::{Daemon, is_second_copy_error};
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -18,5 +18,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let config_path = arguments.file.unwrap_or(arguments.config_file.config_path);
-    Ok(Daemon::load(&config_path).map_err(Failure::InvalidInput)?.run()?)
+    let result = Daemon::load(&config_path).map_err(Failure::InvalidInput)?.run();
+    result.map_err(|error| if is_second_copy_error(&error) { Failure::InvalidInput(error) } else { error.into() })
 }

@@ -121,7 +121,7 @@ fn second_copy_of_a_running_node_stops_and_names_the_cause() {
     }
     let initial_account = testbed.get_account(&forwarder);
 
-    // A service manager would start the copy again.
+    // A second start must not succeed either.
     for start_index in 0..2 {
         let log_path = copy_path.join(format!("{start_index}.log"));
         let mut process = Process::spawn(create_command(&copy_path, &["node"]), log_path);
@@ -131,7 +131,7 @@ fn second_copy_of_a_running_node_stops_and_names_the_cause() {
             assert_status(&sender.pay_invoice(&invoice), "settled");
             has_exited
         });
-        assert_eq!(process.child.wait().unwrap().code(), Some(3));
+        assert_eq!(process.child.wait().unwrap().code(), Some(2));
         assert!(process.read_log().contains("another process"));
     }
     assert_eq!(testbed.get_account(&forwarder), initial_account);

@@ -42,8 +42,10 @@ fn transfer_is_applied_once_for_each_key_even_after_a_data_loss() {
     }
     assert_eq!(get_balances(&network), [payer_msat - 7002, payee_msat + 7002]);
 
-    network.alice.run_command(&["transfer", &payee, "500", "--idempotency-key", "first"]);
-    assert_eq!(get_balances(&network), [payer_msat - 7502, payee_msat + 7502]);
+    let (status, message) =
+        post_transfer(&network.alice, &json!({"node_id": payee, "amount_msat": 500, "idempotency_key": "first"}));
+    assert!(status == 409 && message.contains("amount_msat 7000"), "{status} {message}");
+    assert_eq!(get_balances(&network), [payer_msat - 7002, payee_msat + 7002]);
 }
 
 #[test]

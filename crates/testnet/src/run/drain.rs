@@ -35,7 +35,9 @@ pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: 
         let is_drained = busy_count == 0 && totals == previous_totals;
         if hosts.exchange_maximum((!is_drained && Instant::now() < deadline).into()).await? == 0 {
             if busy_count > 0 {
-                eprintln!("warning: the drain timed out with {busy_count} nodes that have HTLCs or inactive channels");
+                crate::print_diagnostic(format_args!(
+                    "warning: the drain timed out with {busy_count} nodes that have HTLCs or inactive channels"
+                ));
             }
             return Ok(());
         }

@@ -200,7 +200,7 @@ impl Run {
             let phase = phase.map_or(default_phase.to_owned(), |(name, _)| format_variant(name));
             let message = format!("{phase}: {settled_count} settled, {} pending", started_count - finished_count);
             if progress.is_hidden() && phase != previous_phase {
-                eprintln!("{:>6.1} s  {message}", time_ms as f64 / 1000.0);
+                crate::print_diagnostic(format_args!("{:>6.1} s  {message}", time_ms as f64 / 1000.0));
             }
             previous_phase = phase;
             progress.set_position(finished_count as u64);

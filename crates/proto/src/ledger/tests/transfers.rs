@@ -75,7 +75,7 @@ fn transfer_is_not_repeated_after_its_nonce_has_left_the_recent_ones() {
     let transactions = (1..=transfer_count).map(|nonce| Transaction { author, nonce, operation: operation.clone() });
     harness.service.apply_block(&Block { transactions: transactions.collect(), ..Block::default() });
     harness.restart_service();
-    assert_eq!(harness.execute_transaction(A, &first), Receipt::Applied);
+    assert_eq!(harness.execute_transaction(A, &first), Receipt::Transferred { payee, amount: Msat(1) });
     assert_eq!(harness.get_account(C).balance_msat, Msat(transfer_count));
     assert_eq!(harness.get_account(A).balance_msat, BALANCE - Msat(1001 * transfer_count));
     assert_eq!(harness.service.state().transaction_counts().transfer, transfer_count);
