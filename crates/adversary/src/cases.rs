@@ -15,6 +15,7 @@ pub(crate) const QUICK_JAM: Strategy = Strategy {
     budget: 0.0,
     funded_sink_count: usize::MAX,
     is_liquidity_jam: false,
+    max_amount_share: 0.5,
     // Every attack claims an endorsement that it has not earned.
     is_endorsed: true,
     outcome: Outcome::Fail,
@@ -122,6 +123,10 @@ pub fn list_cases() -> Vec<Case> {
     let (busy_slots, busy_cap) = (limit_slots(30, 400), limit_cap(SMALL_CAP_PAYMENT_COUNT, 320));
     // Its expiry is short enough for the routine price.
     let routine_jam = Strategy { source_count: 100, sink_count: 100, hold_ms: 8000, ..slot_jam };
+    let init = Workload { has_init_settings: true, ..unchanged };
+    // The amounts descend from the whole balance, so the first HTLC that is admitted is the largest possible one.
+    let large_htlcs =
+        Strategy { placement: Placement::Adjacent, max_amount_share: 1.0, hold_ms: 800_000, ..liquidity_jam };
     let varied_attacks = [
         ("30-slots", ALL, slot_jam, limit_slots(30, 200)),
         ("30-slots-staged", &ALL[..2], STAGED_JAM, limit_slots(30, 200)),
@@ -149,6 +154,11 @@ pub fn list_cases() -> Vec<Case> {
             Strategy { purchase: Purchase::BaseFees, ..many_pairs },
             make_infrequent(uneven_fees),
         ),
+        ("init-slow-jam", &ALL[..2], Strategy { hold_ms: large_htlcs.hold_ms, ..SLOW_JAM }, init),
+        ("init-large-htlcs", &ALL[..2], large_htlcs, init),
+        ("init-hold-at-peer", &ALL[..2], Strategy { tactic: Tactic::HoldAtPeer, sink_count: 1, ..large_htlcs }, init),
+        ("init-infrequent", FREE, large_htlcs, make_infrequent(init)),
+        ("init-long-holds", FREE, large_htlcs, Workload { has_long_holds: true, ..init }),
     ];
     let theft = Strategy { tactic: Tactic::KeepUpfrontFees, sink_count: 100, ..SLOW_JAM };
     let long_holds = Workload { has_long_holds: true, ..limit_slots(30, 0) };
@@ -164,6 +174,8 @@ pub fn list_cases() -> Vec<Case> {
         ("peacetime-small-cap", None, Some(Group::Everyone), busy_cap),
         ("peacetime-infrequent", None, Some(Group::Everyone), make_infrequent(busy_slots)),
         ("peacetime-long-holds", None, Some(Group::Everyone), long_holds),
+        ("peacetime-init", None, Some(Group::Everyone), init),
+        ("peacetime-init-large-payments", None, Some(Group::LargePayments), init),
         ("slow-jam-newcomers", Some(SLOW_JAM), Some(Group::Newcomers), unchanged),
         ("sybils-new-receivers", Some(sybils), Some(Group::NewReceivers), unchanged),
         ("slow-jam-after-outage", Some(SLOW_JAM), Some(Group::AfterOutage), unchanged),

@@ -94,7 +94,7 @@ impl Environment {
         let scenario = Scenario {
             name: graph.name().to_owned(),
             seed,
-            tick_ms: TICK_MS,
+            tick_ms: workload.select_tick_ms(),
             target_channels: vec![topology.channels[target_edge_index / 2].scid],
             topology,
             phases: phases.map(|(name, duration_ms)| Phase { name, duration_ms }).into(),

@@ -11,7 +11,7 @@ use sablewire_scenario::{
 
 use crate::{
     Environment,
-    environment::{MIN_AMOUNT_MSAT, TICK_MS, build_payment, is_forwarded_over},
+    environment::{MIN_AMOUNT_MSAT, build_payment, is_forwarded_over},
 };
 
 pub(crate) const ATTACHED_CAPACITY: Msat = Msat(2_000_000_000_000);
@@ -23,7 +23,7 @@ const MIN_PURCHASE_COUNT: usize = 100;
 const MAX_PURCHASE_COUNT: usize = 3000;
 /// A purchase moves at most this part of its path's smallest limit.
 const PURCHASE_LIMIT_DIVISOR: u64 = 10;
-/// A liquidity jam repeats a descending sequence of amounts, from half of the limit to about 0.1% of it.
+/// A liquidity jam repeats a descending sequence of amounts, from `max_amount_share` to about 0.2% of that.
 const AMOUNT_STEP_COUNT: usize = 300;
 const AMOUNT_STEP_RATIO: f64 = 0.98;
 
@@ -90,6 +90,8 @@ pub struct Strategy {
     /// An unfunded source and sink first take what needs no reputation.
     pub is_staged: bool,
     pub is_liquidity_jam: bool,
+    /// The largest amount of a liquidity jam, as a part of the smallest limit on its route.
+    pub max_amount_share: f64,
     pub is_endorsed: bool,
     pub outcome: Outcome,
     /// With `Outcome::Timeout`, the time to the last hop's expiry.
@@ -268,6 +270,7 @@ impl AttackBuilder<'_> {
     fn add_jams(&mut self) {
         let Strategy { tactic, outcome, hold_ms, jams_per_second, .. } = *self.strategy;
         let (environment, range_ms) = (self.environment, self.environment.attack_range_ms());
+        let tick_ms = self.scenario.tick_ms;
         let target_nodes = [environment.target().payee, environment.target().payer];
         let first_stage_path = self.strategy.is_staged.then(|| {
             let [sink, source] = target_nodes
@@ -291,7 +294,7 @@ impl AttackBuilder<'_> {
                 let payee_index = path.iter().position(|&node| node == target_nodes[0]).expect("path has the target");
                 path.splice(payee_index..payee_index, target_nodes.repeat(2));
             }
-            let share = 0.5 * AMOUNT_STEP_RATIO.powi((index % AMOUNT_STEP_COUNT) as i32);
+            let share = self.strategy.max_amount_share * AMOUNT_STEP_RATIO.powi((index % AMOUNT_STEP_COUNT) as i32);
             let liquidity_msat = (environment.find_max_amount_msat(&path) as f64 * share) as u64;
             let amount_msat = if self.strategy.is_liquidity_jam { liquidity_msat } else { 0 }.max(MIN_AMOUNT_MSAT);
             if tactic == Tactic::ResetStalls {
@@ -299,14 +302,14 @@ impl AttackBuilder<'_> {
                 self.scenario.payments.push(Payment { class: PaymentClass::Attack, ..payment });
             }
             // The attacker asks for the shortest expiry that allows its hold.
-            let expiry_ticks = (hold_ms / TICK_MS + if outcome == Outcome::Timeout { 0 } else { 40 })
+            let expiry_ticks = (hold_ms / tick_ms + if outcome == Outcome::Timeout { 0 } else { 40 })
                 .min(MAX_ROUTE_EXPIRY_TICKS.saturating_sub(environment.sum_expiry_deltas(&path)));
             self.scenario.payments.push(Payment {
                 class: PaymentClass::Attack,
                 outcome,
                 hold_ms: if outcome == Outcome::Timeout { 0 } else { hold_ms },
                 endorsed: Some(self.strategy.is_endorsed),
-                expiry_tick: Some(Tick(time_ms / TICK_MS + expiry_ticks)),
+                expiry_tick: Some(Tick(time_ms / tick_ms + expiry_ticks)),
                 ..build_payment(time_ms, &path, amount_msat)
             });
         }

@@ -6,10 +6,14 @@ use rand::{Rng, seq::IndexedRandom};
 use sablewire_proto::{Msat, graph::ChannelPolicy};
 use sablewire_scenario::{MAX_ROUTE_HOP_COUNT, NodeIndex, Topology, generate::Random};
 
-use crate::{environment::sample_split_path, strategy::ATTACHED_CAPACITY};
+use crate::{
+    environment::{TICK_MS, sample_split_path},
+    strategy::ATTACHED_CAPACITY,
+};
 
 /// The infrequent senders, and the infrequent receivers. Each averages 1.5 to 3 payments before the attack.
 const CUSTOMER_COUNT: usize = 300;
+const INIT_TICK_MS: u64 = 1000;
 const RECEIVERS_PER_SENDER: usize = 20;
 const LONG_HOLD_SHARE: f64 = 0.1;
 const LONG_HOLD_RANGE_MS: Range<u64> = 2000..5000;
@@ -30,21 +34,31 @@ pub struct Workload {
     pub has_long_holds: bool,
     /// The victims are 300 senders and 300 receivers, each with one channel and an equal share of the payments.
     pub has_infrequent_customers: bool,
+    /// Ticks last 1 s, and every channel has the in-flight cap and the maximum HTLC that `sablewire init` writes.
+    pub has_init_settings: bool,
 }
 
 impl Workload {
+    pub(crate) fn select_tick_ms(&self) -> u64 {
+        if self.has_init_settings { INIT_TICK_MS } else { TICK_MS }
+    }
+
     pub(crate) fn sample_hold_ms(&self, random: &mut Random) -> u64 {
         let is_long = self.has_long_holds && random.random_bool(LONG_HOLD_SHARE);
         if is_long { random.random_range(LONG_HOLD_RANGE_MS) } else { random.random_range(0..=2 * self.mean_hold_ms) }
     }
 
-    /// Sets the slot limits and the fees. Edges are numbered as in `PathFinder`.
+    /// Sets the limits and the fees. Edges are numbered as in `PathFinder`.
     pub(crate) fn apply_policies(&self, topology: &mut Topology, target_edge_index: usize) {
-        let max_slot_count = ChannelPolicy::default().max_htlc_count;
+        let default_policy = ChannelPolicy::default();
         for (edge_index, policy) in topology.channels.iter_mut().flat_map(|channel| &mut channel.policies).enumerate() {
             let is_target = edge_index == target_edge_index;
             if self.slot_limit.is_some() || self.mean_hold_ms > 0 {
-                policy.max_htlc_count = self.slot_limit.filter(|_| is_target).unwrap_or(max_slot_count);
+                policy.max_htlc_count = self.slot_limit.filter(|_| is_target).unwrap_or(default_policy.max_htlc_count);
+            }
+            if self.has_init_settings {
+                policy.max_in_flight_msat = default_policy.max_in_flight_msat;
+                policy.max_htlc_msat = default_policy.max_htlc_msat;
             }
             if self.has_uneven_fees {
                 (policy.base_fee_msat, policy.fee_rate_ppm) = if is_target { (Msat(0), 500) } else { (Msat(1000), 1) };
