@@ -7,11 +7,12 @@ use crate::{
     },
     config::{AdmissionConfig, PolicyKind},
     context::Context,
+    decay::Decay,
     headroom,
     occupancy::Occupancy,
     refusal::Refusal,
     reputation::Reputation,
-    types::{Charge, Grant, Request, Resolution, Settlement},
+    types::{Charge, Grant, Pair, Request, Resolution, Settlement},
     usage::Change,
     views::{self, BucketUsage, PeerReputation},
 };
@@ -71,9 +72,17 @@ impl Admission {
     /// Ends a pending HTLC, exactly once for each `occupy`. Deterministic, so that a log replay repeats it.
     pub fn resolve(&mut self, grant: &Grant, resolution: &Resolution) {
         self.apply_change(Change::Release, grant);
-        let Some(incoming_id) = grant.incoming_channel_id else { return };
-        let pair = (incoming_id, grant.outgoing_channel_id);
         let decay = self.config.build_decay(resolution.now_ms, grant.tick_ms);
+        if resolution.is_fulfilled && self.config.policy == PolicyKind::Headroom {
+            headroom::record_demand(&mut self.reputation, grant, decay);
+        }
+        if let Some(incoming_id) = grant.incoming_channel_id {
+            self.resolve_forward(grant, (incoming_id, grant.outgoing_channel_id), resolution, decay);
+        }
+        self.reputation.prune_scores(decay);
+    }
+
+    fn resolve_forward(&mut self, grant: &Grant, pair: Pair, resolution: &Resolution, decay: Decay) {
         self.reputation.tick_ms = grant.tick_ms;
         self.reputation.observed_refusal_count += u64::from(grant.observed_refusal().is_some());
         let Self { config, reputation, occupancy, .. } = self;
@@ -90,7 +99,6 @@ impl Admission {
                 accountability::record_resolution(config, reputation, grant, pair, resolution, decay)
             }
         }
-        self.reputation.prune_scores(decay);
     }
 
     /// Reports that the incoming peer paid, or failed to pay, an HTLC that was resolved as fulfilled.

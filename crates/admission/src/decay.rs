@@ -21,6 +21,10 @@ impl DecayingSum {
         self.value * compute_decay_factor(decay.now_ms.saturating_sub(self.updated_at_ms) as f64 / decay.half_life_ms)
     }
 
+    pub fn updated_at_ms(&self) -> u64 {
+        self.updated_at_ms
+    }
+
     pub fn update_value(&mut self, decay: Decay, update: impl FnOnce(f64) -> f64) {
         *self = Self { value: update(self.get_value(decay)), updated_at_ms: self.updated_at_ms.max(decay.now_ms) };
     }

@@ -54,6 +54,8 @@ mod bolt;
 mod config;
 mod context;
 mod decay;
+mod demand;
+mod excess;
 mod headroom;
 mod occupancy;
 mod pending;

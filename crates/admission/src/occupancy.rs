@@ -13,6 +13,8 @@ use crate::{
 pub(crate) struct Exposure {
     /// Indexed by `Bucket`.
     pub buckets: [Usage; 3],
+    /// The same HTLCs, with only the part of each amount that lies in the liquidity reserve.
+    pub reserve_buckets: [Usage; 3],
     pub endorsed_fees_msat: f64,
     pub allowance_cost: f64,
     /// Locked collateral, or the in-flight risk of a BOLT policy.
@@ -22,17 +24,18 @@ pub(crate) struct Exposure {
 
 impl Exposure {
     pub fn sum_usage(&self) -> Usage {
-        self.buckets[0] + self.sum_priced_usage()
+        self.buckets[0] + self.buckets[1] + self.buckets[2]
     }
 
-    /// Returns the usage outside the general bucket.
+    /// Returns the usage of the reserve.
     pub fn sum_priced_usage(&self) -> Usage {
-        self.buckets[1] + self.buckets[2]
+        self.reserve_buckets[1] + self.reserve_buckets[2]
     }
 
     fn apply_change(&mut self, change: Change, grant: &Grant) {
         let sign = if change == Change::Occupy { 1.0 } else { -1.0 };
         self.buckets[grant.bucket as usize].apply_change(change, grant.amount_msat);
+        self.reserve_buckets[grant.bucket as usize].apply_change(change, grant.excess.reserve_msat);
         let (allowance_cost, locked_msat) = match grant.charge {
             Charge::None | Charge::Observed(_) => (0.0, 0.0),
             Charge::Allowance { cost } => (cost, 0.0),

@@ -18,6 +18,8 @@ pub enum Rule {
     CongestionBucket,
     /// `bolt-1280`: the HTLC is accountable, and the outgoing channel's reputation is below the threshold.
     OutgoingReputation,
+    /// The HTLC would nearly exhaust the liquidity reserve, and is far larger than the channel's usual payments.
+    AmountLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -46,6 +48,7 @@ impl Rule {
             Self::GeneralBucket => "general_bucket",
             Self::CongestionBucket => "congestion_bucket",
             Self::OutgoingReputation => "outgoing_reputation",
+            Self::AmountLimit => "amount_limit",
         }
     }
 
@@ -81,6 +84,7 @@ impl Refusal {
                 "{deficit} more {unit}, which the outgoing peer earns by settling payments or frees by resolving HTLCs"
             ),
             Rule::PairLimit => format!("{deficit} fewer {unit} held between these two channels"),
+            Rule::AmountLimit => format!("an amount that is {deficit} msat lower"),
             Rule::GeneralBucket | Rule::CongestionBucket => {
                 format!("{deficit} more free {unit} in that bucket, or the reputation to use the protected bucket")
             }
@@ -93,6 +97,7 @@ impl Refusal {
         let cause = match rule {
             Rule::Collateral => "a channel upstream is congested and the outgoing peer lacks collateral",
             Rule::PairLimit => "the outgoing channel is nearly full and the incoming peer holds too much of it",
+            Rule::AmountLimit => "the amount would leave too little liquidity for the outgoing channel's customers",
             Rule::GeneralBucket => "the general bucket is full",
             Rule::CongestionBucket => "the congestion bucket, which unendorsed HTLCs use, is full",
             Rule::OutgoingReputation => "the outgoing peer lacks the reputation for an accountable HTLC",

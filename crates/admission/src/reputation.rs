@@ -40,7 +40,7 @@ pub(crate) struct ChannelScore {
     pub outgoing_penalty: DecayingSum,
     /// In payments. Determines the allowance.
     pub credit: DecayingSum,
-    /// The sum of `Grant::burst_share` over the HTLCs that failed slowly.
+    /// The sum of `Excess::burst_share` over the HTLCs that failed slowly.
     pub jammed_share: DecayingSum,
     pub traffic: Traffic,
     /// When this outgoing channel last held a congestion slot of `bolt-1280` beyond the resolution period.

@@ -1,9 +1,12 @@
 //! What the settled payments of a channel, and of the node, usually look like.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     decay::{Decay, DecayingSum},
+    demand::Demand,
     types::Grant,
 };
 
@@ -17,16 +20,20 @@ const HOLD_TOLERANCE_MS: f64 = 50.0;
 const FULL_WEIGHT_SHARE: f64 = 0.5;
 /// The first payments all count towards the typical amount, so that one outlier cannot set it.
 const INITIAL_PAYMENT_COUNT: f64 = 8.0;
+/// Precedes an encoded `Demand`. Version 0.1.0 stored the mean balance at that offset, as an `f64`. These bits are a
+/// NaN, which Borsh never writes.
+const DEMAND_TAG: u64 = u64::MAX;
 
-/// Means over the payments that an outgoing channel has settled. An unusually slow payment hardly counts, so jams
-/// that settle do not become the norm.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+/// Means over the payments that an outgoing channel has settled. An unusually slow payment hardly counts in them,
+/// so jams that settle do not become the norm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize)]
 pub(crate) struct Traffic {
     payment_count: f64,
     pub mean_hold_ms: f64,
     pub mean_amount_msat: f64,
     mean_squared_amount: f64,
-    pub mean_balance_msat: f64,
+    #[borsh(serialize_with = "serialize_demand")]
+    pub demand: Demand,
     recent_hold_ms: DecayingSum,
 }
 
@@ -59,11 +66,29 @@ impl Traffic {
             (&mut self.mean_hold_ms, hold_ms),
             (&mut self.mean_amount_msat, amount_msat),
             (&mut self.mean_squared_amount, amount_msat * amount_msat),
-            (&mut self.mean_balance_msat, grant.balance_msat.into()),
         ] {
             *mean += (sample - *mean) * weight / self.payment_count;
         }
         self.recent_hold_ms.add_value(Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS }, weight * hold_ms);
+    }
+}
+
+fn serialize_demand(demand: &Demand, writer: &mut impl io::Write) -> io::Result<()> {
+    (DEMAND_TAG, demand).serialize(writer)
+}
+
+impl BorshDeserialize for Traffic {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (payment_count, mean_hold_ms, mean_amount_msat, mean_squared_amount, tag) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut demand = if tag == DEMAND_TAG { Demand::deserialize_reader(reader)? } else { Demand::default() };
+        let recent_hold_ms = DecayingSum::deserialize_reader(reader)?;
+        if tag != DEMAND_TAG {
+            // The means give an upgraded node a demand, as if all payments had settled with the last one.
+            let decay = Decay { now_ms: recent_hold_ms.updated_at_ms(), half_life_ms: f64::INFINITY };
+            demand.record_payments(payment_count, mean_amount_msat, f64::from_bits(tag), decay);
+        }
+        Ok(Self { payment_count, mean_hold_ms, mean_amount_msat, mean_squared_amount, demand, recent_hold_ms })
     }
 }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{refusal::Refusal, signal::Headroom};
+use crate::{excess::Excess, refusal::Refusal, signal::Headroom};
 
 /// A peer's public key.
 pub type PeerId = [u8; 32];
@@ -81,8 +81,7 @@ pub struct Grant {
     pub(crate) balance_msat: f32,
     pub(crate) added_at_ms: u64,
     pub(crate) rank_classes: RankClasses,
-    /// The part of the outgoing channel that the HTLC takes beyond the general percentage.
-    pub(crate) burst_share: f32,
+    pub(crate) excess: Excess,
     pub(crate) charge: Charge,
 }
 
@@ -127,7 +126,7 @@ impl Grant {
             balance_msat: request.balance_msat as f32,
             added_at_ms: request.now_ms,
             rank_classes: RankClasses::default(),
-            burst_share: 0.0,
+            excess: Excess::default(),
             charge: Charge::None,
         }
     }

@@ -7,6 +7,7 @@ use super::{
 use crate::{
     context::Context,
     decay::Decay,
+    excess::Excess,
     occupancy::Exposure,
     refusal::{Refusal, Rule},
     reputation::ChannelScore,
@@ -65,10 +66,11 @@ pub(crate) fn evaluate_forward(
 
     let account = Account { incoming, outgoing, fees_msat, exposure, stall };
     let (charge, passed_price) = cover_price(context, request, &account, is_endorsed, decay)?;
-    let (bucket, own_price) = channel.price_forward(is_endorsed, rank, pending.sum_usage_through(rank_classes))?;
+    let (bucket, own_price, reserve_msat) =
+        channel.price_forward(is_endorsed, rank, pending.sum_usage_through(rank_classes))?;
     let headroom = Headroom::new(passed_price.max(own_price), rank);
-    let burst_share = channel.compute_burst_share() as f32;
-    Ok(Grant { is_endorsed, headroom, bucket, charge, rank_classes, burst_share, ..grant })
+    let excess = Excess { burst_share: channel.compute_burst_share() as f32, reserve_msat };
+    Ok(Grant { is_endorsed, headroom, bucket, charge, rank_classes, excess, ..grant })
 }
 
 /// Keeps a receiver that holds this node's own payments from filling the first channel.
@@ -88,6 +90,7 @@ fn describe_channel<'a>(context: Context<'a>, request: &'a Request, score: &Chan
         exposure: context.occupancy.outgoing.get_exposure(request.outgoing.channel_id),
         traffic: score.traffic,
         concurrency: score.traffic.compute_concurrency(request.now_ms),
+        decay,
         trust: scoring::compute_trust(score, decay),
     }
 }

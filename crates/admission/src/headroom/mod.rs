@@ -12,4 +12,4 @@ mod pricing;
 mod scoring;
 
 pub(crate) use decision::{evaluate_forward, grant_own_payment};
-pub(crate) use scoring::{ENDORSEMENT_RISK, compute_allowance, record_resolution, record_settlement};
+pub(crate) use scoring::{ENDORSEMENT_RISK, compute_allowance, record_demand, record_resolution, record_settlement};

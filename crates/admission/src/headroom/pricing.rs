@@ -2,8 +2,9 @@
 
 use crate::{
     config::AdmissionConfig,
+    decay::Decay,
     occupancy::Exposure,
-    refusal::{Refusal, Rule},
+    refusal::{Refusal, Resource, Rule},
     signal::{Price, Rank},
     traffic::Traffic,
     types::{Bucket, Request},
@@ -13,22 +14,21 @@ use crate::{
 /// The remaining ticks above which a price grows in proportion.
 const REFERENCE_EXPIRY_TICKS: f64 = 300.0;
 const MAX_EXPIRY_FACTOR: f64 = 64.0;
-/// The longest expiry of a burst of HTLCs, or of a large payment. A burst's limit starts to fall at half of it.
+/// The longest expiry of a burst of HTLCs. A burst's limit starts to fall at half of it.
 const MAX_BURST_EXPIRY_TICKS: f64 = 1000.0;
 
-/// A burst leaves this many slots, or this many large payments, free.
+/// A burst leaves this many slots free.
 const MIN_RESERVE_SLOT_COUNT: f64 = 80.0;
-const MIN_RESERVE_PAYMENT_COUNT: f64 = 5.0;
 /// It also leaves this multiple of the usual load.
 const RESERVE_LOAD_FACTOR: f64 = 4.0;
-/// A burst leaves this multiple of the balance's recent decline, so that settling payments do not use up the reserve.
-const RESERVE_DECLINE_FACTOR: f64 = 12.0;
+/// An amount is usual up to this multiple of the channel's mean.
+const USUAL_AMOUNT_FACTOR: f64 = 2.0;
 /// Endorsed HTLCs get this part of the liquidity burst, because they can go on in the protected bucket.
 const ENDORSED_BURST_SHARE: f64 = 0.5;
 /// The part of the reserve that unendorsed HTLCs may hold.
 const CONGESTION_SHARE: f64 = 0.5;
-/// Once less than this part of the reserve is free, a pair may hold no more than is free.
-const PAIR_LIMIT_SHARE: f64 = 0.15;
+/// Once less than this part of the reserve is free, a pair may hold no more than is free, and only usual amounts pass.
+const NEARLY_FULL_SHARE: f64 = 0.15;
 
 /// The allowance that a slot costs, and the smallest amount, when half of that reserve is in use.
 const ALLOWANCE_PER_SLOT: f64 = 2.5;
@@ -50,16 +50,6 @@ const MAX_ROUTINE_RANK: f64 = 32.0;
 const ROUTINE_COLLATERAL: f64 = 0.03;
 /// An allowance price that a newcomer covers even if its pair has stalled.
 const NOMINAL_ALLOWANCE: f64 = 0.2;
-
-/// A channel is quiet while at most this part of its liquidity is in flight.
-const QUIET_SHARE: f64 = 0.3;
-/// A quiet channel takes one large payment within these parts of its in-flight cap and of its liquidity.
-const LARGE_PAYMENT_CAP_SHARE: f64 = 0.52;
-const LARGE_PAYMENT_LIQUIDITY_SHARE: f64 = 0.85;
-/// The part of the cap in flight after a large payment.
-const LARGE_PAYMENT_TOTAL_CAP_SHARE: f64 = 0.68;
-/// A payment within this part of the cap may take the whole balance of a quiet, nearly depleted channel.
-const DEPLETED_CAP_SHARE: f64 = 0.05;
 
 /// The slots or the liquidity of a channel, before the HTLC is added.
 struct Capacity {
@@ -129,7 +119,7 @@ impl Capacity {
             return [f64::INFINITY; 2];
         }
         let (free, reserve) = (self.compute_free(), self.limit - self.general_limit);
-        let is_nearly_full = free - self.required < PAIR_LIMIT_SHARE * reserve;
+        let is_nearly_full = free - self.required < NEARLY_FULL_SHARE * reserve;
         [(CONGESTION_SHARE * reserve).ceil(), if is_nearly_full { free + self.required } else { f64::INFINITY }]
     }
 }
@@ -141,6 +131,7 @@ pub(super) struct Channel<'a> {
     pub exposure: Exposure,
     pub traffic: Traffic,
     pub concurrency: f64,
+    pub decay: Decay,
     /// From 1 without a recent jam, down to 0.
     pub trust: f64,
 }
@@ -173,20 +164,28 @@ impl Channel<'_> {
         }
     }
 
-    /// The expiry does not limit a burst of liquidity, because that is what concurrent swaps are.
+    /// The reserve is at most what the customers need until the HTLC expires, so an idle channel has none.
     fn describe_liquidity(&self) -> Capacity {
         let (limit, balance_msat) =
             (self.request.compute_liquidity_limit_msat() as f64, self.request.balance_msat as f64);
         let (usual, large_msat) =
             (self.concurrency * self.traffic.mean_amount_msat, self.traffic.compute_large_amount_msat());
         let percent = self.config.general_liquidity_percent;
-        let outflow_msat = (RESERVE_DECLINE_FACTOR * (self.traffic.mean_balance_msat - balance_msat))
-            .min((1.0 - convert_percent(percent)) * balance_msat);
         let trust = self.trust * if self.request.is_endorsed { ENDORSED_BURST_SHARE } else { 1.0 };
-        let min_reserve = MIN_RESERVE_PAYMENT_COUNT * large_msat + (outflow_msat - (balance_msat - limit)).max(0.0);
+        let max_hold_ms = compute_expiry_factor(self.request) * REFERENCE_EXPIRY_TICKS * self.request.tick_ms as f64;
+        let demand_msat = self.traffic.demand.estimate_volume_msat(max_hold_ms, self.decay);
+        // A payment frees its part of the in-flight cap when it settles, but not its part of the balance.
+        let outflow_msat = demand_msat.min((1.0 - convert_percent(percent)) * balance_msat);
+        let min_reserve =
+            self.traffic.demand.estimate_min_volume_msat(self.decay).max(outflow_msat - (balance_msat - limit));
+        // Usual payments are what the reserve is for, so they may use up a nearly depleted channel.
+        let general_limit = self
+            .compute_general_limit(limit, percent, usual, min_reserve, trust)
+            .max(limit - demand_msat)
+            .max(USUAL_AMOUNT_FACTOR * self.traffic.mean_amount_msat);
         Capacity {
             limit,
-            general_limit: self.compute_general_limit(limit, percent, usual, min_reserve, trust),
+            general_limit,
             used: self.exposure.sum_usage().amount_msat as f64,
             priced: self.exposure.sum_priced_usage().amount_msat as f64,
             required: self.request.amount_msat as f64,
@@ -226,38 +225,50 @@ impl Channel<'_> {
         (bucket, self.scale_price(slots.compute_price(MAX_ROUTINE_RANK * slots.limit), is_endorsed))
     }
 
+    /// Also returns the part of the amount that lies in the reserve.
     /// `pair_usage` is what the pair holds at the HTLC's rank or a lower one.
-    pub fn price_forward(&self, is_endorsed: bool, rank: Rank, pair_usage: Usage) -> Result<(Bucket, Price), Refusal> {
+    pub fn price_forward(
+        &self,
+        is_endorsed: bool,
+        rank: Rank,
+        pair_usage: Usage,
+    ) -> Result<(Bucket, Price, u64), Refusal> {
         let (slots, liquidity) = (self.describe_slots(), self.describe_liquidity());
         if !slots.is_scarce() && !liquidity.is_scarce() {
-            return Ok((Bucket::General, Price::default()));
+            return Ok((Bucket::General, Price::default(), 0));
         }
         let price =
             self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)), is_endorsed);
-        if !slots.is_scarce() && self.accepts_large_payment(&liquidity) {
-            return Ok((Bucket::General, Price { allowance: price.allowance.min(NOMINAL_ALLOWANCE), ..price }));
-        }
         let (slot_limits, limits_msat) =
             (slots.compute_hard_limits(rank.slots), liquidity.compute_hard_limits(rank.liquidity));
         let [congestion_limit, pair_limit] =
             [0, 1].map(|index| Usage { htlc_count: slot_limits[index] as u32, amount_msat: limits_msat[index] as u64 });
+        let reserve_msat = liquidity.compute_excess() as u64;
         if !is_endorsed {
-            let usage = self.exposure.buckets[Bucket::Congestion as usize];
-            Rule::CongestionBucket.check_usage(usage, liquidity.compute_excess() as u64, congestion_limit)?;
+            let usage = self.exposure.reserve_buckets[Bucket::Congestion as usize];
+            Rule::CongestionBucket.check_usage(usage, reserve_msat, congestion_limit)?;
         }
         Rule::PairLimit.check_usage(pair_usage, self.request.amount_msat, pair_limit)?;
-        Ok((select_reserve_bucket(is_endorsed), price))
+        self.check_amount(&liquidity)?;
+        Ok((select_reserve_bucket(is_endorsed), price, reserve_msat))
     }
 
-    fn accepts_large_payment(&self, liquidity: &Capacity) -> bool {
-        let cap_msat = self.request.max_in_flight_msat as f64;
-        let max_amount_msat = (LARGE_PAYMENT_CAP_SHARE * cap_msat)
-            .min(LARGE_PAYMENT_TOTAL_CAP_SHARE * cap_msat - liquidity.used)
-            .min(LARGE_PAYMENT_LIQUIDITY_SHARE * liquidity.limit - liquidity.used)
-            .max(DEPLETED_CAP_SHARE * cap_msat);
-        liquidity.used <= QUIET_SHARE * liquidity.limit
-            && liquidity.required <= max_amount_msat
-            && self.request.remaining_ticks as f64 <= MAX_BURST_EXPIRY_TICKS
+    /// Keeps a few large HTLCs from taking the end of the reserve when the peer ignores prices.
+    fn check_amount(&self, liquidity: &Capacity) -> Result<(), Refusal> {
+        let min_free_msat = NEARLY_FULL_SHARE * (liquidity.limit - liquidity.general_limit);
+        let max_usual_msat = USUAL_AMOUNT_FACTOR * self.traffic.compute_large_amount_msat();
+        let limit = (liquidity.compute_free() - min_free_msat).max(max_usual_msat) as u64;
+        let required = self.request.amount_msat;
+        if liquidity.is_scarce() && required > limit {
+            return Err(Refusal {
+                rule: Rule::AmountLimit,
+                resource: Resource::LiquidityMsat,
+                required,
+                used: 0,
+                limit,
+            });
+        }
+        Ok(())
     }
 }
 

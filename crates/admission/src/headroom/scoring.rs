@@ -41,6 +41,12 @@ fn build_jam_decay(decay: Decay) -> Decay {
     Decay { half_life_ms: JAM_HALF_LIFE_SHARE * decay.half_life_ms, ..decay }
 }
 
+/// Counts a fulfilled HTLC, forwarded or the node's own, towards the demand on its outgoing channel.
+pub(crate) fn record_demand(reputation: &mut Reputation, grant: &Grant, decay: Decay) {
+    let demand = &mut reputation.get_score_mut(grant.outgoing_channel_id).traffic.demand;
+    demand.record_payments(1.0, grant.amount_msat as f64, grant.balance_msat.into(), decay);
+}
+
 pub(crate) fn record_resolution(
     config: &AdmissionConfig,
     reputation: &mut Reputation,
@@ -62,7 +68,7 @@ pub(crate) fn record_resolution(
         return;
     }
     if !resolution.is_fulfilled {
-        let add_share = |share: f64| (share + severity * f64::from(grant.burst_share)).min(MAX_JAMMED_SHARE);
+        let add_share = |share: f64| (share + severity * f64::from(grant.excess.burst_share)).min(MAX_JAMMED_SHARE);
         reputation.get_score_mut(pair.1).jammed_share.update_value(build_jam_decay(decay), add_share);
     }
     if grant.is_endorsed && period_count > 1.0 && !resolution.was_peer_offline {

@@ -10,7 +10,8 @@ const SINK_ROUTE: [u64; 4] = [1, TARGET, 3, 5];
 fn victim_passes_a_jam_from_300_sybils_behind_its_relay() {
     for (slot_limit, amount_msat) in [(483, 1000), (15, 1000), (483, LIMIT_MSAT / 100)] {
         let mut line = Line::new(PolicyKind::Headroom);
-        line.settle_payments(&VICTIM_ROUTE, 20);
+        // Enough demand for the largest liquidity reserve.
+        line.settle_payments_with_amount(&VICTIM_ROUTE, 20, LIMIT_MSAT / 1000);
         let jam = Request { slot_limit, amount_msat, ..build_request() };
         (100..400).for_each(|sink| drop(line.fill_route(&[9, TARGET, 3, sink], &jam)));
         let usage = line.0[0].describe_peer([TARGET], 0).outgoing_usage;
@@ -110,6 +111,8 @@ fn small_receiver_keeps_its_allowance_beside_a_prepaid_sink() {
 fn large_payment_passes_a_pending_swap_within_the_total_limit() {
     for (swap_percent, is_admitted) in [(15, true), (40, false)] {
         let mut line = Line::new(PolicyKind::Headroom);
+        // Another customer's demand reserves a quarter of the target.
+        line.settle_payments(&[1, TARGET, 3, 6], 35);
         let swap = Request {
             amount_msat: LIMIT_MSAT * swap_percent / 100,
             is_endorsed: false,
@@ -176,14 +179,15 @@ fn large_payment_earns_no_more_than_a_typical_one_and_a_tiny_one_less() {
 }
 
 #[test]
-fn declining_balance_keeps_a_burst_out_of_the_reserve() {
+fn burst_takes_most_of_the_cap_only_if_the_balance_covers_the_demand() {
     for (balance_percent, is_endorsed, expected_percents) in
-        [(100, false, 85..90), (100, true, 70..80), (90, false, 55..65)]
+        [(200, false, 85..90), (200, true, 70..80), (90, false, 55..65)]
     {
         let mut line = Line::new(PolicyKind::Headroom);
         line.settle_payments(&VICTIM_ROUTE, 100);
         let balance_msat = LIMIT_MSAT * balance_percent / 100;
-        let jam = Request { is_endorsed, balance_msat, amount_msat: balance_msat / 100, ..build_request() };
+        let jam =
+            Request { is_endorsed, balance_msat, amount_msat: balance_msat.min(LIMIT_MSAT) / 100, ..build_request() };
         let jam_count = line.fill_route(&[9, TARGET, 5], &jam).len();
         assert!(expected_percents.contains(&jam_count), "{jam_count} jams at {balance_percent}%");
     }

@@ -1,4 +1,5 @@
 mod bolt;
 mod common;
 mod headroom;
+mod reserve;
 mod support;

@@ -67,8 +67,12 @@ impl Line {
     }
 
     pub fn settle_payments(&mut self, route: &[u64], payment_count: usize) {
+        self.settle_payments_with_amount(route, payment_count, build_request().amount_msat);
+    }
+
+    pub fn settle_payments_with_amount(&mut self, route: &[u64], payment_count: usize, amount_msat: u64) {
         for _ in 0..payment_count {
-            let grants = self.add_htlc(route, &build_request()).unwrap();
+            let grants = self.add_htlc(route, &Request { amount_msat, ..build_request() }).unwrap();
             self.resolve_htlc(&grants, 10, true);
         }
     }

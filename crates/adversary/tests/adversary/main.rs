@@ -1,3 +1,5 @@
+mod liquidity_reserve;
+
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_adversary::{Environment, Graph, Suite, list_cases};
 use sablewire_scenario::{Scenario, Topology};

@@ -1,0 +1,47 @@
+//! Estimates the liquidity that a channel's customers need while an HTLC is pending.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::decay::{Decay, DecayingSum};
+
+/// A payment counts with at most this part of the balance, so that a few large payments are not a regular demand.
+const MAX_PAYMENT_SHARE: f64 = 0.02;
+/// The estimate is this multiple of the expected volume, because a jam takes a part of the reserve too.
+const SAFETY_FACTOR: f64 = 2.0;
+/// The estimate includes this many of the past payments whatever their rate, for infrequent customers.
+const MIN_PAYMENT_COUNT: f64 = 20.0;
+
+/// The HTLCs that an outgoing channel's peer has fulfilled, however slowly. The node's own payments count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Demand {
+    payment_count: DecayingSum,
+    volume_msat: DecayingSum,
+    /// Weighted by amount, so that tiny payments cannot move it.
+    mean_fulfilled_at_ms: f64,
+}
+
+impl Demand {
+    /// Records `payment_count` payments of `amount_msat` each, out of a balance of `balance_msat`.
+    pub fn record_payments(&mut self, payment_count: f64, amount_msat: f64, balance_msat: f64, decay: Decay) {
+        let volume_msat = payment_count * amount_msat.min(MAX_PAYMENT_SHARE * balance_msat);
+        self.payment_count.add_value(decay, payment_count);
+        self.volume_msat.add_value(decay, volume_msat);
+        let weight = volume_msat / self.volume_msat.get_value(decay).max(f64::MIN_POSITIVE);
+        self.mean_fulfilled_at_ms += weight * (decay.now_ms as f64 - self.mean_fulfilled_at_ms);
+    }
+
+    /// Returns the part of the estimate that does not depend on the rate.
+    pub fn estimate_min_volume_msat(&self, decay: Decay) -> f64 {
+        self.volume_msat.get_value(decay) / (self.payment_count.get_value(decay) / MIN_PAYMENT_COUNT).max(1.0)
+    }
+
+    /// Returns an upper estimate of what the customers pay within `duration_ms`. It is 0 without a past payment.
+    pub fn estimate_volume_msat(&self, duration_ms: f64, decay: Decay) -> f64 {
+        // At a constant rate, the sums cover twice the payments' mean age, and at most the decay's time constant.
+        let mean_age_ms = (decay.now_ms as f64 - self.mean_fulfilled_at_ms).max(1.0);
+        let window_ms = (2.0 * mean_age_ms).min(decay.half_life_ms / std::f64::consts::LN_2);
+        // A few recent payments do not establish a rate, so n payments are extrapolated to at most n windows.
+        let window_count = (duration_ms / window_ms).min(self.payment_count.get_value(decay));
+        self.estimate_min_volume_msat(decay) + SAFETY_FACTOR * window_count * self.volume_msat.get_value(decay)
+    }
+}
