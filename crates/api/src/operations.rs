@@ -124,7 +124,7 @@ pub struct AttackAlert {
     pub updated_at_ms: Timestamp,
     pub refused_count: u64,
     pub failed_count: u64,
-    /// The incoming channels with the most refused, failed and pending HTLCs, in descending order.
+    /// The incoming channels, in descending order of what their peer has held, or in a flood of their failures.
     pub sources: Vec<AlertSource>,
 }
 

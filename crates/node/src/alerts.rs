@@ -1,10 +1,10 @@
 //! Detects jamming from the outcomes of forwards and from slot usage. It needs no timer, and no memory without a jam.
 
-use std::collections::VecDeque;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use foldhash::HashMap;
-use sablewire_api::{AlertKind, Bucket, ForwardEvent, ForwardStatus};
-use sablewire_proto::{Scid, Timestamp, onion::FailureCode};
+use sablewire_api::{AlertKind, AlertSource, Bucket, ForwardEvent, ForwardStatus, HtlcState};
+use sablewire_proto::{Msat, NodeId, Scid, Timestamp, onion::FailureCode};
 use sablewire_switch::Switch;
 
 use crate::{history::get_known_outgoing_scid, limits::MAX_INCIDENT_COUNT};
@@ -24,6 +24,36 @@ pub struct FailureCounts {
     pub failed_count: u64,
 }
 
+/// The pending forwards from one incoming channel to one outgoing channel.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Holding {
+    pub htlc_count: u64,
+    pub amount: Msat,
+    /// The greater of their shares of the outgoing channel's slots and of its liquidity.
+    share_ppm: u64,
+}
+
+/// Returns the holdings on `outgoing_scid`, by incoming channel.
+pub fn measure_holdings(switch: &Switch, outgoing_scid: Scid) -> HashMap<Scid, Holding> {
+    let mut holdings = HashMap::<Scid, Holding>::default();
+    let Some(channel) = switch.find_channel(outgoing_scid) else { return holdings };
+    let mut balance = channel.local_balance_msat;
+    for htlc in switch.list_channel_htlcs(outgoing_scid) {
+        if let (false, HtlcState::Pending, Some(scid)) = (htlc.is_incoming, htlc.state, htlc.linked_scid) {
+            let holding = holdings.entry(scid).or_default();
+            holding.htlc_count += 1;
+            holding.amount += htlc.amount_msat;
+            balance += htlc.amount_msat;
+        }
+    }
+    let compute_share_ppm = |used: u64, limit: u64| (1e6 * used as f64 / limit.max(used).max(1) as f64) as u64;
+    for holding in holdings.values_mut() {
+        holding.share_ppm = compute_share_ppm(holding.htlc_count, channel.policy.max_htlc_count.into())
+            .max(compute_share_ppm(holding.amount.0, balance.min(channel.policy.max_in_flight_msat).0));
+    }
+    holdings
+}
+
 /// Consecutive windows in which one outgoing channel exceeded a threshold.
 #[derive(Clone, Debug)]
 pub struct Incident {
@@ -32,9 +62,38 @@ pub struct Incident {
     pub started_at: Timestamp,
     pub updated_at: Timestamp,
     pub counts_by_incoming_scid: HashMap<Scid, FailureCounts>,
+    /// The sums of `Holding::share_ppm` over the slot checks, which keep the ranking after the HTLCs have resolved.
+    share_sums_by_incoming_scid: HashMap<Scid, u64>,
 }
 
 impl Incident {
+    fn new(scid: Scid, kind: AlertKind, now: Timestamp, counts_by_incoming_scid: HashMap<Scid, FailureCounts>) -> Self {
+        let share_sums_by_incoming_scid = HashMap::default();
+        Self { scid, kind, started_at: now, updated_at: now, counts_by_incoming_scid, share_sums_by_incoming_scid }
+    }
+
+    /// Sorts `sources` by what each peer has held during the incident and holds now, over all its channels. Refusals
+    /// only break ties, because a jam's victims have the most. A flood holds almost nothing, so its failures come first.
+    pub fn rank_sources(&self, sources: &mut [AlertSource], holdings: &HashMap<Scid, Holding>) {
+        let sum_shares = |scid: Scid| {
+            self.share_sums_by_incoming_scid.get(&scid).unwrap_or(&0)
+                + holdings.get(&scid).map_or(0, |holding| holding.share_ppm)
+        };
+        let mut peer_sums = HashMap::<NodeId, u64>::default();
+        sources.iter().for_each(|source| *peer_sums.entry(source.peer).or_default() += sum_shares(source.scid));
+        sources.sort_by_key(|&AlertSource { scid, peer, failed_count, refused_count, .. }| {
+            let flood_count = if self.kind == AlertKind::FailureFlood { failed_count } else { 0 };
+            (Reverse((flood_count, peer_sums[&peer], sum_shares(scid), failed_count, refused_count)), scid)
+        });
+    }
+
+    fn record_holdings(&mut self, holdings: &HashMap<Scid, Holding>) {
+        for (&scid, holding) in holdings {
+            self.counts_by_incoming_scid.entry(scid).or_default();
+            *self.share_sums_by_incoming_scid.entry(scid).or_default() += holding.share_ppm;
+        }
+    }
+
     pub fn is_active(&self, now: Timestamp) -> bool {
         now.ms_since(self.updated_at) < 2 * WINDOW_MS
     }
@@ -103,7 +162,7 @@ impl AttackDetector {
         };
 
         let (started_at, counts_by_incoming_scid) = (window.started_at, std::mem::take(&mut window.unreported_counts));
-        self.merge_incident(Incident { scid, kind, started_at, updated_at: now, counts_by_incoming_scid })
+        self.merge_incident(Incident { started_at, ..Incident::new(scid, kind, now, counts_by_incoming_scid) })
     }
 
     /// Returns the incidents that held slots start. On an otherwise idle node, the ledger heartbeat causes the calls.
@@ -112,12 +171,15 @@ impl AttackDetector {
             return Vec::new();
         }
         self.slots_checked_at = now;
+        for incident in self.incidents.iter_mut().filter(|incident| incident.is_active(now)) {
+            incident.record_holdings(&measure_holdings(switch, incident.scid));
+        }
         let min_slot_percent = u32::from(switch.admission().config().general_slot_percent) * MIN_HELD_PERCENT / 100;
         let record_channel = |(scid, incoming_scids): (Scid, Vec<Scid>)| {
             let counts_by_incoming_scid =
                 incoming_scids.into_iter().map(|scid| (scid, FailureCounts::default())).collect();
             let kind = AlertKind::SlotsHeld;
-            self.merge_incident(Incident { scid, kind, started_at: now, updated_at: now, counts_by_incoming_scid })
+            self.merge_incident(Incident::new(scid, kind, now, counts_by_incoming_scid))
         };
         switch.list_held_channels(min_slot_percent, MIN_HOLD_MS).into_iter().filter_map(record_channel).collect()
     }
@@ -146,7 +208,6 @@ impl AttackDetector {
 #[cfg(test)]
 mod tests {
     use sablewire_api::ForwardError;
-    use sablewire_proto::Msat;
 
     use super::*;
 
@@ -193,12 +254,40 @@ mod tests {
     }
 
     #[test]
+    fn sources_rank_by_the_holdings_of_their_peer_except_in_a_flood() {
+        // Channel 1 is a victim's. Channels 3 and 4 have the same peer.
+        let rows = [(1, 1, 500, 0, 0), (2, 2, 0, 9, 400_000), (3, 3, 0, 0, 200_000), (4, 3, 0, 0, 300_000)];
+        let holdings = HashMap::from_iter(
+            rows.map(|(scid, .., share_ppm)| (Scid(scid), Holding { share_ppm, ..Holding::default() })),
+        );
+        let rank_scids = |incident: &Incident, holdings: &HashMap<Scid, Holding>| {
+            let mut sources = rows.map(|(scid, peer, refused_count, failed_count, _)| AlertSource {
+                scid: Scid(scid),
+                peer: NodeId([peer; 32]),
+                peer_alias: String::new(),
+                refused_count,
+                failed_count,
+                pending_htlc_count: 0,
+                pending_msat: Msat::ZERO,
+            });
+            incident.rank_sources(&mut sources, holdings);
+            sources.map(|source| source.scid.0)
+        };
+        for (kind, expected) in [(AlertKind::Congestion, [4, 3, 2, 1]), (AlertKind::FailureFlood, [2, 4, 3, 1])] {
+            let mut incident = Incident::new(Scid(9), kind, Timestamp(0), HashMap::default());
+            assert_eq!(rank_scids(&incident, &holdings), expected, "{kind:?}");
+            incident.record_holdings(&holdings);
+            assert_eq!(rank_scids(&incident, &HashMap::default()), expected, "{kind:?}, after the HTLCs resolved");
+        }
+    }
+
+    #[test]
     fn incident_beyond_the_limit_replaces_only_an_ended_one() {
         let mut detector = AttackDetector::default();
         let mut start_incident = |scid: usize, time_ms| {
             let (scid, now, kind) = (Scid(scid as u64), Timestamp(time_ms), AlertKind::Congestion);
             let counts_by_incoming_scid = HashMap::default();
-            detector.merge_incident(Incident { scid, kind, started_at: now, updated_at: now, counts_by_incoming_scid })
+            detector.merge_incident(Incident::new(scid, kind, now, counts_by_incoming_scid))
         };
         assert!((0..MAX_INCIDENT_COUNT).all(|scid| start_incident(scid, 0).is_some()));
         assert!(start_incident(MAX_INCIDENT_COUNT, WINDOW_MS).is_none());

@@ -1,13 +1,13 @@
 //! Views that combine the switch's state with the driver's.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use sablewire_api::{AdmissionView, AlertSource, AttackAlert, ChannelBuckets, ChannelState, HtlcState, PeerView};
-use sablewire_proto::{Msat, Scid};
+use sablewire_proto::Msat;
 
 use super::Driver;
-use crate::alerts::{FailureCounts, Incident};
+use crate::alerts::{FailureCounts, Incident, measure_holdings};
 
 const MAX_ALERT_SOURCE_COUNT: usize = 10;
 
@@ -76,8 +76,8 @@ impl Driver {
         let channel = self.switch.find_channel(incident.scid)?;
         let is_active = incident.is_active(self.wall_time);
         let mut counts_by_scid = incident.counts_by_incoming_scid.clone();
-        let pending_by_scid = if is_active { self.sum_pending_forwards(incident.scid) } else { HashMap::default() };
-        for scid in pending_by_scid.keys() {
+        let holdings = if is_active { measure_holdings(&self.switch, incident.scid) } else { HashMap::default() };
+        for scid in holdings.keys() {
             counts_by_scid.entry(*scid).or_default();
         }
         let mut total = FailureCounts::default();
@@ -85,20 +85,18 @@ impl Driver {
         for (scid, counts) in counts_by_scid {
             total.add_counts(counts);
             let incoming_channel = self.switch.find_channel(scid)?;
-            let (pending_htlc_count, pending_msat) = pending_by_scid.get(&scid).copied().unwrap_or_default();
+            let holding = holdings.get(&scid).copied().unwrap_or_default();
             sources.push(AlertSource {
                 scid,
                 peer: incoming_channel.peer,
                 peer_alias: incoming_channel.peer_alias,
                 refused_count: counts.refused_count,
                 failed_count: counts.failed_count,
-                pending_htlc_count,
-                pending_msat,
+                pending_htlc_count: holding.htlc_count,
+                pending_msat: holding.amount,
             });
         }
-        sources.sort_by_key(|source| {
-            (Reverse(source.refused_count + source.failed_count + source.pending_htlc_count), source.scid)
-        });
+        incident.rank_sources(&mut sources, &holdings);
         sources.truncate(MAX_ALERT_SOURCE_COUNT);
         Some(AttackAlert {
             scid: channel.scid,
@@ -112,18 +110,5 @@ impl Driver {
             failed_count: total.failed_count,
             sources,
         })
-    }
-
-    /// Returns the count and the amount of the pending forwards on `outgoing_scid`, by incoming channel.
-    fn sum_pending_forwards(&self, outgoing_scid: Scid) -> HashMap<Scid, (u64, Msat)> {
-        let mut sums = HashMap::<Scid, (u64, Msat)>::default();
-        for htlc in self.switch.list_channel_htlcs(outgoing_scid) {
-            if let (false, HtlcState::Pending, Some(scid)) = (htlc.is_incoming, htlc.state, htlc.linked_scid) {
-                let (htlc_count, amount) = sums.entry(scid).or_default();
-                *htlc_count += 1;
-                *amount += htlc.amount_msat;
-            }
-        }
-        sums
     }
 }

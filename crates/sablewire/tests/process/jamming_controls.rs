@@ -122,6 +122,24 @@ fn reputation_and_bucket_usage_follow_the_traffic() {
 }
 
 #[test]
+fn alert_ranks_the_channel_that_holds_the_liquidity_above_one_with_refusals() {
+    let network = Network::start();
+    let [alice, bob, carol] = network.nodes();
+    bob.run_command(&["updatechanpolicy", "--max-in-flight-msat", "1000000"]);
+    network.start_held_payment(1_000_000);
+    // The victim is carol, whose route returns over the jammed channel.
+    let route = [bob.node_id, carol.node_id, bob.node_id, alice.node_id];
+    wait_until("bob raises an alert", || {
+        let invoice = alice.post("/v1/invoices", json!({"amount_msat": 10_000}));
+        carol.post("/v1/payments", json!({"invoice": invoice["invoice"], "route": route}));
+        bob.get("/v1/alerts") != json!([])
+    });
+    let sources = &bob.get("/v1/alerts")[0]["sources"];
+    assert_eq!([&sources[0]["peer_alias"], &sources[1]["peer_alias"]], ["alice", "carol"], "{sources}");
+    assert!(get_integer(sources, "/1/refused_count") >= 20, "{sources}");
+}
+
+#[test]
 fn slow_jam_without_refusals_raises_an_alert_that_names_the_peer() {
     let network = Network::start();
     let (bob, alice_id) = (&network.bob, network.alice.node_id.to_string());
