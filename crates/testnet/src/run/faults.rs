@@ -43,6 +43,9 @@ pub struct Recovery {
     /// From `time_ms` until the channels to all peers without a fault were active, if that was observed.
     /// If an outage of an unreplicated ledger ended in between, it counts from that end.
     pub channels_active_ms: Option<u64>,
+    /// The observation ended before an unreplicated ledger had been back for a second. A node needs it to use a channel.
+    #[serde(default)]
+    pub was_ledger_down: bool,
 }
 
 impl Target {
@@ -245,12 +248,26 @@ impl FaultInjector {
         let is_active = timeout_at(deadline, self.wait_for_channels(node, time_ms)).await.is_ok();
         let active_ms = self.clock.get_time_ms();
         // A replicated ledger must stay available during the fault of one replica.
-        let ledger_return_ms =
-            find_ledger_return(&self.all_faults, time_ms, active_ms).filter(|_| self.network.replicas.len() == 1);
+        let is_unreplicated = self.network.replicas.len() == 1;
+        let ledger_return_ms = find_ledger_return(&self.all_faults, time_ms, active_ms).filter(|_| is_unreplicated);
+        let was_ledger_down = !is_active && is_unreplicated && has_recent_ledger_fault(&self.all_faults, active_ms);
         let channels_active_ms = is_active.then(|| active_ms - ledger_return_ms.unwrap_or(time_ms));
         node.client.close_idle_connections();
-        Some(Recovery { time_ms, node: node.index, action: fault.action, api_ready_ms, channels_active_ms })
+        Some(Recovery {
+            time_ms,
+            node: node.index,
+            action: fault.action,
+            api_ready_ms,
+            channels_active_ms,
+            was_ledger_down,
+        })
     }
+}
+
+fn has_recent_ledger_fault(faults: &[Fault], time_ms: u64) -> bool {
+    faults.iter().any(|fault| {
+        fault.target == FaultTarget::Ledger && (fault.time_ms..fault.compute_end_ms() + 1000).contains(&time_ms)
+    })
 }
 
 fn apply_disk_fault(action: FaultAction, data_directory: PathBuf, backup_path: PathBuf) -> io::Result<()> {
@@ -307,5 +324,14 @@ mod tests {
         let times_ms: Vec<Vec<_>> =
             groups.values().map(|faults| faults.iter().map(|fault| fault.time_ms).collect()).collect();
         assert_eq!(times_ms, [vec![0, 1500, 30_000], vec![10_000], vec![20_000]]);
+    }
+
+    #[test]
+    fn ledger_fault_is_recent_until_a_second_after_its_end() {
+        let faults = [create_fault(1000, FaultAction::Kill, 2000)];
+        assert_eq!(
+            [999, 1000, 3999, 4000].map(|time_ms| has_recent_ledger_fault(&faults, time_ms)),
+            [false, true, true, false]
+        );
     }
 }
