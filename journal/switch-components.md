@@ -38,3 +38,8 @@ A review by a model that had not written the code found three more, none of whic
 | A payer that feigns its peer's data loss could remove an accepted swap | yes | Every unanswered HTLC counts as exposed |
 | A settle that came too late released a swap leg that was owed | yes | It releases nothing. The expiry decides |
 | A peer could cause quadratic work with orphans of one lock | not examined | One index for each direction |
+
+A review of the checker then narrowed its exceptions, and added rollbacks to more schedules. Of 500,000 schedules, 222 failed, nearly
+all for a receiver that kept a wrong status after a rollback had shown. Such a status is now marked in its record and withdrawn.
+Two of the next 1,500,000 did not drain: a heartbeat request survived its connection, and its answer made the new session ready
+before it had subscribed.

@@ -15,7 +15,7 @@ from pathlib import Path
 
 WORKSPACE = Path(__file__).resolve().parents[3]
 COPY = WORKSPACE / "target/mutations"
-MAX_SEED_COUNT = 20_000
+MAX_SEED_COUNT = 100_000
 
 
 def plant_mutation(name: str, mutation: dict[str, str]) -> None:

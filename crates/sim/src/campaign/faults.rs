@@ -96,6 +96,9 @@ pub(super) fn schedule_hidden_data_loss(world: &mut World, node: NodeIndex) {
                 world.inject_fault(node, FaultAction::StaleDisk, outage_ms);
             }
             world.partition_hosts(node, silent_neighbor, silence_ms);
+            if world.rng.random_bool(0.25) {
+                world.schedule_action(outage_ms + 1, move |world| cancel_invoices(world, node));
+            }
         }
     });
 }
@@ -126,6 +129,13 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
             let (scid, delay_ms) = (choose_value(&mut world.rng, &scids), world.rng.random_range(0..max_outage_ms));
             world.schedule_action(delay_ms, move |world| world.close_channel(node, scid, true));
         }
+    });
+}
+
+fn cancel_invoices(world: &mut World, node: NodeIndex) {
+    world.execute_command(node, |switch| {
+        let payment_hashes: Vec<_> = switch.list_invoices(0).map(|view| view.invoice.payment_hash).collect();
+        payment_hashes.iter().for_each(|payment_hash| _ = switch.cancel_invoice(payment_hash));
     });
 }
 

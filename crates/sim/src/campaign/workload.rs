@@ -105,6 +105,7 @@ fn start_payment(
     };
     let Some(Ok(mut view)) = world.execute_command(receiver, |switch| switch.create_invoice(request)) else { return };
     let payment_hash = view.invoice.payment_hash;
+    assert_eq!(view.invoice.lock_kind == LockKind::Plain, is_swap, "the checker excuses only the plain locks of swaps");
     // This cheater replays an onion in an own payment, whose lock it can choose only if that is plain.
     if let ScheduleKind::Cheater(Cheat::ReplayOnion) | ScheduleKind::CheaterAndDataLoss(Cheat::ReplayOnion) = kind {
         view.invoice.lock_kind = LockKind::Plain;

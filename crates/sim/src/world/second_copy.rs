@@ -7,9 +7,11 @@ use sablewire_store::Wal;
 use sablewire_switch::{DiskState, Output, Switch};
 
 use super::World;
-use crate::SimulatedDisk;
+use crate::{LEDGER, SimulatedDisk};
 
 const CYCLE_INTERVAL_MS: u64 = 20;
+/// Exceeds the time that a connected node needs to acquire itself, or to answer a challenge.
+const MAX_ANSWER_MS: u64 = 1000;
 
 pub(super) struct SecondCopy {
     pub connection_id: ConnectionId,
@@ -17,6 +19,7 @@ pub(super) struct SecondCopy {
     node: NodeIndex,
     switch: Switch,
     disk_contents: [Vec<u8>; 2],
+    start_ms: u64,
     end_ms: u64,
 }
 
@@ -45,15 +48,26 @@ impl World {
         let connection_id = ConnectionId(u64::MAX - self.fault_count);
         self.ledger.service.open_connection(connection_id, self.plan.node_ids[node as usize]);
         switch.handle_ledger_connected();
-        let end_ms = self.now_ms() + duration_ms;
-        self.second_copy =
-            Some(Box::new(SecondCopy { connection_id, inbox: Vec::new(), node, switch, disk_contents, end_ms }));
+        let (start_ms, end_ms) = (self.now_ms(), self.now_ms() + duration_ms);
+        self.second_copy = Some(Box::new(SecondCopy {
+            connection_id,
+            inbox: Vec::new(),
+            node,
+            switch,
+            disk_contents,
+            start_ms,
+            end_ms,
+        }));
         self.run_second_copy(connection_id);
     }
 
     pub(super) fn promote_granted_copy(&mut self) {
         let is_grant = |event: &LedgerEvent| matches!(event, LedgerEvent::Ownership(Ownership::Granted { .. }));
         if let Some(copy) = self.second_copy.take_if(|copy| copy.inbox.iter().any(is_grant)) {
+            let could_answer = copy.start_ms >= MAX_ANSWER_MS
+                && self.now_ms() > copy.start_ms + MAX_ANSWER_MS
+                && self.is_stable_since(copy.node, LEDGER, copy.start_ms - MAX_ANSWER_MS);
+            assert!(!could_answer, "a second copy has displaced node {}, which is connected", copy.node);
             self.ledger.service.close_connection(copy.connection_id);
             self.get_host_mut(copy.node).backup = copy.disk_contents;
             self.inject_fault(copy.node, FaultAction::StaleDisk, 0);
