@@ -136,5 +136,5 @@ def count_outage_events(record: Record) -> dict[str, int]:
         counts[f"payments settled in {name}"] = sum(
             map(reports.is_settled, record.filter_by_interval(name, record.intents))
         )
-    counts["ledger transfers"] = record.get_last_checkpoint().ledger_status["transaction_counts"].get("transfer", 0)
+    counts["late settles"] = record.get_last_checkpoint().ledger_status["transaction_counts"].get("settle_late", 0)
     return counts

@@ -41,9 +41,7 @@ def check_restores(record: Record) -> Iterator[str]:
         return
     for entry, view in get_restored_views(record):
         intent = record.intents_by_hash[view["payment_hash"]]
-        # Only `sablewire restore` tells a node, before its peers do, that an open invoice may have been paid.
-        unpaid_statuses = ("failed", "cancelled", *(["open"] if entry["node"] in RESTORED_ENDPOINTS else []))
-        if view["status"] in (unpaid_statuses if after.is_settled(intent) else ("settled",)):
+        if view["status"] in (("failed", "cancelled", "open") if after.is_settled(intent) else ("settled",)):
             yield f"{entry['node']} at {entry['time']:.3f} s: wrong status {view['status']} for {intent['key']}"
     for key, payment in after.restored_payments.items():
         if payment["status"] == "pending":

@@ -71,8 +71,12 @@ def check_hold_survival(record: Record) -> Iterator[str]:
         }
         for intent in checkpoint.intents:
             payment_hash = intent["payment_hash"]
-            if payment_hash not in settle_times or checkpoint.nodes_with_data_loss.intersection(intent["route"]):
+            if payment_hash not in settle_times:
                 continue
+            loss_times = record.get_disk_fault_times(intent["route"][-1])
+            loss_ticks = (record.get_tick_bounds(time)[0] for time in loss_times if time > intent["time"])
+            if any(tick < intent["expiry_tick"] for tick in loss_ticks):
+                continue  # The receiver may have lost the invoice, or the request to settle it.
             statuses = {request["response"]["status"] for request in record.invoice_requests[payment_hash]}
             remaining_ticks = intent["expiry_tick"] - record.get_tick_bounds(settle_times[payment_hash])[1]
             if "accepted" in statuses and remaining_ticks > LONG_EXPIRY_TICKS / 2 and not checkpoint.is_settled(intent):

@@ -27,13 +27,7 @@ impl AdjustableClock {
     }
 
     fn restart_node(&self, node: &mut Node) {
-        node.kill_process();
-        let mut command = create_command(&node.directory, &["node"]);
-        command.env("LD_PRELOAD", &self.library_path).env("CLOCK_OFFSET_FILE", &self.offset_path);
-        node.process = Some(Process::spawn(command, node.directory.join("node.log")));
-        wait_until("the API answers", || {
-            create_command(&node.directory, &["getinfo"]).output().unwrap().status.success()
-        });
+        node.restart_with_environment(&[("LD_PRELOAD", &self.library_path), ("CLOCK_OFFSET_FILE", &self.offset_path)]);
     }
 
     fn set_offset(&self, offset_seconds: u64) {

@@ -135,6 +135,29 @@ fn receiver_is_paid_once_if_the_settle_arrives_after_its_payout() {
 }
 
 #[test]
+fn unfunded_late_settle_is_paid_once_the_account_has_funds() {
+    let mut payment = InterruptedPayment::start();
+    payment.sender.kill_process();
+    payment.close_outgoing_channel_after_expiry();
+    let InterruptedPayment { sender, forwarder, receiver, invoice, testbed, .. } = &mut payment;
+    forwarder.restart();
+    forwarder.wait_until_synced();
+    let capacity_msat = get_integer(&testbed.get_account(forwarder), "/balance_msat") - AMOUNT_MSAT / 2;
+    let channel = forwarder.post("/v1/channels", json!({"peer": receiver.node_id, "capacity_msat": capacity_msat}));
+
+    sender.restart();
+    wait_until("the late settle is pending", || {
+        forwarder.get("/v1/getinfo")["pending_late_settle_msat"] == AMOUNT_MSAT
+    });
+    forwarder.restart();
+    forwarder.wait_for_channels(2);
+    assert_status(&receiver.get_invoice(invoice), "accepted");
+    forwarder.run_command(&["closechannel", &channel["scid"].to_string(), "--wait"]);
+    payment.assert_receiver_is_paid();
+    payment.assert_forward_is_booked();
+}
+
+#[test]
 fn receiver_is_paid_after_the_forwarder_lost_its_disk() {
     let mut payment = InterruptedPayment::start();
     payment.lose_forwarder_data(Node::delete_data);

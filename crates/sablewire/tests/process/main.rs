@@ -23,6 +23,7 @@ mod recovery;
 mod reload;
 mod restarts;
 mod scenarios;
+mod second_copies;
 mod stale_data;
 mod testbed;
 mod transfers;

@@ -1,6 +1,6 @@
 //! A restart with current data is not treated as a data loss, even if a peer never returns.
 
-use std::{fs, net::SocketAddr};
+use std::fs;
 
 use serde_json::json;
 
@@ -68,7 +68,8 @@ fn directory_that_is_moved_after_a_clean_stop_stays_current() {
     });
 }
 
-fn assert_pending_payment_is_retried(end_process: fn(&mut Node)) {
+/// With `is_refusal_first`, the first attempt fails before the channel of the second one is reestablished.
+fn assert_pending_payment_is_retried(end_process: fn(&mut Node), is_refusal_first: bool) {
     let (testbed, mut nodes) = Testbed::create(["sender", "cheap", "expensive", "receiver", "stranger"]);
     nodes[2].set_config_value("switch.default_policy.base_fee_msat", 20_000);
     testbed.start_nodes(&mut nodes);
@@ -89,10 +90,19 @@ fn assert_pending_payment_is_retried(end_process: fn(&mut Node)) {
     sender.start_payment(&invoice, json!({"expiry_tick": testbed.get_tick() + 2000}));
     sender.wait_for_htlc_count(1);
     end_process(&mut sender);
-    sender.restart();
-    sender.wait_for_channels(1);
-    assert_status(&sender.get_payment(&invoice), "pending");
-    cheap_forwarder.resume_process();
+    if is_refusal_first {
+        expensive_forwarder.pause_process();
+        sender.restart();
+        cheap_forwarder.resume_process();
+        wait_until("the first attempt is refused", || cheap_forwarder.get_total("refused_forward_count") == 1);
+        testbed.wait_for_tick(testbed.get_tick() + 2);
+        expensive_forwarder.resume_process();
+    } else {
+        sender.restart();
+        sender.wait_for_channels(1);
+        assert_status(&sender.get_payment(&invoice), "pending");
+        cheap_forwarder.resume_process();
+    }
 
     let payment = sender.wait_for_payment(&invoice);
     assert_status(&payment, "settled");
@@ -102,37 +112,15 @@ fn assert_pending_payment_is_retried(end_process: fn(&mut Node)) {
 
 #[test]
 fn pending_payment_makes_a_new_attempt_after_a_clean_restart() {
-    assert_pending_payment_is_retried(Node::stop_process);
+    assert_pending_payment_is_retried(Node::stop_process, false);
 }
 
 #[test]
 fn pending_payment_makes_a_new_attempt_after_sigkill() {
-    assert_pending_payment_is_retried(Node::kill_process);
+    assert_pending_payment_is_retried(Node::kill_process, false);
 }
 
 #[test]
-fn second_copy_of_a_running_node_stops_and_names_the_cause() {
-    let (testbed, [sender, forwarder, receiver]) = Testbed::create_chain(["sender", "forwarder", "receiver"]);
-    let copy_path = testbed.directory.path().join("copy");
-    copy_directory(&forwarder.directory, &copy_path);
-    let mut copy = Node::load(copy_path.clone());
-    for (key, port) in [("listen_address", 9900), ("api.listen_address", 9901)] {
-        copy.set_config_value(key, SocketAddr::new(forwarder.config.listen_address.ip(), port).to_string());
-    }
-    let initial_account = testbed.get_account(&forwarder);
-
-    // A second start must not succeed either.
-    for start_index in 0..2 {
-        let log_path = copy_path.join(format!("{start_index}.log"));
-        let mut process = Process::spawn(create_command(&copy_path, &["node"]), log_path);
-        wait_until("the copy exits", || {
-            let has_exited = process.child.try_wait().unwrap().is_some();
-            let invoice = receiver.create_invoice_with(json!({"amount_msat": 1000}));
-            assert_status(&sender.pay_invoice(&invoice), "settled");
-            has_exited
-        });
-        assert_eq!(process.child.wait().unwrap().code(), Some(2));
-        assert!(process.read_log().contains("another process"));
-    }
-    assert_eq!(testbed.get_account(&forwarder), initial_account);
+fn pending_payment_waits_for_a_peer_that_is_still_reconnecting() {
+    assert_pending_payment_is_retried(Node::kill_process, true);
 }

@@ -59,7 +59,11 @@ fn restored_receiver_refuses_an_invoice_that_it_cancelled_after_the_backup() {
 
 /// Copies the receiver's data after `end_process`, settles an invoice, and starts the receiver from the copy after
 /// `prepare_rollback`, while its peer is paused.
-fn assert_rollback_is_detected(end_process: fn(&mut Node), prepare_rollback: fn(&mut Node)) {
+fn assert_rollback_is_detected(
+    end_process: fn(&mut Node),
+    prepare_rollback: fn(&mut Node),
+    restart_node: fn(&mut Node),
+) {
     let (testbed, [sender, mut receiver]) = Testbed::create_chain(["sender", "receiver"]);
     let initial_msat = testbed.get_total_funds(&receiver);
     let invoice = receiver.create_invoice();
@@ -76,7 +80,7 @@ fn assert_rollback_is_detected(end_process: fn(&mut Node), prepare_rollback: fn(
     prepare_rollback(&mut receiver);
     copy_directory(&copy_path, &receiver.config.data_directory);
     fs::remove_dir_all(copy_path).unwrap();
-    receiver.restart();
+    restart_node(&mut receiver);
     assert_status(&receiver.get_invoice(&invoice), "outcome_unknown");
     receiver.wait_until_synced();
     assert_status(&receiver.get_invoice(&invoice), "outcome_unknown");
@@ -92,18 +96,23 @@ fn assert_rollback_is_detected(end_process: fn(&mut Node), prepare_rollback: fn(
 
 #[test]
 fn paid_invoice_is_unknown_in_an_old_copy_of_the_directory() {
-    assert_rollback_is_detected(Node::kill_process, Node::delete_data);
+    assert_rollback_is_detected(Node::kill_process, Node::delete_data, Node::restart_without_witness);
 }
 
 #[test]
 fn paid_invoice_is_unknown_in_an_old_copy_that_was_made_after_a_clean_stop() {
-    assert_rollback_is_detected(Node::stop_process, |node| {
-        node.stop_process();
-        node.delete_data();
+    assert_rollback_is_detected(Node::stop_process, Node::stop_process, Node::restart);
+}
+
+#[test]
+fn ledger_reveals_an_old_copy_of_a_stopped_node_on_another_machine() {
+    assert_rollback_is_detected(Node::stop_process, Node::delete_data, |node| {
+        node.restart_without_witness();
+        node.wait_until_synced();
     });
 }
 
 #[test]
 fn paid_invoice_is_unknown_after_the_files_were_overwritten_in_place() {
-    assert_rollback_is_detected(Node::kill_process, Node::kill_process);
+    assert_rollback_is_detected(Node::kill_process, Node::kill_process, Node::restart);
 }

@@ -17,6 +17,7 @@ pub const AMOUNT_MSAT: u64 = 1_000_000;
 /// The default policy's fee for `AMOUNT_MSAT`.
 pub const SUCCESS_FEE_MSAT: u64 = 1100;
 pub const TICK_MS: u64 = 50;
+pub const WITNESS_DIRECTORY_VARIABLE: &str = "SABLEWIRE_WITNESS_DIRECTORY";
 const LEDGER_PORT: u16 = 9730;
 
 /// A ledger, and the directory that holds its files and those of the nodes.
@@ -127,6 +128,22 @@ impl Node {
         });
         table.insert(last_name.into(), value.into());
         fs::write(path, root.to_string()).unwrap();
+    }
+
+    /// Like [`Self::restart`], with the environment variables `variables`.
+    pub fn restart_with_environment(&mut self, variables: &[(&str, &Path)]) {
+        self.kill_process();
+        let mut command = create_command(&self.directory, &["node"]);
+        command.envs(variables.iter().copied());
+        self.process = Some(Process::spawn(command, self.directory.join("node.log")));
+        wait_until("the API answers", || {
+            create_command(&self.directory, &["getinfo"]).output().unwrap().status.success()
+        });
+    }
+
+    /// Starts the node with an empty witness directory, as on another machine.
+    pub fn restart_without_witness(&mut self) {
+        self.restart_with_environment(&[(WITNESS_DIRECTORY_VARIABLE, &self.directory.join("witness"))]);
     }
 
     pub fn wait_until_synced(&self) {
