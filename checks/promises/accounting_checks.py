@@ -4,7 +4,7 @@ import hashlib
 from collections import Counter
 from collections.abc import Iterator
 
-from record import Checkpoint, Record
+from record import UNREVEALED_CLASSES, Checkpoint, Record
 from recorder import JsonObject
 from topology import CAPACITY_MSAT, Hop
 
@@ -92,7 +92,7 @@ def check_payment_atomicity(checkpoint: Checkpoint, intent: JsonObject, hops: li
     if is_settled:
         preimage_hash = hashlib.sha256(bytes.fromhex(payment["preimage"] or "")).hexdigest()
         yield from compare_values(f"{prefix} hash of the preimage", preimage_hash, intent["payment_hash"])
-        if intent["payment_class"] in ("cancelled", "timeout", "quick_jam", "slow_jam", "filler"):
+        if intent["payment_class"] in UNREVEALED_CLASSES:
             yield f"{prefix} the receiver never requested a settle"
     for hop in hops[:-1]:
         if hop.payee not in checkpoint.nodes_with_data_loss:

@@ -1,7 +1,7 @@
 """Check that no response is contradicted later. Each check yields one message per violation."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import combinations
 
@@ -18,13 +18,14 @@ def build_observation(time: float, response: JsonObject) -> JsonObject:
     return {"start_time": time, "time": time, "response": response}
 
 
-def check_history(description: str, observations: list[JsonObject]) -> Iterator[str]:
+def check_history(description: str, observations: list[JsonObject], may_reopen: bool = False) -> Iterator[str]:
     """Require that the status only advances, and a final view never changes, between non-overlapping requests."""
     for earlier, later in combinations(sorted(observations, key=lambda observation: observation["time"]), 2):
         before, after = earlier["response"], later["response"]
         rank = STATUS_RANKS[before["status"]]
         is_contradiction = STATUS_RANKS[after["status"]] < rank or (rank == FINAL_RANK and before != after)
-        if is_contradiction and earlier["time"] < later["start_time"]:
+        is_reopened = may_reopen and (before["status"], after["status"]) == ("accepted", "open")
+        if is_contradiction and not is_reopened and earlier["time"] < later["start_time"]:
             yield f"{description} changed from {before} at {earlier['time']:.3f} s to {after} at {later['time']:.3f} s"
             return
 
@@ -41,7 +42,8 @@ def check_durability(record: Record) -> Iterator[str]:
                 invoices.append(build_observation(checkpoint.time, invoice))
         loss_time = min(record.get_disk_fault_times(intent["route"][-1]), default=math.inf)
         yield from check_history(f"payment {intent['key']}", payments)
-        yield from check_history(f"invoice of {intent['key']}", [item for item in invoices if item["time"] < loss_time])
+        invoices = [item for item in invoices if item["time"] < loss_time]
+        yield from check_history(f"invoice of {intent['key']}", invoices, record.may_have_lapsed(intent))
 
 
 def check_ledger(record: Record) -> Iterator[str]:
@@ -83,8 +85,9 @@ def check_disk_recovery(record: Record) -> Iterator[str]:
         for node, info in checkpoint.node_info.items():
             if info["has_lost_data"] != (node in checkpoint.nodes_with_data_loss):
                 yield f"{checkpoint.name}: has_lost_data of {node} is {info['has_lost_data']}"
-            if info["unconfirmed_channel_count"]:
-                yield f"{checkpoint.name}: unconfirmed_channel_count of {node} is {info['unconfirmed_channel_count']}"
+            for name in ("unconfirmed_channel_count", "is_stale"):
+                if info.get(name):
+                    yield f"{checkpoint.name}: {name} of {node} is {info[name]}"
         for intent in checkpoint.intents:
             status = checkpoint.invoices.get(intent["payment_hash"], {}).get("status")
             if status == "outcome_unknown" and intent["route"][-1] not in checkpoint.nodes_with_data_loss:
@@ -94,7 +97,8 @@ def check_disk_recovery(record: Record) -> Iterator[str]:
     # The balance of an end that never pays cannot decrease, so each confirmed value must lie between the previous one
     # and that of the next checkpoint, which `check_balances` requires to be exact.
     paying_ends = {(hop.payer, hop.payee) for hops in record.hops.values() for hop in hops}
-    highest_msat: Counter[tuple[str, str]] = Counter()
+    # The response time and the balance of each sample that exceeded all earlier ones.
+    maxima: defaultdict[tuple[str, str], list[tuple[float, int]]] = defaultdict(lambda: [(-math.inf, 0)])
     for sample in record.channel_samples:
         for channel in sample["response"]:
             end = (sample["node"], record.aliases[channel["peer"]])
@@ -102,6 +106,8 @@ def check_disk_recovery(record: Record) -> Iterator[str]:
             if channel["is_active"] and not channel["is_confirmed"]:
                 yield f"{description}: active but unconfirmed"
             if channel["is_confirmed"] and end not in paying_ends:
-                if balance_msat < highest_msat[end]:
-                    yield f"{description}: confirmed with stale balance {balance_msat} after {highest_msat[end]}"
-                highest_msat[end] = max(highest_msat[end], balance_msat)
+                earlier_msat = next(msat for time, msat in reversed(maxima[end]) if time < sample["start_time"])
+                if balance_msat < earlier_msat:
+                    yield f"{description}: confirmed with stale balance {balance_msat} after {earlier_msat}"
+                if balance_msat > maxima[end][-1][1]:
+                    maxima[end].append((sample["time"], balance_msat))

@@ -127,11 +127,14 @@ def interrupt_settles(client: Client, sender: str, receivers: tuple[str, ...]) -
         return amounts_msat <= {htlc["amount_msat"] for htlc in htlcs if htlc["state"] == "fulfilled"}
 
     client.wait_until(have_fulfills_arrived, "the fulfills at hub1")
-    for node in (*receivers, *reversed(HUBS)):
+    # A kill of hub1 could reset its connection before `sender` has read the fulfills.
+    start_fault(client, Fault("pause", "hub1"))
+    for node in (*receivers, "hub3", "hub2"):
         start_fault(client, Fault("kill", node))
     end_fault(client, Fault("pause", sender))
     for payment in payments:
         payment.complete_payment()
+    start_fault(client, Fault("kill", "hub1"))
     return max(int(payment.request["expiry_tick"]) for payment in payments)
 
 

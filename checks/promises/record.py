@@ -10,6 +10,9 @@ from pathlib import Path
 from recorder import JsonObject
 from topology import NODES, Hop, compute_hops
 
+# The receiver of these payments never reveals the preimage.
+UNREVEALED_CLASSES = ("cancelled", "timeout", "quick_jam", "slow_jam", "filler")
+
 
 @dataclass
 class Checkpoint:
@@ -96,6 +99,11 @@ class Record:
     def get_disk_fault_times(self, node: str, kind: str = "fault") -> list[float]:
         """Return the start times of the disk faults of `node`, or their end times if `kind` is `fault_end`."""
         return [item["time"] for item in self.entries[kind] if item["daemon"] == node and "_disk" in item["action"]]
+
+    def may_have_lapsed(self, intent: JsonObject) -> bool:
+        """Return whether the payment of `intent` failed although its receiver may have revealed the preimage."""
+        statuses = (request["response"]["status"] for request in self.payment_requests[intent["key"]])
+        return intent["payment_class"] not in UNREVEALED_CLASSES and "failed" in statuses
 
     def is_restored_view(self, entry: JsonObject, view: JsonObject) -> bool:
         """Return whether the node lost its disk between the intent of the payment or invoice `view` and `entry`."""

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 
 from record import Record
+from recorder import JsonObject
 from topology import EXPIRY_DELTA_TICKS, LONG_EXPIRY_TICKS
 
 
@@ -22,13 +23,24 @@ def check_expected_statuses(record: Record) -> Iterator[str]:
                 yield f"{checkpoint.name}: {expectation['key']} is {status}, expected {expectation['status']}"
 
 
+def may_await_late_settle(record: Record, intent: JsonObject) -> bool:
+    """Return whether a close or a disk loss on the route can have detached the HTLC of a revealed preimage.
+
+    It must precede the first checkpoint after `intent`, at which no HTLC is pending.
+    """
+    end_time = min(checkpoint.time for checkpoint in record.checkpoints.values() if checkpoint.time > intent["time"])
+    times = [time for node in intent["route"] for time in record.get_disk_fault_times(node)]
+    times += [close["time"] for close in record.entries["close"] if set(close["nodes"]) <= set(intent["route"])]
+    return record.may_have_lapsed(intent) and any(intent["time"] < time < end_time for time in times)
+
+
 def check_resolution(record: Record) -> Iterator[str]:
     for checkpoint in record.checkpoints.values():
         for intent in checkpoint.intents:
             if checkpoint.get_payment(intent)["status"] == "pending":
                 yield f"{checkpoint.name}: {intent['key']} is still pending"
             status = checkpoint.invoices.get(intent["payment_hash"], {}).get("status")
-            if status == "accepted":
+            if status == "accepted" and not may_await_late_settle(record, intent):
                 yield f"{checkpoint.name}: the invoice of {intent['key']} is still accepted"
 
 

@@ -58,11 +58,12 @@ def replace_binary(client: Client, generator: random.Random, new_binary: Path, s
 
 def run_upgrade_under_load(client: Client, generator: random.Random, new_binary: Path, stop_action: str) -> None:
     unpaid_payments = [prepare_payment(client, "routed", *pair, {}) for pair in HONEST_PAIRS]
+    settled_holds = [start_accepted_hold(client, "held", *pair) for pair in HOLD_PAIRS]
+    cancelled_holds = [start_accepted_hold(client, "cancelled", *pair) for pair in HOLD_PAIRS]
+    expiring_holds = [start_accepted_hold(client, "timeout", *pair) for pair in HOLD_PAIRS]
+    registered_hold = start_accepted_hold(client, "held", "mallory", "sink")
     with generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS):
-        settled_holds = [start_accepted_hold(client, "held", *pair) for pair in HOLD_PAIRS]
-        cancelled_holds = [start_accepted_hold(client, "cancelled", *pair) for pair in HOLD_PAIRS]
-        expiring_holds = [start_accepted_hold(client, "timeout", *pair) for pair in HOLD_PAIRS]
-        registered_hold = start_accepted_hold(client, "held", "mallory", "sink")
+        time.sleep(1)
         for node in RESTORED_NODES:
             client.network.run_command("backup", f"{node}.backup", "-c", f"{node}/node.toml")
         start_close(client, *generator.sample(CLOSING_CHANNEL, 2), force=True)
