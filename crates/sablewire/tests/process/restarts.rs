@@ -91,11 +91,12 @@ fn assert_pending_payment_is_retried(end_process: fn(&mut Node), is_refusal_firs
     sender.wait_for_htlc_count(1);
     end_process(&mut sender);
     if is_refusal_first {
+        sender.set_config_value("switch.peer_timeout_ms", 6000);
         expensive_forwarder.pause_process();
         sender.restart();
         cheap_forwarder.resume_process();
         wait_until("the first attempt is refused", || cheap_forwarder.get_total("refused_forward_count") == 1);
-        testbed.wait_for_tick(testbed.get_tick() + 2);
+        cheap_forwarder.wait_for_htlc_count(0);
         expensive_forwarder.resume_process();
     } else {
         sender.restart();
