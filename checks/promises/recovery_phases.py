@@ -14,7 +14,7 @@ from topology import HONEST_PAIRS, LONG_EXPIRY_TICKS
 # These nodes neither pay nor receive during the restores, so their true state is that of the checkpoint `backups`.
 RESTORED_ENDPOINTS = ("alice", "carol")
 RESTORED_NODES = (*RESTORED_ENDPOINTS, "hub2")
-# Exceeds the 5 s for which a restarted node waits for its peers before it retries a payment.
+# Exceeds the time for which a restarted node waits for its peers before it retries a payment.
 PEER_OUTAGE_SECONDS = 6
 
 
