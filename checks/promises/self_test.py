@@ -181,7 +181,7 @@ def generate_outage_mutations(record: Record) -> Iterator[Mutation]:
     late_intent = next(intent for intent in record.intents if intent["payment_class"] == "late")
     late_payment = checkpoint.get_payment(late_intent)
     late_invoices = [
-        view for view in views if view["payment_hash"] == late_intent["payment_hash"] and "receiver" in view
+        view for view in views if view["payment_hash"] == late_intent["payment_hash"] and "hold_ms" in view
     ]
     second_payment = next(view for view in views if view.get("failure_reason") == "invoice_already_paid")
     repeat = next(view for view in views if view == record.entries["repeat"][-1]["response"])

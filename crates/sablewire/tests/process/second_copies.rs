@@ -27,7 +27,7 @@ fn assert_process_stops(mut process: Process, sender: &Node, receiver: &Node) {
         assert_status(&sender.pay_invoice(&invoice), "settled");
         has_exited
     });
-    assert_eq!(process.child.wait().unwrap().code(), Some(3));
+    assert_eq!(process.child.wait().unwrap().code(), Some(2));
     assert!(process.read_log().contains("another process"));
 }
 
@@ -35,7 +35,7 @@ fn assert_copy_has_no_effect(is_witness_shared: bool) {
     let (testbed, [sender, mut forwarder, receiver]) = Testbed::create_chain(["sender", "forwarder", "receiver"]);
     let copy = create_copy(&forwarder);
     let initial_account = testbed.get_account(&forwarder);
-    // A service manager would start the copy again.
+    // A second start must not succeed either.
     for start_index in 0..2 {
         let mut command = create_command(&copy.directory, &["node"]);
         if !is_witness_shared {
