@@ -1,4 +1,4 @@
-//! Data directories of format version 1, which every later release must open.
+//! Data directories of each stored format, which every later release must open.
 
 use std::{
     fs,
@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde_json::json;
+use tempfile::TempDir;
 
 use crate::{network::*, testbed::*};
 
@@ -15,14 +16,47 @@ const UPFRONT_FEE_MSAT: u64 = 11;
 /// A held payment expires in 1920 ticks, and the upfront fee is for 300.
 const HELD_UPFRONT_FEE_MSAT: u64 = UPFRONT_FEE_MSAT * 1920 / 300;
 
-fn get_fixture_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
+const CURRENT_FORMAT_VERSION: u32 = 2;
+
+fn get_fixture_directory(format_version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format_version}"))
+}
+
+/// Starts the copy of a fixture as on a new machine, since the witnesses of an earlier run of the test are ahead of it.
+fn start_fixture(directory: TempDir, format_version: u32) -> Network {
+    let path = directory.path();
+    let create_ledger_command = || {
+        let mut command = create_command(path, &["ledger"]);
+        command.env(WITNESS_DIRECTORY_VARIABLE, path.join("witness"));
+        command
+    };
+    if format_version > 1 {
+        let output = create_ledger_command().arg("trust-disk").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let ledger = Process::spawn(create_ledger_command(), path.join("ledger.log"));
+    let mut nodes = ["alice", "bob", "carol"].map(|alias| Node::load(path.join(alias)));
+    nodes.iter_mut().for_each(Node::restart_without_witness);
+    let [alice, bob, carol] = nodes;
+    let scids = bob.get("/v1/channels").as_array().unwrap().iter().map(|view| get_integer(view, "/scid")).collect();
+    let network = Network { alice, bob, carol, scids, ledger, directory };
+    network.wait_for_channels();
+    network
 }
 
 #[test]
-fn stored_htlcs_resolve_with_exact_balances() {
+fn htlcs_of_format_1_resolve_with_exact_balances() {
+    assert_stored_htlcs_resolve(1);
+}
+
+#[test]
+fn htlcs_of_format_2_resolve_with_exact_balances() {
+    assert_stored_htlcs_resolve(2);
+}
+
+fn assert_stored_htlcs_resolve(format_version: u32) {
     let directory = tempfile::tempdir().unwrap();
-    copy_directory(&get_fixture_directory(), directory.path());
+    copy_directory(&get_fixture_directory(format_version), directory.path());
     // The stored graph fixes the addresses, so this port is a lock against a concurrent run of the test.
     let host = Node::load(directory.path().join("bob")).config.listen_address.ip();
     let mut address_lock = None;
@@ -30,7 +64,7 @@ fn stored_htlcs_resolve_with_exact_balances() {
         address_lock = TcpListener::bind((host, 9729)).ok();
         address_lock.is_some()
     });
-    let network = Network::resume(directory);
+    let network = start_fixture(directory, format_version);
     let Network { alice, bob, carol, .. } = &network;
     assert_eq!(network.nodes().map(|node| get_integer(&node.get("/v1/getinfo"), "/pending_htlc_count")), [2, 4, 2]);
     assert_eq!(bob.run_json_command(&["verifybackup", "bob.backup"])["pending_htlc_count"], 2);
@@ -57,7 +91,8 @@ fn stored_htlcs_resolve_with_exact_balances() {
         (carol, INITIAL_BALANCE_MSAT + CAPACITY_MSAT / 2 + received_msat),
     ] {
         assert_eq!(network.get_balance_before_ledger_fees(node), expected_msat);
-        assert_eq!(node.get("/v1/getinfo")["has_lost_data"], false);
+        let info = node.get("/v1/getinfo");
+        assert_eq!([&info["has_lost_data"], &info["is_stale"]], [false, false]);
     }
 }
 
@@ -87,7 +122,11 @@ fn regenerate_fixture() {
     let invoice = network.carol.post("/v1/invoices", json!({"amount_msat": AMOUNT_MSAT, "expiry_ms": u64::MAX}));
     fs::write(network.carol.directory.join("invoice.txt"), invoice["invoice"].as_str().unwrap()).unwrap();
 
-    let (directory, fixture_directory) = (network.kill_processes(), get_fixture_directory());
+    // The copy of a killed node's directory would be stale.
+    for node in [&mut network.alice, &mut network.bob, &mut network.carol] {
+        node.stop_process();
+    }
+    let (directory, fixture_directory) = (network.kill_processes(), get_fixture_directory(CURRENT_FORMAT_VERSION));
     if fixture_directory.exists() {
         fs::remove_dir_all(&fixture_directory).unwrap();
     }

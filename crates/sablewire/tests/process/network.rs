@@ -227,19 +227,6 @@ impl Network {
         network
     }
 
-    /// Starts the processes on the files that [`Self::kill_processes`] left.
-    pub fn resume(directory: TempDir) -> Self {
-        let path = directory.path();
-        let ledger = Process::spawn(create_command(path, &["ledger"]), path.join("ledger.log"));
-        let mut nodes = ["alice", "bob", "carol"].map(|alias| Node::load(path.join(alias)));
-        nodes.iter_mut().for_each(Node::restart);
-        let [alice, bob, carol] = nodes;
-        let scids = bob.get("/v1/channels").as_array().unwrap().iter().map(|view| get_integer(view, "/scid")).collect();
-        let network = Self { alice, bob, carol, scids, ledger, directory };
-        network.wait_for_channels();
-        network
-    }
-
     pub fn kill_processes(self) -> TempDir {
         self.directory
     }
