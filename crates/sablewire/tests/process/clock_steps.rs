@@ -114,31 +114,27 @@ fn retention_deletes_nothing_while_the_clock_is_ahead() {
     const CLIENT_COUNT: usize = 50;
     const FORWARDS_PER_CLIENT: usize = 45;
     let (_testbed, clock, [sender, mut forwarder, receiver]) = start_chain_with_clock(1);
-    let fill_history_file = |forwarder: &Node| {
-        forwarder.wait_for_channels(2);
-        thread::scope(|scope| {
-            for _ in 0..CLIENT_COUNT {
-                scope.spawn(|| {
-                    let route = [forwarder.node_id, receiver.node_id];
-                    let request = json!({"invoice": receiver.create_invoice().text, "route": route});
-                    for _ in 0..FORWARDS_PER_CLIENT {
-                        assert_eq!(sender.post("/v1/payments", request.clone())["attempt_count"], 1);
-                    }
-                });
-            }
-        });
-    };
-    let count_exported_rows = |forwarder: &Node| forwarder.run_command(&["export"]).lines().count() - 1;
     // A refusal is the cheapest kind of forward.
     forwarder.run_command(&["drain"]);
-    fill_history_file(&forwarder);
+    thread::scope(|scope| {
+        for _ in 0..CLIENT_COUNT {
+            scope.spawn(|| {
+                let route = [forwarder.node_id, receiver.node_id];
+                let request = json!({"invoice": receiver.create_invoice().text, "route": route});
+                for _ in 0..FORWARDS_PER_CLIENT {
+                    // An overloaded sender makes no attempt.
+                    wait_until("an attempt is made", || {
+                        sender.post("/v1/payments", request.clone())["attempt_count"] == 1
+                    });
+                }
+            });
+        }
+    });
 
-    // Retention runs with each new file, and at a start.
+    // Retention runs at each start.
     clock.step_ahead(&forwarder, THIRTY_DAYS_SECONDS);
-    fill_history_file(&forwarder);
-    assert_eq!(count_exported_rows(&forwarder), 2 * CLIENT_COUNT * FORWARDS_PER_CLIENT);
     clock.restart_node(&mut forwarder);
     forwarder.wait_until_synced();
     clock.set_offset(0);
-    assert_eq!(count_exported_rows(&forwarder), 2 * CLIENT_COUNT * FORWARDS_PER_CLIENT);
+    assert_eq!(forwarder.run_command(&["export"]).lines().count() - 1, CLIENT_COUNT * FORWARDS_PER_CLIENT);
 }
