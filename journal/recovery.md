@@ -9,7 +9,7 @@ The node now decides at its start ([witness](witness.md)), and each channel is s
 | --- | --- | --- |
 | An unverified channel delays only a forwarder's payment on a registration | Treat it as verified | A rollback that nothing shows would cost the forwarder its funds |
 | A stale node gives up on open invoices at once | Reopen them when no channel shows a loss | A cancellation leaves no trace in any channel |
-| Orphans are related by their lock alone | Pair them again by amounts, fees and expiries | The guess was wrong for shared hashes, and attempt locks make it unnecessary |
+| Orphans are related by their lock | Pair them again by amounts and fees | The guess was wrong for shared hashes, and attempt locks make it unnecessary |
 | The payer lists its last 512 settles, and every unacknowledged one | A list that is complete from a stated id | The payee's action is the same whether a settle is absent or too old |
 | The ledger names the proofs by which it paid | Infer them from the amounts | Amounts do not show which HTLCs remain unpaid |
 

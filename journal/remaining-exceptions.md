@@ -28,6 +28,8 @@ an unpaid outgoing one belongs to it.
   fulfill a choice is a guess, and a wrong guess pays twice. The previous design guessed by fees.
 - The upstream peer lists a bounded number of settles, and none if it has lost its own disk or the channel was closed
   cooperatively. An unbounded list would store every payment forever, and would still be lost with that peer's disk.
+- A route can cross the node twice with one lock, and only the gap between the expiries tells the passes apart. A wider gap than
+  the channel's delta can be that of an earlier pass, which the node has paid already.
 - If the lost period detached the outgoing HTLC, the newest proof looks the same as if it had settled it. The payee can say which,
   but a cheating payee would then be paid twice. Signing the list of detached HTLCs into every proof would close this case. It
   would also keep an entry in the proof for as long as an upstream peer stays silent, which is a free jam of the 4,096 entries.

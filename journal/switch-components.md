@@ -43,3 +43,7 @@ A review of the checker then narrowed its exceptions, and added rollbacks to mor
 all for a receiver that kept a wrong status after a rollback had shown. Such a status is now marked in its record and withdrawn.
 Two of the next 1,500,000 did not drain: a heartbeat request survived its connection, and its answer made the new session ready
 before it had subscribed.
+
+Two of the next 3,000,000 lost funds. On a route that crossed a restored node twice, the settle of the first pass paid the orphan
+of the second, once the unpaid incoming orphan between them had gone. A bound of one expiry delta replaced both the search for that
+orphan and the wait for every channel.

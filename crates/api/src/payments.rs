@@ -65,7 +65,6 @@ pub struct PaymentView {
     pub failure_reason: Option<String>,
     /// The limit that no remaining route met, if that ended the payment: `connectivity`, `hop_count`, `local_balance`,
     /// `channel_maximum`, `channel_minimum`, `upfront_fee_rate`, `expiry` or `fee`.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub route_limit: Option<Box<str>>,
     pub created_at_ms: Timestamp,
     pub resolved_at_ms: Option<Timestamp>,

@@ -43,8 +43,10 @@ impl WaitQueue {
 
     /// Runs `task` at `deadline`, instead of at its previous one.
     pub fn schedule(&mut self, task: Task, deadline: Deadline) {
-        if let Some(previous) = self.deadlines.insert(task, deadline) {
-            self.remove_from_index(task, previous);
+        match self.deadlines.insert(task, deadline) {
+            Some(previous) if previous == deadline => return,
+            Some(previous) => self.remove_from_index(task, previous),
+            None => {}
         }
         match deadline {
             Deadline::Time(time) => self.by_time.insert((time, task)),

@@ -174,7 +174,7 @@ impl Node<'_> {
         let outgoing = &self.state.payers[hop].htlc;
         if outgoing.source == Source::Unknown
             && (self.configuration.lock_kind == LockKind::Attempt || outgoing.is_fulfilled)
-            && self.is_complete()
+            && !self.state.payers[hop].link.is_unverified
             && self.has_rule(Rule::OrphanSettleIsPassedOn)
             && let Some(&paid_hop) = self.incoming_hops().iter().find(|&&other| {
                 self.state.payees[other].has_orphan_settle

@@ -7,9 +7,10 @@ use sablewire_api::{
     InvoiceStatus, PaymentStatus,
 };
 use sablewire_proto::{
-    Msat, PaymentHash,
+    Msat, PaymentHash, Scid,
     invoice::Invoice,
     ledger::{LedgerRequest, Operation},
+    wire::PeerMessage,
 };
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill, PowerLoss, StaleDisk};
 use sablewire_sim::{LEDGER, Payload, World, campaign::cheater::register_preimages};
@@ -294,4 +295,29 @@ fn settle_that_only_a_payout_shows_is_passed_on_and_disables_no_unpaid_invoice()
     assert!(get_balance(&world, B, AB) > DEPOSIT + AMOUNT);
     assert_late_settles(&world, C, 1);
     assert_eq!(get_invoice_status(&world, B, &unpaid_invoice), InvoiceStatus::Open);
+}
+
+/// The route A-B-D-B-C crosses B twice. D never pays the second pass, and nobody registers.
+#[test]
+fn settle_of_an_earlier_pass_does_not_pay_the_orphan_of_a_later_one() {
+    let mut world = start_network(&[[A, B], [B, C], [B, D]], |config| config.ledger.dispute_window_ticks = 200);
+    world.mark_cheater(D);
+    world.set_interceptor(|_, envelope| match &envelope.payload {
+        Payload::Request(LedgerRequest::Submit(transaction)) => {
+            !matches!(transaction.body.operation, Operation::RegisterPreimages(_))
+        }
+        Payload::Peer(PeerMessage::Update(update)) => envelope.target != D || update.delta.removals.is_empty(),
+        _ => true,
+    });
+    let payment_hash = send_payment(&mut world, &[A, B, D, B, C], Settle, 0);
+    world.run_for(500);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+    world.inject_fault(D, Kill, 90_000);
+    world.inject_fault(B, EmptyDisk, 30_000);
+    world.run_for(31_000);
+    world.close_channel(B, Scid(3), true);
+
+    wait_until(&mut world, |world| is_closed(world, Scid(3)));
+    world.run_for(5000);
+    assert_eq!(get_totals(&world, C).received_msat, Msat::ZERO);
 }

@@ -1,9 +1,6 @@
 //! Owns every HTLC record, and keeps the counters, the orphan index and the list of unsaved changes current.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem::take,
-};
+use std::{collections::BTreeSet, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
@@ -37,8 +34,8 @@ pub(crate) struct Counters {
 
 #[derive(Default)]
 struct ChannelHtlcs {
-    incoming: BTreeMap<HtlcId, Box<IncomingHtlc>>,
-    outgoing: BTreeMap<HtlcId, Box<OutgoingHtlc>>,
+    incoming: foldhash::HashMap<HtlcId, Box<IncomingHtlc>>,
+    outgoing: foldhash::HashMap<HtlcId, Box<OutgoingHtlc>>,
     counters: Counters,
 }
 
@@ -119,6 +116,18 @@ impl Change {
     }
 }
 
+fn list_by_id<T>(scid: Scid, htlcs: &foldhash::HashMap<HtlcId, Box<T>>) -> Vec<(HtlcKey, &T)> {
+    let mut entries: Vec<_> = htlcs.iter().map(|(&id, htlc)| (HtlcKey { scid, id }, &**htlc)).collect();
+    entries.sort_unstable_by_key(|(key, _)| key.id);
+    entries
+}
+
+fn record_change(changed: &mut Vec<HtlcRef>, htlc: HtlcRef) {
+    if changed.last() != Some(&htlc) {
+        changed.push(htlc);
+    }
+}
+
 fn find_in_index(index: &OrphanIndex, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
     let first = (HashLock { hash, expiry: Tick(0) }, HtlcKey { scid: Scid(0), id: HtlcId(0) });
     index.range(first..).take_while(move |(lock, _)| lock.hash == hash).map(|(lock, key)| (lock.expiry, *key))
@@ -145,13 +154,11 @@ impl CircuitMap {
     }
 
     pub fn list_incoming(&self, scid: Scid) -> impl Iterator<Item = (HtlcKey, &IncomingHtlc)> {
-        let entries = self.channels.get(&scid).into_iter().flat_map(|channel| &channel.incoming);
-        entries.map(move |(&id, incoming)| (HtlcKey { scid, id }, &**incoming))
+        self.channels.get(&scid).into_iter().flat_map(move |channel| list_by_id(scid, &channel.incoming))
     }
 
     pub fn list_outgoing(&self, scid: Scid) -> impl Iterator<Item = (HtlcKey, &OutgoingHtlc)> {
-        let entries = self.channels.get(&scid).into_iter().flat_map(|channel| &channel.outgoing);
-        entries.map(move |(&id, outgoing)| (HtlcKey { scid, id }, &**outgoing))
+        self.channels.get(&scid).into_iter().flat_map(move |channel| list_by_id(scid, &channel.outgoing))
     }
 
     pub fn list_htlcs(&self, scid: Scid) -> impl Iterator<Item = HtlcRef> {
@@ -180,7 +187,7 @@ impl CircuitMap {
 
     /// Inserts, replaces or removes an incoming HTLC, and returns the previous one.
     pub fn replace_incoming(&mut self, key: HtlcKey, incoming: Option<IncomingHtlc>) -> Option<Box<IncomingHtlc>> {
-        self.changed.push(HtlcRef::Incoming(key));
+        record_change(&mut self.changed, HtlcRef::Incoming(key));
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.incoming.remove(&key.id);
         if let Some(previous) = &previous {
@@ -194,7 +201,7 @@ impl CircuitMap {
     }
 
     pub fn replace_outgoing(&mut self, key: HtlcKey, outgoing: Option<OutgoingHtlc>) -> Option<Box<OutgoingHtlc>> {
-        self.changed.push(HtlcRef::Outgoing(key));
+        record_change(&mut self.changed, HtlcRef::Outgoing(key));
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.outgoing.remove(&key.id);
         if let Some(previous) = &previous {
@@ -210,7 +217,7 @@ impl CircuitMap {
     pub fn update_incoming<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut IncomingHtlc) -> R) -> Option<R> {
         let channel = self.channels.get_mut(&key.scid)?;
         let incoming = channel.incoming.get_mut(&key.id)?;
-        self.changed.push(HtlcRef::Incoming(key));
+        record_change(&mut self.changed, HtlcRef::Incoming(key));
         Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, incoming);
         let result = update(incoming);
         Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, incoming);
@@ -220,7 +227,7 @@ impl CircuitMap {
     pub fn update_outgoing<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut OutgoingHtlc) -> R) -> Option<R> {
         let channel = self.channels.get_mut(&key.scid)?;
         let outgoing = channel.outgoing.get_mut(&key.id)?;
-        self.changed.push(HtlcRef::Outgoing(key));
+        record_change(&mut self.changed, HtlcRef::Outgoing(key));
         Change::Remove.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);
         let result = update(outgoing);
         Change::Add.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);

@@ -183,8 +183,8 @@ impl Switch {
         self.wake_outgoing_orphans(settle.opening.compute_lock_hash());
     }
 
-    /// Pays an outgoing orphan if its incoming HTLC was paid, once no channel can hide another pass of its route.
-    /// Several payments can share a plain lock, and the paid one is then the one that its payee has fulfilled.
+    /// Pays an outgoing orphan if its incoming HTLC was paid. Several payments can share a plain lock, and the paid one is
+    /// then the one that its payee has fulfilled.
     pub(super) fn pay_orphan(&mut self, key: HtlcKey) {
         let Some(outgoing) =
             self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.source == Source::Unknown)
@@ -192,17 +192,12 @@ impl Switch {
             return;
         };
         let lock = outgoing.htlc.lock;
-        let next_expiry = self
-            .state
-            .circuits
-            .find_orphans(lock.hash)
-            .map(|(expiry, _)| expiry)
-            .filter(|expiry| *expiry > lock.expiry)
-            .min();
-        if self.state.recovery.is_complete()
+        // A route can cross this node twice. The settle of the earlier pass expires more than one delta later.
+        let max_expiry =
+            lock.expiry.saturating_add(self.state.links.get(key.scid).info().policy.cltv_expiry_delta.into());
+        if self.state.recovery.is_verified(key.scid)
             && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
-            && let Some(opening) =
-                self.state.recovery.take_orphan_settle(&outgoing.htlc, next_expiry.unwrap_or(Tick(u64::MAX)))
+            && let Some(opening) = self.state.recovery.take_orphan_settle(&outgoing.htlc, max_expiry)
         {
             self.settle_outgoing(key, opening);
         }
