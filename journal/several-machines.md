@@ -38,3 +38,8 @@ Estimate: 57 cores for the nodes and 1.3 for each machine's network, at 80% busy
 The estimate was low again. On 20 machines our processes used 3.3 cores of each, yet most had only 15% to 35% idle time, and the
 host took up to 12%. The rest is mainly the virtual network, which we did not measure separately. The p99 follows the slowest machine.
 We did not try 17 to 19. With the busiest hub killed, the p99 on 20 machines was 229 ms.
+
+## Third question
+
+Version 0.2.0 aborts a peer connection after 2.5 s without an acknowledgement, and makes each node acquire itself at the ledger
+before it connects to a peer. Loopback exercises neither under loss or at full size. Does the mission still hold on 20 machines?
