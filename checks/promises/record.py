@@ -89,6 +89,7 @@ class Record:
                 self.payment_requests[key].append(request)
             elif request["path"].startswith("/v1/invoices/"):
                 self.invoice_requests[request["path"].split("/")[3]].append(request)
+        self.unrevealed_hashes = self._find_unrevealed_holds()
         self.checkpoints: dict[str, Checkpoint] = {}
         for entry in self.entries["checkpoint"]:
             self.checkpoints[entry["name"]] = self._build_checkpoint(entry)
@@ -103,12 +104,28 @@ class Record:
     def may_have_lapsed(self, intent: JsonObject) -> bool:
         """Return whether the payment of `intent` failed although its receiver may have revealed the preimage."""
         statuses = (request["response"]["status"] for request in self.payment_requests[intent["key"]])
-        return intent["payment_class"] not in UNREVEALED_CLASSES and "failed" in statuses
+        is_unrevealed = (
+            intent["payment_class"] in UNREVEALED_CLASSES or intent["payment_hash"] in self.unrevealed_hashes
+        )
+        return not is_unrevealed and "failed" in statuses
 
     def is_restored_view(self, entry: JsonObject, view: JsonObject) -> bool:
         """Return whether the node lost its disk between the intent of the payment or invoice `view` and `entry`."""
         intent_time = self.intents_by_hash.get(view["payment_hash"], entry)["time"]
         return any(intent_time < time < entry["time"] for time in self.get_disk_fault_times(entry["node"]))
+
+    def _find_unrevealed_holds(self) -> set[str]:
+        """Return the hashes of the holds that wait for a settle request, and had none that can have succeeded."""
+        held_hashes = {
+            request["response"]["fields"]["payment_hash"]
+            for request in self.successful_requests
+            if request["path"] == "/v1/invoices" and (request["body"] or {}).get("hold", {}).get("action") == "wait"
+        }
+        return held_hashes - {
+            request["path"].split("/")[3]
+            for request in self.entries["request"]
+            if request["path"].endswith("/settle") and request["status"] not in (400, 404, 409)
+        }
 
     def _build_checkpoint(self, entry: JsonObject) -> Checkpoint:
         checkpoint = Checkpoint(entry["name"], entry["time"])

@@ -15,6 +15,7 @@ from pathlib import Path
 
 WORKSPACE = Path(__file__).resolve().parents[3]
 COPY = WORKSPACE / "target/mutations"
+# Only stale-node-trusts-registration needs more than 2,000 seeds.
 MAX_SEED_COUNT = 100_000
 
 

@@ -60,9 +60,12 @@ pub struct HtlcRecord {
     pub add_sequence: u64,
     pub removal_sequence: Option<u64>,
     pub is_paid: bool,
-
     /// A removal or a close has left it open to a late settle.
     pub is_detached: bool,
+    /// When an update detached it.
+    pub detached_at_ms: Option<u64>,
+    /// Its payer has lost the write of that update.
+    pub is_detachment_lost: bool,
     /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
     pub is_void: bool,
     /// The payee has sent a fulfill.
@@ -231,6 +234,7 @@ impl Direction {
             let record = &mut self.htlcs[index];
             (record.removal_sequence, record.is_detached) =
                 (Some(header.sequence), removal.kind == RemovalKind::Detached);
+            record.detached_at_ms = record.is_detached.then(|| world.now_ms());
             record.is_paid = removal.kind.opening().is_some();
             in_flight -= record.htlc.amount;
             if record.is_paid {
@@ -250,8 +254,9 @@ impl Direction {
                 add_sequence: header.sequence,
                 removal_sequence: None,
                 is_paid: false,
-
                 is_detached: false,
+                detached_at_ms: None,
+                is_detachment_lost: false,
                 is_void: false,
 
                 is_fulfilled: false,

@@ -69,9 +69,8 @@ impl Checker {
         let status = world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status);
         let is_unlisted = self.has_lost_htlc(direction.payer, record)
             || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }));
-        let is_detached_by_update = successor.is_detached && successor.removal_sequence.is_some();
         self.has_lost_htlc(direction.payee, record)
-            && (is_unlisted || is_detached_by_update || record.htlc.lock.hash.kind() == LockKind::Plain)
+            && (is_unlisted || successor.is_detachment_lost || record.htlc.lock.hash.kind() == LockKind::Plain)
     }
 
     /// Returns whether the receiver behind `record` has released its HTLC, and registered it during a hidden rollback.

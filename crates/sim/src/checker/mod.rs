@@ -152,12 +152,16 @@ impl Checker {
         (record.is_loss_hidden, record.rolled_back_hashes) = (true, record.handled_hashes.clone());
     }
 
-    pub fn record_data_loss(&mut self, node: NodeIndex, time_ms: u64) {
+    /// Records that `node` has lost its writes from `start_ms` to `time_ms`.
+    pub fn record_data_loss(&mut self, node: NodeIndex, start_ms: u64, time_ms: u64) {
         let record = &mut self.nodes[node as usize];
         (record.last_data_loss_ms, record.is_loss_hidden) = (Some(time_ms), false);
         for direction in self.directions.values_mut().filter(|direction| direction.payer == node) {
             direction.is_diverged = true;
             direction.diverged_headers.clear();
+            for record in &mut direction.htlcs {
+                record.is_detachment_lost |= record.detached_at_ms >= Some(start_ms);
+            }
         }
     }
 

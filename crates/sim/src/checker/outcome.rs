@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sablewire_api::{ChannelState, ForwardStatus, InvoiceStatus, PaymentStatus};
-use sablewire_proto::{Msat, PaymentHash, Scid, Side, ledger::ChannelRecord};
+use sablewire_proto::{
+    Msat, PaymentHash, Scid, Side,
+    ledger::{ChannelRecord, ChannelStatus},
+};
 use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 use sablewire_switch::Switch;
 
@@ -19,6 +22,13 @@ struct PaymentSums {
 
 pub(super) fn get_switch(world: &World, node: NodeIndex) -> &Switch {
     world.find_switch(node).expect("every node runs after the drain")
+}
+
+/// Returns whether the channel was paid out without the evidence of the payer of `direction`.
+fn has_missed_window(world: &World, direction: &Direction) -> bool {
+    let channel = world.get_ledger_state().get_channel(direction.scid).expect("the channel is in the genesis");
+    let side = channel.find_side(&world.plan.node_ids[direction.payer as usize]).expect("the payer is an end");
+    matches!(channel.status, ChannelStatus::Closed { has_submitted, .. } if !has_submitted[side.index()])
 }
 
 fn describe_pending_work(world: &World) -> Vec<String> {
@@ -153,7 +163,9 @@ impl Checker {
         for (direction, record) in self.list_htlcs() {
             let (node, scid, htlc) = (direction.payee, direction.scid, record.htlc);
             ensure!(
-                !record.is_void || self.has_long_outage || self.has_lost_data(direction.payer),
+                !record.is_void
+                    || (self.has_long_outage && has_missed_window(world, direction))
+                    || self.has_lost_data(direction.payer),
                 "upfront fees",
                 "the payout of channel {scid} omits the add of {htlc:?}"
             );

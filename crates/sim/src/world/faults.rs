@@ -21,6 +21,7 @@ pub(super) struct Host {
     pub backup: [Vec<u8>; 2],
     /// The disk has been neither lost nor restored since the backup.
     is_backup_an_ancestor: bool,
+    backup_time_ms: u64,
     /// The active faults of each kind.
     kill_count: u32,
     pause_count: u32,
@@ -60,6 +61,7 @@ impl World {
 
     /// Saves the contents that [`FaultAction::StaleDisk`] restores.
     pub fn back_up_disk(&mut self, node: NodeIndex) {
+        self.get_host_mut(node).backup_time_ms = self.now_ms();
         let host = self.get_host_mut(node);
         (host.backup, host.is_backup_an_ancestor) = (host.disk.get_contents(), host.disk_state == DiskState::Current);
     }
@@ -111,7 +113,8 @@ impl World {
         let (now_ms, node) = (self.now_ms(), &mut self.nodes[host as usize]);
         node.process = None;
         if action.loses_history() {
-            self.checker.iter_mut().for_each(|checker| checker.record_data_loss(host, now_ms));
+            let start_ms = if action == FaultAction::StaleDisk { node.host.backup_time_ms } else { 0 };
+            self.checker.iter_mut().for_each(|checker| checker.record_data_loss(host, start_ms, now_ms));
             let host = &mut node.host;
             let contents = if action == FaultAction::StaleDisk { host.backup.clone() } else { Default::default() };
             host.disk_state = if action == FaultAction::StaleDisk { DiskState::Stale } else { DiskState::Empty };
