@@ -241,3 +241,40 @@ at 6cd66c1. "Row" means a row of [Limits](../docs/protocol.md#limits).
 
 The payments that failed during a hidden rollback are listed only in memory. If the node restarts before a peer reveals the loss, a paid
 payment stays `failed`. The wide exception for hidden rollbacks keeps the campaign from finding this.
+
+## Review of the follow-up, 6cd66c1 to a1b6845
+
+A model that wrote none of the changes read those to the checker, the campaign, the planted bugs, the audit, the model, `checks` and the
+existing tests, and those to the checks of `checks/promises` since 5a43252. It built nothing and ran no test. Bold verdicts were open at
+a1b6845. It found no check that can no longer fail, and no new exception to promises 7 and 8 with honest nodes and intact disks.
+
+### Requests of the previous review
+
+| request | verdict |
+| --- | --- |
+| A second payer, a postdated invoice, a downstream cheater, a partly paid HTLC, the rows for cheaters | Met |
+| Hidden rollbacks in every schedule with a data loss, a data loss with long outages, onion replay | Met |
+| A failure during a hidden rollback, followed by a restart | The directed test now includes the restart |
+| Planted bugs | Met: each of the 30 patterns matches the source once. **The limit rose from 20,000 to 100,000 seeds** |
+| The exception for a hidden rollback | Mostly met: a final payment status and a double payment are checked. **It still ends only on the switch's own alert,** so a paid plain-lock invoice can stay `open` or `cancelled` if the switch ignores the evidence |
+| An add that the payout omits | Now in Limits, but **wider, with intact disks:** any schedule that allows long outages excuses every payer. It should need that payer's missed dispute window |
+| `surplus_msat` in the checker | Met for receipts: `received_msat` must cover the settled invoices |
+| `surplus_msat` in the audit | The sum of upfront fees now includes it. **No audit test sets it** |
+| The model's mutant that sends before its write | **Not met.** Only the simulator's planted bug covers that order |
+
+### New changes
+
+| change | verdict |
+| --- | --- |
+| A forwarder that lost its disk may keep a payment whose successor is detached | **Wider than its row:** the detachment need not be in the lost period. One before the backup, or by the restored node, counts too. It should lie between the backup and the loss |
+| A hold that the lost period cancelled may be registered and reported `settled` | Within its row. An unpaid invoice must not end `settled` |
+| An unpaid, revealed invoice may stay `accepted` if its payer lost its disk | Needed, and not a final status |
+| An upstream HTLC may be released once the payout omits its successor | Needed: no submitted evidence has the add, and "no loss" still applies |
+| The model replaces an assumption on queued claims with two rules and their mutants | Stricter |
+| `checks/promises`: an invoice may return from `accepted` to `open` | The transition is in the protocol, and final statuses are still checked. **Wider than needed, with intact disks:** the payment's class stands for the reveal, so a hold that was never settled may reopen too. It should need a successful settle request. No self-test covers the boundary |
+| `checks/promises`: such an invoice may stay `accepted` | Needs a close or a disk loss on the route. It shares that condition for the reveal |
+| `checks/promises`: holds across a forwarder's disk loss, `is_stale`, paid `open` invoices | Stricter |
+| Overlapping balance samples are not compared. A hub is paused before its kill. The upgrade's holds start before its load | Equal: the fault and the upgrade still meet the same pending HTLCs |
+| The retention test | **Weaker:** it no longer starts a history file while the clock is ahead, so it covers only retention at a start |
+| Admission tests add demand, and double a balance | They follow the new reserve. The case of a balance equal to the cap is gone |
+| Routing penalties, transfer receipts, second copies, rollback detection, format 2 | Equal or stricter: each follows a change of behaviour |
