@@ -47,3 +47,7 @@ before it had subscribed.
 Two of the next 3,000,000 lost funds. On a route that crossed a restored node twice, the settle of the first pass paid the orphan
 of the second, once the unpaid incoming orphan between them had gone. A bound of one expiry delta replaced both the search for that
 orphan and the wait for every channel.
+
+Three of the next 3,000,000 left a payment with a forwarder. In two, a backup held a signed settle that a later, empty disk had
+superseded. A rebuild now repeats such a settle, as a payout did. In the third a cheater on the route registered in time for the
+first hop alone, and the checker's exception had been narrowed too far.

@@ -85,9 +85,11 @@ impl Checker {
     }
 
     /// Returns whether the route of `record` touches a cheater, or a node that relies on one after a data loss. One that is
-    /// further downstream can only act through the registry.
+    /// further downstream can only act through a registration, which may be timely for an earlier hop alone.
     fn is_route_misled(&self, world: &World, record: &HtlcRecord) -> bool {
-        let (lock, is_registered) = (record.htlc.lock, record.is_registered_in_time(world));
+        let lock = record.htlc.lock;
+        let is_registered =
+            self.list_htlcs().any(|(_, other)| other.htlc.lock.hash == lock.hash && other.is_registered_in_time(world));
         let mut hops = self.list_htlcs().filter(|(_, other)| {
             other.htlc.lock.hash == lock.hash && (is_registered || other.htlc.lock.expiry >= lock.expiry)
         });

@@ -267,3 +267,25 @@ fn delivered_release_supersedes_a_forked_backup() {
     assert_eq!(count_results(&world, PaymentStatus::Failed), 2);
     assert_route_is_usable(&mut world, &[A, B]);
 }
+
+/// B's backup holds an undelivered settle. The empty B signs another proof with its sequence, and never reaches A.
+#[test]
+fn settle_of_a_superseded_proof_is_signed_again() {
+    let mut world = start_line();
+    capture_messages(&mut world, |envelope| {
+        matches!(&envelope.payload, Payload::Peer(PeerMessage::Update(update)) if envelope.target == C && !update.delta.removals.is_empty())
+            || matches!(envelope.payload, Payload::Request(LedgerRequest::Submit(_)))
+    });
+    send_payment(&mut world, &[A, B, C], Settle, 0);
+    world.run_for(1000);
+    world.back_up_disk(B);
+    world.partition_hosts(A, B, 20_000);
+    world.inject_fault(B, EmptyDisk, 0);
+    world.run_for(1000);
+    send_payment(&mut world, &[B, C], Wait, 0);
+    world.inject_fault(B, StaleDisk, 60_000);
+    world.run_for(59_000);
+    reconnect_hosts(&mut world, C, LEDGER);
+    assert_promises(&mut world);
+    assert_eq!(get_totals(&world, C).received_msat, AMOUNT);
+}

@@ -312,7 +312,7 @@ fn settle_of_an_earlier_pass_does_not_pay_the_orphan_of_a_later_one() {
     let payment_hash = send_payment(&mut world, &[A, B, D, B, C], Settle, 0);
     world.run_for(500);
     assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
-    world.inject_fault(D, Kill, 90_000);
+    world.inject_fault(D, Kill, 300_000);
     world.inject_fault(B, EmptyDisk, 30_000);
     world.run_for(31_000);
     world.close_channel(B, Scid(3), true);

@@ -80,6 +80,7 @@ impl Switch {
                     self.collect_outgoing(scid, is_in_doubt),
                     &channel.outgoing.proof.htlcs,
                 );
+                self.repeat_signed_settles(scid, &channel.outgoing.proof.htlcs);
             }
             let (proof, release) = (channel.incoming.proof.clone(), channel.incoming.release.body.clone());
             self.state.links.get_mut(scid).replace_channel(channel);
@@ -112,8 +113,6 @@ impl Switch {
         }
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
         let mut plan = plan_payout(link, is_stale, answer);
-        let signed_settles: BTreeMap<_, _> =
-            link.settle_log().list_settles().iter().map(|settle| (settle.id, settle.opening)).collect();
         if is_stale {
             let is_in_doubt = |key: HtlcKey, outgoing: &OutgoingHtlc| {
                 outgoing.placement == Placement::InChannel && key.id < plan.next_outgoing_id
@@ -121,15 +120,7 @@ impl Switch {
             self.adopt_outgoing_htlcs(scid, self.collect_outgoing(scid, is_in_doubt), &plan.outgoing_htlcs);
         }
         // The ledger lacks this node's last proofs if the node missed the dispute window.
-        for &htlc in &plan.outgoing_htlcs {
-            let key = HtlcKey { scid, id: htlc.id };
-            if let Some(&opening) =
-                signed_settles.get(&key.id).filter(|opening| opening.compute_lock_hash() == htlc.lock.hash)
-            {
-                self.adopt_outgoing_htlcs(scid, Vec::new(), &[htlc]);
-                self.settle_outgoing(key, opening);
-            }
-        }
+        self.repeat_signed_settles(scid, &plan.outgoing_htlcs);
         for (id, opening) in plan.paid_outgoing {
             self.settle_outgoing(HtlcKey { scid, id }, opening);
             self.delete_outgoing(HtlcKey { scid, id });
@@ -314,6 +305,20 @@ impl Switch {
                     .replace_outgoing(key, Some(OutgoingHtlc::new(htlc, Source::Unknown, None, self.context.now())));
             }
             self.state.circuits.update_outgoing(key, |outgoing| outgoing.placement = Placement::InChannel);
+        }
+    }
+
+    /// Pays those of `pending` whose settle this node has signed in a proof that never took effect.
+    fn repeat_signed_settles(&mut self, scid: Scid, pending: &[Htlc]) {
+        let settles = self.state.links.get(scid).settle_log().list_settles();
+        let openings: BTreeMap<_, _> = settles.iter().map(|settle| (settle.id, settle.opening)).collect();
+        for &htlc in pending {
+            if let Some(&opening) =
+                openings.get(&htlc.id).filter(|opening| opening.compute_lock_hash() == htlc.lock.hash)
+            {
+                self.adopt_outgoing_htlcs(scid, Vec::new(), &[htlc]);
+                self.settle_outgoing(HtlcKey { scid, id: htlc.id }, opening);
+            }
         }
     }
 
