@@ -88,8 +88,12 @@ impl Checker {
     /// further downstream can only act through a registration, which may be timely for an earlier hop alone.
     fn is_route_misled(&self, world: &World, record: &HtlcRecord) -> bool {
         let lock = record.htlc.lock;
-        let is_registered =
-            self.list_htlcs().any(|(_, other)| other.htlc.lock.hash == lock.hash && other.is_registered_in_time(world));
+        let is_released = self.find_htlcs(record.next_onion_id).all(|(_, successor)| successor.is_released);
+        let is_registered = record.is_registered_in_time(world)
+            || (is_released
+                && self
+                    .list_htlcs()
+                    .any(|(_, other)| other.htlc.lock.hash == lock.hash && other.is_registered_in_time(world)));
         let mut hops = self.list_htlcs().filter(|(_, other)| {
             other.htlc.lock.hash == lock.hash && (is_registered || other.htlc.lock.expiry >= lock.expiry)
         });

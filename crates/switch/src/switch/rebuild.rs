@@ -183,9 +183,12 @@ impl Switch {
             return;
         };
         let lock = outgoing.htlc.lock;
-        // A route can cross this node twice. The settle of the earlier pass expires more than one delta later.
+        // A route can cross this node twice. The settle of the earlier pass expires more than one delta later, and after
+        // the incoming orphan of this pass. The second bound holds even if the operator has raised the delta.
+        let delta = self.state.links.get(key.scid).info().policy.cltv_expiry_delta;
+        let expiries = self.state.circuits.find_orphans(lock.hash).map(|(expiry, _)| expiry);
         let max_expiry =
-            lock.expiry.saturating_add(self.state.links.get(key.scid).info().policy.cltv_expiry_delta.into());
+            expiries.filter(|expiry| *expiry > lock.expiry).fold(lock.expiry.saturating_add(delta.into()), Tick::min);
         if self.state.recovery.is_verified(key.scid)
             && (lock.hash.kind() == LockKind::Attempt || outgoing.fulfilled_at.is_some())
             && let Some(opening) = self.state.recovery.take_orphan_settle(&outgoing.htlc, max_expiry)
@@ -311,11 +314,13 @@ impl Switch {
     /// Pays those of `pending` whose settle this node has signed in a proof that never took effect.
     fn repeat_signed_settles(&mut self, scid: Scid, pending: &[Htlc]) {
         let settles = self.state.links.get(scid).settle_log().list_settles();
-        let openings: BTreeMap<_, _> = settles.iter().map(|settle| (settle.id, settle.opening)).collect();
+        let settles: BTreeMap<_, _> = settles.iter().map(|settle| (settle.id, settle)).collect();
         for &htlc in pending {
-            if let Some(&opening) =
-                openings.get(&htlc.id).filter(|opening| opening.compute_lock_hash() == htlc.lock.hash)
-            {
+            // A settle from storage format 1 has no amount and no expiry.
+            let is_same = |settle: &SettledHtlc| {
+                settle.to_htlc() == htlc || (settle.expiry == Tick(0) && settle.to_htlc().lock.hash == htlc.lock.hash)
+            };
+            if let Some(opening) = settles.get(&htlc.id).filter(|settle| is_same(settle)).map(|settle| settle.opening) {
                 self.adopt_outgoing_htlcs(scid, Vec::new(), &[htlc]);
                 self.settle_outgoing(HtlcKey { scid, id: htlc.id }, opening);
             }
