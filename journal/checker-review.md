@@ -278,3 +278,10 @@ a1b6845. It found no check that can no longer fail, and no new exception to prom
 | The retention test | **Weaker:** it no longer starts a history file while the clock is ahead, so it covers only retention at a start |
 | Admission tests add demand, and double a balance | They follow the new reserve. The case of a balance equal to the cap is gone |
 | Routing penalties, transfer receipts, second copies, rollback detection, format 2 | Equal or stricter: each follows a change of behaviour |
+
+## Review of `a1b6845` to `f573d11`
+
+By a model that wrote none of it, from reading only. No exception applies with honest nodes and intact disks. The exception for a
+cheater's late registration was wider than its case, and now requires a released successor. In the switch, an orphan's settle had
+lost its bound by the next pass, and a repeated settle was matched without its amount. Both are fixed. Those three edits, and the
+new expectation of `abandoned_removal_causes_no_force_close`, have had no review. The model check lacks the bound by the delta.

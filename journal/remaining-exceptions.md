@@ -55,6 +55,14 @@ ledger in time is paid by the registry. One that does not has no claim that the 
 
 **A cheater next to a lost disk** has the only copy of the channel's newest state, and can show an older one.
 
+## Not argued
+
+Two rows of the limits have no exception in the checker, and no argument that they are unavoidable.
+
+- A copy with an unsynced write that the original then lost. Seed 70873829 fails, and its trace points to this cause: the copy holds
+  a refusal of an HTLC that the original forwarded. The copy shows that release in its first message, before it can know better.
+- A looped route after a raised delta. The campaign changes no delta, so this comes from reading the code.
+
 ## Outside promises 7 and 8
 
 A payer that misses the dispute window is paid out by its peer's evidence. An add that never reached that peer is not in it, so

@@ -43,3 +43,4 @@ We did not try 17 to 19. With the busiest hub killed, the p99 on 20 machines was
 
 Version 0.2.0 aborts a peer connection after 2.5 s without an acknowledgement, and makes each node acquire itself at the ledger
 before it connects to a peer. Loopback exercises neither under loss or at full size. Does the mission still hold on 20 machines?
+It has not been run.

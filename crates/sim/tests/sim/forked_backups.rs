@@ -229,7 +229,9 @@ fn abandoned_removal_causes_no_force_close() {
     let header = get_header(&world, A, AB);
     world.inject_fault(A, StaleDisk, 0);
     world.run_for(1000);
-    assert_eq!(get_header(&world, A, AB), header);
+    // A adopts the other proof, and signs the settle again in the next one.
+    let ProofHeader { sequence, transferred, next_htlc_id, .. } = get_header(&world, A, AB);
+    assert_eq!((sequence, transferred, next_htlc_id), (header.sequence + 1, AMOUNT, header.next_htlc_id));
     invoices.iter().for_each(|invoice| cancel_invoice(&mut world, B, invoice.payment_hash));
     world.run_for(20);
     assert_eq!(get_channel(&world, A, AB).outgoing.release.body.htlc_ids, [HtlcId(1), HtlcId(2)]);
