@@ -51,3 +51,10 @@ orphan and the wait for every channel.
 Three of the next 3,000,000 left a payment with a forwarder. In two, a backup held a signed settle that a later, empty disk had
 superseded. A rebuild now repeats such a settle, as a payout did. In the third a cheater on the route registered in time for the
 first hop alone, and the checker's exception had been narrowed too far.
+
+## Speed
+
+A hub lost 15% of its rate ([figures](../docs/performance.md)) at nearly the same CPU per forward, so the driver thread is the limit.
+We first blamed an incremental build, but a full build was as slow. A profile of the incremental one showed no single cause: HTLC
+look-ups took 5.3% of that thread, other B-tree searches 4.3%, and sorting 3.1%. HTLCs are now in hash maps, and repeated changes
+and deadlines are skipped. The effect of that has not been measured.
