@@ -19,6 +19,7 @@ mod error;
 mod file_storage;
 pub mod files;
 mod frame;
+mod owner;
 mod recovery;
 mod shared;
 mod storage;
@@ -27,6 +28,7 @@ pub mod witness;
 
 pub use error::StoreError;
 pub use file_storage::{FileStorage, SyncMode};
+pub use owner::run_as_owner;
 pub use recovery::Recovered;
 pub use shared::{SharedLogServer, SharedWal};
 pub use storage::{SECTOR_SIZE, Segment, Storage};

@@ -36,7 +36,7 @@ impl Default for WalOptions {
 }
 
 /// The end of a log. It increases with every record and snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct WalPosition {
     pub(crate) generation: u64,
     pub(crate) frame_index: u64,
@@ -47,9 +47,10 @@ pub struct WalPosition {
 impl WalPosition {
     /// Returns whether `self` is `earlier`, or follows it by one record or one snapshot.
     pub(crate) fn is_within_one_write_of(self, earlier: Self) -> bool {
-        let after_snapshot =
-            Self { generation: earlier.generation + 1, frame_index: COMMIT_MARKER_INDEX + 1, ..earlier };
-        [earlier, Self { frame_index: earlier.frame_index + 1, ..earlier }, after_snapshot].contains(&self)
+        let Self { generation, frame_index, .. } = earlier;
+        let frames =
+            [(generation, frame_index), (generation, frame_index + 1), (generation + 1, COMMIT_MARKER_INDEX + 1)];
+        self >= earlier && frames.contains(&(self.generation, self.frame_index))
     }
 
     /// Returns whether the log has no snapshot and no record.

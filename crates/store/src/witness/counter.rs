@@ -1,9 +1,9 @@
-//! A log's newest durable position, in a mapped tmpfs file that outlives the process but not the boot.
+//! A log's newest confirmed position, in a locked tmpfs file that outlives the process.
 //!
 //! | bytes | field |
 //! | --- | --- |
-//! | 0..32 | epoch, generation, frame index and tail length, as native-endian `u64` |
-//! | 32..68 | the boot id |
+//! | 0..64 | [`CounterValue`] |
+//! | 64..68 | its CRC-32 |
 //! | 68.. | the path of the log's directory |
 
 use std::{
@@ -15,27 +15,25 @@ use std::{
         fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
-use memmap2::MmapRaw;
+use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::origin::Origin;
-use crate::{StoreError, WalPosition};
+use super::{garbage_collection::collect_garbage, verdict::CounterFault};
+use crate::WalPosition;
 
 /// The environment variable that overrides [`get_counter_directory`].
 pub const DIRECTORY_VARIABLE: &str = "SABLEWIRE_WITNESS_DIRECTORY";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
-const BOOT_ID_OFFSET: usize = size_of::<Fields>();
-const PATH_OFFSET: usize = BOOT_ID_OFFSET + 36;
-/// Its modification time is that of the last garbage collection.
-const COLLECTION_FILE_NAME: &str = "last-collection";
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(600);
-/// The modification time of a counter that the last garbage collection found without its log.
-const ORPHAN_TIME: SystemTime = SystemTime::UNIX_EPOCH;
+const CHECKSUM_OFFSET: usize = 64;
+const PATH_OFFSET: usize = CHECKSUM_OFFSET + size_of::<u32>();
+/// A garbage collection holds a counter's lock for a few system calls.
+const LOCK_ATTEMPT_COUNT: usize = 20;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-type Fields = [AtomicU64; 4];
+/// A prefix of the kernel's boot id.
+type BootId = [u8; 24];
 
 /// Returns the directory of this user's counters.
 pub fn get_counter_directory() -> PathBuf {
@@ -43,62 +41,122 @@ pub fn get_counter_directory() -> PathBuf {
     std::env::var_os(DIRECTORY_VARIABLE).unwrap_or_else(default_directory).into()
 }
 
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CounterValue {
+    /// The epoch and the position of the newest confirmed write, or zero before the first.
+    pub confirmed: (u64, WalPosition),
+    /// The highest epoch that any version of the directory has taken.
+    pub max_epoch: u64,
+    /// The boot in which `confirmed` was stored.
+    boot_id: BootId,
+}
+
+impl CounterValue {
+    fn encode_header(&self) -> [u8; PATH_OFFSET] {
+        let mut header = [0; PATH_OFFSET];
+        let (value, checksum) = header.split_at_mut(CHECKSUM_OFFSET);
+        borsh::to_writer(&mut *value, self).expect("the value has CHECKSUM_OFFSET bytes");
+        checksum.copy_from_slice(&crc32fast::hash(value).to_le_bytes());
+        header
+    }
+
+    fn read_header(file: &File) -> Option<Self> {
+        let mut header = [0; PATH_OFFSET];
+        file.read_exact_at(&mut header, 0).ok()?;
+        Self::try_from_slice(&header[..CHECKSUM_OFFSET]).ok().filter(|value| value.encode_header() == header)
+    }
+}
+
 #[derive(Debug)]
 pub struct Counter {
-    mapping: MmapRaw,
-    _lock: File,
+    pub path: PathBuf,
+    pub value: CounterValue,
+    /// The latest fault since the opening.
+    pub fault: Option<CounterFault>,
+    log_directory: PathBuf,
+    boot_id: Option<BootId>,
+    /// Locked. `None` while the counter is unavailable.
+    file: Option<File>,
 }
 
 impl Counter {
-    /// Returns `None` if `counter_directory` is unusable. A new counter, or one of another boot, is zero.
-    pub fn open(counter_directory: &Path, counter_id: u64, log_directory: &Path) -> Result<Option<Self>, StoreError> {
+    /// A missing, damaged or unavailable counter is zero. Fails only if another process holds the counter's lock, with
+    /// the log directory of that process.
+    pub fn open(counter_directory: &Path, counter_id: u64, log_directory: &Path) -> Result<Self, PathBuf> {
         let path = counter_directory.join(format_file_name(counter_id));
-        let Ok(file) = ensure_private_directory(counter_directory).and_then(|()| open_private_file(&path)) else {
-            return Ok(None);
-        };
-        if let Err(TryLockError::WouldBlock) = file.try_lock() {
-            let other_directory = read_log_directory(&path).unwrap_or_default();
-            return Err(StoreError::CopyInUse { directory: log_directory.to_owned(), other_directory });
+        let is_new = !path.exists();
+        let mut result = open_locked_file(&path);
+        for _ in 1..LOCK_ATTEMPT_COUNT {
+            if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+                std::thread::sleep(LOCK_RETRY_INTERVAL);
+                result = open_locked_file(&path);
+            }
         }
-        let counter = Self::map_file(file, log_directory).ok();
-        let _ = collect_garbage(counter_directory, counter_id);
+        let boot_id = fs::read(BOOT_ID_PATH).ok().and_then(|text| text.first_chunk().copied());
+        let value = result.as_ref().ok().and_then(CounterValue::read_header);
+        let fault = match (&result, value) {
+            (Err(error), _) if error.kind() == io::ErrorKind::WouldBlock => {
+                return Err(read_log_directory(&path).unwrap_or_default());
+            }
+            (Err(error), _) => Some(CounterFault::Unavailable(error.to_string())),
+            (_, None) if is_new => Some(CounterFault::Missing),
+            (_, None) => Some(CounterFault::Damaged),
+            (_, Some(value)) if value.confirmed == Default::default() => Some(CounterFault::Missing),
+            (_, Some(value)) => (Some(value.boot_id) != boot_id).then_some(CounterFault::OtherBoot),
+        };
+        let (value, log_directory) = (value.unwrap_or_default(), log_directory.to_owned());
+        let mut counter = Self { path, value, fault, log_directory, boot_id, file: result.ok() };
+        counter.write_content();
+        if counter.file.is_some() {
+            let _ = collect_garbage(counter_directory);
+        }
         Ok(counter)
     }
 
-    fn map_file(file: File, log_directory: &Path) -> io::Result<Self> {
-        let (mut header, mut stored_header) = ([0; PATH_OFFSET], [0; PATH_OFFSET]);
-        File::open(BOOT_ID_PATH)?.read_exact_at(&mut header[BOOT_ID_OFFSET..], 0)?;
-        if file.read_exact_at(&mut stored_header, 0).is_ok()
-            && stored_header[BOOT_ID_OFFSET..] == header[BOOT_ID_OFFSET..]
-        {
-            header = stored_header;
+    pub fn set_confirmed(&mut self, epoch: u64, position: WalPosition) {
+        self.value.confirmed = (epoch, position);
+        self.value.boot_id = self.boot_id.unwrap_or_default();
+        self.set_max_epoch(epoch);
+    }
+
+    pub fn set_max_epoch(&mut self, epoch: u64) {
+        self.value.max_epoch = epoch;
+        let header = self.value.encode_header();
+        self.write_file(|file| file.write_all_at(&header, 0));
+    }
+
+    /// Writes the file again if it was deleted, changed or unavailable.
+    pub fn repair_file(&mut self) {
+        let is_linked = self.file.as_ref().is_some_and(|file| is_file_at(file, &self.path));
+        if is_linked && fs::read(&self.path).is_ok_and(|content| content == self.encode_content()) {
+            return;
         }
-        let content = [&header, log_directory.as_os_str().as_bytes()].concat();
-        // The write allocates the page, so that a full tmpfs is an error here and not a SIGBUS later.
-        file.write_all_at(&content, 0)?;
-        file.set_len(content.len() as u64)?;
-        Ok(Self { mapping: MmapRaw::map_raw(&file)?, _lock: file })
+        if !is_linked {
+            match open_locked_file(&self.path) {
+                Ok(file) => self.file = Some(file),
+                Err(error) => return self.fault = Some(CounterFault::Unavailable(error.to_string())),
+            }
+        }
+        self.fault = Some(CounterFault::Rewritten);
+        self.write_content();
     }
 
-    #[allow(unsafe_code)]
-    fn get_fields(&self) -> &Fields {
-        // SAFETY: the mapping is page-aligned, longer than `Fields` and lives as long as `self`. Only the holder of
-        // the file's lock writes or truncates the file, and it accesses the mapping only through these atomics.
-        unsafe { &*self.mapping.as_mut_ptr().cast() }
+    fn encode_content(&self) -> Vec<u8> {
+        [&self.value.encode_header(), self.log_directory.as_os_str().as_bytes()].concat()
     }
 
-    /// Returns the epoch and the position.
-    pub fn load(&self) -> (u64, WalPosition) {
-        let [epoch, generation, frame_index, tail_length] =
-            self.get_fields().each_ref().map(|field| field.load(Ordering::Acquire));
-        (epoch, WalPosition { generation, frame_index, tail_length })
+    fn write_content(&mut self) {
+        let content = self.encode_content();
+        self.write_file(|file| file.write_all_at(&content, 0).and_then(|()| file.set_len(content.len() as u64)));
     }
 
-    pub fn store(&self, (epoch, position): (u64, WalPosition)) {
-        let values = [epoch, position.generation, position.frame_index, position.tail_length];
-        // The least significant field is first, so a kill in between never leaves a value above the new one.
-        for (field, value) in self.get_fields().iter().zip(values).rev() {
-            field.store(value, Ordering::Release);
+    fn write_file(&mut self, write: impl FnOnce(&File) -> io::Result<()>) {
+        if let Some(file) = &self.file
+            && let Err(error) = write(file)
+        {
+            // An outdated value would match an outdated directory.
+            let _ = file.set_len(0);
+            self.fault = Some(CounterFault::Unavailable(error.to_string()));
         }
     }
 }
@@ -107,49 +165,46 @@ fn format_file_name(counter_id: u64) -> String {
     format!("{counter_id:016x}.counter")
 }
 
-fn parse_file_name(file_name: &OsStr) -> Option<u64> {
+pub fn parse_file_name(file_name: &OsStr) -> Option<u64> {
     u64::from_str_radix(file_name.to_str()?.strip_suffix(".counter")?, 16).ok()
+}
+
+/// Fails with `WouldBlock` if another process holds the lock, or has just deleted the file.
+fn open_locked_file(path: &Path) -> io::Result<File> {
+    path.parent().map_or(Ok(()), ensure_private_directory)?;
+    let file = open_private_file(path)?;
+    match file.try_lock() {
+        Ok(()) if is_file_at(&file, path) => Ok(file),
+        Ok(()) | Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(io::ErrorKind::WouldBlock, "another process holds its lock"))
+        }
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn is_file_at(file: &File, path: &Path) -> bool {
+    let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    file.metadata().map(get_id).is_ok_and(|id| path.metadata().map(get_id).ok() == Some(id))
 }
 
 /// Anyone can create entries in /dev/shm, so an existing `directory` must be checked.
 fn ensure_private_directory(directory: &Path) -> io::Result<()> {
-    let _ = DirBuilder::new().mode(0o700).create(directory);
-    let metadata = directory.symlink_metadata()?;
-    let is_private = metadata.uid() == rustix::process::geteuid().as_raw() && metadata.mode() & 0o077 == 0;
-    if metadata.is_dir() && is_private { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let (metadata, uid) = (directory.symlink_metadata()?, rustix::process::geteuid().as_raw());
+    if metadata.is_dir() && metadata.uid() == uid && metadata.mode() & 0o022 == 0 {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "its parent has owner {} and mode {:04o}, but must be a directory that only its owner, uid {uid}, can write",
+        metadata.uid(),
+        metadata.mode() & 0o7777
+    )))
 }
 
-fn open_private_file(path: &Path) -> io::Result<File> {
+pub fn open_private_file(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-fn read_log_directory(counter_path: &Path) -> io::Result<PathBuf> {
+pub fn read_log_directory(counter_path: &Path) -> io::Result<PathBuf> {
     Ok(OsStr::from_bytes(fs::read(counter_path)?.get(PATH_OFFSET..).unwrap_or_default()).into())
-}
-
-/// Deletes the counters that two consecutive collections find without their log. The interval gives a directory time
-/// to be moved or replaced, and keeps the start of many nodes from taking quadratic time.
-fn collect_garbage(counter_directory: &Path, own_counter_id: u64) -> io::Result<()> {
-    let file = open_private_file(&counter_directory.join(COLLECTION_FILE_NAME))?;
-    if file.try_lock().is_err() || file.metadata()?.modified()?.elapsed().is_ok_and(|age| age < COLLECTION_INTERVAL) {
-        return Ok(());
-    }
-    file.set_modified(SystemTime::now())?;
-    for entry in fs::read_dir(counter_directory)?.flatten() {
-        if let Some(counter_id) = parse_file_name(&entry.file_name()).filter(|id| *id != own_counter_id) {
-            let _ = collect_counter(&entry.path(), counter_id);
-        }
-    }
-    Ok(())
-}
-
-fn collect_counter(path: &Path, counter_id: u64) -> io::Result<()> {
-    let file = File::open(path)?;
-    if Origin::read_file(&read_log_directory(path)?).is_ok_and(|origin| origin.counter_id == counter_id) {
-        file.set_modified(SystemTime::now())
-    } else if file.metadata()?.modified()? == ORPHAN_TIME {
-        fs::remove_file(path)
-    } else {
-        file.set_modified(ORPHAN_TIME)
-    }
 }

@@ -9,12 +9,14 @@
 //! [`Witness::record_clean_stop`] after the last.
 
 mod counter;
+mod garbage_collection;
 mod origin;
 mod verdict;
 
 use std::{
     io,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 pub use counter::{DIRECTORY_VARIABLE, get_counter_directory};
@@ -23,8 +25,12 @@ pub use verdict::{StaleReason, Verdict};
 use self::{
     counter::Counter,
     origin::{ORIGIN_FILE_NAME, Origin, read_file_ids},
+    verdict::CounterFault,
 };
 use crate::{StoreError, Wal, WalPosition};
+
+/// How often [`Witness::poll_warning`] examines the counter's file.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Witness {
@@ -32,6 +38,9 @@ pub struct Witness {
     origin: Origin,
     counter: Option<Counter>,
     was_empty: bool,
+    has_end_proof: bool,
+    next_repair_time: Instant,
+    reported_fault: Option<CounterFault>,
     /// At the opening, the counter proved that no record is missing.
     pub has_matching_counter: bool,
 }
@@ -61,36 +70,85 @@ impl Witness {
             Err(error) => return Err(wrap_error(error)),
         };
         let mut origin = stored_origin.unwrap_or_else(|| Origin::new(&directory, log_id, file_ids));
-        let counter = match counter_directory {
-            Some(counter_directory) => Counter::open(counter_directory, origin.counter_id, &directory)?,
-            None => None,
-        };
+        let mut counter = counter_directory
+            .map(|counter_directory| Counter::open(counter_directory, origin.counter_id, &directory))
+            .transpose()
+            .map_err(|other_directory| StoreError::CopyInUse { directory: directory.clone(), other_directory })?;
 
-        let is_counter_ahead = counter.as_ref().is_some_and(|counter| counter.load() > (origin.epoch, position));
+        let value = counter.as_ref().map(|counter| counter.value).unwrap_or_default();
+        // A counter of another boot may lack its last writes: it can prove a loss, but not that nothing is missing.
+        let is_counter_ahead = value.confirmed > (origin.epoch, position);
         let has_matching_counter = origin.stale_reason.is_none()
-            && counter.as_ref().map(Counter::load).is_some_and(|(epoch, confirmed)| {
-                confirmed.frame_index > 0 && epoch == origin.epoch && position.is_within_one_write_of(confirmed)
-            });
-        let is_copy = origin.file_ids != file_ids;
+            && counter.as_ref().is_some_and(|counter| counter.fault.is_none())
+            && value.confirmed.0 == origin.epoch
+            && position.is_within_one_write_of(value.confirmed.1);
+        let was_stopped_cleanly = origin.stop_position == Some(position);
+        let is_copy = !origin.has_files(file_ids);
         let stale_reason = if is_counter_ahead || origin.stop_position > Some(position) {
             Some(StaleReason::RecordsMissing)
-        } else if is_copy && origin.stop_position != Some(position) {
+        } else if is_copy && !was_stopped_cleanly {
             Some(StaleReason::Copied)
         } else {
             (is_origin_invalid && !position.is_initial()).then_some(StaleReason::InvalidOrigin)
         };
-        if let Some(counter) = &counter {
-            let newest = counter.load().max((origin.epoch, position));
-            counter.store(newest);
-            origin.epoch = newest.0;
-        }
         // This directory may diverge from its other versions now, so its next record must outrank all of theirs.
-        origin.epoch += u64::from(is_copy || stale_reason.is_some());
+        if is_copy || stale_reason.is_some() || origin.epoch < value.max_epoch {
+            origin.epoch = origin.epoch.max(value.max_epoch).saturating_add(1);
+        }
+        if let Some(counter) = &mut counter {
+            if has_matching_counter {
+                counter.set_confirmed(value.confirmed.0, position);
+            }
+            counter.set_max_epoch(origin.epoch);
+            counter.fault.take_if(|fault| *fault == CounterFault::Missing && position.is_initial());
+        }
         origin = Origin { file_ids, stop_position: None, stale_reason: origin.stale_reason.or(stale_reason), ..origin };
         if stored_origin != Some(origin) {
             origin.write_file(&directory)?;
         }
-        Ok(Self { directory, origin, counter, was_empty: position.is_initial(), has_matching_counter })
+        Ok(Self {
+            directory,
+            origin,
+            counter,
+            was_empty: position.is_initial(),
+            has_end_proof: origin.stale_reason.is_none() && (was_stopped_cleanly || has_matching_counter),
+            next_repair_time: Instant::now() + REPAIR_INTERVAL,
+            reported_fault: None,
+            has_matching_counter,
+        })
+    }
+
+    /// Returns whether the directory is current, and the process that last wrote to it has provably ended: it stopped
+    /// cleanly, or this process has taken the lock of the counter that it advanced in this boot.
+    ///
+    /// It says nothing about earlier writers, or about a process that runs a copy of the directory on another machine.
+    pub fn has_predecessor_ended(&self) -> bool {
+        self.get_verdict() == Verdict::Current && self.has_end_proof
+    }
+
+    /// Repairs the counter, and describes its latest fault since the opening.
+    pub fn check_counter(&mut self) -> Option<String> {
+        self.counter.as_mut()?.repair_file();
+        self.describe_fault()
+    }
+
+    /// Like [`Self::check_counter`], but returns each fault once, and is cheap enough to call at every tick.
+    pub fn poll_warning(&mut self) -> Option<String> {
+        let (counter, now) = (self.counter.as_mut()?, Instant::now());
+        if now >= self.next_repair_time {
+            self.next_repair_time = now + REPAIR_INTERVAL;
+            counter.repair_file();
+        }
+        if counter.fault == self.reported_fault {
+            return None;
+        }
+        self.reported_fault.clone_from(&counter.fault);
+        self.describe_fault()
+    }
+
+    fn describe_fault(&self) -> Option<String> {
+        let counter = self.counter.as_ref()?;
+        Some(format!("the witness file {} {}", counter.path.display(), counter.fault.as_ref()?))
     }
 
     pub fn get_verdict(&self) -> Verdict {
@@ -103,6 +161,7 @@ impl Witness {
 
     /// Durably makes the verdict [`Verdict::Stale`], for evidence that only the caller has.
     pub fn mark_stale(&mut self, reason: StaleReason) -> Result<(), StoreError> {
+        self.has_end_proof = false;
         self.update_origin(Origin { stale_reason: self.origin.stale_reason.or(Some(reason)), ..self.origin })
     }
 
@@ -111,10 +170,10 @@ impl Witness {
         self.update_origin(Origin { stale_reason: None, ..self.origin })
     }
 
-    /// Reports that the log is durable up to `position`. Makes no system call.
-    pub fn advance(&self, position: WalPosition) {
-        if let Some(counter) = &self.counter {
-            counter.store((self.origin.epoch, position));
+    /// Reports that the log is durable up to `position`. Makes one write to tmpfs.
+    pub fn advance(&mut self, position: WalPosition) {
+        if let Some(counter) = &mut self.counter {
+            counter.set_confirmed(self.origin.epoch, position);
         }
     }
 

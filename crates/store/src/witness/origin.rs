@@ -28,7 +28,7 @@ pub struct Origin {
     pub log_id: u64,
     /// Names the counter. All copies of the directory share it.
     pub counter_id: u64,
-    /// Raised whenever a copy or an old version of the directory is opened.
+    /// Raised by the opening of a copy or an old version of the directory, and by the first opening after that of another.
     pub epoch: u64,
     pub file_ids: [FileId; 2],
     /// Set from a clean stop until the next opening.
@@ -53,6 +53,14 @@ impl Origin {
         // Not random, so that a copy from before the first origin file finds the counter if it returns to `directory`.
         let counter_id = log_id ^ u64::from(crc32fast::hash(directory.as_os_str().as_bytes()));
         Self { log_id, counter_id, epoch: 0, file_ids, stop_position: None, has_shared_tail: false, stale_reason: None }
+    }
+
+    /// A birth time counts only if both sides have one: a kernel, a sandbox or a mount option can hide it.
+    pub fn has_files(&self, file_ids: [FileId; 2]) -> bool {
+        self.file_ids.iter().zip(file_ids).all(|(stored, actual)| {
+            let birth_times = [stored, &actual].map(|id| id.birth_time_ns.unwrap_or(0));
+            stored.inode == actual.inode && (birth_times.contains(&0) || birth_times[0] == birth_times[1])
+        })
     }
 
     /// Fails with `InvalidData` if the file is damaged.

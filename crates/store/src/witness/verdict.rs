@@ -36,3 +36,26 @@ impl fmt::Display for Verdict {
         }
     }
 }
+
+/// Why the counter gives less evidence than it should.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CounterFault {
+    #[error(
+        "was missing at the start, as after a reboot, a move or systemd's RemoveIPC, \
+         so it could not reveal a rollback of the data directory"
+    )]
+    Missing,
+    #[error(
+        "was damaged or of an earlier release at the start, so it could not reveal a rollback of the data directory"
+    )]
+    Damaged,
+    #[error("had another boot_id at the start, so it could not prove that the data directory is current")]
+    OtherBoot,
+    #[error("was deleted, changed or unavailable while the process ran, and has been written again")]
+    Rewritten,
+    #[error(
+        "is unavailable, so it reveals neither a rollback nor a second copy of the data directory: {0}; \
+         correct that, or set SABLEWIRE_WITNESS_DIRECTORY"
+    )]
+    Unavailable(String),
+}

@@ -202,7 +202,7 @@ fn log_without_an_origin_is_current_unless_its_counter_is_ahead() {
 }
 
 #[test]
-fn counter_of_another_boot_or_in_a_public_directory_is_no_evidence() {
+fn counter_that_is_overwritten_or_in_a_public_directory_is_no_evidence() {
     let invalidations: [fn(&Machine); 2] = [
         |machine| {
             File::options().write(true).open(&machine.list_counters()[0]).unwrap().write_all_at(b"x", 32).unwrap()
@@ -229,4 +229,173 @@ fn second_collection_deletes_the_counters_of_deleted_and_replaced_logs() {
         assert_eq!(machine.get_verdict("replaced"), Empty);
         assert_eq!(machine.list_counters().len(), expected_count);
     }
+}
+
+#[test]
+fn locked_counter_survives_collections_that_cannot_see_its_log() {
+    let machine = Machine::new();
+    let _log = machine.append_record("neighbour");
+    fs::rename(machine.get_path("neighbour"), machine.get_path("hidden")).unwrap();
+    for _ in 0..3 {
+        let collection_time = SystemTime::now() - Duration::from_secs(601);
+        File::open(machine.get_path("counters/last-collection")).unwrap().set_modified(collection_time).unwrap();
+        machine.get_verdict("collector");
+        assert_eq!(machine.list_counters().len(), 2);
+    }
+}
+
+#[test]
+fn counter_in_a_world_readable_directory_is_evidence() {
+    let machine = Machine::new();
+    machine.append_record("node").append(b"record").unwrap();
+    machine.damage_last_record("node");
+    fs::set_permissions(machine.get_path("counters"), fs::Permissions::from_mode(0o755)).unwrap();
+    assert_eq!(machine.get_verdict("node"), Stale(RecordsMissing));
+}
+
+#[test]
+fn counter_that_is_truncated_while_open_recovers_at_the_next_write() {
+    let machine = Machine::new();
+    let mut log = machine.append_record("node");
+    fs::write(&machine.list_counters()[0], []).unwrap();
+    log.append(b"record").unwrap();
+    drop(log);
+    machine.damage_last_record("node");
+    assert_eq!(machine.get_verdict("node"), Stale(RecordsMissing));
+}
+
+#[test]
+fn damaged_counter_is_no_evidence() {
+    let machine = Machine::new();
+    for (offset, length) in (0..68).map(|offset| (offset, 1)).chain([(0, 8), (0, 32), (0, 4096)]) {
+        machine.append_record("node");
+        let file = File::options().write(true).open(&machine.list_counters()[0]).unwrap();
+        file.write_all_at(&vec![0xff; length], offset).unwrap();
+        assert_eq!(machine.get_verdict("node"), Current, "offset {offset}, length {length}");
+    }
+}
+
+#[test]
+fn birth_time_that_appears_is_no_evidence() {
+    let machine = Machine::new();
+    machine.append_record("node");
+    let path = machine.get_path("node/wal.origin");
+    let content = fs::read(&path).unwrap();
+    let mut suffix = &content[..content.len() - 4];
+    let (ids, files): ([u64; 3], [(u64, Option<u128>); 2]) = borsh::BorshDeserialize::deserialize(&mut suffix).unwrap();
+    // On a file system without birth times, this makes them vanish.
+    let files = files.map(|(inode, birth_time)| (inode, birth_time.xor(Some(1))));
+    let mut content = [&borsh::to_vec(&(ids, files)).unwrap(), suffix].concat();
+    content.extend(crc32fast::hash(&content).to_le_bytes());
+    fs::write(path, content).unwrap();
+    assert_eq!(machine.get_verdict("node"), Current);
+}
+
+#[test]
+fn copy_that_never_wrote_does_not_outrank_the_original() {
+    let machine = Machine::new();
+    machine.append_record("node").close().unwrap();
+    machine.copy_files("node", "copy");
+    assert_eq!(["copy", "copy", "node"].map(|name| machine.get_verdict(name)), [Current; 3]);
+    machine.append_record("node");
+    assert_eq!(machine.get_verdict("copy"), Stale(RecordsMissing));
+}
+
+#[test]
+fn predecessor_has_ended_after_a_clean_stop_or_with_its_counter() {
+    type Scenario = fn(&Machine, SharedWal);
+    let crash: Scenario = |_, log| drop(log);
+    let stop: Scenario = |_, log| log.close().unwrap();
+    type Event = fn(&Machine);
+    let copy: Event = |machine| {
+        fs::rename(machine.get_path("node"), machine.get_path("original")).unwrap();
+        machine.copy_files("original", "node");
+    };
+    let cases: [(&str, Scenario, Event, bool); 10] = [
+        ("crash", crash, |_| (), true),
+        ("stop", stop, |_| (), true),
+        ("stop and reboot", stop, Machine::reboot, true),
+        ("stop and copy", stop, copy, true),
+        ("crash and reboot", crash, Machine::reboot, false),
+        ("crash and copy", crash, copy, false),
+        ("crash and other boot id", crash, change_boot_id, false),
+        ("damaged counter", crash, |machine| fs::write(&machine.list_counters()[0], [0xff; 99]).unwrap(), false),
+        ("stop and damaged log", stop, |machine| machine.damage_last_record("node"), false),
+        (
+            "counter of a process that wrote nothing",
+            crash,
+            |machine| {
+                machine.reboot();
+                machine.get_verdict("node");
+            },
+            false,
+        ),
+    ];
+    for (case_name, end_process, apply_event, expected) in cases {
+        for machine in [Machine::new(), Machine::with_shared_log()] {
+            end_process(&machine, machine.append_record("node"));
+            apply_event(&machine);
+            let mut witness = machine.open_log("node").unwrap().witness;
+            assert_eq!(witness.has_predecessor_ended(), expected, "{case_name}");
+            witness.mark_stale(Restored).unwrap();
+            witness.acknowledge_verdict().unwrap();
+            assert!(!witness.has_predecessor_ended(), "{case_name}");
+        }
+    }
+}
+
+fn change_boot_id(machine: &Machine) {
+    let path = &machine.list_counters()[0];
+    let mut content = fs::read(path).unwrap();
+    content[40] = b'x';
+    let checksum = crc32fast::hash(&content[..64]);
+    content[64..68].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+fn counter_of_another_boot_still_reveals_a_loss() {
+    let machine = Machine::new();
+    machine.append_record("node").append(b"record").unwrap();
+    machine.damage_last_record("node");
+    change_boot_id(&machine);
+    assert_eq!(machine.get_verdict("node"), Stale(RecordsMissing));
+}
+
+#[test]
+fn each_fault_of_the_counter_is_reported_once() {
+    type Fault = fn(&Machine);
+    let cases: [(Fault, &str); 4] = [
+        (Machine::reboot, "was missing"),
+        (change_boot_id, "another boot_id"),
+        (|machine| fs::write(&machine.list_counters()[0], []).unwrap(), "was damaged"),
+        (
+            |machine| fs::set_permissions(machine.get_path("counters"), fs::Permissions::from_mode(0o777)).unwrap(),
+            "mode 0777",
+        ),
+    ];
+    for (inject_fault, expected) in cases {
+        let machine = Machine::new();
+        for _ in 0..2 {
+            assert_eq!(machine.append_record("node").witness.check_counter(), None);
+        }
+        inject_fault(&machine);
+        let mut witness = machine.open_log("node").unwrap().witness;
+        let warning = witness.poll_warning().unwrap();
+        assert!(warning.contains(expected), "{warning}");
+        assert_eq!((witness.check_counter(), witness.poll_warning()), (Some(warning), None));
+    }
+}
+
+#[test]
+fn counter_that_is_deleted_while_open_is_written_and_locked_again() {
+    let machine = Machine::new();
+    machine.append_record("node").close().unwrap();
+    machine.copy_files("node", "old");
+    let mut log = machine.append_record("node");
+    fs::remove_dir_all(machine.get_path("counters")).unwrap();
+    assert!(log.witness.check_counter().unwrap().contains("written again"));
+    assert!(matches!(machine.open_log("old"), Err(StoreError::CopyInUse { .. })));
+    drop(log);
+    assert_eq!(machine.get_verdict("old"), Stale(RecordsMissing));
 }

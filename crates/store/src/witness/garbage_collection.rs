@@ -1,0 +1,48 @@
+//! Deletes the counters of logs that no longer exist.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use super::{
+    counter::{open_private_file, parse_file_name, read_log_directory},
+    origin::Origin,
+};
+
+/// Its modification time is that of the last garbage collection.
+const COLLECTION_FILE_NAME: &str = "last-collection";
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(600);
+/// The modification time of a counter that the last garbage collection found without its log.
+const ORPHAN_TIME: SystemTime = SystemTime::UNIX_EPOCH;
+
+/// Deletes the counters that two consecutive collections find unlocked and without their log. The interval gives a
+/// directory time to be moved or replaced, and keeps the start of many nodes from taking quadratic time.
+pub fn collect_garbage(counter_directory: &Path) -> io::Result<()> {
+    let file = open_private_file(&counter_directory.join(COLLECTION_FILE_NAME))?;
+    if file.try_lock().is_err() || file.metadata()?.modified()?.elapsed().is_ok_and(|age| age < COLLECTION_INTERVAL) {
+        return Ok(());
+    }
+    file.set_modified(SystemTime::now())?;
+    for entry in fs::read_dir(counter_directory)?.flatten() {
+        if let Some(counter_id) = parse_file_name(&entry.file_name()) {
+            let _ = collect_counter(&entry.path(), counter_id);
+        }
+    }
+    Ok(())
+}
+
+fn collect_counter(path: &Path, counter_id: u64) -> io::Result<()> {
+    let file = File::open(path)?;
+    let has_log = Origin::read_file(&read_log_directory(path)?).is_ok_and(|origin| origin.counter_id == counter_id);
+    // The log of a process in another mount namespace is not visible, but its lock is.
+    if has_log || file.try_lock().is_err() {
+        file.set_modified(SystemTime::now())
+    } else if file.metadata()?.modified()? == ORPHAN_TIME {
+        fs::remove_file(path)
+    } else {
+        file.set_modified(ORPHAN_TIME)
+    }
+}
