@@ -1,0 +1,147 @@
+//! One immutable file: blocks of records by index, blocks of key entries by fingerprint, a table of each kind of block,
+//! and a filter of the fingerprints. The tables and the filter stay in memory.
+
+use std::{
+    io::{self, Write},
+    sync::{Arc, OnceLock},
+};
+
+use crate::{
+    Directory, ReadAt,
+    block::{BlockTable, Item, KeyEntry, Record, decode_block, read_range},
+    filter::Filter,
+    manifest::SegmentInfo,
+};
+
+const EXPIRY_SAMPLE_COUNT: u64 = 1024;
+
+/// Reads skip what is damaged, and record the damage.
+pub struct Segment {
+    pub(crate) info: SegmentInfo,
+    file_name: String,
+    /// `None` if the file could not be opened.
+    content: Option<Content>,
+    damage: OnceLock<String>,
+}
+
+struct Content {
+    file: Arc<dyn ReadAt>,
+    records: BlockTable,
+    keys: BlockTable,
+    filter: Filter,
+}
+
+impl Content {
+    fn load(file: Arc<dyn ReadAt>, info: &SegmentInfo) -> io::Result<Self> {
+        let tables = read_range(&*file, info.block_table_offset..info.filter_offset)?;
+        let filter = Filter(read_range(&*file, info.filter_offset..info.length)?);
+        if compute_checksum(&tables, &filter) != info.checksum {
+            let offset = info.block_table_offset;
+            return Err(io::Error::other(format!("checksum mismatch in the index at offset {offset}")));
+        }
+        let (records, keys) = borsh::from_slice(&tables)?;
+        Ok(Self { file, records, keys, filter })
+    }
+}
+
+fn compute_checksum(tables: &[u8], filter: &Filter) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(tables);
+    hasher.update(&filter.0);
+    hasher.finalize()
+}
+
+/// Writes the sorted `records` and `keys`. `info` has the ids and the counts, and receives the other fields.
+pub(crate) fn write_segment(
+    writer: &mut dyn Write,
+    info: &mut SegmentInfo,
+    records: impl Iterator<Item = Record>,
+    keys: impl Iterator<Item = KeyEntry>,
+) -> io::Result<()> {
+    let (sample_interval, mut expiries) = (info.record_count / EXPIRY_SAMPLE_COUNT + 1, Vec::new());
+    let records = records.zip((0..sample_interval).cycle()).map(|(record, phase)| {
+        info.bounds.expires_at_ms = info.bounds.expires_at_ms.max(record.expires_at_ms);
+        expiries.extend((phase == 0).then_some(record.expires_at_ms));
+        record
+    });
+    let records = BlockTable::write_blocks(writer, 0, records)?;
+    let mut filter = Filter::new(info.key_count);
+    let keys = keys.inspect(|entry| filter.insert(entry.fingerprint));
+    let keys = BlockTable::write_blocks(writer, records.get_end_offset(), keys)?;
+    let tables = borsh::to_vec(&(&records, &keys))?;
+    expiries.sort_unstable();
+    info.median_expiry_ms = expiries.get(expiries.len() / 2).copied().unwrap_or_default();
+    info.block_table_offset = keys.get_end_offset();
+    info.filter_offset = info.block_table_offset + tables.len() as u64;
+    info.length = info.filter_offset + filter.0.len() as u64;
+    info.checksum = compute_checksum(&tables, &filter);
+    writer.write_all(&tables)?;
+    writer.write_all(&filter.0)
+}
+
+pub(crate) fn format_file_name(archive_name: &str, id: u64) -> String {
+    format!("{archive_name}.{id:012}")
+}
+
+impl Segment {
+    pub(crate) fn open(directory: &dyn Directory, file_name: String, info: SegmentInfo) -> Self {
+        let content = directory.open_file(&file_name).and_then(|file| Content::load(file, &info));
+        let mut segment = Self { info, file_name, content: None, damage: OnceLock::new() };
+        segment.content = segment.record_damage(content);
+        segment
+    }
+
+    pub fn file_name(&self) -> &str {
+        &self.file_name
+    }
+
+    /// Returns the file and its length, unless it could not be opened.
+    pub fn get_file(&self) -> Option<(&dyn ReadAt, u64)> {
+        Some((&*self.content.as_ref()?.file, self.info.length))
+    }
+
+    /// Describes the first read that has failed.
+    pub fn get_damage(&self) -> Option<&str> {
+        self.damage.get().map(String::as_str)
+    }
+
+    /// Reads every block, and then returns [`Self::get_damage`].
+    pub fn scan_for_damage(&self) -> Option<&str> {
+        if let Some(Content { file, records, keys, .. }) = &self.content {
+            for table in [records, keys] {
+                let mut indices = table.find_blocks_from(0);
+                self.record_damage(indices.try_for_each(|index| table.read_block(&**file, index).map(drop)));
+            }
+        }
+        self.get_damage()
+    }
+
+    pub(crate) fn may_contain(&self, fingerprint: u64) -> bool {
+        self.content.as_ref().is_some_and(|content| content.filter.may_contain(fingerprint))
+    }
+
+    /// Returns the records that have a key with `fingerprint`, newest first.
+    pub(crate) fn find_records(&self, fingerprint: u64) -> impl Iterator<Item = Record> {
+        let entries = self.read_keys(fingerprint).take_while(move |entry| entry.fingerprint == fingerprint);
+        entries.filter_map(|entry| self.read_records(entry.index).next().filter(|record| record.index == entry.index))
+    }
+
+    pub(crate) fn read_records(&self, start_index: u64) -> impl Iterator<Item = Record> {
+        self.content.iter().flat_map(move |content| self.read_items(&*content.file, &content.records, start_index))
+    }
+
+    pub(crate) fn read_keys(&self, start_fingerprint: u64) -> impl Iterator<Item = KeyEntry> {
+        self.content.iter().flat_map(move |content| self.read_items(&*content.file, &content.keys, start_fingerprint))
+    }
+
+    fn read_items<T: Item>(&self, file: &dyn ReadAt, table: &BlockTable, start_key: u64) -> impl Iterator<Item = T> {
+        let read_block =
+            move |index| self.record_damage(table.read_block(file, index).and_then(|block| decode_block(&block)));
+        let items = table.find_blocks_from(start_key).filter_map(read_block).flatten();
+        items.skip_while(move |item: &T| item.get_search_key() < start_key)
+    }
+
+    fn record_damage<T>(&self, result: io::Result<T>) -> Option<T> {
+        result.map_err(|error| self.damage.set(format!("cannot read result file {}: {error}", self.file_name))).ok()
+    }
+}
