@@ -198,6 +198,7 @@ mod tests {
                     scid: Scid(1),
                     id,
                     opening: sablewire_proto::lock::Opening::plain(Preimage([0; 32])),
+                    timing: None,
                 });
             }
             sent_count += 1000;

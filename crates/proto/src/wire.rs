@@ -90,6 +90,23 @@ pub struct Update {
     pub statements: Vec<Arc<Signed<ExpiryStatement>>>,
 }
 
+/// How long an HTLC and its fulfill have waited in queues on the rest of the route.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RouteQueue {
+    /// The sum, over the channels, of the round trip's excess over that channel's least one.
+    pub delay_ms: u16,
+    /// The first of those channels that has more delay than all later ones together.
+    pub hop_index: u8,
+}
+
+/// The payee's measurements, from which senders detect an overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RouteTiming {
+    /// The time from handling the add to sending the fulfill.
+    pub response_ms: u32,
+    pub queue: RouteQueue,
+}
+
 /// The first message for each channel on a new connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Reestablish {
@@ -114,6 +131,8 @@ pub enum PeerMessage {
         scid: Scid,
         id: HtlcId,
         opening: Opening,
+        /// `None` for a retransmission, or an opening from the ledger.
+        timing: Option<RouteTiming>,
     },
     /// Also acknowledges the updates through the release's sequence. `failures` covers the newly released ids.
     Release {

@@ -12,6 +12,7 @@ pub(crate) enum Task {
     Htlc(HtlcRef),
     Link(Scid),
     Ping(Scid),
+    Keepalive,
     Invoice { index: u64 },
     Payment { index: u64 },
     Heartbeat,

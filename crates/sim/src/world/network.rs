@@ -37,6 +37,9 @@ pub(super) struct Connection {
     /// The epoch that each end believes to be open.
     attached_epochs: [Option<u32>; 2],
     last_arrival_us: [u64; 2],
+    /// Added to the latency of each message.
+    delay_us: u64,
+    kbit_per_second: Option<u64>,
     /// When the connection was established, or an end last resumed from a pause.
     stable_since_us: u64,
 }
@@ -60,6 +63,17 @@ impl World {
             world.get_connection_mut(first, second).partition_count -= 1;
             world.schedule_connect(first, second);
         });
+    }
+
+    /// Lengthens the round trip of two hosts by `round_trip_ms`, and limits the rate of their peer messages.
+    pub fn set_link_conditions(
+        &mut self,
+        [first, second]: [NodeIndex; 2],
+        round_trip_ms: u64,
+        kbit_per_second: Option<u64>,
+    ) {
+        let connection = self.get_connection_mut(first, second);
+        (connection.delay_us, connection.kbit_per_second) = (round_trip_ms * super::US_PER_MS / 2, kbit_per_second);
     }
 
     /// Sends `payload` on the current connection without showing it to the interceptor or the checker.
@@ -94,7 +108,11 @@ impl World {
         let connection = self.get_connection_mut(envelope.source, envelope.target);
         if connection.is_established && connection.epoch == envelope.epoch {
             let last_arrival_us = &mut connection.last_arrival_us[get_end_index(envelope.target, envelope.source)];
-            let arrival_us = earliest_arrival_us.max(*last_arrival_us);
+            let mut arrival_us = (earliest_arrival_us + connection.delay_us).max(*last_arrival_us);
+            if let (Some(kbit_per_second), Payload::Peer(message)) = (connection.kbit_per_second, &envelope.payload) {
+                let byte_count = borsh::object_length(message).expect("a PeerMessage is serializable") as u64;
+                arrival_us += 8 * byte_count * super::US_PER_MS / kbit_per_second;
+            }
             *last_arrival_us = arrival_us;
             self.queue.push(arrival_us, Event::Deliver(Box::new(envelope)));
         }

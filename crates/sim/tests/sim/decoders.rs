@@ -114,7 +114,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
             routing: vec![AddRouting { is_endorsed: true, headroom: [1; 4], onion }],
             statements: vec![Arc::new(Signed::without_signature(ExpiryStatement { locks: vec![lock] }))],
         })),
-        PeerMessage::Fulfill { scid, id: HtlcId(0), opening },
+        PeerMessage::Fulfill { scid, id: HtlcId(0), opening, timing: None },
         PeerMessage::Release {
             release: Signed::without_signature(release),
             failures: vec![(HtlcId(0), FailurePacket::unauthenticated())],

@@ -10,6 +10,7 @@ mod invoices;
 mod late_settles;
 mod mass_events;
 mod model_traces;
+mod payment_flow;
 mod peer_input;
 mod random_peers;
 mod registrations;

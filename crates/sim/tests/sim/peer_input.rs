@@ -106,7 +106,7 @@ fn repeated_fulfills_on_a_closing_channel_cause_at_most_one_claim() {
             world.run_for(1000);
         }
         world.close_channel(B, AB, true);
-        let fulfill = PeerMessage::Fulfill { scid: AB, id: HtlcId(0), opening: Opening::plain(PREIMAGE) };
+        let fulfill = PeerMessage::Fulfill { scid: AB, id: HtlcId(0), opening: Opening::plain(PREIMAGE), timing: None };
         let count_claims = |operation| match operation {
             Operation::RegisterPreimages(claims) => claims.len(),
             _ => panic!("expected a registration, got {operation:?}"),

@@ -74,9 +74,12 @@ impl Peers {
         channel.incoming = evidence[remote.side.index()].clone();
         let received_htlc = channel.incoming.proof.htlcs.choose(&mut self.rng).copied();
         let mut message = match (self.rng.random_range(0..100), received_htlc) {
-            (0..20, Some(htlc)) => {
-                PeerMessage::Fulfill { scid, id: htlc.id, opening: Opening::plain(self.find_preimage(&htlc)) }
-            }
+            (0..20, Some(htlc)) => PeerMessage::Fulfill {
+                scid,
+                id: htlc.id,
+                opening: Opening::plain(self.find_preimage(&htlc)),
+                timing: None,
+            },
             (20..35, Some(htlc)) => {
                 channel.release_incoming(&[htlc.id]);
                 PeerMessage::Release { release: channel.incoming.release, failures: Vec::new() }

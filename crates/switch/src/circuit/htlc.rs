@@ -10,7 +10,7 @@ use sablewire_proto::{
     lock::Opening,
     onion::{FailureCode, FailurePacket, HopSecret},
     proof::{ExpiryStatement, HashLock, Htlc, Signed},
-    wire::AddRouting,
+    wire::{AddRouting, RouteQueue},
 };
 
 use crate::clock::NodeTime;
@@ -144,6 +144,9 @@ pub(crate) struct OutgoingHtlc {
     pub fulfilled_at: Option<NodeTime>,
     #[borsh(skip)]
     pub is_added_since_start: bool,
+    /// What the fulfill has shown.
+    #[borsh(skip)]
+    pub queue: RouteQueue,
     #[borsh(skip)]
     pub registry: RegistryProgress,
 }
@@ -205,6 +208,7 @@ impl OutgoingHtlc {
             grant,
             added_at,
             fulfilled_at: None,
+            queue: RouteQueue::default(),
             registry: RegistryProgress::Idle,
         }
     }

@@ -1,6 +1,7 @@
 //! A *link* is one channel with this node's session on it: what is staged, signed, sent and acknowledged.
 
 mod info;
+mod round_trip;
 mod settle_log;
 mod state;
 mod table;

@@ -15,10 +15,12 @@ use crate::{
     circuit::{HtlcKey, Offer},
     clock::NodeTime,
     context::Context,
+    waits::Task,
 };
 
 /// The staged removals of one channel at which they stop waiting for an add.
 const MAX_DELAYED_REMOVAL_COUNT: usize = 256;
+const KEEPALIVE_INTERVAL_MS: u64 = 10_000;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Connection {
@@ -90,6 +92,14 @@ impl LinkTable {
 
     pub fn find_connection_mut(&mut self, peer: &NodeId) -> Option<&mut Connection> {
         self.connections.get_mut(peer)
+    }
+
+    /// One timer serves all links, so that an idle node wakes rarely.
+    pub fn ping_idle_peers(&mut self, context: &mut Context) {
+        for scid in &self.scids {
+            self.links.get_mut(scid).expect("links are never removed").ping_idle_peer(context);
+        }
+        context.schedule_after(Task::Keepalive, KEEPALIVE_INTERVAL_MS);
     }
 
     pub fn stage_add(&mut self, offer: Offer) -> Htlc {

@@ -18,11 +18,17 @@ use super::{
 use crate::{circuit::Offer, context::Context, link::LinkTable};
 
 pub(super) const MAX_ATTEMPT_COUNT: u32 = 64;
+/// The delay before a payment tries a draining node again, if no other route exists.
+const UNAVAILABLE_RETRY_DELAY_MS: u64 = 700;
 
 /// What follows a failed attempt, or a failed try to start one.
 pub(super) enum Step {
     Attempt,
     RefreshGraph,
+    /// The only route is about to become usable.
+    Delay {
+        delay_ms: u64,
+    },
     /// With this reason, unless the payment has a `last_failure`.
     Fail(&'static str),
     /// As `Fail`, because no route meets this limit.
@@ -30,27 +36,57 @@ pub(super) enum Step {
 }
 
 impl ActivePayment {
-    /// Returns the first hop of a new attempt whose fees are at most `fee_budget`.
-    pub(super) fn plan_attempt(
+    /// Returns the route of a new attempt, whose fees are at most `fee_budget`.
+    pub(super) fn plan_route(
         &mut self,
         context: &mut Context,
         links: &LinkTable,
         router: &mut Router,
         fee_budget: Msat,
-    ) -> Result<(Offer, Attempt), Step> {
+        can_delay: bool,
+    ) -> Result<PricedRoute, Step> {
         if self.invoice.expires_at_ms <= context.clock.wall_time() {
             return Err(Step::Fail("invoice_expired"));
         }
         let attempt_secret = AttemptSecret(context.rng.random());
-        let route = RoutePlanner { context, links, payment: self, attempt_secret }.plan_route(router, fee_budget);
-        let PricedRoute { hops, payloads, amount, expiry, upfront_fee } = route.map_err(|limit| match limit {
+        let now = context.now();
+        let mut find_route = |includes_connecting_links| {
+            RoutePlanner { context, links, payment: self, attempt_secret, includes_connecting_links }
+                .plan_route(router, fee_budget)
+        };
+        let mut route = find_route(false);
+        if can_delay {
+            if route.is_err() && links.iter().any(|link| link.find_connect_deadline(now).is_some()) {
+                route = find_route(true);
+            }
+            let first_link = route.as_ref().ok().and_then(|route| links.find(route.hops[0].scid));
+            if let Some(deadline) = first_link.and_then(|link| link.find_connect_deadline(now)) {
+                return Err(Step::Delay { delay_ms: deadline.ms_since(now) });
+            }
+            if route.is_err()
+                && self.last_failure.as_deref() == Some(FailureCode::NodeUnavailable.as_str())
+                && self.excluded_channels.pop().is_some()
+            {
+                return Err(Step::Delay { delay_ms: UNAVAILABLE_RETRY_DELAY_MS });
+            }
+        }
+        route.map_err(|limit| match limit {
             _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
             Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),
             Limit::Expiry if self.terms.final_expiry.is_some() => {
                 Step::FailAtLimit(FailureCode::ExpiryOutOfRange.as_str(), limit)
             }
             _ => Step::FailAtLimit("no_route", limit),
-        })?;
+        })
+    }
+
+    /// Returns the first hop of an attempt on `route`.
+    pub(super) fn build_attempt(
+        &mut self,
+        context: &mut Context,
+        route: PricedRoute,
+    ) -> Result<(Offer, Attempt), Step> {
+        let PricedRoute { hops, payloads, amount, expiry, upfront_fee, attempt_secret } = route;
         let hash =
             LockHash::new(self.invoice.payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret));
         let (onion, secrets) = OnionPacket::build(&*context.keyring, &context.rng.random(), &hash, &payloads)
@@ -93,8 +129,9 @@ impl ActivePayment {
         router.record_attempt(now, &attempt.hops, self.invoice.amount_msat, outcome);
         let (incoming_scid, reporter) = attempt.hops[failure.hop_index];
         match (failure.code, attempt.hops.get(failure.hop_index + 1)) {
+            (Some(Expired), _) => self.interpret_expiry(context, router, attempt, hop_count),
             // A retry after an overload would add to it.
-            (Some(Expired | NodeOverloaded), _)
+            (Some(NodeOverloaded), _)
             | (Some(PaymentRejected | InvoiceAlreadyPaid | InvoiceOutcomeUnknown | InvoicePaymentPending), None) => {
                 Step::Fail(reason)
             }
@@ -117,6 +154,21 @@ impl ActivePayment {
                 }
             }
         }
+    }
+
+    /// Handles an HTLC that the payee of hop `hop_index` left to expire. A forwarder that does so can be avoided.
+    pub(super) fn interpret_expiry(
+        &mut self,
+        context: &Context,
+        router: &mut Router,
+        attempt: &Attempt,
+        hop_index: usize,
+    ) -> Step {
+        let reason = FailureCode::Expired.as_str();
+        self.last_failure = Some(reason.into());
+        let Some([(scid, payee), _, ..]) = attempt.hops.get(hop_index..) else { return Step::Fail(reason) };
+        router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
+        self.exclude_channel(*scid, reason)
     }
 
     fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {

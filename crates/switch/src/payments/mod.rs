@@ -5,7 +5,10 @@ mod record;
 mod route;
 mod send_window;
 
-use std::{collections::BTreeSet, mem::take};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
 
 pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
@@ -13,6 +16,7 @@ use sablewire_proto::{
     LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Timestamp,
     invoice::Invoice,
     onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
+    wire::RouteQueue,
 };
 use sablewire_routing::{AttemptOutcome, Router};
 
@@ -21,12 +25,14 @@ use self::{
     send_window::SendWindow,
 };
 use crate::{
-    circuit::Offer, context::Context, history::History, link::LinkTable, outbox::Output, recovery::LostPeriod,
-    waits::Task,
+    circuit::Offer, clock::NodeTime, context::Context, history::History, link::LinkTable, outbox::Output,
+    recovery::LostPeriod, waits::Task,
 };
 
 /// How long a payment waits for the ledger's graph changes.
 const GRAPH_TIMEOUT_MS: u64 = 1000;
+/// The longest that a payment waits for its node to sync, for a channel to connect or for a node to restart.
+const MAX_DELAY_MS: u64 = 10_000;
 /// The most that a receiver's clock is assumed to be ahead of this node's.
 const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
 
@@ -42,6 +48,8 @@ pub(crate) struct OutboundPayments {
     active_count: usize,
     /// Payments that wait for a newer graph.
     waiting_indices: Vec<u64>,
+    /// Until when each payment that has been delayed may be delayed again.
+    delay_deadlines: BTreeMap<u64, NodeTime>,
     window: SendWindow,
 }
 
@@ -103,8 +111,6 @@ impl OutboundPayments {
         let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
         let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| format!("{payment_hash}-{index}"));
         let active = ActivePayment::new(invoice, options);
-        let is_admitted =
-            !active.is_windowed() || self.window.admit_payment(context.now(), index, active.terms.is_endorsed);
         let record = PaymentRecord {
             index,
             idempotency_key: idempotency_key.clone(),
@@ -124,8 +130,7 @@ impl OutboundPayments {
         self.history.insert(record);
         self.indices_by_key.insert(idempotency_key, index);
         self.active_count += 1;
-        let step = if is_admitted { Step::Attempt } else { Step::Fail(FailureCode::NodeOverloaded.as_str()) };
-        self.take_step(context, lost_period, index, step);
+        self.take_step(context, lost_period, index, Step::Attempt);
         view
     }
 
@@ -139,15 +144,24 @@ impl OutboundPayments {
         links: &LinkTable,
         router: &mut Router,
     ) -> Option<(Offer, Attempt)> {
-        let upfront_fee = self.history.get(index)?.upfront_fee;
+        let &PaymentRecord { upfront_fee, attempt_count, .. } = self.history.get(index)?;
+        let can_delay = self.can_delay_payment(context.now(), index);
         let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
         context.waits.cancel(Task::Payment { index });
+        let (is_windowed, is_endorsed) = (attempt_count == 0 && active.is_windowed(), active.terms.is_endorsed);
         // The lost period may have reported a restored payment as failed.
         let result = if index < lost_period.first_new_payment_index {
             Err(Step::Fail(sablewire_api::OUTCOME_UNKNOWN))
         } else {
-            active.plan_attempt(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee))
+            active.plan_route(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee), can_delay)
         };
+        let result = result.and_then(|route| {
+            let scids = route.hops.iter().map(|hop| hop.scid);
+            if is_windowed && !self.window.admit_payment(context.now(), index, is_endorsed, scids) {
+                return Err(Step::Fail(FailureCode::NodeOverloaded.as_str()));
+            }
+            self.get_active_mut(index).expect("the route was just planned").build_attempt(context, route)
+        });
         result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
     }
 
@@ -187,7 +201,7 @@ impl OutboundPayments {
         let attempt_count = self.history.get(index).map_or(0, |record| record.attempt_count);
         let Some(active) = self.get_active_mut(index) else { return };
         let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
-        let expiry = Failure { hop_index: 0, code: Some(FailureCode::Expired) };
+        let (is_released, expiry) = (packet.is_some(), Failure { hop_index: 0, code: Some(FailureCode::Expired) });
         let failure = packet.map_or(expiry, |packet| packet.decrypt(&attempt.secrets));
         // The other payment may be this node's own, under a forgotten idempotency key.
         if matches!(failure.code, Some(FailureCode::InvoiceAlreadyPaid | FailureCode::InvoicePaymentPending))
@@ -196,7 +210,11 @@ impl OutboundPayments {
         {
             return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
         }
-        let step = active.interpret_failure(context, router, &attempt, failure);
+        let step = if is_released {
+            active.interpret_failure(context, router, &attempt, failure)
+        } else {
+            active.interpret_expiry(context, router, &attempt, 0)
+        };
         let is_last = active.terms.route.is_some() || attempt_count >= active.terms.max_attempt_count;
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }
@@ -208,11 +226,13 @@ impl OutboundPayments {
         index: u64,
         router: &mut Router,
         preimage: Preimage,
+        queue: RouteQueue,
     ) -> Option<(Msat, Msat)> {
         let record = self.history.get(index)?;
         let attempt = record.active()?.attempt.as_ref().expect("a payment with an outgoing HTLC has an attempt");
         if record.attempt_count == 1 && record.active()?.is_windowed() {
-            self.window.record_settle(context.now(), index, attempt.hops.len() as u64);
+            let (scid, _) = attempt.hops[usize::from(queue.hop_index).min(attempt.hops.len() - 1)];
+            self.window.record_queue_delay(context.now(), queue.delay_ms, scid);
         }
         let (amount, success_fee) = (record.amount, attempt.success_fee);
         router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);
@@ -227,6 +247,23 @@ impl OutboundPayments {
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
         self.active_count -= 1;
         self.window.finish_payment(index);
+        self.delay_deadlines.remove(&index);
+    }
+
+    pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {
+        self.delay_deadlines.get(&index).is_none_or(|deadline| now < *deadline)
+    }
+
+    /// Continues an active payment after `delay_ms`, or at the next session or heartbeat.
+    pub fn delay_payment(&mut self, context: &mut Context, index: u64, delay_ms: u64) {
+        if self.history.get(index).is_some_and(|record| record.active().is_some()) {
+            let deadline = self.delay_deadlines.entry(index).or_insert(context.now().add_ms(MAX_DELAY_MS));
+            context.schedule_after(Task::Payment { index }, delay_ms.min(deadline.ms_since(context.now())));
+        }
+    }
+
+    pub fn wake_delayed_payments(&self, context: &mut Context) {
+        self.delay_deadlines.keys().for_each(|&index| context.waits.wake(Task::Payment { index }));
     }
 
     /// Clears every `is_presumed`, and returns the indices that had it.
@@ -245,8 +282,9 @@ impl OutboundPayments {
         }
     }
 
-    /// Continues the payments that wait for a newer graph.
+    /// Continues the payments that wait for a heartbeat or a newer graph.
     pub fn wake_waiting_payments(&mut self, context: &mut Context) {
+        self.wake_delayed_payments(context);
         take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
     }
 
@@ -281,6 +319,7 @@ impl OutboundPayments {
         let active = self.get_active_mut(index).expect("only an active payment takes a step");
         match step {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
+            Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
             Step::RefreshGraph => {
                 active.has_refreshed_graph = true;
                 // Without the ledger, the timeout continues the payments and nothing else clears this list.

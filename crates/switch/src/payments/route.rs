@@ -19,6 +19,7 @@ pub(crate) struct PricedRoute {
     pub amount: Msat,
     pub expiry: Tick,
     pub upfront_fee: Msat,
+    pub attempt_secret: AttemptSecret,
 }
 
 pub(super) struct RoutePlanner<'a> {
@@ -26,6 +27,8 @@ pub(super) struct RoutePlanner<'a> {
     pub links: &'a LinkTable,
     pub payment: &'a ActivePayment,
     pub attempt_secret: AttemptSecret,
+    /// Treats the channels that are about to get a session as usable.
+    pub includes_connecting_links: bool,
 }
 
 impl RoutePlanner<'_> {
@@ -45,7 +48,10 @@ impl RoutePlanner<'_> {
             get_spendable_balance: &|scid| {
                 links
                     .find(scid)
-                    .filter(|link| link.is_usable(context.now()))
+                    .filter(|link| {
+                        link.is_usable(context.now())
+                            || (self.includes_connecting_links && link.find_connect_deadline(context.now()).is_some())
+                    })
                     .map(|link| link.compute_balance_after_removals())
             },
         };
@@ -94,6 +100,6 @@ impl RoutePlanner<'_> {
         let payloads =
             hops.iter().enumerate().map(|(hop_index, hop)| (hop.onion_key, build_payload(hop_index))).collect();
         let HtlcTerms { amount, upfront_fee, .. } = hops[0].htlc;
-        PricedRoute { expiry: compute_expiry(&hops[0]), hops, payloads, amount, upfront_fee }
+        PricedRoute { expiry: compute_expiry(&hops[0]), hops, payloads, amount, upfront_fee, attempt_secret }
     }
 }

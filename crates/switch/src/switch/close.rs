@@ -38,7 +38,8 @@ impl Switch {
             // The graph has the peer's address.
             self.request_heartbeat();
         }
-        let link = self.state.links.get(scid);
+        let link = self.state.links.get_mut(scid);
+        link.expect_first_session(self.context.now());
         if link.has_submitted() && !link.is_frozen() && !link.has_agreed_to_close() {
             self.record_data_loss(scid);
         }

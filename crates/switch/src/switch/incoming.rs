@@ -7,7 +7,7 @@ use sablewire_proto::{
     lock::Opening,
     onion::{FailureCode, FailurePacket},
     proof::SettledHtlc,
-    wire::PeerMessage,
+    wire::{PeerMessage, RouteQueue, RouteTiming},
 };
 
 use super::Switch;
@@ -76,8 +76,8 @@ impl Switch {
         let Some(incoming) = self.state.circuits.get_incoming(key).filter(|incoming| incoming.is_unanswered()) else {
             return;
         };
-        let (link, message) =
-            (self.state.links.get(key.scid), PeerMessage::Fulfill { scid: key.scid, id: key.id, opening });
+        let (link, timing) = (self.state.links.get(key.scid), self.measure_timing(key, incoming));
+        let message = PeerMessage::Fulfill { scid: key.scid, id: key.id, opening, timing };
         // A forwarded add was durable before its successor was sent, and the payee repeats a forgotten opening.
         if matches!(incoming.successor, Successor::Forward(_)) && link.is_active() {
             self.context.outbox.push_immediate(Output::Message { peer: link.peer(), message });
@@ -171,6 +171,16 @@ impl Switch {
             let state = if incoming.opening().is_some() { InvoiceState::Open } else { InvoiceState::Cancelled };
             self.state.invoices.set_state(&mut self.context, index, state);
         }
+    }
+
+    fn measure_timing(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Option<RouteTiming> {
+        let (response_ms, queue) = if let Successor::Invoice { .. } = incoming.successor {
+            (self.context.clock.wall_time().ms_since(incoming.received_at), RouteQueue::default())
+        } else {
+            let (_, outgoing) = self.state.circuits.find_successor(key, incoming)?;
+            (self.context.now().ms_since(outgoing.added_at), outgoing.queue)
+        };
+        Some(RouteTiming { response_ms: response_ms.try_into().ok()?, queue })
     }
 
     fn describe_downstream(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Downstream {

@@ -90,6 +90,7 @@ impl Switch {
         state.apply_settings(&context, state.tick_ms());
         state.invoices.resume_holds(&mut context);
         state.payments.resume_payments();
+        context.waits.wake(Task::Keepalive);
         for link in state.links.iter().filter(|link| link.info().phase != LinkPhase::PaidOut) {
             state.recovery.add_channel(link.scid());
         }
@@ -131,6 +132,7 @@ impl Switch {
                 Task::Htlc(HtlcRef::Outgoing(key)) => self.advance_outgoing(key),
                 Task::Link(scid) => self.advance_link(scid),
                 Task::Ping(scid) => state.links.get_mut(scid).ping_peer(context),
+                Task::Keepalive => state.links.ping_idle_peers(context),
                 Task::Invoice { index } => self.end_hold(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),

@@ -128,24 +128,24 @@ impl Switch {
         let Self { context, state, .. } = self;
         let previous = state.circuits.update_outgoing(key, |outgoing| {
             outgoing.state = OutgoingState::Settling(opening);
-            (std::mem::replace(&mut outgoing.source, Source::None), outgoing.htlc)
+            (std::mem::replace(&mut outgoing.source, Source::None), outgoing.htlc, outgoing.queue)
         });
         context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
         match previous {
-            Some((Source::Forward(incoming_key), htlc)) => {
+            Some((Source::Forward(incoming_key), htlc, _)) => {
                 let successor = Successor::Prepaid { scid: key.scid, amount: htlc.amount };
                 state.circuits.update_incoming(incoming_key, |incoming| incoming.successor = successor);
                 self.fulfill_incoming(incoming_key, opening);
             }
-            Some((Source::Payment { index }, _)) => {
+            Some((Source::Payment { index }, _, queue)) => {
                 if let Some((amount, success_fee)) =
-                    state.payments.settle_payment(context, index, &mut self.router, opening.preimage)
+                    state.payments.settle_payment(context, index, &mut self.router, opening.preimage, queue)
                 {
                     state.books.book_payment(amount, success_fee);
                 }
             }
-            Some((Source::Unknown, htlc)) => self.wake_orphans(htlc.lock.hash),
-            Some((Source::None, _)) | None => {}
+            Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
+            Some((Source::None, ..)) | None => {}
         }
     }
 

@@ -7,7 +7,7 @@ use sablewire_proto::{
     lock::Opening,
     onion::{FailurePacket, PeeledOnion},
     proof::{Release, Signed},
-    wire::{PeerMessage, Reestablish, RemovalKind, Update},
+    wire::{PeerMessage, Reestablish, RemovalKind, RouteTiming, Update},
 };
 
 use super::Switch;
@@ -70,7 +70,9 @@ impl Switch {
         let link = self.state.links.find(scid).filter(|link| link.peer() == peer);
         match (link.map(|link| link.session()), message) {
             // An opening authenticates itself, and is worth learning in any state.
-            (Some(_), PeerMessage::Fulfill { id, opening, .. }) => self.handle_fulfill(HtlcKey { scid, id }, opening),
+            (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
+                self.handle_fulfill(HtlcKey { scid, id }, opening, timing)
+            }
             (None | Some(Session::Inactive), PeerMessage::Reestablish(_)) => {
                 let connection = self.state.links.find_connection_mut(&peer);
                 connection.into_iter().for_each(|connection| connection.has_dropped_reestablish = true);
@@ -89,15 +91,9 @@ impl Switch {
             (Some(Session::Reestablishing { .. }), _) | (_, PeerMessage::Reestablish(_)) => {}
             (_, PeerMessage::Update(update)) => self.handle_update(*update, onions)?,
             (_, PeerMessage::Release { release, failures }) => self.handle_release(scid, release, failures)?,
-            (_, PeerMessage::Ping { .. }) => {
-                let link = self.state.links.get(scid);
-                link.send_message(
-                    &mut self.context,
-                    PeerMessage::Ack { scid, sequence: link.channel().incoming.sequence() },
-                );
-            }
+            (_, PeerMessage::Ping { .. }) => self.state.links.get_mut(scid).receive_ping(&mut self.context),
             (_, PeerMessage::Ack { sequence, .. }) => {
-                self.state.links.get_mut(scid).acknowledge_sequence(&mut self.context, sequence)
+                self.state.links.get_mut(scid).receive_ack(&mut self.context, sequence)
             }
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(&agreement),
         }
@@ -147,11 +143,12 @@ impl Switch {
         let link = self.state.links.get(scid);
         for (key, incoming) in self.state.circuits.list_incoming(scid) {
             if let Some(opening) = incoming.opening() {
-                link.send_message(&mut self.context, PeerMessage::Fulfill { scid, id: key.id, opening });
+                link.send_message(&mut self.context, PeerMessage::Fulfill { scid, id: key.id, opening, timing: None });
             }
         }
         self.wake_link(scid);
         self.verify_if_caught_up(scid);
+        self.state.payments.wake_delayed_payments(&mut self.context);
     }
 
     fn handle_update(&mut self, update: Update, onions: Vec<Option<PeeledOnion>>) -> Result<(), Violation> {
@@ -181,7 +178,7 @@ impl Switch {
         self.verify_if_caught_up(scid);
     }
 
-    fn handle_fulfill(&mut self, key: HtlcKey, opening: Opening) {
+    fn handle_fulfill(&mut self, key: HtlcKey, opening: Opening, timing: Option<RouteTiming>) {
         let link = self.state.links.get_mut(key.scid);
         // An add that is only staged has not reached the peer, so a fulfill for it is a guess.
         if link
@@ -192,6 +189,11 @@ impl Switch {
             .is_some_and(|htlc| htlc.lock.hash == opening.compute_lock_hash())
         {
             link.acknowledge_add(&mut self.context, key.id);
+            let outgoing = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.holds_slot());
+            if let Some((outgoing, timing)) = outgoing.zip(timing) {
+                let queue = link.measure_queue(self.context.now(), outgoing.added_at, timing);
+                self.state.circuits.update_outgoing(key, |outgoing| outgoing.queue = queue);
+            }
             self.fulfill_outgoing(key, opening);
         }
     }

@@ -12,6 +12,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     circuit::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Source, Successor},
+    clock::NodeTime,
     gate::Load,
     invoices::InvoiceState,
     payments::validate_request,
@@ -22,6 +23,8 @@ use crate::{
 
 /// How often a finished hold, or a payment from before the start, checks whether it can continue.
 const RETRY_INTERVAL_MS: u64 = 100;
+/// How long after a start or a pause a new payment waits for the ledger's heartbeat.
+const SYNC_TIMEOUT_MS: u64 = 10_000;
 
 impl Switch {
     /// Creates an invoice. `Invoice::encode` turns the view's `invoice` into the text for the payer.
@@ -116,6 +119,13 @@ impl Switch {
                 }
                 Some(_) => {}
             }
+        }
+        let sync_timeout_ms = SYNC_TIMEOUT_MS.saturating_sub(context.clock.measure_uptime_since(NodeTime(0)));
+        if sync_timeout_ms > 0
+            && !self.ledger.has_recent_heartbeat(context.now())
+            && state.payments.can_delay_payment(context.now(), index)
+        {
+            return state.payments.delay_payment(context, index, sync_timeout_ms);
         }
         if state.gate.load() == Load::Saturated {
             return state.payments.refuse_attempt(

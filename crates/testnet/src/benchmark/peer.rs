@@ -153,7 +153,7 @@ impl Peer<'_> {
             match routing.onion.peel(keyring, &htlc.lock.hash).map(|peeled| peeled.payload) {
                 Some(HopPayload::Forward { scid: Scid(seed), amount, .. }) if amount == htlc.amount => {
                     let opening = derive_opening(seed);
-                    self.writer.enqueue_value(&PeerMessage::Fulfill { scid, id: htlc.id, opening });
+                    self.writer.enqueue_value(&PeerMessage::Fulfill { scid, id: htlc.id, opening, timing: None });
                 }
                 payload => bail!("the hub forwarded {htlc:?} with payload {payload:?}"),
             }

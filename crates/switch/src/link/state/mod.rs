@@ -18,6 +18,7 @@ use sablewire_proto::{
 
 use super::{
     info::{LinkInfo, LinkPhase},
+    round_trip::RoundTripEstimator,
     settle_log::SettleLog,
 };
 use crate::{circuit::Usage, clock::NodeTime};
@@ -61,6 +62,8 @@ enum Liveness {
     Waiting,
     Pinged {
         timeout_at: NodeTime,
+        /// No update needed an acknowledgement, so any answer ends the timeout.
+        is_keepalive: bool,
     },
 }
 
@@ -95,6 +98,11 @@ pub(crate) struct Link {
     liveness: Liveness,
     /// The end of the peer's last disconnection or timeout.
     responsive_since: NodeTime,
+    /// Until when a session is expected. `None` before the ledger has listed the channel.
+    connecting_until: Option<NodeTime>,
+    /// The keepalive intervals that have ended since the peer's last message.
+    silent_interval_count: u8,
+    round_trip: RoundTripEstimator,
     staged: Staged,
     /// When the last two updates with adds were signed, the older first.
     add_times: [NodeTime; 2],
@@ -112,6 +120,9 @@ impl Link {
             session: Session::Inactive,
             liveness: Liveness::Idle,
             responsive_since: NodeTime(0),
+            connecting_until: None,
+            silent_interval_count: 0,
+            round_trip: RoundTripEstimator::default(),
             staged: Staged::default(),
             add_times: Default::default(),
             committed: CommittedProof::default(),

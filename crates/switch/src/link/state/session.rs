@@ -4,10 +4,10 @@ use sablewire_proto::{
     HtlcId,
     channel::Channel,
     onion::FailurePacket,
-    wire::{PeerMessage, Reestablish, RemovalKind, Update},
+    wire::{PeerMessage, Reestablish, RemovalKind, RouteQueue, RouteTiming, Update},
 };
 
-use super::{Link, Liveness, Session};
+use super::{Link, Liveness, RoundTripEstimator, Session};
 use crate::{
     circuit::{CircuitMap, HtlcKey, IncomingState},
     clock::NodeTime,
@@ -24,6 +24,12 @@ const MAX_REESTABLISH_FAILURE_COUNT: usize = 800;
 /// The first, one for a peer that dropped it, and one with the recent settles. A peer must not be able to ask for more,
 /// because a `Reestablish` can be 50,000 times the size of a `Ping`.
 const MAX_REESTABLISH_COUNT: u8 = 3;
+/// How long after a start, an opening or a disconnection own payments wait for the next session.
+const CONNECT_TIMEOUT_MS: u64 = 5000;
+/// An idle peer is pinged at the end of this many keepalive intervals.
+const MAX_SILENT_INTERVAL_COUNT: u8 = 3;
+/// The most that a long path adds to the timeout of a ping.
+const MAX_PATH_ALLOWANCE_MS: u64 = 10_000;
 
 fn needs_acknowledgement(update: &Update) -> bool {
     !update.routing.is_empty() || update.delta.removals.iter().any(|removal| removal.kind == RemovalKind::Detached)
@@ -46,12 +52,22 @@ impl Link {
 
     pub fn is_responsive(&self, now: NodeTime) -> bool {
         self.is_active()
-            && !matches!(self.liveness, Liveness::Pinged { timeout_at } if timeout_at <= now)
+            && !matches!(self.liveness, Liveness::Pinged { timeout_at, .. } if timeout_at <= now)
             && self.channel.unacknowledged_updates().len() < MAX_UNACKNOWLEDGED_UPDATE_COUNT
     }
 
     pub fn is_usable(&self, now: NodeTime) -> bool {
         self.is_open() && self.is_responsive(now)
+    }
+
+    /// Returns until when a link without a session is likely to get one.
+    pub fn find_connect_deadline(&self, now: NodeTime) -> Option<NodeTime> {
+        self.connecting_until.filter(|deadline| now < *deadline && self.is_open() && !self.is_active())
+    }
+
+    /// Reports that the ledger has listed the channel, after which the node dials its peer.
+    pub fn expect_first_session(&mut self, now: NodeTime) {
+        self.connecting_until.get_or_insert(now.add_ms(CONNECT_TIMEOUT_MS));
     }
 
     pub fn was_offline_since(&self, start: NodeTime, now: NodeTime) -> bool {
@@ -124,9 +140,16 @@ impl Link {
         }
         self.await_acknowledgement(context);
         self.resend_close_messages(context);
+        // The path may have changed, and its length is best measured before it has a queue.
+        (self.round_trip, self.silent_interval_count) = (RoundTripEstimator::new(context.now()), 0);
+        self.round_trip.record_ping(context.now());
+        self.send_message(context, PeerMessage::Ping { scid: self.scid() });
     }
 
     pub fn end_session(&mut self, context: &mut Context) {
+        if self.is_active() {
+            self.connecting_until = Some(context.now().add_ms(CONNECT_TIMEOUT_MS));
+        }
         (self.session, self.liveness) = (Session::Inactive, Liveness::Idle);
         context.waits.cancel(Task::Ping(self.scid()));
         self.staged.removals.clear();
@@ -158,11 +181,43 @@ impl Link {
 
     pub fn ping_peer(&mut self, context: &mut Context) {
         if self.liveness == Liveness::Waiting {
-            self.liveness =
-                Liveness::Pinged { timeout_at: context.now().add_ms(context.config.peer_timeout_ms * 3 / 4) };
-            let message = PeerMessage::Ping { scid: self.scid() };
-            context.outbox.push_immediate(Output::Message { peer: self.peer(), message });
+            self.send_ping(context, false);
         }
+    }
+
+    /// Ends a keepalive interval. It finds a hung peer before an HTLC does.
+    pub fn ping_idle_peer(&mut self, context: &mut Context) {
+        self.silent_interval_count = self.silent_interval_count.saturating_add(1);
+        if self.is_active()
+            && self.liveness == Liveness::Idle
+            && self.silent_interval_count >= MAX_SILENT_INTERVAL_COUNT
+        {
+            self.send_ping(context, true);
+        }
+    }
+
+    pub fn receive_ping(&mut self, context: &mut Context) {
+        self.silent_interval_count = 0;
+        self.send_message(context, PeerMessage::Ack { scid: self.scid(), sequence: self.channel.incoming.sequence() });
+    }
+
+    pub fn receive_ack(&mut self, context: &mut Context, sequence: u64) {
+        self.round_trip.record_ack(context.now());
+        self.acknowledge_sequence(context, sequence);
+    }
+
+    /// Returns the queue of the route from this link on, for an HTLC from `added_at` that is fulfilled with `timing`.
+    pub fn measure_queue(&mut self, now: NodeTime, added_at: NodeTime, timing: RouteTiming) -> RouteQueue {
+        self.round_trip.record_fulfill(now, added_at, timing)
+    }
+
+    fn send_ping(&mut self, context: &mut Context, is_keepalive: bool) {
+        let path_allowance_ms = (2 * self.round_trip.get_minimum_ms()).min(MAX_PATH_ALLOWANCE_MS);
+        let timeout_at = context.now().add_ms(context.config.peer_timeout_ms * 3 / 4 + path_allowance_ms);
+        self.liveness = Liveness::Pinged { timeout_at, is_keepalive };
+        self.round_trip.record_ping(context.now());
+        let message = PeerMessage::Ping { scid: self.scid() };
+        context.outbox.push_immediate(Output::Message { peer: self.peer(), message });
     }
 
     /// Starts the peer's timeout if it owes an acknowledgement. Fulfills and releases normally make a ping unnecessary.
@@ -195,7 +250,10 @@ impl Link {
         let (previous_sequence, was_responsive) =
             (self.channel.acknowledged_sequence(), self.is_responsive(context.now()));
         apply(&mut self.channel);
-        if self.channel.acknowledged_sequence() > previous_sequence {
+        self.silent_interval_count = 0;
+        if self.channel.acknowledged_sequence() > previous_sequence
+            || matches!(self.liveness, Liveness::Pinged { is_keepalive: true, .. })
+        {
             if !was_responsive {
                 self.responsive_since = context.now();
             }

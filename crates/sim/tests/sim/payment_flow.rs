@@ -1,0 +1,184 @@
+//! Payments under default settings on long paths, beside hung peers, and across restarts.
+
+use sablewire_admission::AdmissionConfig;
+use sablewire_api::{HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_proto::{Msat, Preimage};
+use sablewire_scenario::{
+    FaultAction::{Kill, Pause},
+    NodeIndex,
+};
+use sablewire_sim::{LEDGER, World};
+
+use crate::support::*;
+
+const SMALL_AMOUNT: Msat = Msat(100_000);
+
+/// Starts a network with ticks of 1 s and the default admission policy.
+pub fn start_default_network(channel_ends: &[[NodeIndex; 2]]) -> World {
+    start_network(channel_ends, |config| {
+        (config.ledger.tick_ms, config.switch.admission) = (1000, AdmissionConfig::default())
+    })
+}
+
+/// Replaces the connection of `nodes` with one that has these conditions.
+pub fn replace_link(world: &mut World, nodes: [NodeIndex; 2], round_trip_ms: u64, kbit_per_second: Option<u64>) {
+    world.set_link_conditions(nodes, round_trip_ms, kbit_per_second);
+    world.partition_hosts(nodes[0], nodes[1], 0);
+    world.run_for(1000 + 2 * round_trip_ms);
+}
+
+/// Starts a payment on a route that the sender chooses.
+pub fn start_payment(world: &mut World, [sender, receiver]: [NodeIndex; 2]) {
+    let invoice = create_invoice(world, receiver, InvoiceRequest { amount_msat: SMALL_AMOUNT, ..Default::default() });
+    pay_with_retries(world, sender, &invoice).unwrap();
+}
+
+/// Waits until `payment_count` payments have a result, and returns those that have not settled.
+pub fn collect_failures(world: &mut World, payment_count: usize) -> Vec<PaymentView> {
+    assert!(world.run_until(900_000, |world| world.resolved_payments.len() >= payment_count));
+    let views = world.resolved_payments.iter().map(|(_, _, view)| view.clone());
+    views.filter(|view| view.status != PaymentStatus::Settled).collect()
+}
+
+#[track_caller]
+pub fn assert_all_settle(world: &mut World, payment_count: usize) {
+    let failures = collect_failures(world, payment_count);
+    assert!(
+        failures.is_empty(),
+        "{} of {payment_count} failed, first {:?}",
+        failures.len(),
+        failures[0].failure_reason
+    );
+}
+
+#[test]
+fn long_path_causes_no_overload_refusal() {
+    for is_new_connection in [true, false] {
+        let mut world = start_default_network(&[[A, B], [B, C], [A, D]]);
+        if is_new_connection {
+            replace_link(&mut world, [B, C], 600, None);
+        } else {
+            world.set_link_conditions([B, C], 600, None);
+        }
+        for index in 0..300 {
+            if index % 5 == 0 {
+                start_payment(&mut world, [A, D]);
+            }
+            start_payment(&mut world, [A, C]);
+            world.run_for(100);
+        }
+        assert_all_settle(&mut world, 360);
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn slow_swaps_cause_no_overload_refusal() {
+    let mut world = start_default_network(&[[A, B], [B, C], [A, D]]);
+    for index in 0..150 {
+        if index % 5 == 0 {
+            start_payment(&mut world, [A, D]);
+        }
+        let preimage = Preimage([index; 32]);
+        let payment_hash = preimage.compute_hash();
+        let request = InvoiceRequest { payment_hash: Some(payment_hash), ..build_request(HoldAction::Wait, 0) };
+        let invoice = create_invoice(&mut world, C, request);
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.schedule_action(2000, move |world| {
+            world.execute_command(C, |switch| switch.settle_invoice(&payment_hash, Some(preimage)));
+        });
+        world.run_for(100);
+    }
+    assert_all_settle(&mut world, 180);
+    assert_promises(&mut world);
+}
+
+/// The link of B and C carries 7 payments a second, and is offered 20.
+#[test]
+fn standing_queue_limits_only_the_payments_that_cross_it() {
+    let mut world = start_default_network(&[[A, B], [B, C], [B, D]]);
+    replace_link(&mut world, [B, C], 0, Some(64));
+    for index in 0..600 {
+        if index % 20 == 0 {
+            start_payment(&mut world, [A, D]);
+        }
+        start_payment(&mut world, [A, C]);
+        world.run_for(50);
+    }
+    let failures = collect_failures(&mut world, 630);
+    assert!(failures.len() > 100, "only {} payments were refused", failures.len());
+    for view in failures {
+        let expected = (Some(world.plan.node_ids[C as usize]), Some("node_overloaded"), 0);
+        assert_eq!((view.receiver, view.failure_reason.as_deref(), view.attempt_count), expected);
+    }
+}
+
+#[test]
+fn payment_directly_after_a_start_waits_for_the_ledger_and_the_peer() {
+    for (has_route, ledger_outage_ms) in combine_cases([false, true], [0, 3000]) {
+        let mut world = start_default_network(&[[A, B], [B, C]]);
+        replace_link(&mut world, [A, B], 20, None);
+        let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+        world.partition_hosts(A, LEDGER, ledger_outage_ms);
+        world.inject_fault(A, Kill, 0);
+        wait_until(&mut world, |world| world.find_switch(A).is_some());
+        let options = if has_route { build_options(&world, &[A, B, C], None) } else { PaymentOptions::default() };
+        world.execute_command(A, |switch| switch.send_payment(invoice, options).unwrap());
+        assert_all_settle(&mut world, 1);
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn payment_waits_only_briefly_for_a_peer_that_stays_down() {
+    let mut world = start_default_network(&[[A, B]]);
+    world.inject_fault(B, Kill, 60_000);
+    world.run_for(10);
+    for (payment_count, timeout_ms) in [(1, 5100), (2, 10)] {
+        start_payment(&mut world, [A, B]);
+        world.run_for(timeout_ms);
+        assert_eq!(count_results(&world, PaymentStatus::Failed), payment_count);
+    }
+}
+
+#[test]
+fn planned_restart_of_the_only_forwarder_fails_no_payment() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.schedule_action(1000, |world| _ = world.execute_command(B, |switch| switch.set_draining(true)));
+    world.schedule_action(3000, |world| world.inject_fault(B, Kill, 1000));
+    for _ in 0..100 {
+        start_payment(&mut world, [A, C]);
+        world.run_for(50);
+    }
+    assert_all_settle(&mut world, 100);
+    assert_promises(&mut world);
+}
+
+/// The shorter route from A to D crosses B and C, and the longer one avoids C.
+fn start_network_with_two_routes() -> World {
+    start_default_network(&[[A, B], [B, C], [C, D], [B, E], [E, 5], [5, D]])
+}
+
+#[test]
+fn idle_peer_that_hangs_is_avoided_until_it_answers() {
+    let mut world = start_network_with_two_routes();
+    world.inject_fault(C, Pause, 600_000);
+    for (payment_count, delay_ms, expected_hop_count) in [(1, 60_000, 4), (2, 540_000, 3)] {
+        world.run_for(delay_ms);
+        start_payment(&mut world, [A, D]);
+        world.run_for(100);
+        assert_eq!(count_results(&world, PaymentStatus::Settled), payment_count);
+        assert_eq!(world.resolved_payments.last().unwrap().2.hop_count, expected_hop_count);
+    }
+    assert_promises(&mut world);
+}
+
+#[test]
+fn attempt_that_expires_at_a_hung_forwarder_is_retried() {
+    let mut world = start_network_with_two_routes();
+    world.inject_fault(C, Pause, 400_000);
+    start_payment(&mut world, [A, D]);
+    start_payment(&mut world, [B, D]);
+    assert_all_settle(&mut world, 2);
+    assert_promises(&mut world);
+}
