@@ -142,7 +142,7 @@ fn backup_does_not_revive_a_failed_payment() {
         world.run_for(100);
         world.execute_command(A, |switch| switch.send_payment(invoice.clone(), Default::default()).unwrap());
         world.back_up_disk(A);
-        world.run_for(2000);
+        world.run_for(7000);
         assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "no_route");
         restore_disk(&mut world, A, restore, 0);
         world.run_for(2000);

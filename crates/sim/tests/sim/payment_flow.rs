@@ -131,11 +131,11 @@ fn payment_directly_after_a_start_waits_for_the_ledger_and_the_peer() {
 
 #[test]
 fn payment_waits_only_briefly_for_a_peer_that_stays_down() {
-    let mut world = start_default_network(&[[A, B]]);
+    let mut world = start_default_network(&[[A, B], [B, C]]);
     world.inject_fault(B, Kill, 60_000);
     world.run_for(10);
     for (payment_count, timeout_ms) in [(1, 5100), (2, 10)] {
-        start_payment(&mut world, [A, B]);
+        start_payment(&mut world, [A, C]);
         world.run_for(timeout_ms);
         assert_eq!(count_results(&world, PaymentStatus::Failed), payment_count);
     }
