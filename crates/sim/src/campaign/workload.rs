@@ -28,7 +28,10 @@ pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u6
     // With fewer payments, fewer channels can show a loss.
     let payment_count =
         if kind.has_hidden_data_loss() { choose_value(&mut world.rng, &[8, 16, 40]) } else { usize::MAX };
-    let late_payment_index = world.rng.random_range(0..3 * BURST_COUNT * PAYMENTS_PER_BURST);
+    // Only a close or a long outage takes a late settle to the ledger, so most such schedules have a late payment.
+    let full_count = BURST_COUNT * PAYMENTS_PER_BURST;
+    let index_count = if kind.has_closes() || kind.has_long_outages() { full_count / 5 * 6 } else { 3 * full_count };
+    let late_payment_index = world.rng.random_range(0..index_count);
     for (preimage, burst_time_ms) in list_swap_preimages().zip(burst_times_ms.iter().cycle()).take(payment_count) {
         let has_data_loss = kind.has_hidden_data_loss() && world.rng.random_ratio(3, payment_count as u32);
         let delay_ms = burst_time_ms + world.rng.random_range(0..BURST_DURATION_MS);
