@@ -37,6 +37,9 @@ struct DurableImage {
     image: Image,
     /// The operator's trust, which is not stored because it lasts for one start.
     is_trusted: bool,
+    /// The directory of an unreplicated ledger may be an old copy, and has served no request yet. Its writes leave no
+    /// evidence until it does, because that evidence would refuse the complete copy.
+    is_provisional: bool,
 }
 
 impl DurableImage {
@@ -57,7 +60,6 @@ impl DurableImage {
         }
         let log_length = image.get_last_log_id().next_index();
         let length_marker = config.replication.is_none().then(|| LogLengthMarker::new(config));
-        // These refusals precede the witness, for which a repeatedly opened copy supersedes the current directory.
         match &length_marker {
             None if log_length == 0 => image.disk.state = DiskState::Incomplete,
             Some(_) if log_length == 0 => ensure_key_unused(config)?,
@@ -66,10 +68,13 @@ impl DurableImage {
             }
             _ => {}
         }
-        let witness =
+        let mut witness =
             Witness::open(directory, Some(&get_counter_directory()), &wal).with_context(describe_directory)?;
         image.disk.state = image.disk.state.apply_evidence(&witness, config);
-        Ok(Self { wal, witness, length_marker, image, is_trusted: false })
+        log_witness_warning(&mut witness);
+        let is_provisional =
+            length_marker.is_some() && log_length > 0 && !witness.has_matching_counter && !allows_data_loss;
+        Ok(Self { wal, witness, length_marker, image, is_trusted: false, is_provisional })
     }
 
     /// Stores the disk state, in an image of the current format, which the later records share.
@@ -92,10 +97,20 @@ impl DurableImage {
     }
 
     fn advance_witnesses(&mut self) {
+        log_witness_warning(&mut self.witness);
+        if self.is_provisional {
+            return;
+        }
         self.witness.advance(self.wal.get_position());
         if let Some(marker) = &mut self.length_marker {
             marker.write_length(self.image.get_last_log_id().next_index());
         }
+    }
+}
+
+fn log_witness_warning(witness: &mut Witness) {
+    if let Some(warning) = witness.poll_warning() {
+        tracing::warn!("{warning}");
     }
 }
 
@@ -138,6 +153,14 @@ impl LogStore {
     /// Durably records that confirmed entries are missing, so that a restart does not hide it.
     pub fn mark_incomplete(&self) -> anyhow::Result<()> {
         self.update_disk_record(|disk| disk.state = DiskState::Incomplete)
+    }
+
+    /// Call it before serving a request. From then on, this directory supersedes all its copies on this machine.
+    pub fn supersede_copies(&self) {
+        let mut durable = self.lock();
+        if std::mem::take(&mut durable.is_provisional) {
+            durable.advance_witnesses();
+        }
     }
 
     pub fn get_reset_count(&self) -> u64 {

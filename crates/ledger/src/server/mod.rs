@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
+use sablewire_store::{Segment, run_as_owner};
 use sablewire_transport::{ConnectionSlot, ConnectionTable, Transport, bind_listener};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -61,7 +62,10 @@ impl SharedHints {
 /// Declares that the data directory of a stopped ledger is its newest one. Fails if blocks are known to be missing,
 /// unless the ledger is unreplicated and `allows_data_loss` is set.
 pub fn trust_disk(config: &LedgerConfig, allows_data_loss: bool) -> Result<(), LedgerError> {
-    LogStore::trust_disk(config, read_keys(&config.key_file)?.node_id(), allows_data_loss)
+    let network_id = read_keys(&config.key_file)?.node_id();
+    let wal_path = config.data_directory.join(Segment::Even.get_file_name());
+    run_as_owner(&wal_path, || LogStore::trust_disk(config, network_id, allows_data_loss))
+        .with_context(|| format!("cannot act as the owner of {}", wal_path.display()))?
 }
 
 /// A running replica. Dropping it stops its threads without any final write, as a crash would.

@@ -241,6 +241,7 @@ impl Sequencer {
                 }
             }
             Input::Requests { connection_id, requests, done_sender } => {
+                self.store.supersede_copies();
                 for request in requests {
                     self.service.lock().handle_request(connection_id, request);
                 }
@@ -257,6 +258,7 @@ impl Sequencer {
             }
             Input::Admin { request, response_sender } => {
                 if matches!(request, AdminRequest::StartClock) && !self.service.lock().state().is_ticking() {
+                    self.store.supersede_copies();
                     self.service.lock().request_start();
                     self.produce_block().await?;
                     *schedule = TickSchedule::start(self.tick_interval, Instant::now());

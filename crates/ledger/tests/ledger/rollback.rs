@@ -137,3 +137,37 @@ async fn node_proves_a_rollback_even_after_the_ledger_has_passed_its_height() {
     assert_session_refused(&mut fixture.client).await;
     assert_channels(&admin, 1).await;
 }
+
+#[tokio::test]
+async fn complete_directory_starts_after_a_trusted_old_copy_unless_that_served_a_request() {
+    for has_served_request in [false, true] {
+        let mut fixture = Fixture::create().await;
+        let (config, complete_directory) = (fixture.config.clone(), fixture.directory.path().join("complete"));
+        simulate_reboot(&config);
+        fixture.clear_length_marker();
+        fs::rename(&config.data_directory, &complete_directory).unwrap();
+        copy_directory(&fixture.backup_directory, &config.data_directory);
+        trust_disk(&config, false).unwrap();
+        let mut server = LedgerServer::start(config.clone()).unwrap();
+        // The old copy's log becomes the longer one.
+        wait_for_compaction(&create_admin(slice::from_ref(&config))).await;
+        if has_served_request {
+            open_channel(&mut create_client(slice::from_ref(&config)), 9).await;
+        }
+        assert_session_refused(&mut fixture.client).await;
+        timeout(TIMEOUT, server.wait_for_failure()).await.expect("the ledger stops");
+        drop(server);
+        for _ in 0..3 {
+            assert_start_refused(&config, "lacks confirmed blocks");
+        }
+
+        fs::remove_dir_all(&config.data_directory).unwrap();
+        fs::rename(&complete_directory, &config.data_directory).unwrap();
+        if has_served_request {
+            assert_start_refused(&config, "lacks confirmed blocks");
+        } else {
+            let _server = LedgerServer::start(config).unwrap();
+            assert_eq!(open_channel(&mut fixture.client, 3).await, Scid(3));
+        }
+    }
+}

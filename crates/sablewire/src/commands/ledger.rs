@@ -88,12 +88,16 @@ async fn run_daemon(config: LedgerConfig) -> CommandResult {
     raise_descriptor_limit().context("cannot raise RLIMIT_NOFILE")?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut hangup = signal(SignalKind::hangup())?;
     let mut server = LedgerServer::start(config).map_err(convert_error)?;
     println!("network_id = \"{}\"\nlisten_address = \"{}\"", server.network_id(), server.local_address());
-    tokio::select! {
-        error = server.wait_for_failure() => Err(convert_error(error)),
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+    loop {
+        tokio::select! {
+            error = server.wait_for_failure() => return Err(convert_error(error)),
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => return Ok(()),
+            _ = hangup.recv() => tracing::info!("ignoring SIGHUP: the ledger reads its configuration only at a start"),
+        }
     }
 }
 
