@@ -119,6 +119,8 @@ pub struct NodeInfo {
     pub is_stale: bool,
     /// A peer or the ledger has shown that the disk was stale. Totals and history omit what was lost.
     pub has_lost_data: bool,
+    /// Why the witness could not check the data directory at the start, or its latest fault since.
+    pub witness_warning: Option<String>,
     /// Channels that are not closed, or whose payout is not booked yet.
     pub channel_count: usize,
     pub active_channel_count: usize,

@@ -195,10 +195,7 @@ impl Client {
     }
 
     async fn download(&self, path: &str) -> Result<Download> {
-        Ok(Download {
-            body: self.pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await?,
-            warning: None,
-        })
+        Ok(Download::new(self.pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await?))
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

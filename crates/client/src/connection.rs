@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::{
-    Method, Request,
+    Method, Request, Response,
     body::{Body, Incoming},
     client::conn::http1::{self, SendRequest},
     header,
@@ -68,19 +68,19 @@ impl ConnectionPool {
         path: &str,
         body: OutgoingBody,
     ) -> Result<T, ClientError> {
-        let (connection, response_body) = self.send_request(method, path, body).await?;
-        let bytes = collect_body(response_body, MAX_RESPONSE_BYTES).await?;
+        let (connection, response) = self.send_request(method, path, body).await?;
+        let bytes = collect_body(response.into_body(), MAX_RESPONSE_BYTES).await?;
         self.release_connection(connection);
         Ok(serde_json::from_slice(&bytes)?)
     }
 
-    /// Returns the response body. Its connection closes when the body is dropped.
+    /// The connection closes when the body is dropped.
     pub async fn request_stream(
         &self,
         method: Method,
         path: &str,
         body: OutgoingBody,
-    ) -> Result<Incoming, ClientError> {
+    ) -> Result<Response<Incoming>, ClientError> {
         Ok(self.send_request(method, path, body).await?.1)
     }
 
@@ -89,7 +89,7 @@ impl ConnectionPool {
         method: Method,
         path: &str,
         body: OutgoingBody,
-    ) -> Result<(SendRequest<OutgoingBody>, Incoming), ClientError> {
+    ) -> Result<(SendRequest<OutgoingBody>, Response<Incoming>), ClientError> {
         let request = Request::builder()
             .method(method)
             .uri(path)
@@ -104,7 +104,7 @@ impl ConnectionPool {
             .map_err(|error| self.describe_connect_error(error))?;
         let response = connection.send_request(request).await?;
         if response.status().is_success() {
-            return Ok((connection, response.into_body()));
+            return Ok((connection, response));
         }
         let bytes = collect_body(response.into_body(), MAX_RESPONSE_BYTES).await?;
         Err(ClientError::Api(serde_json::from_slice(&bytes)?))

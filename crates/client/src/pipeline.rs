@@ -39,7 +39,8 @@ pub struct Pipeline {
 impl Pipeline {
     pub(crate) async fn open(pool: Arc<ConnectionPool>) -> Result<Self, ClientError> {
         let (request_lines, request_body) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
-        let body = pool.request_stream(Method::POST, "/v1/pipeline", OutgoingBody::Streamed(request_body)).await?;
+        let body =
+            pool.request_stream(Method::POST, "/v1/pipeline", OutgoingBody::Streamed(request_body)).await?.into_body();
         let pending = Arc::default();
         tokio::spawn(dispatch_responses(LineReader::new(body, MAX_RESPONSE_LINE_BYTES), Arc::clone(&pending)));
         Ok(Self { pool, request_lines, pending })

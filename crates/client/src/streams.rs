@@ -7,16 +7,24 @@ use hyper::body::Incoming;
 use crate::ClientError;
 use sablewire_api::{
     Event,
-    ndjson::{LineReader, MAX_BODY_BYTES, WARNING_TRAILER},
+    ndjson::{LineReader, MAX_BODY_BYTES, RETENTION_HEADER, WARNING_TRAILER},
 };
 
 pub struct Download {
-    pub(crate) body: Incoming,
+    body: Incoming,
+    /// The forwards that an export lacks because of the node's retention limits.
+    pub retention_notice: Option<String>,
     /// After the last chunk, the defects of the node's forward history, if it has any. The rest was delivered.
     pub warning: Option<String>,
 }
 
 impl Download {
+    pub(crate) fn new(response: hyper::Response<Incoming>) -> Self {
+        let notice = response.headers().get(RETENTION_HEADER);
+        let retention_notice = notice.map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
+        Self { body: response.into_body(), retention_notice, warning: None }
+    }
+
     /// Returns `None` at the end of a complete download, and an error for a truncated one.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
         let Some(frame) = self.body.frame().await.transpose()? else { return Ok(None) };

@@ -23,7 +23,8 @@ use crate::{
     config::NodeConfig,
     environment::create_environment,
     frame::{encode_frame, read_frame},
-    history::{self, HistoryPosition, get_history_directory},
+    history::{self, DeletedPrefix, HistoryPart, HistoryPosition, HistoryVerifier, get_history_directory},
+    token,
 };
 
 /// Ends with the format version.
@@ -41,8 +42,18 @@ pub(crate) struct NodeState {
 /// The later frames.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Entry {
-    HistorySegment { first_index: u64, content: Vec<u8> },
+    HistorySegment {
+        first_index: u64,
+        content: Vec<u8>,
+    },
     End,
+    CompactedHistory {
+        first_index: u64,
+        content: Vec<u8>,
+    },
+    DeletedHistory(DeletedPrefix),
+    /// Keeps the tokens of earlier generations revoked after a restore.
+    TokenGeneration(u32),
 }
 
 #[derive(Serialize)]
@@ -70,23 +81,19 @@ pub(crate) fn write_backup(
     let state_frame = encode_frame(&state);
     drop(state);
     write_chunk(state_frame)?;
-    let (first_indices, mut warnings) = (history::list_segments(history_directory)?, Vec::new());
-    for (segment_index, &first_index) in first_indices.iter().enumerate() {
-        let Some(end) = history_end.filter(|end| first_index <= end.segment_first_index) else { break };
-        let mut content = match fs::read(history::get_segment_path(history_directory, first_index)) {
-            // Retention has deleted the segment since it was listed.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            result => result?,
-        };
-        if first_index == end.segment_first_index {
-            content.truncate(end.segment_length as usize);
-        }
-        let end_index = next_forward_index.min(*first_indices.get(segment_index + 1).unwrap_or(&u64::MAX));
-        warnings.extend(history::describe_damage(first_index..end_index, &content));
-        write_chunk(encode_frame(&Entry::HistorySegment { first_index, content }))?;
-    }
+    let token_generation = token::read_generation(&files::get_parent_directory(history_directory)?);
+    write_chunk(encode_frame(&Entry::TokenGeneration(token_generation)))?;
+    let mut verifier = HistoryVerifier::default();
+    history::read_parts(history_directory, history_end, next_forward_index, |part| {
+        verifier.add_part(&part);
+        write_chunk(encode_frame(&match part {
+            HistoryPart::Segment { first_index, content } => Entry::HistorySegment { first_index, content },
+            HistoryPart::Compacted { first_index, content } => Entry::CompactedHistory { first_index, content },
+            HistoryPart::Deleted(prefix) => Entry::DeletedHistory(prefix),
+        }))
+    })?;
     write_chunk(encode_frame(&Entry::End))?;
-    Ok(warnings)
+    Ok(verifier.describe_defects(next_forward_index))
 }
 
 /// Checks that the file is complete and undamaged, that it is this node's, and that its state loads.
@@ -158,20 +165,22 @@ fn read_backup(
         files::create_private_directory(&get_history_directory(directory))?;
     }
 
-    let (mut history_segment_count, mut history_warnings) = (0, Vec::new());
-    let mut entry = read_frame(&mut reader)?;
-    while let Entry::HistorySegment { first_index, content } = entry {
-        entry = read_frame(&mut reader)?;
-        let end_index = match entry {
-            Entry::HistorySegment { first_index, .. } => first_index,
-            Entry::End => switch.next_forward_index(),
+    let (mut history_segment_count, mut verifier) = (0, HistoryVerifier::default());
+    loop {
+        let part = match read_frame(&mut reader)? {
+            Entry::HistorySegment { first_index, content } => HistoryPart::Segment { first_index, content },
+            Entry::CompactedHistory { first_index, content } => HistoryPart::Compacted { first_index, content },
+            Entry::DeletedHistory(prefix) => HistoryPart::Deleted(prefix),
+            Entry::TokenGeneration(generation) => {
+                output_directory.map(|directory| token::raise_generation(directory, generation)).transpose()?;
+                continue;
+            }
+            Entry::End => break,
         };
-        history_segment_count += 1;
-        history_warnings.extend(history::describe_damage(first_index..end_index, &content));
-        if let Some(directory) = output_directory.map(get_history_directory) {
-            files::create_private_file(&history::get_segment_path(&directory, first_index), &content)?;
-            let position = HistoryPosition { segment_first_index: first_index, segment_length: content.len() as u64 };
-            history::record_synced_position(&directory, position)?;
+        history_segment_count += usize::from(!matches!(part, HistoryPart::Deleted(_)));
+        verifier.add_part(&part);
+        if let Some(directory) = output_directory {
+            part.write_file(&get_history_directory(directory))?;
         }
     }
     ensure!(reader.fill_buf()?.is_empty(), "data follows the last frame");
@@ -185,6 +194,6 @@ fn read_backup(
         local_balance_msat: channels.map(|channel| channel.local_balance_msat).sum(),
         pending_htlc_count: info.pending_htlc_count,
         history_segment_count,
-        history_warnings,
+        history_warnings: verifier.describe_defects(switch.next_forward_index()),
     })
 }

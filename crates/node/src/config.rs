@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, ensure};
 use sablewire_proto::{
     NodeId,
-    graph::{MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
+    graph::{ChannelPolicy, MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
+    ledger::MAX_ALLOWED_PEER_COUNT,
 };
 pub use sablewire_store::SyncMode;
 pub use sablewire_switch::config::SwitchConfig;
@@ -78,7 +79,7 @@ pub struct LedgerEndpoint {
 pub struct ApiConfig {
     /// An address that is not a loopback address requires `tls`.
     pub listen_address: SocketAddr,
-    /// Changing it revokes all tokens at the next start or reload.
+    /// Raising it revokes all tokens at the next start or reload. It cannot be lowered.
     pub token_generation: u32,
     pub tls: Option<TlsConfig>,
 }
@@ -210,6 +211,11 @@ impl NodeConfig {
         ] {
             ensure!(range.contains(&value), "{key} {value} is outside {} to {}", range.start(), range.end());
         }
+        let peer_count = switch.channel_rules.allowed_peers.as_ref().map_or(0, Vec::len);
+        ensure!(
+            peer_count <= MAX_ALLOWED_PEER_COUNT,
+            "switch.channel_rules.allowed_peers has {peer_count} entries, and the limit is {MAX_ALLOWED_PEER_COUNT}"
+        );
         sablewire_switch::validate_policy(&switch.default_policy).context("switch.default_policy")
     }
 
@@ -228,6 +234,17 @@ impl Default for HistoryConfig {
     fn default() -> Self {
         Self { max_size_mib: 2048, max_age_days: 400 }
     }
+}
+
+/// Returns a warning if senders with the default settings avoid a channel that has `policy`.
+pub fn describe_policy_risk(policy: &ChannelPolicy) -> Option<String> {
+    let (fee_ppm, max_fee_ppm) = (policy.upfront_fee_ppm, SwitchConfig::default().max_upfront_fee_ppm);
+    (fee_ppm > max_fee_ppm).then(|| {
+        format!(
+            "upfront_fee_ppm {fee_ppm} exceeds {max_fee_ppm}, so senders with the default switch.max_upfront_fee_ppm \
+             route no payment over the channel"
+        )
+    })
 }
 
 fn validate_address(key: &str, address: &str) -> anyhow::Result<()> {

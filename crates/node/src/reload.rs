@@ -9,10 +9,11 @@ use tokio::signal::unix::Signal;
 
 use crate::{
     api::{Api, Credentials},
-    config::NodeConfig,
+    config::{NodeConfig, describe_policy_risk},
     driver::DriverHandle,
     logger::Logger,
     tls::ServerIdentity,
+    token::read_generation,
 };
 
 pub struct Reloader {
@@ -27,7 +28,10 @@ pub struct Reloader {
 
 /// Returns `current` with the reloadable keys of `requested`.
 fn merge_reloadable_keys(current: &NodeConfig, requested: &NodeConfig) -> NodeConfig {
-    let mut config = NodeConfig { switch: requested.switch.clone(), history: requested.history, ..current.clone() };
+    let mut config = NodeConfig { switch: requested.switch.clone(), ..current.clone() };
+    // A half-written file can parse, and a lower limit deletes forwards irreversibly.
+    config.history.max_size_mib = requested.history.max_size_mib.max(current.history.max_size_mib);
+    config.history.max_age_days = requested.history.max_age_days.max(current.history.max_age_days);
     config.log.level = requested.log.level;
     config.api.token_generation = requested.api.token_generation;
     // Only a loopback listener may lose its TLS.
@@ -48,29 +52,46 @@ fn list_changed_keys(key: &str, old: &Value, new: &Value) -> Vec<String> {
     }
 }
 
+fn warn_about_policy(config: &NodeConfig) {
+    if let Some(warning) = describe_policy_risk(&config.switch.default_policy) {
+        tracing::warn!("switch.default_policy: {warning}");
+    }
+}
+
 impl Reloader {
     pub async fn handle_signals(mut self, mut hangups: Signal) {
+        warn_about_policy(&self.config);
         while hangups.recv().await.is_some() {
             match Box::pin(self.reload_config()).await {
-                Ok(()) => tracing::info!("configuration reloaded"),
+                Ok(changed_keys) => tracing::info!(?changed_keys, "configuration reloaded"),
                 Err(error) => tracing::error!("cannot reload the configuration: {error:#}"),
             }
         }
     }
 
-    /// An invalid file changes nothing.
-    async fn reload_config(&mut self) -> anyhow::Result<()> {
+    /// Returns the keys that it has changed. An invalid file changes nothing.
+    async fn reload_config(&mut self) -> anyhow::Result<Vec<String>> {
         let requested = NodeConfig::load(&self.config_path)?;
+        let min_generation = read_generation(&self.config.data_directory).max(self.config.api.token_generation);
+        anyhow::ensure!(
+            requested.api.token_generation >= min_generation,
+            "{}: api.token_generation {} is revoked, and must be at least {min_generation}",
+            self.config_path.display(),
+            requested.api.token_generation
+        );
         let config = merge_reloadable_keys(&self.config, &requested);
-        let keys = list_changed_keys("", &serde_json::to_value(&config)?, &serde_json::to_value(&requested)?);
+        let values = serde_json::to_value(&config)?;
+        let changed_keys = list_changed_keys("", &serde_json::to_value(&self.config)?, &values);
+        let keys = list_changed_keys("", &values, &serde_json::to_value(&requested)?);
         let tls = config.api.tls.as_ref().map(ServerIdentity::load).transpose()?;
 
         self.api.set_credentials(Credentials::issue(&config, &self.seed, tls)?);
-        if config.api.token_generation != self.config.api.token_generation {
+        if config.api.token_generation > min_generation {
             self.api.close_connections();
         }
         self.logger.set_level(config.log.level);
         self.config = config.clone();
+        warn_about_policy(&config);
         let call = self.driver.call(move |driver| {
             driver.switch.set_config(config.switch);
             driver.history.set_config(config.history).map_err(|error| ApiError::new(ErrorCode::Internal, error))
@@ -79,6 +100,6 @@ impl Reloader {
         if !keys.is_empty() {
             tracing::warn!(?keys, "these changes take effect only at a restart");
         }
-        Ok(())
+        Ok(changed_keys)
     }
 }

@@ -1,13 +1,19 @@
 //! API bearer tokens. They are derived from the seed, so they stay valid after the loss of the data directory.
 
 use std::{
-    fs::OpenOptions,
+    fs::{File, OpenOptions},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use sablewire_proto::crypto::Seed;
+use sablewire_store::files::replace_private_file;
+
+use crate::frame::{encode_frame, read_frame};
+
+/// Holds the highest `api.token_generation` that the node has used, unless that is 0.
+const GENERATION_FILE_NAME: &str = "token-generation";
 
 /// Each scope includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +48,20 @@ pub fn get_token_path(data_directory: &Path, scope: Scope) -> PathBuf {
     data_directory.join(format!("{}.token", scope.name()))
 }
 
+/// Returns 0 if the file is missing or damaged, so that the configured generation applies.
+pub(crate) fn read_generation(data_directory: &Path) -> u32 {
+    File::open(data_directory.join(GENERATION_FILE_NAME)).and_then(|mut file| read_frame(&mut file)).unwrap_or(0)
+}
+
+/// Durably revokes the generations below `token_generation`, and returns the lowest that is not revoked.
+pub(crate) fn raise_generation(data_directory: &Path, token_generation: u32) -> io::Result<u32> {
+    let stored_generation = read_generation(data_directory);
+    if token_generation > stored_generation {
+        replace_private_file(&data_directory.join(GENERATION_FILE_NAME), &encode_frame(&token_generation))?;
+    }
+    Ok(token_generation.max(stored_generation))
+}
+
 pub(crate) struct TokenVerifier {
     /// `blake3::Hash` compares in constant time.
     hashes: Vec<(Scope, blake3::Hash)>,
@@ -49,7 +69,13 @@ pub(crate) struct TokenVerifier {
 
 impl TokenVerifier {
     /// Also writes each token to its file in `data_directory`.
-    pub fn issue_tokens(seed: &Seed, token_generation: u32, data_directory: &Path) -> io::Result<Self> {
+    pub fn issue_tokens(seed: &Seed, configured_generation: u32, data_directory: &Path) -> io::Result<Self> {
+        let token_generation = raise_generation(data_directory, configured_generation)?;
+        if token_generation > configured_generation {
+            tracing::warn!(
+                "api.token_generation {configured_generation} is revoked; using generation {token_generation}"
+            );
+        }
         let mut hashes = Vec::new();
         for scope in Scope::ALL {
             let token = derive_token(seed, scope, token_generation);

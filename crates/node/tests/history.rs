@@ -286,3 +286,179 @@ fn truncation_keeps_exactly_the_earlier_events() {
         assert_loss_is_reported(directory.path(), &Vec::from_iter((0..300).map(create_event)), &[]);
     }
 }
+
+const ONE_MIB: HistoryConfig = HistoryConfig { max_size_mib: 1, max_age_days: 400 };
+
+/// One forward in `settled_interval` settles.
+fn append_mixed_events(directory: &Path, indices: Range<u64>, settled_interval: u64) {
+    let mut writer = HistoryWriter::open(directory, ONE_MIB).unwrap();
+    for index in indices {
+        let status = if index % settled_interval == 0 { ForwardStatus::Settled } else { ForwardStatus::Failed };
+        writer.append(ForwardEvent { status, ..create_event(index) });
+        writer.flush_if_full().unwrap();
+    }
+    writer.flush().unwrap();
+}
+
+fn list_settled_indices(directory: &Path, reverse: bool) -> Vec<u64> {
+    let status = Some(ForwardStatus::Settled);
+    read_all_pages(directory, ForwardQuery { status, reverse, limit: 1000, ..ForwardQuery::default() })
+}
+
+fn list_files(directory: &Path, suffix: &str) -> Vec<std::path::PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths = Vec::from_iter(paths.filter(|path| path.to_str().unwrap().ends_with(suffix)));
+    paths.sort();
+    paths
+}
+
+fn list_export_warnings(directory: &Path, end_index: u64) -> Vec<String> {
+    export_csv(&HistoryReader::open(directory, end_index).unwrap(), &ForwardQuery::default(), &|_| Ok(())).unwrap()
+}
+
+#[track_caller]
+fn assert_size_is_bounded(directory: &Path) {
+    let size: u64 = list_files(directory, "").iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!(size < (1 << 20) + 160_000, "size {size}");
+}
+
+#[test]
+fn failures_displace_no_settled_forward() {
+    for settled_interval in [8, 5000] {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        append_mixed_events(directory, 0..60_000, settled_interval);
+        let expected = Vec::from_iter((0..60_000).step_by(settled_interval as usize));
+        assert!(list_settled_indices(directory, false) == expected);
+        assert!(list_settled_indices(directory, true).iter().rev().eq(&expected));
+        assert_size_is_bounded(directory);
+        assert_eq!(list_export_warnings(directory, 60_000), [""; 0]);
+
+        let reader = HistoryReader::open(directory, 60_000).unwrap();
+        assert_eq!([5000, 5001].map(|index| reader.find_event(index).unwrap().is_some()), [true, false]);
+        let list_warnings = |query| reader.read_page(&query).unwrap().warnings;
+        assert!(list_warnings(ForwardQuery::default())[0].contains("only the settled ones remain"));
+        assert_eq!(list_warnings(ForwardQuery { reverse: true, ..Default::default() }), [""; 0]);
+        assert_eq!(list_warnings(ForwardQuery { start_ms: Some(Timestamp(1590)), ..Default::default() }), [""; 0]);
+        for (indices, expected_is_complete) in [(0..20_000, false), (10_000..59_000, false), (58_000..59_000, true)] {
+            let [start_ms, end_ms] =
+                [indices.start, indices.end].map(|index| (index > 0).then(|| create_event(index).resolved_at_ms));
+            let report = reader.compute_fee_report(TimeRange { start_ms, end_ms }).unwrap();
+            let expected_count = expected.iter().filter(|index| indices.contains(*index)).count() as u64;
+            assert_eq!((report.total.settled_count, report.is_complete), (expected_count, expected_is_complete));
+        }
+    }
+}
+
+#[test]
+fn settled_forwards_are_deleted_by_their_own_size_or_age_and_that_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    append_mixed_events(directory, 0..60_000, 2);
+    let indices = list_settled_indices(directory, false);
+    assert!(indices.len() > 10_000 && indices.iter().copied().eq((indices[0]..60_000).step_by(2)), "{}", indices.len());
+    assert_size_is_bounded(directory);
+
+    let mut writer = HistoryWriter::open(directory, ONE_MIB).unwrap();
+    for age_ms in [0, 401 * DAY_MS] {
+        writer.running_time.initial_ms += age_ms;
+        writer.apply_retention().unwrap();
+        assert_eq!(list_files(directory, ".settled1").is_empty(), age_ms > 0);
+        assert_eq!(list_export_warnings(directory, 60_000), [""; 0]);
+        let page = HistoryReader::open(directory, 60_000).unwrap().read_page(&ForwardQuery::default()).unwrap();
+        let expected = format!("forwards 0 to {} are missing: they exceeded", page.items[0].index - 1);
+        assert!(page.warnings[0].starts_with(&expected), "{:?}", page.warnings);
+    }
+}
+
+#[test]
+fn damaged_compacted_file_is_a_gap() {
+    let directory = tempfile::tempdir().unwrap();
+    append_mixed_events(directory.path(), 0..40_000, 8);
+    let paths = list_files(directory.path(), ".settled1");
+    assert!(paths.len() >= 3);
+    for path in paths {
+        let content = fs::read(&path).unwrap();
+        for length in [0, content.len() / 2] {
+            fs::write(&path, &content[..length]).unwrap();
+            assert!(list_export_warnings(directory.path(), 40_000)[0].ends_with(".settled1 is damaged"));
+        }
+        fs::remove_file(&path).unwrap();
+        assert!(list_export_warnings(directory.path(), 40_000)[0].contains("deleted"));
+        fs::write(&path, content).unwrap();
+    }
+}
+
+#[test]
+fn files_that_a_crash_kept_from_deletion_duplicate_no_forward() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    append_mixed_events(directory, 0..20_000, 2);
+    let old_files = Vec::from_iter(list_files(directory, "1").into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    append_mixed_events(directory, 20_000..30_000, 2);
+    let expected = list_settled_indices(directory, false);
+    for (content, path) in old_files.iter().filter(|(_, path)| !path.exists()) {
+        fs::write(path, content).unwrap();
+    }
+    assert!(list_settled_indices(directory, false) == expected);
+    HistoryWriter::open(directory, ONE_MIB).unwrap().apply_retention().unwrap();
+    assert_size_is_bounded(directory);
+    assert_eq!(list_export_warnings(directory, 30_000), [""; 0]);
+}
+
+#[test]
+fn export_continues_when_its_next_segment_is_compacted() {
+    let directory = tempfile::tempdir().unwrap();
+    append_mixed_events(directory.path(), 0..20_000, 100);
+    let (text, next_index) = (RefCell::new(String::new()), std::cell::Cell::new(20_000));
+    let write_chunk = |chunk| {
+        text.borrow_mut().push_str(&String::from_utf8(chunk).unwrap());
+        let start_index = next_index.replace(50_000.min(next_index.get() + 5000));
+        append_mixed_events(directory.path(), start_index..next_index.get(), 100);
+        Ok(())
+    };
+    let reader = HistoryReader::open(directory.path(), 20_000).unwrap();
+    assert_eq!(export_csv(&reader, &ForwardQuery::default(), &write_chunk).unwrap(), [""; 0]);
+    let text = text.into_inner();
+    let indices = text.lines().filter_map(|row| row.split_once(",settled,")?.0.parse::<u64>().ok());
+    assert!(indices.take(200).eq((0..20_000).step_by(100)));
+}
+
+#[test]
+fn truncation_reaches_compacted_and_deleted_forwards() {
+    for (settled_interval, end_index) in [(8, 10_001), (2, 100)] {
+        let [directory, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        append_mixed_events(directory.path(), 0..40_000, settled_interval);
+        let mut expected = list_settled_indices(directory.path(), false);
+        truncate_history(directory.path(), end_index, archive.path()).unwrap();
+        append_mixed_events(directory.path(), end_index..end_index + 3000, 1);
+        expected.retain(|index| *index < end_index);
+        expected.extend(end_index..end_index + 3000);
+        assert!(list_settled_indices(directory.path(), false) == expected);
+        assert_eq!(list_export_warnings(directory.path(), end_index + 3000), [""; 0]);
+    }
+}
+
+#[test]
+fn loss_of_the_oldest_or_of_all_files_is_a_gap() {
+    type Fault = fn(&Path);
+    let cases: [(Fault, u64); 3] = [
+        (|directory| list_files(directory, "").iter().for_each(|path| fs::write(path, []).unwrap()), 500),
+        (|directory| fs::remove_dir_all(directory).unwrap(), 500),
+        (|directory| fs::remove_file(get_segment_path(directory, 0)).unwrap(), 64),
+    ];
+    let events = Vec::from_iter((0..600).map(create_event));
+    for ((inject_fault, lost_count), is_restarted) in cases.into_iter().flat_map(|case| [(case, true), (case, false)]) {
+        let directory = tempfile::tempdir().unwrap();
+        let open_writer = || HistoryWriter::open(directory.path(), HistoryConfig::default()).unwrap();
+        append_events(directory.path(), 0..500);
+        let mut writer = open_writer();
+        inject_fault(directory.path());
+        if is_restarted {
+            writer = open_writer();
+        }
+        events[500..].iter().for_each(|event| writer.append(event.clone()));
+        writer.sync().unwrap();
+        assert_loss_is_reported(directory.path(), &events, std::slice::from_ref(&(0..lost_count)));
+    }
+}

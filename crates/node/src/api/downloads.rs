@@ -10,7 +10,7 @@ use hyper::{
 };
 use sablewire_api::{
     ApiError, ErrorCode, ForwardQuery,
-    ndjson::{OutgoingBody, WARNING_TRAILER},
+    ndjson::{OutgoingBody, RETENTION_HEADER, WARNING_TRAILER},
 };
 use sablewire_proto::crypto::Keyring;
 use tokio::{
@@ -77,9 +77,15 @@ impl Api {
         let query: ForwardQuery = parse_query(&request)?;
         let download = self.reserve_download(accepts_trailers(&request))?;
         let end_index = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
-        Ok(self.start_download(download, "text/csv; charset=utf-8", move |directory, write_chunk| {
-            export_csv(&HistoryReader::open(directory, end_index)?, &query, write_chunk)
-        }))
+        let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, reader));
+        let (notices, reader) = self.run_history_query(end_index, open_reader).await?;
+        let mut response = self.start_download(download, "text/csv; charset=utf-8", move |_, write_chunk| {
+            export_csv(&reader, &query, write_chunk)
+        });
+        if !notices.is_empty() {
+            response.headers_mut().insert(RETENTION_HEADER, notices.join("; ").parse().expect("a notice is ASCII"));
+        }
+        Ok(response)
     }
 
     pub(super) async fn download_backup(&self, request: Request) -> ApiResult<Response> {

@@ -1,6 +1,7 @@
 //! The HTTP/JSON API. docs/api.md and `assets/openapi.json` describe it.
 
 mod channels;
+mod clock_guard;
 mod downloads;
 mod events;
 mod history;
@@ -112,6 +113,7 @@ impl Api {
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
         tokio::select! {
             biased;
+            () = clock_guard::detect_invalid_clock() => anyhow::bail!("the system clock is before 1970"),
             () = self.revocation.notified() => anyhow::bail!("the tokens were revoked"),
             result = Arc::clone(&self).serve_stream(SharedStream(&stream), &slot) => result,
             result = wait_for_failure(&stream, &slot) => Ok(result?),

@@ -11,7 +11,9 @@ const STOP_DELAY: Duration = Duration::from_millis(200);
 
 impl Api {
     pub(super) async fn get_info(&self) -> ApiResult<NodeInfo> {
-        self.driver.call(|driver| Ok(driver.switch.get_info())).await
+        self.driver
+            .call(|driver| Ok(NodeInfo { witness_warning: driver.check_witness(), ..driver.switch.get_info() }))
+            .await
     }
 
     pub(super) async fn set_draining(&self, request: DrainRequest) -> ApiResult<NodeInfo> {

@@ -171,6 +171,13 @@ impl Driver {
             self.publish_channel_changes();
         }
         self.start_due_dials();
+        if let Some(warning) = self.wal.witness.poll_warning() {
+            tracing::warn!("{warning}");
+        }
+    }
+
+    pub fn check_witness(&mut self) -> Option<String> {
+        self.wal.witness.check_counter()
     }
 
     async fn commit_batch(&mut self) -> anyhow::Result<()> {

@@ -23,18 +23,21 @@ pub fn compute_fee_report(index: &SegmentIndex, range: TimeRange) -> io::Result<
 }
 
 fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRange) -> io::Result<FeeReport> {
-    let Some(last_segment_index) = index.first_indices.len().checked_sub(1) else {
-        return Ok(build_report(&[], index.end_index == 0));
-    };
+    let last_segment_index = index.first_indices.len().checked_sub(1).ok_or(io::ErrorKind::InvalidData)?;
     let (origin, end) =
         (Bound { summary: Summary::default(), lost_count: Some(0) }, end_ms.unwrap_or(Timestamp(u64::MAX)));
     if start_ms.or(end_ms).is_none() {
         return Ok(build_report(&[[origin, read_bound_in_segment(index, last_segment_index, end)?]], true));
     }
-    // The events that retention has deleted count either all or not at all.
-    let is_exact = index.first_indices[0] == 0 || index.read_header(0)?.max_resolved_at < start_ms.unwrap_or(end);
+    // The first header has the totals of all earlier events, but not of a part of them.
+    let is_exact = !index.has_events_before_segments(start_ms.unwrap_or(end))?;
     let mut bounds = Vec::new();
-    if start_ms.is_none() {
+    if !is_exact {
+        let query = ForwardQuery { start_ms, end_ms, ..ForwardQuery::default() };
+        let mut scan = Scan::start(index, &query)?;
+        scan.skip_segments();
+        bounds.push(summarize_scan(&mut scan)?);
+    } else if start_ms.is_none() {
         bounds.push([origin, read_bound_at_header(index, 0)?]);
     }
     let start = start_ms.unwrap_or_default().min(end);
@@ -72,12 +75,17 @@ fn read_bound_in_segment(index: &SegmentIndex, segment_index: usize, time: Times
 /// Needs no header. The result omits the events that retention has deleted.
 fn sum_events(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRange) -> io::Result<FeeReport> {
     let query = ForwardQuery { start_ms, end_ms, ..ForwardQuery::default() };
-    let (mut scan, mut summary) = (Scan::start(index, &query)?, Summary::default());
+    let mut scan = Scan::start(index, &query)?;
+    let bounds = summarize_scan(&mut scan)?;
+    Ok(build_report(&[bounds], scan.gaps.is_empty() && !index.has_events_before_segments(Timestamp(0))?))
+}
+
+fn summarize_scan(scan: &mut Scan) -> io::Result<[Bound; 2]> {
+    let mut summary = Summary::default();
     while let Some(events) = scan.read_next_segment()? {
         summary.add_events(&events);
     }
-    let bounds = [Summary::default(), summary].map(|summary| Bound { summary, lost_count: Some(0) });
-    Ok(build_report(&[bounds], scan.gaps.is_empty() && index.first_indices[0] == 0))
+    Ok([Summary::default(), summary].map(|summary| Bound { summary, lost_count: Some(0) }))
 }
 
 fn build_report(bounds: &[[Bound; 2]], mut is_complete: bool) -> FeeReport {

@@ -6,16 +6,22 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use sablewire_api::{ForwardEvent, ForwardQuery};
 use sablewire_proto::Timestamp;
 
 use super::{
+    compacted::{CompactedFile, CompactedHeader},
     header::Header,
+    layout::{DeletedPrefix, Layout},
     segment::{self, Gap, Segment},
 };
 
 /// The segments that existed when it was opened. A search fails with `InvalidData` if it needs a damaged header.
 pub struct SegmentIndex {
     directory: PathBuf,
+    pub deleted: DeletedPrefix,
+    /// The first index of each compacted file.
+    pub compacted_indices: Vec<u64>,
     pub first_indices: Vec<u64>,
     /// Every event before this index should be in the files.
     pub end_index: u64,
@@ -30,7 +36,62 @@ pub struct RunSegments {
 
 impl SegmentIndex {
     pub fn open(directory: &Path, end_index: u64) -> io::Result<Self> {
-        Ok(Self { directory: directory.to_owned(), first_indices: segment::list_segments(directory)?, end_index })
+        let Layout { deleted, compacted_indices, segment_indices, .. } = Layout::read_directory(directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            deleted,
+            compacted_indices,
+            first_indices: segment_indices,
+            end_index,
+        })
+    }
+
+    /// Returns `None` if the directory still has the same files.
+    pub fn reopen_if_changed(&self) -> io::Result<Option<Self>> {
+        let index = Self::open(&self.directory, self.end_index)?;
+        let is_changed = index.first_indices != self.first_indices || index.compacted_indices != self.compacted_indices;
+        Ok(is_changed.then_some(index))
+    }
+
+    /// Returns whether an event before the first segment may have been resolved at `time` or later.
+    pub fn has_events_before_segments(&self, time: Timestamp) -> io::Result<bool> {
+        let first_index = self.get_compacted_bound(self.compacted_indices.len());
+        if first_index == 0 || self.first_indices.is_empty() {
+            return Ok(first_index > 0);
+        }
+        let Some(header) = ignore_damage(self.read_header(0))? else { return Ok(true) };
+        // No header knows the times of lost events. They precede the next event.
+        if header.summary.total.get_count(None) < first_index {
+            let events = self.read_segment(0)?.0.events;
+            return Ok(events.first().is_none_or(|event| time <= event.resolved_at_ms.max(header.max_resolved_at)));
+        }
+        Ok(time <= header.max_resolved_at)
+    }
+
+    /// Returns the first index of a compacted file, or of what follows the last one.
+    pub fn get_compacted_bound(&self, file_index: usize) -> u64 {
+        *self.compacted_indices.get(file_index).or(self.first_indices.first()).unwrap_or(&self.end_index)
+    }
+
+    /// Also returns the gaps up to the next file. Skips a file whose header excludes the times of `query`.
+    pub fn read_compacted_file(
+        &self,
+        file_index: usize,
+        query: &ForwardQuery,
+    ) -> io::Result<(Vec<ForwardEvent>, Vec<Gap>)> {
+        let (first_index, end_index) = (self.compacted_indices[file_index], self.get_compacted_bound(file_index + 1));
+        if let Some(header) = CompactedHeader::read_file(&self.directory, first_index)
+            && header.lost_ranges.is_empty()
+            && header.indices.end == end_index
+            && (query.start_ms > Some(header.max_resolved_at)
+                || query.end_ms.is_some_and(|end_ms| end_ms <= header.min_resolved_at))
+        {
+            return Ok(Default::default());
+        }
+        let mut file = CompactedFile::read_file(&self.directory, first_index)?;
+        file.truncate_events(end_index);
+        let gaps = file.list_gaps(end_index);
+        Ok((file.events, gaps))
     }
 
     /// Oldest first.

@@ -3,27 +3,31 @@
 //! A segment starts with the cumulative per-channel totals of all earlier events. The difference of two such headers
 //! answers a fee report and tells a filter which segments to skip, so there is no index to maintain and nothing in
 //! memory. Appends are not synced: the WAL replays every event since its last snapshot, and the history is synced
-//! before each snapshot.
+//! before each snapshot. At the size limit, the oldest segments become compacted files, which hold only settled forwards.
 
+mod compacted;
 mod export;
 mod fees;
 mod header;
 mod index;
+mod layout;
 mod power_loss;
 mod reader;
+mod retention;
 mod running_time;
 mod scan;
 mod segment;
 mod summary;
+mod transfer;
 mod truncation;
 mod writer;
 
 pub use export::export_csv;
+pub(crate) use layout::DeletedPrefix;
 pub use power_loss::discard_unsynced_writes;
-pub(crate) use power_loss::record_synced_position;
 pub use reader::HistoryReader;
-pub(crate) use segment::describe_damage;
 pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list_segments};
 pub(crate) use summary::get_known_outgoing_scid;
+pub(crate) use transfer::{HistoryPart, HistoryVerifier, read_parts};
 pub use truncation::truncate_history;
 pub use writer::HistoryWriter;

@@ -2,16 +2,16 @@
 
 use std::{io, path::Path};
 
-use sablewire_api::{FeeReport, ForwardEvent, ForwardQuery, Page, TimeRange};
+use sablewire_api::{FeeReport, ForwardEvent, ForwardQuery, ForwardStatus, Page, TimeRange};
 
-use super::{fees, index::SegmentIndex, scan::Scan};
+use super::{fees, index::SegmentIndex, scan::Scan, segment::Gap};
 
 /// Bounds the latency of one page. A page that reaches it is short, and its `next_index` continues the scan.
 const MAX_SCANNED_SEGMENT_COUNT: usize = 8;
 
 /// A view of the segments that existed when it was opened.
 pub struct HistoryReader {
-    index: SegmentIndex,
+    pub(super) index: SegmentIndex,
 }
 
 impl HistoryReader {
@@ -22,17 +22,45 @@ impl HistoryReader {
 
     /// Fails if `index` is in a gap.
     pub fn find_event(&self, index: u64) -> io::Result<Option<ForwardEvent>> {
-        let segment_count = self.index.first_indices.partition_point(|first_index| *first_index <= index);
-        let Some(segment_index) = segment_count.checked_sub(1) else { return Ok(None) };
-        let (segment, gaps) = self.index.read_segment(segment_index)?;
+        let find_file = |first_indices: &[u64]| first_indices.partition_point(|first| *first <= index).checked_sub(1);
+        let (events, gaps) = match (find_file(&self.index.first_indices), find_file(&self.index.compacted_indices)) {
+            (Some(segment_index), _) => {
+                self.index.read_segment(segment_index).map(|(segment, gaps)| (segment.events, gaps))?
+            }
+            (_, Some(file_index)) => self.index.read_compacted_file(file_index, &ForwardQuery::default())?,
+            _ => (Vec::new(), Vec::from_iter(self.index.deleted.find_gap(self.index.get_compacted_bound(0)))),
+        };
         match gaps.iter().find(|gap| gap.indices.contains(&index)) {
             Some(gap) => Err(io::Error::other(gap.to_string())),
-            None => Ok(segment.events.into_iter().find(|event| event.index == index)),
+            None => Ok(events.into_iter().find(|event| event.index == index)),
         }
     }
 
+    /// Describes the forwards that retention has removed, and that `query` could have matched.
+    pub fn describe_retention(&self, query: &ForwardQuery) -> io::Result<Vec<String>> {
+        let min_index = query.start_index.filter(|_| !query.reverse).unwrap_or(0);
+        let (index, start_ms) = (&self.index, query.start_ms.unwrap_or_default());
+        let compacted = index.get_compacted_bound(0)..index.get_compacted_bound(index.compacted_indices.len());
+        let mut notices = Vec::new();
+        if min_index < index.deleted.end_index && start_ms <= index.deleted.max_resolved_at {
+            let cause = "they exceeded history.max_size_mib or history.max_age_days".to_owned();
+            notices.push(Gap { indices: 0..index.deleted.end_index, cause }.to_string());
+        }
+        if min_index.max(compacted.start) < compacted.end
+            && query.status != Some(ForwardStatus::Settled)
+            && index.has_events_before_segments(start_ms)?
+        {
+            notices.push(format!(
+                "of forwards {} to {}, only the settled ones remain: the others exceeded history.max_size_mib",
+                compacted.start,
+                compacted.end - 1
+            ));
+        }
+        Ok(notices)
+    }
+
     pub fn read_page(&self, query: &ForwardQuery) -> io::Result<Page<ForwardEvent>> {
-        let mut scan = self.start_scan(query)?;
+        let mut scan = Scan::start(&self.index, query)?;
         let mut items = Vec::new();
         for _ in 0..MAX_SCANNED_SEGMENT_COUNT {
             let Some(events) = scan.read_next_segment()? else { break };
@@ -45,11 +73,9 @@ impl HistoryReader {
         items.truncate(query.limit);
         // Later gaps belong to later pages.
         scan.gaps.retain(|gap| next_index.is_none_or(|index| (gap.indices.start > index) == query.reverse));
-        Ok(Page { items, next_index, warnings: scan.gaps.iter().map(ToString::to_string).collect() })
-    }
-
-    pub(super) fn start_scan<'a>(&'a self, query: &'a ForwardQuery) -> io::Result<Scan<'a>> {
-        Scan::start(&self.index, query)
+        let start_index = if query.reverse { next_index.map(|index| index + 1) } else { query.start_index };
+        let notices = self.describe_retention(&ForwardQuery { start_index, reverse: false, ..*query })?;
+        Ok(Page { items, next_index, warnings: scan.gaps.iter().map(ToString::to_string).chain(notices).collect() })
     }
 
     pub fn compute_fee_report(&self, range: TimeRange) -> io::Result<FeeReport> {

@@ -17,6 +17,8 @@ pub struct Scan<'a> {
     query: &'a ForwardQuery,
     /// The segments that remain. No range is empty, and the last is scanned next.
     ranges: Vec<Range<usize>>,
+    /// The compacted files that remain. They precede all segments.
+    compacted_files: Range<usize>,
     /// A cache of `count_candidates_before`.
     candidate_counts: HashMap<usize, [u64; 2]>,
 }
@@ -34,6 +36,17 @@ fn select_by_time(index: &SegmentIndex, query: &ForwardQuery) -> io::Result<Vec<
     };
     let reaches_start = |run: &&RunSegments| run.ended_at.is_none() || run.ended_at >= query.start_ms;
     index.list_runs()?.iter().filter(reaches_start).map(select_in_run).collect()
+}
+
+fn select_compacted_files(index: &SegmentIndex, query: &ForwardQuery) -> Range<usize> {
+    let file_count = index.compacted_indices.len();
+    let Some(start_index) = query.start_index else { return 0..file_count };
+    let started_count = index.compacted_indices.partition_point(|first_index| *first_index <= start_index);
+    match query.reverse {
+        true => 0..started_count,
+        false if start_index >= index.get_compacted_bound(file_count) => 0..0,
+        false => started_count.saturating_sub(1)..file_count,
+    }
 }
 
 impl<'a> Scan<'a> {
@@ -56,27 +69,46 @@ impl<'a> Scan<'a> {
         if !query.reverse {
             ranges.reverse();
         }
-        let mut gaps = Vec::new();
-        if index.first_indices.is_empty() && index.end_index > 0 {
-            gaps.push(Gap { indices: 0..index.end_index, cause: "the history has no file".to_owned() });
+        let (gaps, candidate_counts) = Default::default();
+        let mut scan = Self { gaps, index, query, ranges, compacted_files: 0..0, candidate_counts };
+        if index.has_events_before_segments(query.start_ms.unwrap_or_default())? {
+            scan.compacted_files = select_compacted_files(index, query);
+            scan.add_gaps(index.deleted.find_gap(index.get_compacted_bound(0)));
         }
-        Ok(Self { gaps, index, query, ranges, candidate_counts: HashMap::default() })
+        Ok(scan)
     }
 
-    /// Returns the matching events of the next segment that can have any, in the query's order.
+    /// Limits the scan to the compacted files.
+    pub fn skip_segments(&mut self) {
+        self.ranges.clear();
+    }
+
+    /// Returns the matching events of the next file that can have any, in the query's order.
     pub fn read_next_segment(&mut self) -> io::Result<Option<Vec<ForwardEvent>>> {
-        let Some(segment_index) = self.take_next_candidate()? else { return Ok(None) };
-        let (segment, gaps) = self.index.read_segment(segment_index)?;
-        let &ForwardQuery { start_index, reverse, .. } = self.query;
-        self.gaps.extend(gaps.into_iter().filter(|Gap { indices, .. }| {
-            start_index.is_none_or(|index| if reverse { indices.start <= index } else { indices.end > index })
-        }));
-        let mut events = segment.events;
+        let reverse = self.query.reverse;
+        let segment_index = if reverse || self.compacted_files.is_empty() { self.take_next_candidate()? } else { None };
+        let (mut events, gaps) = match segment_index {
+            Some(segment_index) => {
+                self.index.read_segment(segment_index).map(|(segment, gaps)| (segment.events, gaps))?
+            }
+            None => match if reverse { self.compacted_files.next_back() } else { self.compacted_files.next() } {
+                Some(file_index) => self.index.read_compacted_file(file_index, self.query)?,
+                None => return Ok(None),
+            },
+        };
+        self.add_gaps(gaps);
         events.retain(|event| self.query.matches(event));
         if reverse {
             events.reverse();
         }
         Ok(Some(events))
+    }
+
+    fn add_gaps(&mut self, gaps: impl IntoIterator<Item = Gap>) {
+        let &ForwardQuery { start_index, reverse, .. } = self.query;
+        self.gaps.extend(gaps.into_iter().filter(|Gap { indices, .. }| {
+            start_index.is_none_or(|index| if reverse { indices.start <= index } else { indices.end > index })
+        }));
     }
 
     fn take_next_candidate(&mut self) -> io::Result<Option<usize>> {
@@ -103,10 +135,14 @@ impl<'a> Scan<'a> {
 
     /// Valid after at least one segment was read.
     pub fn get_next_index(&self) -> Option<u64> {
-        self.ranges.last().map(|segments| match self.query.reverse {
-            true => self.index.first_indices[segments.end] - 1,
-            false => self.index.first_indices[segments.start],
-        })
+        let compacted_files = Some(&self.compacted_files).filter(|files| !files.is_empty());
+        if self.query.reverse {
+            let end_index = self.ranges.last().map(|segments| self.index.first_indices[segments.end]);
+            end_index.or(compacted_files.map(|files| self.index.get_compacted_bound(files.end)))?.checked_sub(1)
+        } else {
+            let first_index = compacted_files.map(|files| self.index.get_compacted_bound(files.start));
+            first_index.or(self.ranges.last().map(|segments| self.index.first_indices[segments.start]))
+        }
     }
 
     fn has_candidates(&mut self, segments: Range<usize>) -> io::Result<bool> {

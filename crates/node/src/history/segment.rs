@@ -10,7 +10,7 @@ use std::{
 
 use sablewire_api::ForwardEvent;
 
-use super::header::Header;
+use super::{header::Header, layout::list_files};
 use crate::frame::read_frame;
 
 /// Generous bounds on an encoded event. They only speed up the search for the frame after a damaged one.
@@ -72,13 +72,7 @@ fn format_file_name(first_index: u64) -> String {
 
 /// Returns each segment's first index, in ascending order.
 pub fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
-    let mut first_indices = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let file_name = entry?.file_name();
-        first_indices.extend(file_name.to_str().and_then(|name| name.strip_suffix(FILE_SUFFIX)?.parse::<u64>().ok()));
-    }
-    first_indices.sort_unstable();
-    Ok(first_indices)
+    list_files(directory, FILE_SUFFIX)
 }
 
 /// Fails with `InvalidData` if the header is damaged or belongs to another segment.
@@ -103,14 +97,6 @@ pub fn read_segment(directory: &Path, first_index: u64) -> io::Result<Segment> {
 fn read_file<T>(directory: &Path, first_index: u64, read: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
     let path = get_segment_path(directory, first_index);
     read(&path).map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
-}
-
-/// Describes each defect of the file `content`, which should hold the events of `indices`.
-pub fn describe_damage(indices: Range<u64>, content: &[u8]) -> Vec<String> {
-    let segment = Segment::decode(indices.start, content);
-    let header_damage = (segment.header.is_none() && segment.foreign_index.is_none())
-        .then(|| format!("the header of {} is damaged", format_file_name(indices.start)));
-    header_damage.into_iter().chain(segment.list_gaps(indices.end).iter().map(ToString::to_string)).collect()
 }
 
 /// Checks the frame's length against its event count, which is far cheaper than its checksum.
@@ -150,6 +136,11 @@ impl Segment {
             (segment.header, segment.events, segment.foreign_index) = (None, Vec::new(), Some(index));
         }
         segment
+    }
+
+    pub fn describe_header_damage(&self) -> Option<String> {
+        (self.header.is_none() && self.foreign_index.is_none())
+            .then(|| format!("the header of {} is damaged", format_file_name(self.first_index)))
     }
 
     pub fn get_next_index(&self) -> u64 {

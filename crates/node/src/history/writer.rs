@@ -1,9 +1,10 @@
-//! Appends events and enforces the retention limits.
+//! Appends events.
 
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Write},
     mem,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -14,8 +15,9 @@ use sablewire_store::files;
 use super::{
     header::{Header, Run},
     power_loss::{read_synced_length, record_synced_position},
+    retention::Retention,
     running_time::RunningTime,
-    segment::{HistoryPosition, get_segment_path, list_segments, read_header, read_segment},
+    segment::{HistoryPosition, get_segment_path, list_segments, read_segment},
 };
 use crate::{config::HistoryConfig, frame::encode_frame};
 
@@ -25,7 +27,6 @@ pub const FRAME_EVENT_COUNT: usize = 64;
 const EVENT_COUNT_PER_RETAINED_MIB: usize = 2048;
 /// An event that precedes its predecessor by at most this much takes the predecessor's time, and starts no new run.
 const MAX_TIME_ADJUSTMENT_MS: u64 = 1000;
-const DAY_MS: u64 = 86_400_000;
 
 struct OpenSegment {
     file: File,
@@ -137,6 +138,8 @@ impl HistoryWriter {
             segment.event_count < self.segment_event_count
                 && segment.last_resolved_at <= events[0].resolved_at_ms
                 && (segment.event_count > 0 || segment.first_index == events[0].index)
+                // Events that are appended to a deleted or emptied file would be lost too.
+                && segment.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0 && metadata.len() > 0)
         };
         if !self.segment.as_ref().is_some_and(can_continue) {
             self.start_segment(&events[0])?;
@@ -152,6 +155,7 @@ impl HistoryWriter {
     /// Makes all events durable.
     pub fn sync(&mut self) -> io::Result<()> {
         self.flush()?;
+        files::create_private_directory(&self.directory)?;
         if let Some(segment) = &mut self.segment
             && mem::take(&mut segment.needs_sync)
         {
@@ -174,6 +178,7 @@ impl HistoryWriter {
         if let Some(previous) = &self.segment {
             previous.file.sync_data()?;
         }
+        files::create_private_directory(&self.directory)?;
         // The newest segments, back to one whose header is intact.
         let (mut segments, mut header) = (Vec::new(), None);
         for index in list_segments(&self.directory)?.into_iter().rev().filter(|index| *index < first_index) {
@@ -201,24 +206,8 @@ impl HistoryWriter {
         Ok(())
     }
 
-    /// Deletes whole segments, oldest first, and never the open one.
     pub fn apply_retention(&self) -> io::Result<()> {
-        let first_indices = list_segments(&self.directory)?;
-        let read_size = |index: &u64| Ok(fs::metadata(get_segment_path(&self.directory, *index))?.len());
-        let sizes = first_indices.iter().map(read_size).collect::<io::Result<Vec<_>>>()?;
-        let mut total_size: u64 = sizes.iter().sum();
-        for (pair, size) in first_indices.windows(2).zip(sizes) {
-            // A damaged header has no age; the size limit deletes its predecessor.
-            let age_ms = read_header(&self.directory, pair[1])
-                .map_or(0, |header| self.running_time.read_ms().saturating_sub(header.running_time_ms));
-            if total_size <= u64::from(self.config.max_size_mib) << 20
-                && age_ms <= u64::from(self.config.max_age_days) * DAY_MS
-            {
-                break;
-            }
-            fs::remove_file(get_segment_path(&self.directory, pair[0]))?;
-            total_size -= size;
-        }
-        Ok(())
+        Retention::open(&self.directory, self.config, self.running_time.read_ms())?
+            .enforce_limits(self.segment_event_count / 2)
     }
 }

@@ -1,5 +1,5 @@
 // A preload library that shifts the wall clock. The offset in seconds is the size of the file CLOCK_OFFSET_FILE, which
-// a test can change atomically.
+// a test can change atomically. It is negative if CLOCK_OFFSET_IS_NEGATIVE is set.
 
 #define _GNU_SOURCE
 #include <stdlib.h>
@@ -14,7 +14,7 @@ int clock_gettime(clockid_t clock_id, struct timespec *time) {
         const char *path = getenv("CLOCK_OFFSET_FILE");
         struct stat metadata;
         if (path != NULL && stat(path, &metadata) == 0) {
-            time->tv_sec += metadata.st_size;
+            time->tv_sec += getenv("CLOCK_OFFSET_IS_NEGATIVE") == NULL ? metadata.st_size : -metadata.st_size;
         }
     }
     return result;

@@ -62,6 +62,24 @@ fn start_chain_with_clock(node_index: usize) -> (Testbed, AdjustableClock, [Node
 }
 
 #[test]
+fn node_survives_a_start_before_1970() {
+    let (testbed, [node]) = Testbed::create(["node"]);
+    let (clock, mut command) = (AdjustableClock::new(&testbed), create_command(&node.directory, &["node"]));
+    clock.set_offset(get_time_ms() / 1000 + THIRTY_DAYS_SECONDS);
+    command.env("LD_PRELOAD", &clock.library_path).env("CLOCK_OFFSET_FILE", &clock.offset_path);
+    command.env("CLOCK_OFFSET_IS_NEGATIVE", "1");
+    let process = Process::spawn(command, node.directory.join("node.log"));
+    let is_api_answering = || create_command(&node.directory, &["getinfo"]).output().unwrap().status.success();
+    wait_until("the node starts", || process.read_log().contains("node started"));
+    assert!(!is_api_answering());
+    let log = process.read_log();
+    assert!(log.contains("the system clock is before 1970") && !log.contains("panicked"), "{log}");
+    clock.set_offset(0);
+    wait_until("the API answers", is_api_answering);
+    node.wait_until_synced();
+}
+
+#[test]
 fn sender_pays_again_once_its_clock_is_corrected() {
     let (_testbed, clock, [sender, _forwarder, receiver]) = start_chain_with_clock(0);
     for offset_seconds in [TWO_HOURS_SECONDS, THIRTY_DAYS_SECONDS] {

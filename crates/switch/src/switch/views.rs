@@ -33,6 +33,7 @@ impl Switch {
             is_synced: self.ledger.has_recent_heartbeat(context.now()),
             is_draining: state.gate.is_draining(),
             is_stale: state.recovery.is_stale(),
+            witness_warning: None,
             has_lost_data: state.recovery.record().has_lost_data,
             channel_count: links.clone().filter(|link| link.info().phase != LinkPhase::PaidOut).count(),
             active_channel_count: links.clone().filter(|link| self.is_reported_active(link)).count(),

@@ -1,6 +1,6 @@
 use crate::{
     failure::CommandResult, history_damage::HistoryDamage, node_connection::NodeConnection, output::write_stdout,
-    query_options::ForwardFilter,
+    query_options::ForwardFilter, stderr::print_warning,
 };
 
 /// Writes the forwards and their success and upfront fees to stdout as CSV, oldest first.
@@ -20,6 +20,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         while let Some(chunk) = download.read_chunk().await? {
             write_stdout(&chunk)?;
         }
+        download.retention_notice.iter().for_each(print_warning);
         arguments.damage.check_warnings(download.warning.as_slice(), "the intact forwards were exported")
     })
 }

@@ -1,7 +1,8 @@
 use sablewire_api::PolicyUpdate;
+use sablewire_node::config::describe_policy_risk;
 use sablewire_proto::{Msat, Scid};
 
-use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat};
+use crate::{failure::CommandResult, node_connection::NodeConnection, output::OutputFormat, stderr::print_warning};
 
 /// Changes fees and limits. The previous fees stay acceptable for ten minutes.
 #[derive(clap::Args)]
@@ -52,6 +53,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
         max_in_flight_msat: arguments.max_in_flight_msat,
     };
     let channels = arguments.node.call_api(async |client| client.update_policy(&update).await)?;
+    if let Some(warning) = channels.iter().find_map(|channel| describe_policy_risk(&channel.policy)) {
+        print_warning(warning);
+    }
     let columns = &[
         ("SCID", "/scid"),
         ("PEER", "/peer_alias|/peer"),
