@@ -38,6 +38,32 @@ kept the future time, and retention deleted by it.
   makes new forwards look old. Counting only monotonic running time has neither fault. It keeps files longer by the node's
   downtime, and the size limit still applies.
 
+## Floods and missing prefixes
+
+With `max_size_mib = 1`, 19,000 probes deleted all 10 settled forwards before them, and `export` said nothing. The loss of the
+oldest files, or of all, looked the same as retention. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Two logs, by status | Every query merges them, and indices are no longer consecutive, which is how gaps are found |
+| Dropping the failures of each segment in place | One settled forward keeps a header of about 100 KB alive, so a flood still displaces income |
+| Never deleting settled forwards below the whole limit | Failures end up with the open segment only, and `explain` needs them |
+| Moving settled forwards to merged files without totals, up to 75% of the limit | Chosen. Segments and their searches do not change |
+
+Failures can therefore still take the last quarter. A compaction rewrites at most half a segment's worth of earlier events, on
+the driver's thread, once for each new segment of a full history; that pause was not measured. A fee report that reaches into
+compacted files decodes them.
+
+The file `deleted-prefix` says where retention has stopped, and is durable before the deletion, so any other missing prefix is a
+gap. Without that file, the first header decides: retention keeps the totals of what it deletes, and a loss does not.
+
+Under a flood the oldest segment is compacted while an export is still reading older files, so the export lists the files again
+and continues by index. Its first version handled that only between two files, and a test met it in the search for the first.
+A backup reads segments, compacted files and the prefix in that order, which is the order in which a forward moves.
+
+A reload can only raise the limits. Requiring a final newline or two equal reads was rejected: a file that is cut at the end of a
+line passes both, and silently returns a large limit to its default.
+
 The table below was measured before these changes.
 
 ## Measurements

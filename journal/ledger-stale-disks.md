@@ -17,9 +17,11 @@ The nodes' witness (witness.md) supplies a counter in tmpfs and the identity of 
 - An unreplicated ledger cannot wait, so it starts after a reboot. It also writes its log length beside the key file, without a
   sync, since a lower value is safe.
 
-The length is checked first. The witness ranks a copy that was opened twice above its original, so an old copy that a service
-manager kept restarting would have made the current directory look stale. Without a writable key directory that can still happen,
-and `trust-disk --allow-data-loss` then clears it without losing anything.
+An old copy that the operator had trusted, and that a node then stopped, made the complete copy look stale: its start and its
+empty blocks had advanced both the counter and the length. Undoing them when the node's proof arrives was rejected, since the
+copy may have confirmed a transaction by then, or may be stopped by the operator instead. So a directory that the counter does
+not vouch for leaves no evidence until its first request. A heartbeat counts as one: its sender now holds a checkpoint that would
+stop the complete copy. Replicas are unchanged, because they confirm entries to each other.
 
 ## Replaced disks
 

@@ -34,3 +34,21 @@ All were judged on paper, against the cases in `crates/store/tests/wal/witness.r
   starting process collects garbage instead, at most once in ten minutes, and deletes the counters that two consecutive
   collections found without their directory.
 - **A damaged last record without a counter.** Calling it stale would make every torn write of a power loss a data loss.
+
+## When the witness itself fails
+
+A counter that was truncated under a running node raised SIGBUS. One byte of `0xff` made an intact disk `stale`, and eight
+overflowed the epoch at every start. A deleted counter or a directory of mode 0755 turned the witness off in silence.
+
+- **A mapping or `pwrite`.** The mapping cost no system call, but surviving a truncation needs a SIGBUS handler, and four
+  separate stores cannot carry a checksum through a kill. One `pwrite` of 68 bytes solves both and removes the `unsafe` block.
+  It took 0.68 to 0.99 us of CPU time in a hot loop (three runs of 500,000 calls, on 2 busy cores), beside a commit that already
+  waits for a disk. Its cost with cold caches was not measured.
+- **Only a write raises the counter.** An opening used to store its own position, so a copy that was opened twice outranked
+  the original, and a counter could match a disk that none of its holders had written. The counter now also holds the highest
+  epoch taken, and any directory that opens after another takes the next one. Whichever version writes then makes all others
+  stale, and a matching counter's free lock proves that the disk's last writer has ended.
+- **Another boot id.** Discarding such a counter was a wrong guess. It is written after the record is durable, so it can lag
+  but never lead: it proves a loss in any boot, and only a match needs this boot.
+- **Counters without a checksum,** from version 0.2.0, count as damaged. Trusting them would keep the faults above, and
+  ignoring them costs what one reboot costs.
