@@ -39,7 +39,7 @@ async fn run_client(mut client: LedgerClient, node_id: NodeId, start: Instant, c
         let mut counters = counters.lock().expect("no task panics");
         match event {
             ClientEvent::Connected => {
-                client.send_request(&LedgerRequest::Subscribe { node_id });
+                client.send_request(&LedgerRequest::Subscribe { node_id, late_settle_count: 0 });
                 counters.connected_count += 1;
                 counters.last_connected_ms = start.elapsed().as_millis() as u64;
             }

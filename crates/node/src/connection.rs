@@ -1,20 +1,24 @@
 //! Peer connections: the handshake, and the task that verifies incoming messages and signs outgoing ones.
 //!
-//! Either end may dial. The end with the lower node id adopts every new connection in place of the previous one, and
-//! sends its [`Generation`] as the first message. The other end adopts the connection with the newest generation, so
+//! Either end may dial, and each first sends its grant. The end with the lower node id adopts every new connection in
+//! place of the previous one, and sends its [`Generation`].
+//! The other end adopts the connection with the newest generation, so
 //! both converge on one connection in whatever order simultaneous dials complete.
 
 use std::{
     convert::Infallible,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
 
+use anyhow::Context;
 use sablewire_proto::{
     NodeId,
+    ledger::NodeGrant,
+    proof::Signed,
     wire::{MAX_MESSAGE_BYTES, PeerMessage},
 };
 use sablewire_switch::MessageCodec;
@@ -39,6 +43,8 @@ pub type QueuedMessage = (Instant, PeerMessage);
 pub struct Network {
     pub transport: Transport,
     pub codec: MessageCodec,
+    /// `None` while this process must not serve peers.
+    pub grant: Mutex<Option<Signed<NodeGrant>>>,
     pub inputs: mpsc::Sender<Input>,
     /// The bytes of peer messages that are being verified or await the driver. It bounds the duration of a cycle.
     pub input_budget: Arc<Semaphore>,
@@ -77,15 +83,35 @@ impl Network {
 
     async fn offer_connection(&self, mut connection: Connection) -> anyhow::Result<()> {
         connection.writer.set_delivery_timeout(DELIVERY_TIMEOUT)?;
-        let mut generation = None;
-        if connection.remote_id < self.transport.keyring.node_id() {
-            let reader = &mut connection.reader;
-            reader.set_max_message_bytes(size_of::<Generation>());
-            generation = Some(time::timeout(self.transport.handshake_timeout, reader.receive_value()).await??);
-            reader.set_max_message_bytes(MAX_MESSAGE_BYTES);
-        }
-        self.send_input(Input::PeerConnected(Box::new(Candidate { connection, generation }))).await;
+        let own_grant =
+            self.grant.lock().unwrap().clone().context("the ledger has not granted the node to this process")?;
+        let Connection { remote_id, reader, writer } = &mut connection;
+        reader.set_max_message_bytes(size_of::<Signed<NodeGrant>>());
+        let exchange = async {
+            writer.send_value(&own_grant).await?;
+            let grant = reader.receive_value().await?;
+            let is_assigned_by_peer = *remote_id < self.transport.keyring.node_id();
+            anyhow::Ok((grant, if is_assigned_by_peer { Some(reader.receive_value().await?) } else { None }))
+        };
+        let (grant, generation) = time::timeout(self.transport.handshake_timeout, exchange).await??;
+        reader.set_max_message_bytes(MAX_MESSAGE_BYTES);
+        self.send_input(Input::PeerConnected(Box::new(Candidate { connection, grant, generation }))).await;
         Ok(())
+    }
+
+    /// Shows a superseded process the `newer_grant`, and waits for it to disconnect.
+    pub async fn refuse_peer(self: Arc<Self>, mut candidate: Box<Candidate>, newer_grant: Box<Signed<NodeGrant>>) {
+        let Connection { reader, writer, .. } = &mut candidate.connection;
+        if candidate.generation.is_none() {
+            writer.enqueue_value(&Generation { process_nonce: rand::random(), connection_id: 0 });
+        }
+        let refusal = async {
+            if writer.send_value(&PeerMessage::Superseded(newer_grant)).await.is_ok() {
+                // Closing a socket with unread data resets the connection, which can discard the message.
+                while reader.receive().await.is_ok() {}
+            }
+        };
+        _ = time::timeout(self.transport.handshake_timeout, refusal).await;
     }
 
     /// Runs until the socket fails or the peer sends a malformed message.
@@ -175,6 +201,7 @@ mod tests {
         let network = Network {
             transport,
             codec: MessageCodec::new(keyring, node_id),
+            grant: Mutex::default(),
             inputs,
             input_budget,
             workers: runtime::Handle::current(),

@@ -121,6 +121,7 @@ impl Daemon {
         let network = Arc::new(Network {
             transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
             codec: switch.codec(),
+            grant: Default::default(),
             inputs: input_sender,
             input_budget: Arc::new(Semaphore::new(
                 MIN_INPUT_BUDGET_BYTES + worker_count * INPUT_BUDGET_BYTES_PER_WORKER,
@@ -172,6 +173,7 @@ fn recover_state(
         Verdict::Empty => DiskState::Empty,
         Verdict::Stale(_) => DiskState::Stale,
     };
+    let environment = Environment { has_predecessor_ended: wal.witness.has_predecessor_ended(), ..environment };
     let switch =
         Switch::recover(environment.clone(), time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sablewire_proto::crypto::Keyring;
 use sablewire_routing::Graph;
-use sablewire_switch::{Environment, config::Identity};
+use sablewire_switch::{Entropy, Environment, config::Identity};
 
 use crate::config::NodeConfig;
 
@@ -18,6 +18,7 @@ pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph:
         config: config.switch.clone(),
         keyring,
         graph: Arc::new(graph.unwrap_or_default()),
-        entropy: rand::random(),
+        entropy: Entropy::System,
+        has_predecessor_ended: false,
     }
 }

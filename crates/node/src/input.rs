@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_ledger::ClientEvent;
-use sablewire_proto::NodeId;
+use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
 use sablewire_switch::VerifiedMessage;
 use sablewire_transport::Connection;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
@@ -55,6 +55,8 @@ impl Generation {
 /// An authenticated connection that the driver may adopt.
 pub struct Candidate {
     pub connection: Connection,
+    /// Not verified yet.
+    pub grant: Signed<NodeGrant>,
     /// `None` if this node assigns the generation.
     pub generation: Option<Generation>,
 }

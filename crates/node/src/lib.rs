@@ -29,8 +29,9 @@ pub mod token;
 
 pub use config::NodeConfig;
 pub use daemon::Daemon;
-pub use driver::is_second_copy_error;
+pub use driver::find_exit_reason;
 pub use history::get_history_directory;
 pub use input::Generation;
 pub use sablewire_store::{SharedLogServer, files};
+pub use sablewire_switch::ExitReason;
 pub use token::{Scope, derive_token};

@@ -36,6 +36,8 @@ pub trait Keyring: Send + Sync {
 
     /// Returns the secret of this participant's invoice for `payment_hash`.
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret;
+    /// Returns the secret of this participant's circuit tags.
+    fn circuit_key(&self) -> [u8; 32];
 }
 
 /// A value that is signed. The signature covers `DOMAIN` and the network id, so it is valid for nothing else.
@@ -62,6 +64,7 @@ pub struct Keys {
     onion_secret: agreement::PrivateKey,
     onion_key: OnionKey,
     invoice_key: [u8; 32],
+    circuit_key: [u8; 32],
     verifying_keys: Mutex<HashMap<NodeId, VerifyingKey>>,
 }
 
@@ -71,7 +74,8 @@ impl Keys {
         let signing_key = Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("any 32 bytes are an Ed25519 seed");
         let (onion_secret, onion_key) = derive_x25519_pair(&blake3::derive_key("sablewire 1 onion key", seed));
         let invoice_key = blake3::derive_key("sablewire 1 invoice key", seed);
-        Self { signing_key, onion_secret, onion_key, invoice_key, verifying_keys: Mutex::default() }
+        let circuit_key = blake3::derive_key("sablewire 3 circuit key", seed);
+        Self { signing_key, onion_secret, onion_key, invoice_key, circuit_key, verifying_keys: Mutex::default() }
     }
 
     fn load_verifying_key(&self, signer: &NodeId) -> Option<VerifyingKey> {
@@ -119,6 +123,10 @@ impl Keyring for Keys {
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
         let hash = blake3::keyed_hash(&self.invoice_key, &payment_hash.0);
         PaymentSecret(*hash.as_bytes().first_chunk().expect("a hash is longer than a PaymentSecret"))
+    }
+
+    fn circuit_key(&self) -> [u8; 32] {
+        self.circuit_key
     }
 }
 

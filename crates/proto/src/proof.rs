@@ -113,6 +113,17 @@ pub struct CloseAgreement {
     pub payouts: [Msat; 2],
 }
 
+/// The payee's statement that its newest proof has `htlc`, and that it will not release it before its expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct CarrierReceipt {
+    pub scid: Scid,
+    pub htlc: Htlc,
+}
+
+impl Signable for CarrierReceipt {
+    const DOMAIN: &'static str = "carrier";
+}
+
 impl Signable for ProofHeader {
     const DOMAIN: &'static str = "proof";
 }

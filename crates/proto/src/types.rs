@@ -131,9 +131,20 @@ define_bytes!(
     PaymentSecret, 16
 );
 define_bytes!(
+    /// Tells the payer of an HTLC, and nobody else, which incoming HTLC pays for it. The payee keeps it for the payer.
+    CircuitTag, 16
+);
+define_bytes!(
     /// An Ed25519 signature.
     Signature, 64
 );
+
+impl CircuitTag {
+    /// Of an HTLC whose tag is unknown.
+    pub const EMPTY: Self = Self([0; 16]);
+    /// Marks a *carrier*: an HTLC that funds a late settle, and that the payee holds until its expiry.
+    pub const CARRIER: Self = Self([u8::MAX; 16]);
+}
 
 impl Signature {
     /// The value of a signature field before signing, and of the initial proof and release, which need no signature.

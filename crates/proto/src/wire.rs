@@ -1,24 +1,30 @@
 //! Messages between channel peers.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AttemptSecret, HtlcId, Msat, Preimage, Scid,
+    AttemptSecret, CircuitTag, HtlcId, Msat, Preimage, Scid,
+    ledger::NodeGrant,
     lock::Opening,
     onion::{FailurePacket, OnionPacket},
-    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, Release, SettledHtlc, Signed},
+    proof::{
+        CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, Release, SettledHtlc,
+        Signed,
+    },
 };
 
 /// The version of the peer and ledger protocols, which the handshake compares.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// The most adds in one [`Update`].
 pub const MAX_UPDATE_ADD_COUNT: usize = 128;
 /// The most expiry statements in one [`Update`].
 pub const MAX_UPDATE_STATEMENT_COUNT: usize = 32;
+/// The most entries in [`Reestablish::received_preimages`].
+pub const MAX_RECEIVED_PREIMAGE_COUNT: usize = 512;
 
 /// The part of an add that changes the balance proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -88,6 +94,9 @@ pub struct Update {
     /// One entry for each add.
     pub routing: Vec<AddRouting>,
     pub statements: Vec<Arc<Signed<ExpiryStatement>>>,
+    /// One entry for each add. A node stores them with its HTLCs, so only a [`PeerMessage`] encodes them.
+    #[borsh(skip)]
+    pub tags: Vec<CircuitTag>,
 }
 
 /// How long an HTLC and its fulfill have waited in queues on the rest of the route.
@@ -120,12 +129,16 @@ pub struct Reestablish {
     pub failures: Vec<(HtlcId, FailurePacket)>,
     /// Present only when the sender repeats the message because the peer's own shows that it has lost data.
     pub recent_settles: Option<Vec<SettledHtlc>>,
+    /// One entry for each HTLC of `evidence`.
+    pub tags: [Vec<CircuitTag>; 2],
+    /// Of the last plain locks that the receiver has paid. It may have lost one that opens the other leg of a swap.
+    pub received_preimages: Vec<Preimage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Reestablish(Box<Reestablish>),
-    Update(Box<Update>),
+    Update(#[borsh(serialize_with = "serialize_update", deserialize_with = "deserialize_update")] Box<Update>),
     /// Also acknowledges the update that added the HTLC.
     Fulfill {
         scid: Scid,
@@ -153,6 +166,29 @@ pub enum PeerMessage {
         scid: Scid,
     },
     CloseSigned(Signed<CloseAgreement>),
+    /// Answers the add of a carrier.
+    CarrierHeld(Box<Signed<CarrierReceipt>>),
+    /// Asks the payer about detached HTLCs. It needs no session, so it also works for a closed channel.
+    QueryDetached {
+        scid: Scid,
+        ids: Vec<HtlcId>,
+    },
+    /// The queried HTLCs that the sender will never pay, unless the ledger already has their late settle.
+    Abandoned {
+        scid: Scid,
+        ids: Vec<HtlcId>,
+    },
+    /// Refuses a connection, because the ledger has given the receiver's node to another process.
+    Superseded(Box<Signed<NodeGrant>>),
+}
+
+fn serialize_update(update: &Update, writer: &mut impl io::Write) -> io::Result<()> {
+    (update, &update.tags).serialize(writer)
+}
+
+fn deserialize_update(reader: &mut impl io::Read) -> io::Result<Box<Update>> {
+    let (update, tags) = BorshDeserialize::deserialize_reader(reader)?;
+    Ok(Box::new(Update { tags, ..update }))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -171,12 +207,16 @@ impl PeerMessage {
         Ok(borsh::from_slice(bytes)?)
     }
 
+    /// Returns the default value for a message that concerns no channel.
     pub fn scid(&self) -> Scid {
         match self {
             Self::Reestablish(message) => message.scid,
             Self::Update(update) => update.delta.header.body.scid,
             Self::Release { release, .. } => release.body.scid,
             Self::CloseSigned(agreement) => agreement.body.scid,
+            Self::CarrierHeld(receipt) => receipt.body.scid,
+            Self::Superseded(_) => Scid::default(),
+            Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,
             Self::Fulfill { scid, .. } | Self::Ping { scid } | Self::Ack { scid, .. } | Self::Shutdown { scid } => {
                 *scid
             }

@@ -55,6 +55,10 @@ impl Keyring for HashKeyring {
         PaymentSecret(std::array::from_fn(|index| self.0.0[index] ^ payment_hash.0[index]))
     }
 
+    fn circuit_key(&self) -> [u8; 32] {
+        self.0.0
+    }
+
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {
         Some(compute_shared_secret(ephemeral_key, &self.onion_key()))
     }

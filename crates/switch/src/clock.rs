@@ -49,13 +49,16 @@ impl Clock {
         Self { time, now, started_at: now, resumed_at: now }
     }
 
-    /// `first_timeout` is the time at which the node had asked to run.
-    pub fn set_time(&mut self, time: Time, first_timeout: Option<NodeTime>) {
+    /// `first_timeout` is the time at which the node had asked to run. Returns the milliseconds by which the wall clock
+    /// has gained on the monotonic one.
+    pub fn set_time(&mut self, time: Time, first_timeout: Option<NodeTime>) -> u64 {
+        let step_ms = time.wall.ms_since(self.time.wall).saturating_sub(time.monotonic.ms_since(self.time.monotonic));
         let now = self.now.add_ms(time.monotonic.ms_since(self.time.monotonic));
         if first_timeout.is_some_and(|timeout| now.ms_since(timeout.max(self.now)) > Self::PAUSE_THRESHOLD_MS) {
             self.resumed_at = now;
         }
         (self.now, self.time) = (now, Time { monotonic: time.monotonic.max(self.time.monotonic), ..time });
+        step_ms
     }
 
     pub fn now(&self) -> NodeTime {

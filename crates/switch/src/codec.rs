@@ -61,6 +61,8 @@ impl MessageCodec {
             }
             PeerMessage::Release { release, .. } => release.is_signed_by(&peer, keyring, network_id),
             PeerMessage::CloseSigned(agreement) => agreement.is_signed_by(&peer, keyring, network_id),
+            PeerMessage::CarrierHeld(receipt) => receipt.is_signed_by(&peer, keyring, network_id),
+            PeerMessage::Superseded(grant) => grant.is_signed_by(network_id, keyring, network_id),
             _ => true,
         };
         if !is_signed {
@@ -87,6 +89,9 @@ impl MessageCodec {
             }
             PeerMessage::CloseSigned(agreement) => {
                 agreement.signature = agreement.body.compute_signature(keyring, network_id);
+            }
+            PeerMessage::CarrierHeld(receipt) => {
+                receipt.signature = receipt.body.compute_signature(keyring, network_id)
             }
             _ => {}
         }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use rand_chacha::ChaCha20Rng;
 use sablewire_proto::{NodeId, Tick, crypto::Keyring};
 
 use crate::{
+    circuit::TagKeys,
     clock::{Clock, NodeTime},
     config::{Identity, SwitchConfig},
+    entropy::SecretGenerator,
     outbox::{Alert, Outbox, Output},
     tick_clock::TickClock,
     waits::{Deadline, Task, WaitQueue},
@@ -18,18 +19,26 @@ pub(crate) struct Context {
     pub config: SwitchConfig,
     pub keyring: Arc<dyn Keyring>,
     pub node_id: NodeId,
-    pub rng: ChaCha20Rng,
+    pub tag_keys: TagKeys,
+    pub rng: SecretGenerator,
     pub clock: Clock,
     pub ticks: TickClock,
     pub outbox: Outbox,
     pub waits: WaitQueue,
     /// Every channel has been verified since the start, so none can reveal a rollback any more.
     pub is_disk_verified: bool,
+    /// Until then, the ledger gives the node to no other process.
+    pub lease_end: NodeTime,
 }
 
 impl Context {
     pub fn now(&self) -> NodeTime {
         self.clock.now()
+    }
+
+    /// Without a lease, a second process could contradict a failure or a cancellation.
+    pub fn has_lease(&self) -> bool {
+        self.now() < self.lease_end
     }
 
     pub fn tick(&self) -> Tick {

@@ -271,14 +271,20 @@ fn check_outgoing_limits(context: &Context, link: &Link, usage: Usage, offer: &O
     if !(min_msat..=max_msat).contains(&amount_msat) {
         return Err(ForwardError::AmountOutOfRange { amount_msat, min_msat, max_msat });
     }
+    check_capacity(link, usage, offer.amount, offer.upfront_fee)
+}
+
+/// Checks the slots, the balance and the in-flight cap of `link` for one more HTLC.
+pub(crate) fn check_capacity(link: &Link, usage: Usage, amount: Msat, upfront_fee: Msat) -> Result<(), ForwardError> {
+    let policy = &link.info().policy;
     if usage.htlc_count >= link.slot_limit() || link.is_proof_full() {
-        return Err(ForwardError::SlotsFull { scid: offer.scid, slot_limit: link.slot_limit() });
+        return Err(ForwardError::SlotsFull { scid: link.scid(), slot_limit: link.slot_limit() });
     }
-    let (balance_msat, required_msat) = (link.spendable_balance(), offer.amount.saturating_add(offer.upfront_fee));
+    let (balance_msat, required_msat) = (link.spendable_balance(), amount.saturating_add(upfront_fee));
     if required_msat > balance_msat {
         return Err(ForwardError::InsufficientBalance { balance_msat, required_msat });
     }
-    let required_msat = usage.amount + offer.amount;
+    let required_msat = usage.amount + amount;
     if required_msat > policy.max_in_flight_msat {
         return Err(ForwardError::InFlightCapReached { required_msat, limit_msat: policy.max_in_flight_msat });
     }

@@ -16,7 +16,7 @@ pub(crate) enum Task {
     Invoice { index: u64 },
     Payment { index: u64 },
     Heartbeat,
-    ForceAcquisition,
+    QueryDetached(Scid),
     Submission { nonce: u64 },
     FinishRecovery,
 }

@@ -1,12 +1,12 @@
 //! The durable data of a replica, and its encoding as a WAL snapshot and records.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, ensure};
 use openraft::{EntryPayload, LogIdOptionExt};
 use sablewire_proto::{
     NodeId, encode,
-    ledger::{LedgerState, format_1},
+    ledger::{Block, LedgerState, format_1, format_2},
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -19,7 +19,7 @@ use super::{
 };
 
 /// Covers [`Image`], [`Record`] and the encodings of the state and the blocks in them.
-const FORMAT_VERSION: u16 = 2;
+const FORMAT_VERSION: u16 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StoredSnapshot {
@@ -105,17 +105,20 @@ impl Image {
         for record in records {
             image.apply_record(postcard::from_bytes(record)?);
         }
-        if version == 1 {
-            image.convert_from_format_1()?;
+        match version {
+            1 => {
+                image.truncate_at_hole();
+                image.convert_format(format_1::decode_state, format_1::decode_block)
+            }
+            2 => image.convert_format(format_2::decode_state, format_2::decode_block),
+            _ => Ok(()),
         }
+        .with_context(|| format!("cannot convert format {version}"))?;
         Ok(image)
     }
 
-    /// Converts the entries instead of applying them, because a replica does not know which of them are committed.
-    fn convert_from_format_1(&mut self) -> anyhow::Result<()> {
-        let state = format_1::decode_state(&self.snapshot.state).context("cannot decode the format 1 snapshot")?;
-        self.snapshot.state = encode(&state).into();
-        // Format 1 accepted a hole, which a leader left in the log of a wrongly trusted disk.
+    /// Format 1 accepted a hole, which a leader left in the log of a wrongly trusted disk.
+    fn truncate_at_hole(&mut self) {
         let mut end_index = self.snapshot.meta.last_log_id.next_index();
         while self.entries.contains_key(&end_index) {
             end_index += 1;
@@ -123,10 +126,18 @@ impl Image {
         if !self.entries.split_off(&end_index).is_empty() {
             self.disk.state = DiskState::Incomplete;
         }
+    }
+
+    /// Converts the entries instead of applying them, because a replica does not know which of them are committed.
+    fn convert_format(
+        &mut self,
+        decode_state: fn(&[u8]) -> io::Result<LedgerState>,
+        decode_block: fn(&[u8]) -> io::Result<Block>,
+    ) -> anyhow::Result<()> {
+        self.snapshot.state = encode(&decode_state(&self.snapshot.state).context("cannot decode the snapshot")?).into();
         for (index, entry) in &mut self.entries {
             if let EntryPayload::Normal(bytes) = &mut entry.payload {
-                let block =
-                    format_1::decode_block(bytes).with_context(|| format!("cannot decode format 1 block {index}"))?;
+                let block = decode_block(bytes).with_context(|| format!("cannot decode block {index}"))?;
                 *bytes = encode(&block).into();
             }
         }

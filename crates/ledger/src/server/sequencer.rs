@@ -38,6 +38,8 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_millis(10);
 /// In election timeouts. Clients move to a successor by themselves, so a slow quorum need not disconnect them early.
 const QUORUM_TIMEOUT_FACTOR: u32 = 5;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The service takes a much longer silence of its driver for a pause of the process.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 
 /// The sequencer's end of a session. Dropping it ends the session at once, even during a blocked write.
 pub(super) struct EventSender {
@@ -154,8 +156,14 @@ impl Sequencer {
         tracing::info!(tick = self.service.lock().state().tick().0, "serving as the leader");
 
         let mut schedule = TickSchedule::resume(self.tick_interval, Instant::now());
-        let mut inputs = Vec::new();
+        let (mut inputs, start_time) = (Vec::new(), Instant::now());
         loop {
+            self.update_time(start_time);
+            self.commit_grants().await?;
+            let idle_end = Instant::now() + MAX_IDLE_TIME;
+            let grant_time_ms = self.service.lock().poll_timeout();
+            let wake_time =
+                grant_time_ms.map_or(idle_end, |time_ms| idle_end.min(start_time + Duration::from_millis(time_ms)));
             tokio::select! {
                 biased;
                 () = sleep_until(schedule.next_block_time) => {
@@ -172,6 +180,7 @@ impl Sequencer {
                 input_count = input_receiver.recv_many(&mut inputs, MAX_BATCH_INPUT_COUNT) => {
                     ensure!(input_count > 0, "the frontend has stopped");
                     self.confirm_leadership().await?;
+                    self.update_time(start_time);
                     let mut yielded_at = Instant::now();
                     for input in inputs.drain(..) {
                         self.handle_input(input, &mut schedule).await?;
@@ -181,8 +190,18 @@ impl Sequencer {
                         }
                     }
                 }
+                () = sleep_until(wake_time) => {}
             }
         }
+    }
+
+    fn update_time(&self, start_time: Instant) {
+        self.service.lock().set_time(start_time.elapsed().as_millis() as u64);
+    }
+
+    async fn commit_grants(&mut self) -> anyhow::Result<()> {
+        let block = self.service.lock().propose_grants();
+        self.publish_block(block).await
     }
 
     fn has_handshake_backlog(&self) -> bool {
@@ -208,6 +227,10 @@ impl Sequencer {
 
     async fn produce_block(&mut self) -> anyhow::Result<()> {
         let block = self.service.lock().propose_block();
+        self.publish_block(block).await
+    }
+
+    async fn publish_block(&mut self, block: Option<Block>) -> anyhow::Result<()> {
         if let Some(block) = block {
             self.commit_block(&block).await?;
         }

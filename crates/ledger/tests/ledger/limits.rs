@@ -75,12 +75,20 @@ async fn sessions_of_one_identity_are_bounded_and_only_its_own_instance_replaces
     let (_server, admin) = start_server(create_config(directory.path(), address)).await;
     let acquire_node = async |instance_id, expected| {
         let mut session = open_node_session(NODE_SEED, address).await;
-        let request = LedgerRequest::AcquireNode { instance_id: InstanceId(instance_id), is_forced: false };
+        let request = LedgerRequest::AcquireNode(Box::new(Acquisition {
+            instance_id: InstanceId(instance_id),
+            ..Acquisition::default()
+        }));
         session.writer.send_value(&request).await.unwrap();
         assert_eq!(receive_session_event(&mut session).await, LedgerEvent::Ownership(expected));
         session
     };
-    let mut owner = acquire_node(1, Ownership::Granted { previous_owner: None }).await;
+    let create_grant = |incarnation| {
+        let (node_id, instance_id) = (create_keys(NODE_SEED).node_id(), InstanceId(incarnation));
+        let grant = NodeGrant { node_id, instance_id, incarnation, base_incarnation: incarnation };
+        Ownership::Granted(Signed::new(grant, &*create_keys(LEDGER_SEED), &get_network_id()))
+    };
+    let mut owner = acquire_node(1, create_grant(1)).await;
     let mut sessions = Vec::new();
     for _ in 0..MAX_CONNECTIONS_PER_IDENTITY {
         sessions.push(open_node_session(NODE_SEED, address).await);
@@ -89,12 +97,11 @@ async fn sessions_of_one_identity_are_bounded_and_only_its_own_instance_replaces
     assert_eq!(admin.get_status().await.unwrap().connection_count, MAX_CONNECTIONS_PER_IDENTITY as u64);
     download_graph(&mut owner).await;
 
-    let granted = Ownership::Granted { previous_owner: Some(InstanceId(1)) };
-    let reconnected_owner = acquire_node(1, granted).await;
+    let reconnected_owner = acquire_node(1, create_grant(1)).await;
     assert_closed(&mut owner).await;
     let mut challenger = acquire_node(2, Ownership::Contested).await;
     drop(reconnected_owner);
-    assert_eq!(receive_session_event(&mut challenger).await, LedgerEvent::Ownership(granted));
+    assert_eq!(receive_session_event(&mut challenger).await, LedgerEvent::Ownership(create_grant(2)));
 }
 
 #[tokio::test]

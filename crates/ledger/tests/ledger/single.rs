@@ -33,7 +33,7 @@ async fn clock_is_held_until_the_ledger_key_starts_it() {
     let (admin, mut client) = (create_admin(&configs), create_client(&configs));
     let server = LedgerServer::start(configs[0].clone()).unwrap();
     open_channel(&mut client, 1).await;
-    client.send_request(&LedgerRequest::Subscribe { node_id: create_keys(NODE_SEED).node_id() });
+    client.send_request(&LedgerRequest::Subscribe { node_id: create_keys(NODE_SEED).node_id(), late_settle_count: 0 });
     assert_eq!(
         receive_event(&mut client).await,
         ClientEvent::Event(LedgerEvent::ChannelRules(ChannelRules::default()))

@@ -11,7 +11,9 @@ use crate::{driver::DriverHandle, limits::MAX_PENDING_TRANSACTION_COUNT};
 
 /// The ledger applies one transaction for each nonce of a node and repeats its receipt, so a key also survives a data loss.
 pub fn choose_nonce(domain: &str, idempotency_key: Option<&str>) -> ApiResult<u64> {
-    let Some(key) = idempotency_key else { return Ok(rand::random()) };
+    let Some(key) = idempotency_key else {
+        return Ok(rand::Rng::random(&mut rand::TryRngCore::unwrap_err(rand::rngs::OsRng)));
+    };
     validate_idempotency_key(key).map_err(reject_argument)?;
     let hash = blake3::derive_key(domain, key.as_bytes());
     Ok(u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a nonce")))

@@ -18,8 +18,8 @@ pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
 use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
-use sablewire_store::SharedWal;
-use sablewire_switch::Switch;
+use sablewire_store::{SharedWal, witness::StaleReason};
+use sablewire_switch::{ExitReason, Switch};
 use tokio::{
     sync::{mpsc, oneshot},
     task,
@@ -118,7 +118,6 @@ impl Driver {
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_INPUT_COUNT));
             let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
             self.handle_batch(batch, ready_calls.take(MAX_CALL_COUNT));
-            anyhow::ensure!(!self.switch.is_second_copy(), SecondCopy);
             self.commit_batch().await?;
             if self.is_stopping {
                 self.wal.close().context("cannot close the WAL")?;
@@ -166,7 +165,7 @@ impl Driver {
         inputs.into_iter().for_each(|input| self.handle_input(input));
         let call_count = calls.map(|call| call(self)).count();
         self.pacer.record_cycle(start_time.into_std(), input_count + call_count);
-        if mem::take(&mut self.has_topology_changed) {
+        if mem::take(&mut self.has_topology_changed) || self.switch.get_grant().is_none() {
             self.update_peer_table();
             self.publish_channel_changes();
         }
@@ -183,6 +182,12 @@ impl Driver {
     async fn commit_batch(&mut self) -> anyhow::Result<()> {
         let has_immediate_outputs = self.dispatch_immediate_outputs();
         let commit = self.switch.commit(!self.replies.is_empty());
+        if let Some(reason) = self.switch.get_exit_reason() {
+            if reason == ExitReason::Rollback {
+                self.wal.witness.mark_stale(StaleReason::RecordsMissing)?;
+            }
+            return Err(reason.into());
+        }
         let mut snapshot = None;
         if let Some(record) = commit.record {
             if has_immediate_outputs && !self.pacer.is_active() {
@@ -234,7 +239,10 @@ impl Driver {
             ClientEvent::Event(event) => {
                 self.has_topology_changed |= matches!(
                     event,
-                    LedgerEvent::Channels(_) | LedgerEvent::GraphSnapshot(_) | LedgerEvent::GraphUpdates { .. }
+                    LedgerEvent::Channels(_)
+                        | LedgerEvent::Payout(_)
+                        | LedgerEvent::GraphSnapshot(_)
+                        | LedgerEvent::GraphUpdates { .. }
                 );
                 self.switch.handle_ledger_event(event);
             }
@@ -252,12 +260,8 @@ impl Driver {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("another process is running this node, so this one stops: two copies of one seed must not run")]
-struct SecondCopy;
-
-/// Returns whether the node stopped for another copy. A service manager must not restart it, or it would take over at
-/// that copy's next restart.
-pub fn is_second_copy_error(error: &anyhow::Error) -> bool {
-    error.is::<SecondCopy>() || matches!(error.downcast_ref(), Some(sablewire_store::StoreError::CopyInUse { .. }))
+/// Returns why the node stopped, if it was for another process or for a rollback of its memory.
+pub fn find_exit_reason(error: &anyhow::Error) -> Option<ExitReason> {
+    let is_locked = matches!(error.downcast_ref(), Some(sablewire_store::StoreError::CopyInUse { .. }));
+    error.downcast_ref().copied().or(is_locked.then_some(ExitReason::Superseded))
 }

@@ -1,4 +1,4 @@
-//! Keeps one connection to each channel peer, and none to anyone else.
+//! Keeps one connection to each channel peer, accepts one from each former peer, and has none to anyone else.
 //!
 //! A node that starts dials all its peers at once, so redials to one that refuses connections can back off without
 //! delaying its recovery. Nothing announces the end of a network outage, so redials to an unreachable peer do not.
@@ -7,6 +7,8 @@ use std::{collections::BTreeSet, fmt::Display, sync::Arc};
 
 use foldhash::HashMap;
 use sablewire_proto::{NodeId, Timestamp};
+use sablewire_switch::ConnectError;
+use tokio::task::AbortHandle;
 
 use super::Driver;
 use crate::{
@@ -40,6 +42,10 @@ struct Peer {
     generation: Option<Generation>,
     dial_state: DialState,
     redial_count: usize,
+    /// The switch needs the connection. Otherwise only the peer dials.
+    is_needed: bool,
+    /// The task that answers a superseded process of the peer.
+    refusal: Option<AbortHandle>,
 }
 
 impl Peer {
@@ -73,7 +79,8 @@ impl PeerTable {
     }
 
     fn schedule_dial(&mut self, node_id: NodeId, now: Timestamp, is_redial: bool) {
-        let Some(peer @ Peer { connection: None, dial_state: DialState::Idle, .. }) = self.peers.get_mut(&node_id)
+        let Some(peer @ Peer { connection: None, dial_state: DialState::Idle, is_needed: true, .. }) =
+            self.peers.get_mut(&node_id)
         else {
             return;
         };
@@ -99,13 +106,19 @@ impl PeerTable {
 
 impl Driver {
     pub(super) fn update_peer_table(&mut self) {
+        *self.network.grant.lock().unwrap() = self.switch.get_grant().cloned();
         let channel_peers = self.switch.list_channel_peers();
-        let former_peers = self.peers.peers.keys().filter(|node_id| channel_peers.binary_search(node_id).is_err());
-        for node_id in former_peers.copied().collect::<Vec<_>>() {
+        let former_peers =
+            self.peers.peers.iter().filter(|(node_id, peer)| channel_peers.get(node_id) < Some(&peer.is_needed));
+        for node_id in former_peers.map(|(node_id, _)| *node_id).collect::<Vec<_>>() {
             self.remove_peer(node_id, &"no channel is open");
         }
-        for node_id in channel_peers {
-            self.peers.peers.entry(node_id).or_insert(Peer { disconnected_at: self.now, ..Peer::default() });
+        for (node_id, is_needed) in channel_peers {
+            self.peers
+                .peers
+                .entry(node_id)
+                .or_insert(Peer { disconnected_at: self.now, ..Peer::default() })
+                .is_needed = is_needed;
             self.peers.schedule_dial(node_id, self.now, false);
         }
     }
@@ -152,9 +165,17 @@ impl Driver {
     pub(super) fn adopt_connection(&mut self, mut candidate: Box<Candidate>) {
         let node_id = candidate.connection.remote_id;
         let Some(peer) = self.peers.peers.get_mut(&node_id) else {
-            return tracing::debug!(peer = %node_id, "refused a connection from a node without an open channel");
+            return tracing::debug!(peer = %node_id, "refused a connection from a node without a channel");
         };
         if candidate.generation.zip(peer.generation).is_some_and(|(offered, current)| offered.is_older_than(current)) {
+            return;
+        }
+        if let Err(error) = self.switch.handle_peer_connected(node_id, &candidate.grant) {
+            tracing::debug!(peer = %node_id, %error, "refused a connection");
+            if let ConnectError::Superseded(grant) = error {
+                let task = self.network.workers.spawn(Arc::clone(&self.network).refuse_peer(candidate, grant));
+                peer.refusal.replace(task.abort_handle()).iter().for_each(AbortHandle::abort);
+            }
             return;
         }
         self.peers.last_generation.connection_id += 1;
@@ -166,7 +187,6 @@ impl Driver {
         let serve = |outbox| Arc::clone(&self.network).serve_peer(candidate, connection_id, outbox);
         peer.connection = Some(ConnectionHandle::spawn(connection_id, &self.network.workers, serve));
         self.peers.cancel_scheduled_dial(node_id);
-        self.switch.handle_peer_connected(node_id);
         tracing::info!(peer = %node_id, "peer connected");
     }
 

@@ -7,7 +7,7 @@ use super::{
     payout::{compute_payouts, find_claimable_htlcs, select_paid_proof},
 };
 use crate::{
-    LockHash, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
+    CircuitTag, LockHash, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
     graph::GraphUpdate,
     proof::{ChannelEvidence, DirectionEvidence},
 };
@@ -23,6 +23,7 @@ impl LedgerState {
         reason: CloseReason,
         evidence: &ChannelEvidence,
         recent_updates: &RecentUpdates,
+        received_tags: &[CircuitTag],
     ) {
         let dispute_end = self.tick.saturating_add(self.parameters.dispute_window_ticks);
         let (channel, side) = self.get_checked_channel(author, scid);
@@ -43,6 +44,11 @@ impl LedgerState {
         let final_state = self.final_states.entry((scid, side)).or_default();
         if get_sequence(evidence) > get_sequence(stored) {
             final_state.recent_updates = recent_updates.clone();
+        }
+        let received = &evidence[side.opposite().index()];
+        if !received_tags.is_empty() && received.sequence() > stored[side.opposite().index()].sequence() {
+            let ids = received.proof.htlcs.iter().map(|htlc| htlc.id);
+            self.circuit_tags.insert((scid, side.opposite()), ids.zip(received_tags.iter().copied()).collect());
         }
         *stored = merge_evidence(stored, evidence);
         let incoming = &stored[side.opposite().index()];
@@ -70,6 +76,7 @@ impl LedgerState {
             scid,
             peer_state: self.final_states.get(&(scid, side.opposite())).cloned().unwrap_or_default(),
             paid_proofs,
+            outgoing_tags: self.circuit_tags.get(&(scid, side)).cloned().unwrap_or_default(),
             registrations: lock_hashes.iter().filter_map(|lock_hash| self.get_registration(lock_hash)).collect(),
         })
     }
@@ -96,6 +103,14 @@ impl LedgerState {
         if rule_set != RuleSet::Format1 {
             let proofs = Side::BOTH
                 .map(|payer| select_paid_proof(submissions, payer, |lock| self.is_registered_in_time(lock)).1);
+            for proof in &proofs {
+                if let Some(tags) = self.circuit_tags.get_mut(&(scid, proof.header.payer)) {
+                    tags.retain(|(id, _)| {
+                        proof.htlcs.binary_search_by_key(id, |htlc| htlc.id).is_ok()
+                            && proof.paid_ids.binary_search(id).is_err()
+                    });
+                }
+            }
             self.paid_proofs.insert(scid, Box::new(proofs));
         }
         self.close_channel(scid, initiator, reason, payouts, rule_set);

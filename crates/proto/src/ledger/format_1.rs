@@ -116,7 +116,7 @@ pub fn decode_block(bytes: &[u8]) -> io::Result<super::Block> {
         nonce,
         operation: operation.into(),
     });
-    Ok(super::Block { rule_set: RuleSet::Format1, new_epoch_id: None, clock, transactions: transactions.collect() })
+    Ok(super::Block { rule_set: RuleSet::Format1, clock, transactions: transactions.collect(), ..Default::default() })
 }
 
 /// Encodes a state to which no block has been applied. Replicas compare the hash of these bytes, so it must not depend
@@ -158,9 +158,13 @@ impl From<Operation> for super::Operation {
             }
             Operation::UpdatePolicy { scid, policy } => Self::UpdatePolicy { scid, policy },
             Operation::CooperativeClose { agreement, signatures } => Self::CooperativeClose { agreement, signatures },
-            Operation::ForceClose { scid, reason, evidence, recent_updates } => {
-                Self::ForceClose { scid, reason, evidence, recent_updates: recent_updates.into() }
-            }
+            Operation::ForceClose { scid, reason, evidence, recent_updates } => Self::ForceClose {
+                scid,
+                reason,
+                evidence,
+                recent_updates: recent_updates.into(),
+                received_tags: Vec::new(),
+            },
             Operation::RegisterPreimages(claims) => {
                 let convert_claim = |(preimage, deadline)| super::Claim { opening: Opening::plain(preimage), deadline };
                 Self::RegisterPreimages(claims.into_iter().map(convert_claim).collect())

@@ -3,18 +3,24 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::{Acquisition, NodeGrant};
 use crate::{
-    HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
+    CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
     graph::{ChannelPolicy, GraphNode, GraphSnapshot, GraphUpdate},
     lock::Opening,
-    proof::{ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, SettledHtlc, Signed},
+    proof::{
+        CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, SettledHtlc,
+        Signed,
+    },
 };
 
 /// The most claims in one [`Operation::RegisterPreimages`].
 pub const MAX_CLAIM_COUNT: usize = 128;
 /// The most entries in [`ChannelRules::allowed_peers`].
 pub const MAX_ALLOWED_PEER_COUNT: usize = 1024;
+/// The ledger ignores further entries of [`Acquisition::predecessors`].
+pub const MAX_PREDECESSOR_COUNT: usize = 256;
 
 /// The ledger's state at tick 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +173,8 @@ pub enum Operation {
         reason: CloseReason,
         evidence: Box<ChannelEvidence>,
         recent_updates: RecentUpdates,
+        /// One for each HTLC in the peer's proof.
+        received_tags: Vec<CircuitTag>,
     },
     RegisterPreimages(Vec<Claim>),
     /// Pays an HTLC that left its channel unpaid, from the author's account to the peer's. It is applied once for each
@@ -178,6 +186,13 @@ pub enum Operation {
         amount: Msat,
     },
     SetChannelRules(ChannelRules),
+    /// A `SettleLate` that moves no funds between accounts. It registers `opening` instead, which makes the carrier of
+    /// `receipt` owed.
+    SettleLateInChannel {
+        settle: LateSettle,
+        receipt: Box<Signed<CarrierReceipt>>,
+        opening: Opening,
+    },
 }
 
 /// The settle of an HTLC through the ledger.
@@ -185,6 +200,18 @@ pub enum Operation {
 pub struct LateSettle {
     pub scid: Scid,
     pub htlc: SettledHtlc,
+}
+
+impl LateSettle {
+    /// Returns the id of a *refund*, a late settle that returns an overpayment. `cause` is the id of the peer's late
+    /// settle that overpaid, or `None` for the payout. No channel lives to assign such an id to an HTLC.
+    pub fn compute_refund_id(cause: Option<HtlcId>) -> HtlcId {
+        HtlcId(cause.map_or(u64::MAX, |id| id.0 | (1 << 63)))
+    }
+
+    pub fn is_refund(&self) -> bool {
+        self.htlc.id == Self::compute_refund_id(Some(self.htlc.id))
+    }
 }
 
 /// The ledger applies each `(author, nonce)` at most once, and answers a repeat with the first result.
@@ -217,12 +244,12 @@ pub enum Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerRequest {
     /// Asks to be the one process that runs the connection's node. Answered by [`LedgerEvent::Ownership`].
-    AcquireNode { instance_id: InstanceId, is_forced: bool },
+    AcquireNode(Box<Acquisition>),
     /// Answers [`LedgerEvent::Challenge`], so that `challenger` is refused.
     KeepNode { challenger: InstanceId },
     /// Answered by [`LedgerEvent::Channels`] with every channel of `node_id`, closed ones too, then by
-    /// [`LedgerEvent::LateSettles`] if there are any, and again on each change.
-    Subscribe { node_id: NodeId },
+    /// [`LedgerEvent::LateSettles`] with those after the first `late_settle_count`, and again on each change.
+    Subscribe { node_id: NodeId, late_settle_count: u64 },
     /// Answered by the graph changes after `graph_version`, if there are any, and then by [`LedgerEvent::Heartbeat`].
     Heartbeat { sent_at: Timestamp, graph_version: u64 },
     /// Answered by [`LedgerEvent::Receipt`] once the transaction is durable in a block or is rejected, after the
@@ -247,6 +274,8 @@ pub struct Heartbeat {
     pub dispute_window_ticks: u64,
     pub account: Account,
     pub fee_debt: Msat,
+    /// No other process gets the node for this long after the request. 0 unless the owner has requested the heartbeat.
+    pub lease_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -282,16 +311,17 @@ pub struct PayoutAnswer {
     pub paid_proofs: Option<[PaidProof; 2]>,
     /// Of the queried hashes and of the paid HTLCs.
     pub registrations: Vec<Registration>,
+    /// The tags that the peer has submitted for this side's unpaid HTLCs, in ascending order of id.
+    pub outgoing_tags: Vec<(HtlcId, CircuitTag)>,
 }
 
-/// Which of several processes with one seed runs the node. The ledger keeps this in memory only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Which of several processes with one seed runs the node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Ownership {
-    /// `previous_owner` is the instance of the last grant that the ledger remembers, which may be the same one.
-    Granted { previous_owner: Option<InstanceId> },
-    /// Another instance is connected, and was challenged. `Refused` follows if it answers, and `Granted` if it disconnects.
+    Granted(Signed<NodeGrant>),
+    /// Another process may be running. `Refused` follows if it answers a challenge, and `Granted` if its lease ends.
     Contested,
-    /// Another instance has answered the challenge, or has taken the node by force.
+    /// Another process has the node. The ledger ignores all further requests on this connection.
     Refused,
 }
 
@@ -312,6 +342,8 @@ pub enum LedgerEvent {
     },
     /// The subscribed node's rules, sent at the subscription before its channels.
     ChannelRules(ChannelRules),
+    /// The grants of the subscribed node's peers, sent at the subscription before its channels, and on each change.
+    PeerGrants(Vec<Signed<NodeGrant>>),
     Ownership(Ownership),
     /// Another instance asks for this node.
     Challenge {

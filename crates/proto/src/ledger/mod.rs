@@ -1,12 +1,14 @@
 //! The settlement service's messages and rules.
 //!
 //! [`LedgerState`] is a deterministic function of the genesis and the blocks. [`LedgerService`] adds the volatile
-//! parts: connections, subscriptions, node ownership and the mempool.
+//! parts: connections, subscriptions, leases and the mempool.
 
 mod checkpoint;
 mod close;
 pub mod format_1;
+pub mod format_2;
 mod genesis;
+mod grants;
 mod mempool;
 mod messages;
 mod operations;
@@ -20,8 +22,9 @@ mod tests;
 
 pub use checkpoint::{Checkpoint, CheckpointHistory};
 pub use genesis::{GenesisError, LedgerParameters};
+pub use grants::{Acquisition, NodeGrant};
 pub use messages::*;
-pub use ownership::{ConnectionId, MAX_CONNECTIONS_PER_IDENTITY};
+pub use ownership::{ConnectionId, DEFAULT_LEASE_MS, MAX_CONNECTIONS_PER_IDENTITY};
 pub use payout::compute_payouts;
 pub use service::LedgerService;
 pub use state::{AccountRecord, Block, ClockAction, LedgerState, RuleSet, TransactionCounts};

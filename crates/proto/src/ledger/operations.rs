@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    Block, ChannelRecord, ChannelStatus, Claim, ClockAction, CloseReason, LedgerState, MAX_ALLOWED_PEER_COUNT,
-    MAX_CLAIM_COUNT, Operation, Receipt, Registration, RuleSet, Transaction, close::merge_evidence,
+    Block, ChannelRecord, ChannelStatus, Claim, ClockAction, CloseReason, LateSettle, LedgerState,
+    MAX_ALLOWED_PEER_COUNT, MAX_CLAIM_COUNT, Operation, Receipt, Registration, RuleSet, Transaction,
+    close::merge_evidence,
 };
 use crate::{
     LockHash, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
@@ -52,6 +53,7 @@ impl LedgerState {
         }
         self.is_ticking |= block.clock != ClockAction::Hold;
         self.checkpoints.record_block(block.new_epoch_id);
+        block.grants.iter().for_each(|grant| self.store_grant(grant));
         let mut outcome = BlockOutcome::default();
         for transaction in &block.transactions {
             let receipt = match self.check_transaction(transaction, self.tick, block.rule_set) {
@@ -161,7 +163,7 @@ impl LedgerState {
                 }
                 Ok((!matches!(channel.status, ChannelStatus::Closed { .. })).then_some(base_fee))
             }
-            Operation::ForceClose { scid, reason, evidence, recent_updates } => {
+            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags } => {
                 if *reason == CloseReason::Cooperative {
                     return Err(format!("the force-close of channel {scid} cannot have the reason cooperative"));
                 }
@@ -172,6 +174,10 @@ impl LedgerState {
                     ));
                 }
                 let (channel, side) = self.find_own_channel(author, *scid)?;
+                let htlc_count = evidence[side.opposite().index()].proof.htlcs.len();
+                if received_tags.len() > htlc_count {
+                    return Err(format!("received_tags has {} entries for {htlc_count} HTLCs", received_tags.len()));
+                }
                 match channel.status {
                     ChannelStatus::Open => Ok(Some(base_fee + base_fee)),
                     ChannelStatus::Closed { .. } => Ok(None),
@@ -198,11 +204,26 @@ impl LedgerState {
                     }
                 }
             }
-            Operation::SettleLate(settle) => {
-                let (_, payer) = self.find_own_channel(author, settle.scid)?;
-                if self.late_settle_keys.contains(&(settle.scid, payer, settle.htlc.id)) {
-                    return Ok(None);
+            Operation::SettleLate(settle) | Operation::SettleLateInChannel { settle, .. }
+                if self.is_settled_late(author, settle)? =>
+            {
+                Ok(None)
+            }
+            Operation::SettleLateInChannel { settle, receipt, opening } => {
+                let (scid, carrier) = (settle.scid, receipt.body.htlc);
+                if (receipt.body.scid, carrier.amount, carrier.lock.hash)
+                    != (scid, settle.htlc.amount, opening.compute_lock_hash())
+                {
+                    return Err(format!("carrier {} does not match the scid, the amount or the opening", carrier.id));
                 }
+                validate_amount("amount", carrier.amount)?;
+                let is_closed = matches!(self.channels[&scid].status, ChannelStatus::Closed { .. });
+                if is_closed || tick >= carrier.lock.expiry || self.registry.contains_key(&carrier.lock.hash) {
+                    return Err(format!("carrier {} of channel {scid} is expired, registered or paid out", carrier.id));
+                }
+                Ok(Some(base_fee))
+            }
+            Operation::SettleLate(settle) => {
                 validate_amount("amount", settle.htlc.amount)?;
                 // The fee may become a debt, so that a forwarder that has only the amount can pass it on.
                 self.check_balance(author, "amount", settle.htlc.amount, Msat::ZERO)?;
@@ -230,6 +251,11 @@ impl LedgerState {
                 self.check_credit(author, base_fee)
             }
         }
+    }
+
+    fn is_settled_late(&self, author: &NodeId, settle: &LateSettle) -> Result<bool, String> {
+        let (_, payer) = self.find_own_channel(author, settle.scid)?;
+        Ok(self.late_settle_keys.contains(&(settle.scid, payer, settle.htlc.id)))
     }
 
     fn check_channel_rules(&self, opener: &NodeId, peer: &NodeId, capacity: Msat) -> Result<(), String> {
@@ -291,6 +317,9 @@ impl LedgerState {
         if let Operation::RegisterPreimages(claims) = &transaction.operation {
             let hashes = claims.iter().take(MAX_CLAIM_COUNT).map(|claim| claim.opening.compute_lock_hash());
             return Receipt::Registered(hashes.filter_map(|lock_hash| self.get_registration(&lock_hash)).collect());
+        }
+        if let Operation::SettleLateInChannel { receipt, .. } = &transaction.operation {
+            return Receipt::Registered(Vec::from_iter(self.get_registration(&receipt.body.htlc.lock.hash)));
         }
         if let Some(&(payee, amount)) = self.transfers.get(&(transaction.author, transaction.nonce)) {
             return Receipt::Transferred { payee, amount };
@@ -366,8 +395,8 @@ impl LedgerState {
                 self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts, rule_set);
                 Some(agreement.scid)
             }
-            Operation::ForceClose { scid, reason, evidence, recent_updates } => {
-                self.record_evidence(&author, *scid, *reason, evidence, recent_updates);
+            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags } => {
+                self.record_evidence(&author, *scid, *reason, evidence, recent_updates, received_tags);
                 Some(*scid)
             }
             Operation::RegisterPreimages(claims) => {
@@ -376,14 +405,14 @@ impl LedgerState {
                 None
             }
             Operation::SettleLate(settle) => {
-                let (channel, payer) = self.get_checked_channel(&author, settle.scid);
-                let payee = channel.nodes[payer.opposite().index()];
-                self.transaction_counts.settle_late += 1;
-                self.late_settle_keys.insert((settle.scid, payer, settle.htlc.id));
-                let settles = self.late_settles.entry(payee).or_default();
-                outcome.first_settle_indexes.entry(payee).or_insert(settles.len());
-                settles.push(*settle);
+                let (payee, _) = self.record_late_settle(&author, settle, outcome);
                 self.transfer_funds(author, payee, settle.htlc.amount);
+                None
+            }
+            &Operation::SettleLateInChannel { ref settle, opening, .. } => {
+                let position = self.record_late_settle(&author, settle, outcome);
+                self.carried_settles.insert(position);
+                self.registry.insert(opening.compute_lock_hash(), Registration { opening, tick: self.tick });
                 None
             }
             &Operation::Transfer { payee, amount } => {
@@ -400,6 +429,23 @@ impl LedgerState {
                 None
             }
         }
+    }
+
+    /// Returns the payee, and the index of `settle` in its list.
+    fn record_late_settle(
+        &mut self,
+        author: &NodeId,
+        settle: &LateSettle,
+        outcome: &mut BlockOutcome,
+    ) -> (NodeId, u64) {
+        let (channel, payer) = self.get_checked_channel(author, settle.scid);
+        let payee = channel.nodes[payer.opposite().index()];
+        self.transaction_counts.settle_late += 1;
+        self.late_settle_keys.insert((settle.scid, payer, settle.htlc.id));
+        let settles = self.late_settles.entry(payee).or_default();
+        outcome.first_settle_indexes.entry(payee).or_insert(settles.len());
+        settles.push(*settle);
+        (payee, settles.len() as u64 - 1)
     }
 
     fn transfer_funds(&mut self, payer: NodeId, payee: NodeId, amount: Msat) {

@@ -1,14 +1,16 @@
-//! The connections of each identity, and which of them runs the node. Nothing here is durable.
+//! The connections of each identity, the lease of its owner, and the processes that wait for it. Nothing here is durable.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::{LedgerEvent, Ownership};
-use crate::{InstanceId, NodeId};
+use super::{Acquisition, LedgerEvent, LedgerState, NodeGrant, Ownership, grants::Verdict};
+use crate::{InstanceId, NodeId, proof::Signed};
 
-/// An owner and a challenger, each with a half-open earlier connection.
+/// An owner and a candidate, each with a half-open earlier connection.
 pub const MAX_CONNECTIONS_PER_IDENTITY: usize = 4;
-/// The last owner is remembered for this many of the newest identities, and for every funded one.
-pub(super) const MAX_RECENT_IDENTITY_COUNT: usize = 16_384;
+/// Exceeds a node's default heartbeat interval, so that its regular heartbeats renew the lease in time.
+pub const DEFAULT_LEASE_MS: u64 = 5000;
+/// A driver that has not set the time for this long was paused, and owners could not renew their leases.
+const PAUSE_THRESHOLD_MS: u64 = 2000;
 
 /// Chosen by the driver, and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,24 +18,70 @@ pub struct ConnectionId(pub u64);
 
 pub(super) type EventQueue = VecDeque<(ConnectionId, LedgerEvent)>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 enum Role {
     Observer,
     Owner(InstanceId),
-    Challenger(InstanceId),
+    Candidate(Box<Acquisition>),
     Refused,
 }
 
-#[derive(Clone, Default)]
+/// Oldest first. At most one is the owner.
+type Roles = Vec<(ConnectionId, Role)>;
+
+#[derive(Clone)]
 pub(super) struct OwnershipTable {
-    /// Oldest first. An identity has at most one owner, and has challengers only while it has an owner.
-    roles: BTreeMap<NodeId, Vec<(ConnectionId, Role)>>,
-    last_owners: BTreeMap<NodeId, InstanceId>,
-    /// The newest keys of `last_owners`, in the order of their insertion.
-    recent_identities: VecDeque<NodeId>,
+    pub lease_ms: u64,
+    roles: BTreeMap<NodeId, Roles>,
+    /// When each lease was last renewed.
+    renewal_times: BTreeMap<NodeId, u64>,
+    /// When the candidates of an identity are next examined.
+    examinations: BTreeSet<(u64, NodeId)>,
+    now_ms: u64,
+    /// Every lease counts as renewed at this time, because the renewals of an earlier leader are unknown.
+    resumed_at_ms: Option<u64>,
+    pruned_at_ms: u64,
+}
+
+impl Role {
+    fn get_instance_id(&self) -> Option<InstanceId> {
+        match self {
+            Self::Owner(instance_id) => Some(*instance_id),
+            Self::Candidate(acquisition) => Some(acquisition.instance_id),
+            Self::Observer | Self::Refused => None,
+        }
+    }
 }
 
 impl OwnershipTable {
+    pub fn new() -> Self {
+        let (roles, renewal_times, examinations) = Default::default();
+        Self {
+            lease_ms: DEFAULT_LEASE_MS,
+            roles,
+            renewal_times,
+            examinations,
+            now_ms: 0,
+            resumed_at_ms: None,
+            pruned_at_ms: 0,
+        }
+    }
+
+    pub fn set_time(&mut self, now_ms: u64) {
+        if self.resumed_at_ms.is_none() || now_ms > self.now_ms + PAUSE_THRESHOLD_MS {
+            self.resumed_at_ms = Some(now_ms);
+        }
+        self.now_ms = now_ms;
+        if now_ms > self.pruned_at_ms + self.lease_ms {
+            self.pruned_at_ms = now_ms;
+            self.renewal_times.retain(|_, time_ms| *time_ms + self.lease_ms > now_ms);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.examinations.first().map(|(time_ms, _)| *time_ms)
+    }
+
     /// Returns the connection that the new one evicts, which is never the owner's.
     pub fn add_connection(&mut self, node_id: NodeId, connection_id: ConnectionId) -> Option<ConnectionId> {
         let roles = self.roles.entry(node_id).or_default();
@@ -42,48 +90,55 @@ impl OwnershipTable {
         (roles.len() > MAX_CONNECTIONS_PER_IDENTITY).then(|| roles.remove(oldest_index).0)
     }
 
-    /// Passes the ownership, if the connection had it, to the oldest challenger.
-    pub fn remove_connection(&mut self, node_id: NodeId, connection_id: ConnectionId, events: &mut EventQueue) {
+    /// The lease outlasts the connection, since the process may still run.
+    pub fn remove_connection(&mut self, node_id: NodeId, connection_id: ConnectionId) {
         let roles = self.roles.entry(node_id).or_default();
         roles.retain(|(id, _)| *id != connection_id);
         if roles.is_empty() {
             self.roles.remove(&node_id);
-        } else if find_owner(roles).is_none() {
-            let challenger = list_challengers(roles).next();
-            if let Some((challenger_id, instance_id)) = challenger {
-                self.grant_node(node_id, challenger_id, instance_id, events);
-            }
         }
     }
 
-    /// Returns the earlier connection of `instance_id`, which this one evicts.
+    pub fn is_refused(&self, node_id: NodeId, connection_id: ConnectionId) -> bool {
+        self.roles.get(&node_id).is_some_and(|roles| roles.contains(&(connection_id, Role::Refused)))
+    }
+
+    /// Returns the length of the renewed lease, or 0 if `connection_id` is not the owner.
+    pub fn renew_lease(&mut self, node_id: NodeId, connection_id: ConnectionId) -> u64 {
+        if self.roles.get(&node_id).and_then(find_owner) != Some(connection_id) {
+            return 0;
+        }
+        self.renewal_times.insert(node_id, self.now_ms);
+        self.lease_ms
+    }
+
+    /// Returns the earlier connection of the same process, which this one evicts.
     pub fn acquire_node(
         &mut self,
-        node_id: NodeId,
-        connection_id: ConnectionId,
-        instance_id: InstanceId,
-        is_forced: bool,
+        state: &LedgerState,
+        (node_id, connection_id): (NodeId, ConnectionId),
+        acquisition: Box<Acquisition>,
         events: &mut EventQueue,
     ) -> Option<ConnectionId> {
-        let roles = self.roles.get_mut(&node_id)?;
-        if roles.contains(&(connection_id, Role::Refused)) {
-            refuse_connection(roles, connection_id, events);
-            return None;
-        }
-        let instance_roles = [Role::Owner(instance_id), Role::Challenger(instance_id)];
-        let earlier_index = roles.iter().position(|(id, role)| *id != connection_id && instance_roles.contains(role));
+        let (roles, challenger) = (self.roles.get_mut(&node_id)?, acquisition.instance_id);
+        let earlier_index =
+            roles.iter().position(|(id, role)| *id != connection_id && role.get_instance_id() == Some(challenger));
         let evicted_id = earlier_index.map(|index| roles.remove(index).0);
-        match find_owner(roles).filter(|owner_id| *owner_id != connection_id) {
-            Some(owner_id) if !is_forced => {
-                set_role(roles, connection_id, Role::Challenger(instance_id));
-                events.push_back((connection_id, LedgerEvent::Ownership(Ownership::Contested)));
-                events.push_back((owner_id, LedgerEvent::Challenge { challenger: instance_id }));
-            }
-            owner_id => {
-                if let Some(owner_id) = owner_id {
-                    refuse_connection(roles, owner_id, events);
+        let verdict = state.judge_acquisition(node_id, &acquisition);
+        set_role(roles, connection_id, Role::Candidate(acquisition));
+        match verdict {
+            Verdict::Resume => self.apply_grant(state.get_grant(&node_id).expect("the grant is stored"), events),
+            Verdict::Refuse => refuse_connection(roles, connection_id, events),
+            Verdict::Issue { must_await_lease, .. } => {
+                if must_await_lease {
+                    events.push_back((connection_id, LedgerEvent::Ownership(Ownership::Contested)));
+                    if let Some(owner_id) = find_owner(roles) {
+                        // A connected owner has a whole lease to answer.
+                        self.renewal_times.insert(node_id, self.now_ms);
+                        events.push_back((owner_id, LedgerEvent::Challenge { challenger }));
+                    }
                 }
-                self.grant_node(node_id, connection_id, instance_id, events);
+                self.examinations.insert((self.now_ms, node_id));
             }
         }
         evicted_id
@@ -97,58 +152,79 @@ impl OwnershipTable {
         challenger: InstanceId,
         events: &mut EventQueue,
     ) {
-        if let Some(roles) = self.roles.get_mut(&node_id)
-            && find_owner(roles) == Some(connection_id)
-            && let Some(&(challenger_id, _)) = roles.iter().find(|(_, role)| *role == Role::Challenger(challenger))
+        let Some(roles) = self.roles.get_mut(&node_id).filter(|roles| find_owner(roles) == Some(connection_id)) else {
+            return;
+        };
+        let candidate = list_candidates(roles).find(|(_, acquisition)| acquisition.instance_id == challenger);
+        if let Some((candidate_id, _)) = candidate {
+            refuse_connection(roles, candidate_id, events);
+        }
+    }
+
+    /// Returns at most one grant for each identity that has a candidate and no lease to wait for.
+    pub fn take_due_grants(&mut self, state: &LedgerState, events: &mut EventQueue) -> Vec<NodeGrant> {
+        let mut grants = BTreeMap::new();
+        while let Some(&(time_ms, node_id)) = self.examinations.first()
+            && time_ms <= self.now_ms
         {
-            refuse_connection(roles, challenger_id, events);
+            self.examinations.pop_first();
+            let Some(roles) = self.roles.get_mut(&node_id) else { continue };
+            let renewed_at_ms = self.renewal_times.get(&node_id).copied().max(self.resumed_at_ms);
+            let lease_end_ms = renewed_at_ms.unwrap_or_default() + self.lease_ms;
+            let verdicts: Vec<_> = list_candidates(roles)
+                .map(|(id, acquisition)| (id, state.judge_acquisition(node_id, acquisition)))
+                .collect();
+            for (candidate_id, verdict) in verdicts {
+                match verdict {
+                    Verdict::Issue { must_await_lease: true, .. } if self.now_ms < lease_end_ms => {
+                        self.examinations.insert((lease_end_ms, node_id));
+                    }
+                    Verdict::Issue { grant, .. } => _ = grants.entry(node_id).or_insert(grant),
+                    Verdict::Resume | Verdict::Refuse => refuse_connection(roles, candidate_id, events),
+                }
+            }
         }
+        grants.into_values().collect()
     }
 
-    /// Bounds the memory that identities without funds, which cost nothing to create, can occupy.
-    pub fn prune_last_owners(&mut self, is_funded: impl Fn(&NodeId) -> bool) {
-        let excess_count = self.recent_identities.len().saturating_sub(MAX_RECENT_IDENTITY_COUNT);
-        for node_id in self.recent_identities.drain(..excess_count).filter(|node_id| !is_funded(node_id)) {
-            self.last_owners.remove(&node_id);
+    /// Makes the process of the durable `grant` the owner, in place of any other.
+    pub fn apply_grant(&mut self, grant: &Signed<NodeGrant>, events: &mut EventQueue) {
+        let NodeGrant { node_id, instance_id, .. } = grant.body;
+        let Some(roles) = self.roles.get_mut(&node_id) else { return };
+        if let Some(previous_id) = find_owner(roles) {
+            refuse_connection(roles, previous_id, events);
         }
-    }
-
-    fn grant_node(
-        &mut self,
-        node_id: NodeId,
-        connection_id: ConnectionId,
-        instance_id: InstanceId,
-        events: &mut EventQueue,
-    ) {
-        let previous_owner = self.last_owners.insert(node_id, instance_id);
-        if previous_owner.is_none() {
-            self.recent_identities.push_back(node_id);
+        self.renewal_times.insert(node_id, self.now_ms);
+        let owner = list_candidates(roles).find(|(_, acquisition)| acquisition.instance_id == instance_id);
+        if let Some((owner_id, _)) = owner {
+            set_role(roles, owner_id, Role::Owner(instance_id));
+            events.push_back((owner_id, LedgerEvent::Ownership(Ownership::Granted(grant.clone()))));
+            // No earlier connection can answer for the owner any more.
+            for (_, acquisition) in list_candidates(roles) {
+                events.push_back((owner_id, LedgerEvent::Challenge { challenger: acquisition.instance_id }));
+            }
         }
-        let roles = self.roles.get_mut(&node_id).expect("the identity has a connection");
-        set_role(roles, connection_id, Role::Owner(instance_id));
-        events.push_back((connection_id, LedgerEvent::Ownership(Ownership::Granted { previous_owner })));
-        // The connection that received these challenges can no longer answer them.
-        events.extend(
-            list_challengers(roles).map(|(_, challenger)| (connection_id, LedgerEvent::Challenge { challenger })),
-        );
+        if list_candidates(roles).next().is_some() {
+            self.examinations.insert((self.now_ms, node_id));
+        }
     }
 }
 
-fn find_owner(roles: &[(ConnectionId, Role)]) -> Option<ConnectionId> {
+fn find_owner(roles: &Roles) -> Option<ConnectionId> {
     roles.iter().find(|(_, role)| matches!(role, Role::Owner(_))).map(|(id, _)| *id)
 }
 
-fn list_challengers(roles: &[(ConnectionId, Role)]) -> impl Iterator<Item = (ConnectionId, InstanceId)> {
+fn list_candidates(roles: &Roles) -> impl Iterator<Item = (ConnectionId, &Acquisition)> {
     roles
         .iter()
-        .filter_map(|&(id, role)| if let Role::Challenger(instance_id) = role { Some((id, instance_id)) } else { None })
+        .filter_map(|(id, role)| if let Role::Candidate(request) = role { Some((*id, &**request)) } else { None })
 }
 
-fn set_role(roles: &mut [(ConnectionId, Role)], connection_id: ConnectionId, role: Role) {
+fn set_role(roles: &mut Roles, connection_id: ConnectionId, role: Role) {
     roles.iter_mut().find(|(id, _)| *id == connection_id).expect("an open connection has a role").1 = role;
 }
 
-fn refuse_connection(roles: &mut [(ConnectionId, Role)], connection_id: ConnectionId, events: &mut EventQueue) {
+fn refuse_connection(roles: &mut Roles, connection_id: ConnectionId, events: &mut EventQueue) {
     set_role(roles, connection_id, Role::Refused);
     events.push_back((connection_id, LedgerEvent::Ownership(Ownership::Refused)));
 }

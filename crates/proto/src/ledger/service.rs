@@ -6,8 +6,8 @@ use std::{
 };
 
 use super::{
-    Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, Operation, Receipt,
-    RegistryAnswer, Transaction,
+    Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, MAX_PREDECESSOR_COUNT, Operation,
+    Receipt, RegistryAnswer, Transaction,
     mempool::{Mempool, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
 };
@@ -16,6 +16,9 @@ use crate::{
     crypto::{Keyring, Signable},
     proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
 };
+
+/// The late settles in one event. A node stores its progress after each, so a slow connection need not last for all.
+const LATE_SETTLE_PAGE_LENGTH: usize = 64;
 
 #[derive(Clone)]
 struct Connection {
@@ -28,6 +31,9 @@ struct Connection {
 /// Once per tick the driver calls [`Self::propose_block`], makes the block durable and passes it to
 /// [`Self::apply_block`]. Requests are answered from applied blocks only. After a restart, the driver creates a
 /// service from a stored [`LedgerState`] and applies the later blocks again.
+///
+/// Grants do not wait for a tick. The driver calls [`Self::set_time`] before each batch of requests, and commits the
+/// block of [`Self::propose_grants`] after it and at [`Self::poll_timeout`].
 #[derive(Clone)]
 pub struct LedgerService {
     state: LedgerState,
@@ -53,7 +59,7 @@ impl LedgerService {
             connections: BTreeMap::new(),
             subscriptions: BTreeSet::new(),
             submitters: BTreeMap::new(),
-            ownership: OwnershipTable::default(),
+            ownership: OwnershipTable::new(),
             events: EventQueue::new(),
             evicted_connections: VecDeque::new(),
             is_start_requested: false,
@@ -69,6 +75,28 @@ impl LedgerService {
         *self = Self::new(std::mem::take(&mut self.state), self.keyring.clone());
     }
 
+    /// Sets the time of the following requests, on a monotonic clock. Call it at least once per second.
+    pub fn set_time(&mut self, now_ms: u64) {
+        self.ownership.set_time(now_ms);
+    }
+
+    /// Replaces [`super::DEFAULT_LEASE_MS`]. Every leader of a network must use the same value.
+    pub fn set_lease_ms(&mut self, lease_ms: u64) {
+        self.ownership.lease_ms = lease_ms;
+    }
+
+    /// Returns the time at which [`Self::propose_grants`] is due.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.ownership.poll_timeout()
+    }
+
+    /// Returns a block that leaves the tick unchanged. Apply it before the next request.
+    pub fn propose_grants(&mut self) -> Option<Block> {
+        let sign_grant = |grant| Signed::new(grant, &*self.keyring, &self.keyring.node_id());
+        let grants = self.ownership.take_due_grants(&self.state, &mut self.events);
+        (!grants.is_empty()).then(|| Block { grants: grants.into_iter().map(sign_grant).collect(), ..Block::default() })
+    }
+
     pub fn connection_count(&self) -> usize {
         self.connections.len()
     }
@@ -80,19 +108,18 @@ impl LedgerService {
     /// Registers a connection whose remote end has authenticated as `node_id`.
     pub fn open_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
         self.connections.insert(connection_id, Connection { node_id, subscription: None });
-        self.ownership.prune_last_owners(|node_id| self.state.is_funded(node_id));
         if let Some(evicted_id) = self.ownership.add_connection(node_id, connection_id) {
             self.evict_connection(evicted_id);
         }
     }
 
-    /// Can emit events for other connections. Transactions that the connection submitted stay in the mempool.
+    /// Transactions that the connection submitted stay in the mempool.
     pub fn close_connection(&mut self, connection_id: ConnectionId) {
         let Some(connection) = self.connections.remove(&connection_id) else { return };
         if let Some(node_id) = connection.subscription {
             self.subscriptions.remove(&(node_id, connection_id));
         }
-        self.ownership.remove_connection(connection.node_id, connection_id, &mut self.events);
+        self.ownership.remove_connection(connection.node_id, connection_id);
     }
 
     /// Returns a connection that a newer one of its identity has replaced. The driver closes its socket.
@@ -110,9 +137,20 @@ impl LedgerService {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
         let remote_id = connection.node_id;
         let event = match request {
-            LedgerRequest::AcquireNode { instance_id, is_forced } => {
+            _ if self.ownership.is_refused(remote_id, connection_id) => None,
+            LedgerRequest::AcquireNode(mut acquisition) => {
+                let network_id = self.keyring.node_id();
+                // Only a grant that the state lacks matters, so a plain restart costs no verification.
+                let stored_incarnation = self.state.get_grant(&remote_id).map_or(0, |grant| grant.body.incarnation);
+                acquisition.newest_grant.take_if(|grant| {
+                    grant.body.incarnation <= stored_incarnation
+                        || grant.body.node_id != remote_id
+                        || !grant.is_signed_by(&network_id, &*self.keyring, &network_id)
+                });
+                acquisition.predecessors =
+                    acquisition.predecessors.iter().copied().take(MAX_PREDECESSOR_COUNT).collect();
                 if let Some(evicted_id) =
-                    self.ownership.acquire_node(remote_id, connection_id, instance_id, is_forced, &mut self.events)
+                    self.ownership.acquire_node(&self.state, (remote_id, connection_id), acquisition, &mut self.events)
                 {
                     self.evict_connection(evicted_id);
                 }
@@ -122,19 +160,25 @@ impl LedgerService {
                 self.ownership.keep_node(remote_id, connection_id, challenger, &mut self.events);
                 None
             }
-            LedgerRequest::Subscribe { node_id } => {
+            LedgerRequest::Subscribe { node_id, late_settle_count } => {
                 if let Some(previous_id) = connection.subscription.replace(node_id) {
                     self.subscriptions.remove(&(previous_id, connection_id));
                 }
                 self.subscriptions.insert((node_id, connection_id));
                 let rules = LedgerEvent::ChannelRules(self.state.get_channel_rules(&node_id));
                 let channels = LedgerEvent::Channels(self.state.find_channels(node_id).cloned().collect());
-                self.events.extend([(connection_id, rules), (connection_id, channels)]);
-                build_late_settles(&self.state, node_id, 0)
+                let grants = self.state.list_peers(node_id).filter_map(|peer| self.state.get_grant(&peer));
+                let grants: Vec<_> = grants.cloned().collect();
+                let grants = (!grants.is_empty()).then_some(LedgerEvent::PeerGrants(grants));
+                let events = [rules].into_iter().chain(grants).chain([channels]);
+                let events = events.chain(build_late_settles(&self.state, node_id, late_settle_count as usize));
+                self.events.extend(events.map(|event| (connection_id, event)));
+                None
             }
             LedgerRequest::Heartbeat { sent_at, graph_version } => {
                 self.events.extend(self.state.build_graph_event(graph_version).map(|event| (connection_id, event)));
-                Some(build_heartbeat(&self.state, remote_id, Some(sent_at)))
+                let lease_ms = self.ownership.renew_lease(remote_id, connection_id);
+                Some(build_heartbeat(&self.state, remote_id, Some(sent_at), lease_ms))
             }
             LedgerRequest::Submit(transaction) => match self.check_submission(remote_id, &transaction) {
                 Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
@@ -180,6 +224,15 @@ impl LedgerService {
     /// Applies a block that is durable, and emits its channel changes, late settles and receipts, in that order.
     pub fn apply_block(&mut self, block: &Block) {
         let outcome = self.state.apply_block(block);
+        for grant in &block.grants {
+            self.ownership.apply_grant(grant, &mut self.events);
+            // The peers then refuse the previous process even if the new one cannot reach them.
+            if grant.body.incarnation > 1 {
+                let peers = self.state.list_peers(grant.body.node_id);
+                let subscribers = peers.flat_map(|peer| find_subscribers(&self.subscriptions, peer));
+                self.events.extend(subscribers.map(|id| (id, LedgerEvent::PeerGrants(vec![grant.clone()]))));
+            }
+        }
         let mut changes = BTreeMap::<ConnectionId, Vec<_>>::new();
         for channel in outcome.changed_scids.iter().map(|scid| &self.state.channels[scid]) {
             for node_id in channel.nodes {
@@ -212,7 +265,7 @@ impl LedgerService {
     /// Sends an unrequested heartbeat to every subscriber, to correct its tick estimate after a stall.
     pub fn push_heartbeats(&mut self) {
         for &(_, connection_id) in &self.subscriptions {
-            let heartbeat = build_heartbeat(&self.state, self.connections[&connection_id].node_id, None);
+            let heartbeat = build_heartbeat(&self.state, self.connections[&connection_id].node_id, None, 0);
             self.events.push_back((connection_id, heartbeat));
         }
     }
@@ -236,6 +289,13 @@ impl LedgerService {
         let (author, keyring, network_id) = (&signed.body.author, &*self.keyring, &self.keyring.node_id());
         if !signed.is_signed_by(author, keyring, network_id) {
             return Err(format!("invalid transaction signature for author {author}"));
+        }
+        if let Operation::SettleLateInChannel { settle, receipt, .. } = &signed.body.operation {
+            let (channel, payer) = self.state.find_own_channel(author, settle.scid)?;
+            let payee = &channel.nodes[payer.opposite().index()];
+            if !receipt.is_signed_by(payee, keyring, network_id) {
+                return Err(format!("invalid carrier receipt of node {payee} for channel {}", settle.scid));
+            }
         }
         for side in Side::BOTH {
             match &signed.body.operation {
@@ -311,12 +371,20 @@ fn find_subscribers(
     subscriptions.range((node_id, ConnectionId(0))..=(node_id, ConnectionId(u64::MAX))).map(|(_, id)| *id)
 }
 
-fn build_late_settles(state: &LedgerState, payee: NodeId, first_index: usize) -> Option<LedgerEvent> {
-    let settles = state.late_settles(payee)[first_index..].to_vec();
-    (!settles.is_empty()).then_some(LedgerEvent::LateSettles { first_index: first_index as u64, settles })
+fn build_late_settles(state: &LedgerState, payee: NodeId, first_index: usize) -> impl Iterator<Item = LedgerEvent> {
+    let pages = state.late_settles(payee).get(first_index..).unwrap_or_default().chunks(LATE_SETTLE_PAGE_LENGTH);
+    pages.enumerate().map(move |(page_index, settles)| LedgerEvent::LateSettles {
+        first_index: (first_index + page_index * LATE_SETTLE_PAGE_LENGTH) as u64,
+        settles: settles.to_vec(),
+    })
 }
 
-fn build_heartbeat(state: &LedgerState, node_id: NodeId, requested_at: Option<Timestamp>) -> LedgerEvent {
+fn build_heartbeat(
+    state: &LedgerState,
+    node_id: NodeId,
+    requested_at: Option<Timestamp>,
+    lease_ms: u64,
+) -> LedgerEvent {
     let account = state.get_account(node_id);
     LedgerEvent::Heartbeat(Heartbeat {
         requested_at,
@@ -326,5 +394,6 @@ fn build_heartbeat(state: &LedgerState, node_id: NodeId, requested_at: Option<Ti
         dispute_window_ticks: state.parameters.dispute_window_ticks,
         account: Account { balance_msat: account.balance_msat, fee_paid_msat: account.fee_paid_msat },
         fee_debt: account.fee_debt_msat,
+        lease_ms,
     })
 }

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Account, ChannelRecord, ChannelRules, ChannelStatus, CheckpointHistory, FinalState, LateSettle, LedgerEvent,
-    LedgerParameters, PaidProof, Registration, Transaction,
+    LedgerParameters, NodeGrant, PaidProof, Registration, Transaction, grants::GrantTable,
 };
 use crate::{
-    HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
+    CircuitTag, HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
     graph::{GraphChannel, GraphNode, GraphSnapshot, GraphUpdate},
-    proof::{ChannelEvidence, HashLock},
+    proof::{ChannelEvidence, HashLock, Signed},
 };
 
 /// The applied nonces that are retained for each author.
@@ -22,7 +22,7 @@ pub(super) const MAX_GRAPH_UPDATE_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClockAction {
-    /// Leaves the tick unchanged: for transactions before the start, and for empty blocks.
+    /// Leaves the tick unchanged: for transactions before the start, and for blocks without transactions.
     #[default]
     Hold,
     /// Ends `wait_for_start`, still at tick 0.
@@ -47,6 +47,7 @@ pub struct Block {
     pub new_epoch_id: Option<u64>,
     pub clock: ClockAction,
     pub transactions: Vec<Transaction>,
+    pub grants: Vec<Signed<NodeGrant>>,
 }
 
 /// The applied transactions by operation. Repeats, rejections and transactions without effect are not counted.
@@ -157,6 +158,11 @@ pub struct LedgerState {
     /// A node without an entry has the default rules.
     pub(super) channel_rules: BTreeMap<NodeId, ChannelRules>,
     pub(super) checkpoints: CheckpointHistory,
+    pub(super) grant_table: GrantTable,
+    /// By channel and payer, as the payee has submitted them. The payout drops those of the paid HTLCs.
+    pub(super) circuit_tags: BTreeMap<(Scid, Side), Vec<(HtlcId, CircuitTag)>>,
+    /// The payee and the index of each entry of `late_settles` that a carrier has paid.
+    pub(super) carried_settles: BTreeSet<(NodeId, u64)>,
 }
 
 impl ChannelRecord {
@@ -220,8 +226,10 @@ impl LedgerState {
 
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = AccountRecord> {
         let mut sums = BTreeMap::<NodeId, i64>::new();
-        for (payee, settle) in
-            self.late_settles.iter().flat_map(|(payee, settles)| std::iter::repeat(payee).zip(settles))
+        let settles =
+            self.late_settles.iter().flat_map(|(payee, settles)| std::iter::repeat(payee).zip(0..).zip(settles));
+        for ((payee, _), settle) in
+            settles.filter(|&((payee, index), _)| !self.carried_settles.contains(&(*payee, index)))
         {
             for node_id in self.channels[&settle.scid].nodes {
                 let (sum, amount_msat) = (sums.entry(node_id).or_default(), settle.htlc.amount.0.cast_signed());
@@ -245,6 +253,12 @@ impl LedgerState {
 
     pub fn find_channels(&self, node_id: NodeId) -> impl Iterator<Item = &ChannelRecord> {
         self.accounts.get(&node_id).into_iter().flat_map(|account| &account.scids).map(|scid| &self.channels[scid])
+    }
+
+    /// Returns each node that has or had a channel with `node_id`, once.
+    pub(super) fn list_peers(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        let ends: BTreeSet<_> = self.find_channels(node_id).flat_map(|channel| channel.nodes).collect();
+        ends.into_iter().filter(move |peer| *peer != node_id)
     }
 
     pub fn get_channel_rules(&self, node_id: &NodeId) -> ChannelRules {

@@ -22,6 +22,7 @@ impl LedgerState {
                 let proof = &proofs[side.index()];
                 byte_counts[side.index()] += count_bytes(&proof.htlcs) + count_bytes(&proof.paid_ids);
             }
+            byte_counts[side.index()] += self.circuit_tags.get(&(scid, side)).map_or(0, |tags| count_bytes(tags));
             let Some(final_state) = self.final_states.get(&(scid, side)) else { continue };
             let updates = &final_state.recent_updates;
             byte_counts[side.index()] += count_bytes(&updates.settles) + count_bytes(&updates.upfront_fees);

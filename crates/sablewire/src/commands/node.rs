@@ -1,6 +1,6 @@
-use std::path::PathBuf;
+use std::{env, os::unix::process::CommandExt, path::PathBuf, process::Command};
 
-use sablewire_node::{Daemon, is_second_copy_error};
+use sablewire_node::{Daemon, ExitReason, find_exit_reason};
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -19,5 +19,15 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let config_path = arguments.file.unwrap_or(arguments.config_file.config_path);
     let result = Daemon::load(&config_path).map_err(Failure::InvalidInput)?.run();
-    result.map_err(|error| if is_second_copy_error(&error) { Failure::InvalidInput(error) } else { error.into() })
+    result.map_err(|error| match find_exit_reason(&error) {
+        Some(ExitReason::Superseded) => Failure::InvalidInput(error),
+        Some(ExitReason::Rollback) => {
+            let mut arguments = env::args_os();
+            // This path is valid even if the file has been replaced since the start.
+            let cause =
+                Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+            error.context(format!("cannot start the node again: {cause}")).into()
+        }
+        None => error.into(),
+    })
 }

@@ -116,7 +116,11 @@ pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelE
     });
     let upfront_fees = vec![(HtlcId(u64::MAX), Msat(u64::MAX)); 2];
     let recent_updates = RecentUpdates { acknowledged_sequence: u64::MAX, settles: settles.collect(), upfront_fees };
-    submit_operation(world, node, Operation::ForceClose { scid, reason, evidence: Box::new(evidence), recent_updates });
+    submit_operation(
+        world,
+        node,
+        Operation::ForceClose { scid, reason, evidence: Box::new(evidence), recent_updates, received_tags: Vec::new() },
+    );
 }
 
 pub fn register_preimages(world: &mut World, node: NodeIndex, preimages: impl IntoIterator<Item = Preimage>) {
@@ -133,7 +137,7 @@ pub fn forge_removal(world: &World, node: NodeIndex, channel: &Channel, kind: Re
     let removals = channel.outgoing.proof.htlcs.iter().map(|htlc| Removal { id: htlc.id, kind }).collect();
     let mut delta = channel.build_delta(removals, Vec::new());
     delta.header = sign_value(world, node, delta.header.body);
-    Update { delta, routing: Vec::new(), statements: Vec::new() }
+    Update { delta, routing: Vec::new(), statements: Vec::new(), tags: Vec::new() }
 }
 
 impl Cheater {

@@ -48,6 +48,7 @@ impl World {
             None => ledger.genesis_state.clone(),
         };
         ledger.service = LedgerService::new(state, ledger.keyring.clone());
+        ledger.service.set_lease_ms(500);
         for record in recovered.records {
             let block = borsh::from_slice(&record).expect("a stored block decodes");
             ledger.service.apply_block(&block);
@@ -61,6 +62,7 @@ impl World {
         if !self.ledger.host.is_running() {
             return;
         }
+        self.ledger.service.set_time(self.now_us / US_PER_MS);
         for envelope in std::mem::take(&mut self.ledger.host.inbox) {
             let (is_current, service) = (self.accept_envelope(&envelope), &mut self.ledger.service);
             let connection_id = to_connection_id(envelope.source, envelope.epoch);
@@ -100,6 +102,16 @@ impl World {
     }
 
     pub(super) fn dispatch_ledger_events(&mut self) {
+        let LedgerProcess { service, wal, .. } = &mut self.ledger;
+        service.set_time(self.now_us / US_PER_MS);
+        if let Some(wal) = wal
+            && let Some(block) = service.propose_grants()
+        {
+            if let Err(error) = wal.append(&encode(&block)) {
+                return self.handle_store_error(LEDGER, &error);
+            }
+            service.apply_block(&block);
+        }
         while let Some((connection_id, event)) = self.ledger.service.poll_event() {
             if let Some(copy) = self.second_copy.as_mut().filter(|copy| copy.connection_id == connection_id) {
                 copy.inbox.push(event);

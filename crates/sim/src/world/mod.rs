@@ -136,7 +136,7 @@ impl World {
         scenario.topology.channels.iter().for_each(|channel| world.add_connection(channel.nodes[0], channel.nodes[1]));
         world.list_nodes().chain([LEDGER]).for_each(|host| world.start_host(host));
         world.run_for(
-            network::MAX_RECONNECT_DELAY_MS
+            2 * network::MAX_RECONNECT_DELAY_MS
                 + 20 * (world.config.max_latency_us + world.config.write_latency_us) / US_PER_MS,
         );
         world.origin_us = world.now_us;

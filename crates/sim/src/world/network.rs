@@ -182,10 +182,14 @@ impl World {
         }
     }
 
-    fn schedule_connect(&mut self, first: NodeIndex, second: NodeIndex) {
+    pub(super) fn schedule_connect(&mut self, first: NodeIndex, second: NodeIndex) {
         let delay_ms = self.rng.random_range(1..=MAX_RECONNECT_DELAY_MS);
         self.schedule_action(delay_ms, move |world| {
             let (now_us, is_reachable) = (world.now_us, world.are_reachable(first, second));
+            let lacks_grant = |host| world.find_switch(host).is_some_and(|switch| switch.get_grant().is_none());
+            if first.max(second) != LEDGER && (lacks_grant(first) || lacks_grant(second)) {
+                return;
+            }
             let connection = world.get_connection_mut(first, second);
             if is_reachable && !connection.is_established && connection.partition_count == 0 {
                 let epoch = connection.epoch + 1;

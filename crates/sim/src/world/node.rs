@@ -6,7 +6,7 @@ use rand::Rng;
 use sablewire_proto::{NodeId, Timestamp};
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
-use sablewire_switch::{DiskState, Environment, MessageCodec, Output, Switch, Time, config::Identity};
+use sablewire_switch::{DiskState, Entropy, Environment, MessageCodec, Output, Switch, Time, config::Identity};
 
 use super::{Envelope, Event, Host, LEDGER, Payload, US_PER_MS, World};
 use crate::{HashKeyring, SimulatedDisk};
@@ -131,7 +131,8 @@ impl World {
             config,
             keyring: Arc::new(self.get_keyring(node)),
             graph: self.graph.clone(),
-            entropy: self.rng.random(),
+            entropy: Entropy::Seed(self.rng.random()),
+            has_predecessor_ended: self.get_host(node).disk_state == DiskState::Current,
         }
     }
 
@@ -181,6 +182,11 @@ impl World {
 
         let Process { switch, wal, clock, busy_until_us, .. } = self.find_running_process(node)?;
         let commit = switch.commit(is_forced);
+        if switch.get_exit_reason().is_some() {
+            self.inject_fault(node, sablewire_scenario::FaultAction::Kill, 0);
+            self.get_host_mut(node).disk_state = DiskState::Stale;
+            return None;
+        }
         let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time));
         let delay_us = if commit.record.is_some() { write_latency_us } else { 0 };
         if let Some(record) = commit.record {
@@ -208,10 +214,18 @@ impl World {
     }
 
     fn feed_switch(&mut self, Envelope { source, target, payload, .. }: Envelope) {
+        let grant = self.nodes.get(source as usize).and_then(|node| node.process.as_ref()?.switch.get_grant().cloned());
         let Node { process: Some(process), codec, .. } = &mut self.nodes[target as usize] else { return };
         let (switch, peer) = (&mut process.switch, self.plan.node_ids.get(source as usize).copied());
         match (payload, peer) {
-            (Payload::Connected, Some(peer)) => switch.handle_peer_connected(peer),
+            (Payload::Connected, Some(peer)) => {
+                if switch.get_grant().is_none()
+                    || grant.is_none_or(|grant| switch.handle_peer_connected(peer, &grant).is_err())
+                {
+                    switch.handle_peer_disconnected(peer);
+                    self.close_connection(target, source);
+                }
+            }
             (Payload::Disconnected, Some(peer)) => switch.handle_peer_disconnected(peer),
             (Payload::Peer(message), Some(peer)) => match codec.verify(peer, message) {
                 Ok(message) => switch.handle_peer_message(message),
@@ -222,7 +236,17 @@ impl World {
             },
             (Payload::Connected, None) => switch.handle_ledger_connected(),
             (Payload::Disconnected, None) => switch.handle_ledger_disconnected(),
-            (Payload::Event(event), None) => switch.handle_ledger_event(event),
+            (Payload::Event(event), None) => {
+                let had_grant = switch.get_grant().is_some();
+                switch.handle_ledger_event(event);
+                if !had_grant && switch.get_grant().is_some() {
+                    self.get_host(target)
+                        .neighbors
+                        .clone()
+                        .into_iter()
+                        .for_each(|peer| self.schedule_connect(target, peer));
+                }
+            }
             (payload, _) => panic!("host {source} cannot send {payload:?} to node {target}"),
         }
     }

@@ -38,7 +38,7 @@ impl World {
         let disk = SimulatedDisk::from_contents(disk_contents.clone());
         let (_, stored) = Wal::open_storage(disk, self.config.wal, self.rng.random()).expect("the copy has no fault");
         let mut switch = Switch::recover(
-            self.build_environment(node),
+            sablewire_switch::Environment { has_predecessor_ended: false, ..self.build_environment(node) },
             time,
             DiskState::Stale,
             stored.snapshot.as_deref(),
@@ -79,9 +79,9 @@ impl World {
         let Some(copy) = self.second_copy.as_mut().filter(|copy| copy.connection_id == connection_id) else { return };
         copy.switch.set_time(self.nodes[copy.node as usize].read_time(self.now_us));
         copy.inbox.drain(..).for_each(|event| copy.switch.handle_ledger_event(event));
-        assert_eq!(copy.switch.list_channel_peers(), [], "a second copy must not connect to peers");
-        if copy.switch.is_second_copy() || now_ms >= copy.end_ms || !self.ledger.host.is_reachable() {
-            self.stopped_copy_count += u64::from(copy.switch.is_second_copy());
+        assert!(copy.switch.list_channel_peers().is_empty(), "a second copy must not connect to peers");
+        if copy.switch.get_exit_reason().is_some() || now_ms >= copy.end_ms || !self.ledger.host.is_reachable() {
+            self.stopped_copy_count += u64::from(copy.switch.get_exit_reason().is_some());
             self.ledger.service.close_connection(connection_id);
             self.second_copy = None;
             return;

@@ -29,7 +29,7 @@ fn forge_adds(world: &World, channel: &Channel, payment_hash: PaymentHash, add_c
     delta.header = Signed::new(delta.header.body, &world.get_keyring(A), &world.network_id);
     let onion = OnionPacket(Box::new(std::array::from_fn(|_| 0)));
     let routing = vec![AddRouting { is_endorsed: false, headroom: Default::default(), onion }; add_count];
-    Update { delta, routing, statements: Vec::new() }
+    Update { delta, routing, statements: Vec::new(), tags: Vec::new() }
 }
 
 /// Makes every `Reestablish` of A show `channel`.

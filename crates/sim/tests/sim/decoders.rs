@@ -108,11 +108,14 @@ fn wire_messages_round_trip_and_survive_mutation() {
             acknowledged_sequence: 0,
             failures: vec![(HtlcId(0), FailurePacket::unauthenticated())],
             recent_settles: Some(vec![SettledHtlc::new(&add.htlc, opening)]),
+            tags: [Vec::new(), vec![sablewire_proto::CircuitTag::CARRIER]],
+            received_preimages: vec![opening.preimage],
         })),
         PeerMessage::Update(Box::new(Update {
             delta: channel.build_delta(Vec::new(), vec![add]),
             routing: vec![AddRouting { is_endorsed: true, headroom: [1; 4], onion }],
             statements: vec![Arc::new(Signed::without_signature(ExpiryStatement { locks: vec![lock] }))],
+            tags: vec![sablewire_proto::CircuitTag::CARRIER],
         })),
         PeerMessage::Fulfill { scid, id: HtlcId(0), opening, timing: None },
         PeerMessage::Release {

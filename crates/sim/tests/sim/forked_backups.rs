@@ -80,8 +80,9 @@ fn reestablish_may_show_a_forked_proof_in_the_cycle_of_its_rebuild() {
     world.run_for(1000);
     let Payload::Peer(reestablish) = payloads.borrow()[0].clone() else { panic!("expected a peer message") };
     let (messages, peer) = (record_messages(&mut world, A, B), world.plan.node_ids[B as usize]);
+    let grant = world.get_ledger_state().get_grant(&peer).unwrap().clone();
     world.execute_command(A, |switch| {
-        switch.handle_peer_connected(peer);
+        switch.handle_peer_connected(peer, &grant).unwrap();
         switch.handle_peer_message(switch.codec().verify(peer, reestablish).unwrap());
     });
     assert_eq!((get_first_shown_header(&messages.borrow()), get_header(&world, A, AB)), (forked_header, header));

@@ -54,7 +54,8 @@ fn add_and_its_settle_in_one_batch_are_both_forwarded() {
     pay_invoice(&mut world, &[A, B, C], &invoice, None);
     let removal = Removal { id: HtlcId(0), kind: RemovalKind::SettledPlain(PREIMAGE) };
     let delta = get_channel(&world, A, AB).build_delta(vec![removal], Vec::new());
-    let mut settle = PeerMessage::Update(Box::new(Update { delta, routing: Vec::new(), statements: Vec::new() }));
+    let mut settle =
+        PeerMessage::Update(Box::new(Update { delta, routing: Vec::new(), statements: Vec::new(), tags: Vec::new() }));
     world.find_switch(A).unwrap().codec().sign(&mut settle);
     world.run_for(10);
     world.inject_payload(A, B, Payload::Peer(settle));

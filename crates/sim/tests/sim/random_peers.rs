@@ -7,9 +7,10 @@ use sablewire_proto::{
     HtlcId, Msat, NodeId, Preimage, Scid,
     channel::Channel,
     crypto::Keyring,
+    ledger::NodeGrant,
     lock::Opening,
     onion::{HopPayload, OnionPacket},
-    proof::{HashLock, Htlc},
+    proof::{HashLock, Htlc, Signed},
     wire::{Add, AddRouting, PeerMessage, Reestablish, Removal, RemovalKind, Update},
 };
 use sablewire_scenario::FaultAction::{Kill, PowerLoss};
@@ -25,6 +26,7 @@ struct Peers {
     rng: ChaCha8Rng,
     network_id: NodeId,
     keyrings: [HashKeyring; 3],
+    grants: [Signed<NodeGrant>; 3],
     preimages: Vec<Preimage>,
     /// 0 for half of the seeds, because the settle of a failed HTLC is a gain for B that can hide a loss.
     settle_probability: f64,
@@ -62,7 +64,7 @@ impl Peers {
         }
         let ids = (channel.outgoing.proof.header.body.next_htlc_id.0..).take(self.rng.random_range(0..3));
         let (adds, routing) = ids.map(|id| self.build_add(switch, HtlcId(id))).unzip();
-        Update { delta: channel.build_delta(removals, adds), routing, statements: Vec::new() }
+        Update { delta: channel.build_delta(removals, adds), routing, statements: Vec::new(), tags: Vec::new() }
     }
 
     fn send_message(&mut self, switch: &mut Switch) {
@@ -91,7 +93,12 @@ impl Peers {
                     channel.outgoing.proof.htlcs.retain(|_| self.rng.random_bool(0.8));
                     channel.apply_outgoing_update(self.build_update(switch, &channel));
                 }
-                switch.handle_peer_connected(keyring.node_id());
+                switch
+                    .handle_peer_connected(
+                        keyring.node_id(),
+                        self.grants.iter().find(|grant| grant.body.node_id == keyring.node_id()).unwrap(),
+                    )
+                    .unwrap();
                 let evidence = channel.sign_evidence(&keyring, &self.network_id);
                 let acknowledged_sequence = channel.outgoing.proof.header.body.sequence;
                 PeerMessage::Reestablish(Box::new(Reestablish {
@@ -101,6 +108,8 @@ impl Peers {
                     acknowledged_sequence,
                     failures: Vec::new(),
                     recent_settles: Some(Vec::new()),
+                    tags: Default::default(),
+                    received_preimages: Vec::new(),
                 }))
             }
             (54, _) if self.rng.random_bool(0.2) => PeerMessage::Shutdown { scid },
@@ -123,8 +132,15 @@ fn run_seed(seed: u64) -> u64 {
     });
     let (rng, keyrings) = (ChaCha8Rng::seed_from_u64(seed), [A, B, C].map(|node| world.get_keyring(node)));
     let settle_probability = [0.0, 0.2][seed as usize % 2];
-    let mut peers =
-        Peers { rng, network_id: world.network_id, keyrings, preimages: vec![Preimage([0; 32])], settle_probability };
+    let grants = keyrings.map(|keyring| world.get_ledger_state().get_grant(&keyring.node_id()).unwrap().clone());
+    let mut peers = Peers {
+        rng,
+        network_id: world.network_id,
+        keyrings,
+        grants,
+        preimages: vec![Preimage([0; 32])],
+        settle_probability,
+    };
     for peer in [A, C] {
         world.inject_fault(peer, Kill, 10_000_000);
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Grant;
 use sablewire_proto::{
-    AttemptSecret, HtlcId, Msat, Scid, Timestamp,
+    AttemptSecret, CircuitTag, HtlcId, Msat, Scid, Tick, Timestamp,
     ledger::Registration,
-    lock::Opening,
+    lock::{LockKind, Opening},
     onion::{FailureCode, FailurePacket, HopSecret},
     proof::{ExpiryStatement, HashLock, Htlc, Signed},
     wire::{AddRouting, RouteQueue},
@@ -90,6 +90,18 @@ pub(crate) enum Successor {
     Unknown {
         offer: Option<Box<Offer>>,
     },
+    /// The HTLC funds a late settle, which is booked when the ledger lists it.
+    Carrier,
+}
+
+/// Why a lost period keeps an incoming HTLC from being released although no outgoing HTLC has its lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ReleaseDelay {
+    None,
+    /// It may be the leg of a swap whose other leg is paid, and is held until its expiry.
+    SwapLeg,
+    /// A successor that no proof shows may be claimed before this tick.
+    Until(Tick),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -103,6 +115,9 @@ pub(crate) struct IncomingHtlc {
     /// The part of the upfront fee that this node keeps. `None` once it is booked, or if the add was lost.
     pub unbooked_fee: Option<Msat>,
     pub is_endorsed: bool,
+    /// Kept for the payer.
+    pub tag: CircuitTag,
+    pub release_delay: ReleaseDelay,
     #[borsh(skip)]
     pub registry: RegistryProgress,
 }
@@ -138,10 +153,11 @@ pub(crate) struct OutgoingHtlc {
     pub state: OutgoingState,
     pub source: Source,
     pub placement: Placement,
-    /// `None` for an orphan.
+    /// `None` for an orphan or a carrier.
     pub grant: Option<Grant>,
     pub added_at: NodeTime,
     pub fulfilled_at: Option<NodeTime>,
+    pub tag: CircuitTag,
     #[borsh(skip)]
     pub is_added_since_start: bool,
     /// What the fulfill has shown.
@@ -169,6 +185,8 @@ impl IncomingHtlc {
             received_at,
             unbooked_fee: None,
             is_endorsed: false,
+            tag: CircuitTag::EMPTY,
+            release_delay: ReleaseDelay::None,
             registry: RegistryProgress::Idle,
         }
     }
@@ -176,6 +194,13 @@ impl IncomingHtlc {
     /// The node has neither fulfilled nor failed the HTLC.
     pub fn is_unanswered(&self) -> bool {
         matches!(self.state, IncomingState::Pending | IncomingState::Rejected(_))
+    }
+
+    /// Records that a lost period may have accepted the HTLC for an invoice.
+    pub fn delay_release_if_plain(&mut self) {
+        if self.htlc.lock.hash.kind() == LockKind::Plain {
+            self.release_delay = ReleaseDelay::SwapLeg;
+        }
     }
 
     pub fn is_paid(&self) -> bool {
@@ -209,6 +234,7 @@ impl OutgoingHtlc {
             added_at,
             fulfilled_at: None,
             queue: RouteQueue::default(),
+            tag: CircuitTag::EMPTY,
             registry: RegistryProgress::Idle,
         }
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_proto::{HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
+use sablewire_proto::{CircuitTag, HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
 
 use super::htlc::{
     HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source,
@@ -30,6 +30,7 @@ pub(crate) struct Counters {
     pub late: Usage,
     /// The HTLCs of both directions that are not detached.
     pub pending_count: usize,
+    pub detached_incoming_count: usize,
 }
 
 #[derive(Default)]
@@ -84,7 +85,7 @@ impl Change {
 
     fn count_incoming(self, counters: &mut Counters, orphans: &mut OrphanIndex, key: HtlcKey, incoming: &IncomingHtlc) {
         if incoming.placement == Placement::Detached {
-            return;
+            return self.apply_to_count(&mut counters.detached_incoming_count);
         }
         if let Successor::Unknown { .. } = incoming.successor {
             self.apply_to_index(orphans, (incoming.htlc.lock, key));
@@ -164,6 +165,14 @@ impl CircuitMap {
     pub fn list_htlcs(&self, scid: Scid) -> impl Iterator<Item = HtlcRef> {
         let incoming = self.list_incoming(scid).map(|(key, _)| HtlcRef::Incoming(key));
         incoming.chain(self.list_outgoing(scid).map(|(key, _)| HtlcRef::Outgoing(key)))
+    }
+
+    pub fn get_tag(&self, htlc: HtlcRef) -> CircuitTag {
+        let tag = match htlc {
+            HtlcRef::Incoming(key) => self.get_incoming(key).map(|incoming| incoming.tag),
+            HtlcRef::Outgoing(key) => self.get_outgoing(key).map(|outgoing| outgoing.tag),
+        };
+        tag.unwrap_or(CircuitTag::EMPTY)
     }
 
     pub fn list_orphans(&self) -> impl Iterator<Item = HtlcRef> {

@@ -3,6 +3,8 @@
 
 mod htlc;
 mod map;
+mod tag;
 
 pub(crate) use htlc::*;
 pub(crate) use map::{CircuitMap, Counters, Usage};
+pub(crate) use tag::{Fingerprint, TagKeys};

@@ -1,7 +1,9 @@
 //! The node's session with the ledger.
 
+mod ownership;
 mod session;
 mod submissions;
 
+pub(crate) use ownership::{NodeOwnership, OwnershipRecord};
 pub(crate) use session::LedgerSession;
 pub(crate) use submissions::{Purpose, Submissions};

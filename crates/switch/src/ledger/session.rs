@@ -1,11 +1,11 @@
-//! The connection to the ledger: which process runs the node, and the heartbeats that keep its channels usable.
+//! The connection to the ledger: its phases, and the heartbeats that renew the lease and keep the channels usable.
 
 use std::mem::replace;
 
 use rand::Rng;
 use sablewire_proto::{
-    InstanceId, Msat,
-    ledger::{Account, Heartbeat, LedgerRequest, Ownership},
+    Msat,
+    ledger::{Account, Acquisition, Heartbeat, LedgerRequest},
 };
 
 use crate::{
@@ -17,8 +17,10 @@ use crate::{
 
 /// The tick estimate can lag by a heartbeat's round trip. After a longer one than this, the node asks again at once.
 const MAX_HEARTBEAT_DELAY_TICKS: u64 = 4;
-/// How long another process that is connected as this node has to show that it runs.
-const CHALLENGE_TIMEOUT_MS: u64 = 3000;
+/// The node uses this much of its lease, because its clock may be slower than the ledger's.
+const USABLE_LEASE_PERCENT: u64 = 90;
+/// A smaller difference between the two clocks is an error of reading them.
+const MIN_CLOCK_STEP_MS: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -29,14 +31,10 @@ enum Phase {
     Ready {
         since: NodeTime,
     },
-    /// Another process runs this node. The phase is final.
-    Refused,
 }
 
 pub(crate) struct LedgerSession {
     phase: Phase,
-    instance_id: InstanceId,
-    has_owned_node: bool,
     account: Account,
     fee_debt: Msat,
     is_heartbeat_pending: bool,
@@ -47,11 +45,9 @@ pub(crate) struct LedgerSession {
 }
 
 impl LedgerSession {
-    pub fn new(instance_id: InstanceId, graph_version: u64) -> Self {
+    pub fn new(graph_version: u64) -> Self {
         Self {
             phase: Phase::Disconnected,
-            instance_id,
-            has_owned_node: false,
             account: Account::default(),
             fee_debt: Msat::ZERO,
             is_heartbeat_pending: false,
@@ -59,10 +55,6 @@ impl LedgerSession {
             fresh_until: NodeTime(0),
             graph_version,
         }
-    }
-
-    pub fn instance_id(&self) -> InstanceId {
-        self.instance_id
     }
 
     pub fn account(&self) -> Account {
@@ -73,17 +65,8 @@ impl LedgerSession {
         self.fee_debt
     }
 
-    /// The ledger has let this process run the node, and has not given it to another.
-    pub fn is_owner(&self) -> bool {
-        self.has_owned_node && !self.is_refused()
-    }
-
     pub fn is_subscribed(&self) -> bool {
         matches!(self.phase, Phase::Subscribed | Phase::Ready { .. })
-    }
-
-    pub fn is_refused(&self) -> bool {
-        self.phase == Phase::Refused
     }
 
     pub fn ready_since(&self) -> Option<NodeTime> {
@@ -103,41 +86,47 @@ impl LedgerSession {
         self.graph_version = graph_version;
     }
 
-    pub fn handle_connected(&mut self, context: &mut Context) {
-        if self.phase == Phase::Disconnected {
-            self.phase = Phase::Acquiring;
-            self.acquire_node(context, false);
-        }
+    pub fn is_connected(&self) -> bool {
+        self.phase != Phase::Disconnected
+    }
+
+    pub fn acquire_node(&mut self, context: &mut Context, acquisition: Acquisition) {
+        self.phase = Phase::Acquiring;
+        context.outbox.push_durable(Output::Ledger(LedgerRequest::AcquireNode(Box::new(acquisition))));
+    }
+
+    pub fn subscribe(&mut self, context: &mut Context, late_settle_count: u64) {
+        self.phase = Phase::Subscribed;
+        let request = LedgerRequest::Subscribe { node_id: context.node_id, late_settle_count };
+        context.outbox.push_immediate(Output::Ledger(request));
+        self.request_heartbeat(context);
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context) {
-        if !self.is_refused() {
-            (self.phase, self.is_heartbeat_pending) = (Phase::Disconnected, false);
-        }
+        (self.phase, self.is_heartbeat_pending) = (Phase::Disconnected, false);
         context.outbox.discard_ledger_requests();
-        context.waits.cancel(Task::ForceAcquisition);
         // Ticks stop while the ledger is down.
         context.ticks.set_running(context.now(), false);
     }
 
-    pub fn acquire_node(&self, context: &mut Context, is_forced: bool) {
-        if self.phase == Phase::Acquiring {
-            let request = LedgerRequest::AcquireNode { instance_id: self.instance_id, is_forced };
-            context.outbox.push_durable(Output::Ledger(request));
+    /// Counts a forward step of the wall clock as elapsed time. A virtual machine that was paused sees nothing else.
+    pub fn handle_clock_step(&mut self, context: &mut Context, step_ms: u64) {
+        if step_ms >= MIN_CLOCK_STEP_MS {
+            self.age_heartbeat(context, step_ms);
+            self.request_heartbeat(context);
         }
     }
 
-    pub fn handle_ownership(&mut self, context: &mut Context, ownership: Ownership) {
-        match ownership {
-            Ownership::Granted { .. } if self.phase == Phase::Acquiring => {
-                (self.phase, self.has_owned_node) = (Phase::Subscribed, true);
-                context.outbox.push_immediate(Output::Ledger(LedgerRequest::Subscribe { node_id: context.node_id }));
-                self.request_heartbeat(context);
-            }
-            Ownership::Granted { .. } => {}
-            Ownership::Contested => context.schedule_after(Task::ForceAcquisition, CHALLENGE_TIMEOUT_MS),
-            Ownership::Refused => (self.phase, self.fresh_until) = (Phase::Refused, NodeTime(0)),
+    /// Shortens what the last heartbeat has permitted by `duration_ms`.
+    pub fn age_heartbeat(&mut self, context: &mut Context, duration_ms: u64) {
+        for NodeTime(end) in [&mut self.fresh_until, &mut context.lease_end] {
+            *end = end.saturating_sub(duration_ms);
         }
+    }
+
+    /// Returns how much longer the last heartbeat stays recent.
+    pub fn measure_freshness_ms(&self, now: NodeTime) -> u64 {
+        self.fresh_until.ms_since(now)
     }
 
     /// Asks for the tick, the account and the graph changes, unless a request is pending.
@@ -158,6 +147,7 @@ impl LedgerSession {
         context.ticks.set_running(now, heartbeat.is_ticking);
         let dispute_window_ms = context.ticks.to_ms(heartbeat.dispute_window_ticks);
         self.fresh_until = requested_at.add_ms(dispute_window_ms / 2);
+        context.lease_end = requested_at.add_ms(heartbeat.lease_ms * USABLE_LEASE_PERCENT / 100);
         (self.account, self.fee_debt, self.is_heartbeat_pending) = (heartbeat.account, heartbeat.fee_debt, false);
         self.phase = Phase::Ready { since: self.ready_since().unwrap_or(now) };
 

@@ -34,6 +34,8 @@ pub(crate) enum Purpose {
     Evidence(Scid),
     Claims(Vec<HtlcRef>),
     LateSettle(HtlcKey),
+    /// The late settle of this HTLC by a carrier. The ledger applies only one of the two kinds.
+    CarriedSettle(HtlcKey),
 }
 
 struct Submission {
@@ -131,6 +133,8 @@ fn describe_purpose(purpose: &Purpose) -> String {
         Purpose::CooperativeClose(scid) => format!("cooperative_close of channel {scid}"),
         Purpose::Evidence(scid) => format!("force_close of channel {scid}"),
         Purpose::Claims(htlcs) => format!("register_preimages with {} claims", htlcs.len()),
-        Purpose::LateSettle(key) => format!("settle_late of HTLC {} of channel {}", key.id, key.scid),
+        Purpose::LateSettle(key) | Purpose::CarriedSettle(key) => {
+            format!("settle_late of HTLC {} of channel {}", key.id, key.scid)
+        }
     }
 }

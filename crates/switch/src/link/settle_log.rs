@@ -1,9 +1,12 @@
 //! The last settles that this node has signed on a channel, for a payee that missed or lost them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_proto::{MAX_PROOF_HTLC_COUNT, proof::SettledHtlc};
+use sablewire_proto::{
+    MAX_PROOF_HTLC_COUNT, Tick,
+    proof::{Htlc, SettledHtlc},
+};
 
 /// The settles that are kept although the payee has acknowledged them.
 const RETAINED_SETTLE_COUNT: usize = 512;
@@ -24,6 +27,19 @@ impl SettleLog {
 
     pub fn truncate_after(&mut self, last_sequence: u64) {
         self.0.retain(|(sequence, _)| *sequence <= last_sequence);
+    }
+
+    /// Returns those of `htlcs` that have a settle in the log.
+    pub fn select_settles(&self, htlcs: &[Htlc]) -> Vec<SettledHtlc> {
+        let settles: BTreeMap<_, _> = self.0.iter().rev().map(|(_, settle)| (settle.id, settle)).collect();
+        let find_settle = |htlc: &Htlc| {
+            let settle = settles.get(&htlc.id)?;
+            // A settle from storage format 1 has no amount and no expiry.
+            let is_same =
+                settle.to_htlc() == *htlc || (settle.expiry == Tick(0) && settle.to_htlc().lock.hash == htlc.lock.hash);
+            is_same.then(|| SettledHtlc::new(htlc, settle.opening))
+        };
+        htlcs.iter().filter_map(find_settle).collect()
     }
 
     /// Returns the settles, newest first.

@@ -50,6 +50,8 @@ pub(crate) struct OutboundPayments {
     waiting_indices: Vec<u64>,
     /// Until when each payment that has been delayed may be delayed again.
     delay_deadlines: BTreeMap<u64, NodeTime>,
+    /// The failures that wait for the lease, by payment index.
+    withheld_failures: BTreeMap<u64, Step>,
     window: SendWindow,
 }
 
@@ -144,7 +146,8 @@ impl OutboundPayments {
         links: &LinkTable,
         router: &mut Router,
     ) -> Option<(Offer, Attempt)> {
-        let &PaymentRecord { upfront_fee, attempt_count, .. } = self.history.get(index)?;
+        let &PaymentRecord { upfront_fee, attempt_count, .. } =
+            self.history.get(index).filter(|_| !self.withheld_failures.contains_key(&index))?;
         let can_delay = self.can_delay_payment(context.now(), index);
         let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
         context.waits.cancel(Task::Payment { index });
@@ -152,6 +155,9 @@ impl OutboundPayments {
         // The lost period may have reported a restored payment as failed.
         let result = if index < lost_period.first_new_payment_index {
             Err(Step::Fail(sablewire_api::OUTCOME_UNKNOWN))
+        } else if active.has_used_attempts(attempt_count) {
+            // The node stopped while the failure waited for the lease.
+            Err(Step::Fail("no_route"))
         } else {
             active.plan_route(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee), can_delay)
         };
@@ -215,7 +221,7 @@ impl OutboundPayments {
         } else {
             active.interpret_expiry(context, router, &attempt, 0)
         };
-        let is_last = active.terms.route.is_some() || attempt_count >= active.terms.max_attempt_count;
+        let is_last = active.has_used_attempts(attempt_count);
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }
 
@@ -288,6 +294,12 @@ impl OutboundPayments {
         take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
     }
 
+    pub fn report_withheld_failures(&mut self, context: &mut Context, lost_period: LostPeriod) {
+        take(&mut self.withheld_failures)
+            .into_iter()
+            .for_each(|(index, step)| self.take_step(context, lost_period, index, step));
+    }
+
     pub fn restore_payment(&mut self, record: PaymentRecord) {
         self.history.insert(record);
     }
@@ -326,6 +338,10 @@ impl OutboundPayments {
                 self.waiting_indices.truncate(self.active_count);
                 self.waiting_indices.push(index);
                 context.schedule_after(Task::Payment { index }, GRAPH_TIMEOUT_MS);
+                context.waits.wake(Task::Heartbeat);
+            }
+            Step::Fail(_) | Step::FailAtLimit(..) if !context.has_lease() => {
+                self.withheld_failures.insert(index, step);
                 context.waits.wake(Task::Heartbeat);
             }
             Step::Fail(reason) | Step::FailAtLimit(reason, _) => {

@@ -101,6 +101,10 @@ impl ActivePayment {
         }
     }
 
+    pub fn has_used_attempts(&self, attempt_count: u32) -> bool {
+        attempt_count >= if self.terms.route.is_some() { 1 } else { self.terms.max_attempt_count }
+    }
+
     /// A given route is always attempted, and the latency of a held payment says nothing about load.
     pub fn is_windowed(&self) -> bool {
         self.terms.route.is_none() && self.invoice.hold_ms == 0

@@ -6,7 +6,7 @@
 use sablewire_proto::{
     HtlcId, Msat,
     ledger::{ChannelStatus, PayoutAnswer},
-    lock::Opening,
+    lock::{LockKind, Opening},
     proof::{Htlc, SettledHtlc},
 };
 
@@ -19,12 +19,16 @@ pub(crate) struct PayoutPlan {
     /// The outgoing HTLCs from this id on were not in that proof yet.
     pub next_outgoing_id: HtlcId,
     pub paid_outgoing: Vec<(HtlcId, Opening)>,
+    /// The owed HTLCs that the payout lacks, because it has neither this node's proof nor a current copy of it.
+    pub omitted_outgoing: Vec<SettledHtlc>,
     /// The incoming HTLCs that the payout contains, beyond what this node's own incoming proof has transferred.
     pub settles: Vec<SettledHtlc>,
     /// Of the adds that this node never received.
     pub upfront_fees: Vec<Msat>,
     /// The rest of the gain, such as the upfront fees of own adds that never reached the peer.
     pub surplus: Msat,
+    /// Present if the ledger paid by the peer's stale evidence alone. See `RecoveryRecord::overpayments`.
+    pub overpayment: Option<i128>,
 }
 
 /// Returns whether the peer's evidence has a proof or a release of this node that the disk lacks.
@@ -33,7 +37,13 @@ pub(crate) fn is_loss_proven_by_payout(link: &Link, answer: &PayoutAnswer) -> bo
         || answer.peer_state.received_release_rank > link.channel().incoming.release.body.rank()
 }
 
-pub(crate) fn plan_payout(link: &Link, is_stale: bool, answer: &PayoutAnswer) -> PayoutPlan {
+/// Returns whether the ledger has paid out without the evidence of this node, which has all data of the channel.
+pub(crate) fn has_missed_dispute(link: &Link, is_stale: bool) -> bool {
+    link.is_closed() && !link.has_submitted() && !link.info().was_rebuilt && !is_stale
+}
+
+/// `unmatched` is the sum of the peer's late settles for HTLCs of which this node has no record.
+pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: &PayoutAnswer) -> PayoutPlan {
     let (channel, side, peer_state) = (link.channel(), link.info().side, &answer.peer_state);
     let ChannelStatus::Closed { payouts, .. } = link.info().record.status else { unreachable!("the link is closed") };
     let registrations: foldhash::HashMap<_, _> = answer
@@ -71,11 +81,36 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, answer: &PayoutAnswer) ->
     let gain = widen(payouts[side.index()]) - widen(channel.deposits[side.index()]) + sent
         - widen(known_proof.header.body.transferred);
 
+    let has_missed_dispute = has_missed_dispute(link, is_stale);
+    let is_peer_stale = has_missed_dispute
+        && (header.sequence < channel.acknowledged_sequence()
+            || paid_incoming.as_ref().is_some_and(|(proof, _)| proof.header.sequence < channel.incoming.sequence()));
+    // What this node has signed away, and pays neither through the payout nor by repeating a settle.
+    let mut shortfall = 0;
+    if is_peer_stale {
+        let is_paid = |id| paid_outgoing.binary_search_by_key(&id, |settle| settle.id).is_ok();
+        let repeated =
+            link.settle_log().select_settles(&outgoing_htlcs).into_iter().filter(|settle| !is_paid(settle.id));
+        let owed = paid_outgoing.iter().filter(|settle| own_proof.find_htlc(settle.id).is_some());
+        shortfall = widen(own_proof.header.body.transferred) + owed.map(|settle| widen(settle.amount)).sum::<i128>()
+            - sent
+            - repeated.map(|settle| widen(settle.amount)).sum::<i128>();
+    }
+    let omitted_outgoing = own_proof.htlcs.iter().filter(|htlc| {
+        // Another payment can have registered the plain lock of an add that never arrived.
+        let is_delivered = htlc.lock.hash.kind() == LockKind::Attempt || link.is_add_acknowledged(htlc.id);
+        has_missed_dispute
+            && htlc.id >= header.next_htlc_id
+            && is_delivered
+            && !channel.outgoing.release.body.contains(htlc.id)
+    });
+
     // The peer's proof pays at least what this node's copy is owed, whether or not the peer lists those settles.
     let owed = list_owed(&known_proof.htlcs, &|id| !is_stale && !channel.incoming.release.body.contains(id));
     let paid = paid_incoming.into_iter().flat_map(|(_, paid)| paid);
     let claims = owed.into_iter().chain(paid).chain(peer_state.recent_updates.settles.iter().copied());
-    let (settles, mut surplus) = select_funded_settles(known_proof, claims, Msat(gain.try_into().unwrap_or(0)));
+    let funds = gain + shortfall + unmatched;
+    let (settles, mut surplus) = select_funded_settles(known_proof, claims, Msat(funds.try_into().unwrap_or(0)));
     let mut upfront_fees = Vec::new();
     for &(id, fee) in &peer_state.recent_updates.upfront_fees {
         if id >= known_proof.header.body.next_htlc_id && (Msat(1)..=surplus).contains(&fee) {
@@ -85,12 +120,18 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, answer: &PayoutAnswer) ->
     }
     let own_adds = channel.unacknowledged_updates().iter().flat_map(|update| &update.delta.adds);
     let unpaid_fees = own_adds.filter(|add| add.htlc.id >= header.next_htlc_id).map(|add| add.upfront_fee);
+    let overpayment = is_peer_stale.then(|| funds.min(widen(surplus)).min((shortfall + unmatched).max(0)));
     PayoutPlan {
         outgoing_htlcs,
         next_outgoing_id: header.next_htlc_id,
         paid_outgoing: paid_outgoing.iter().map(|settle| (settle.id, settle.opening)).collect(),
         settles,
         upfront_fees,
-        surplus: surplus.saturating_add(unpaid_fees.sum()),
+        surplus: match overpayment {
+            Some(overpayment) => surplus - Msat(overpayment.try_into().unwrap_or(0)),
+            None => surplus.saturating_add(unpaid_fees.sum()),
+        },
+        overpayment,
+        omitted_outgoing: omitted_outgoing.filter_map(find_owed).collect(),
     }
 }

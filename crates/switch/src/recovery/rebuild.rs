@@ -49,12 +49,6 @@ pub(crate) fn plan_rebuild(
     }
     let (mut channel, mut settles) = (current.clone(), Vec::new());
     if has_newer_proof {
-        // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
-        let mut added =
-            circuits.list_outgoing(scid).filter(|(_, entry)| entry.is_added_since_start && entry.is_undecided());
-        if added.any(|(key, entry)| outgoing.proof.find_htlc(key.id) != Some(&entry.htlc)) {
-            return Err("the peer shows a proof that lacks an HTLC which was added since the last start");
-        }
         channel.restore_outgoing_proof(outgoing.proof.clone());
     }
     if has_newer_release {

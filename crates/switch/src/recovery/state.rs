@@ -7,12 +7,13 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    InstanceId, LockHash, MAX_PROOF_HTLC_COUNT, Scid, Tick, Timestamp,
+    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Preimage, Scid, Timestamp,
     lock::Opening,
-    proof::{HashLock, Htlc, SettledHtlc},
+    proof::{Htlc, SettledHtlc},
+    wire::MAX_RECEIVED_PREIMAGE_COUNT,
 };
 
-use crate::resolver::SyncState;
+use crate::{circuit::Fingerprint, resolver::SyncState};
 
 /// The orphan settles that one channel may add in one run. A peer can present any number of adds as retransmitted.
 const MAX_ORPHAN_SETTLE_COUNT: usize = 2 * MAX_PROOF_HTLC_COUNT;
@@ -32,7 +33,8 @@ pub enum DiskState {
 /// The time between a backup and the loss of the disk. The default means that there was none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LostPeriod {
-    /// The start of the process that found its disk stale.
+    /// From then on, no earlier process can have started a payment. While a channel is stale, its peer may still serve
+    /// one, so this can be in the future.
     pub end: Timestamp,
     /// Invoices and payments with a lower index are *restored*: the lost period may have changed them.
     pub first_new_invoice_index: u64,
@@ -48,8 +50,11 @@ pub(crate) struct RecoveryRecord {
     pub may_be_new_node: bool,
     pub has_lost_data: bool,
     pub lost_period: LostPeriod,
-    /// The instances that have asked the ledger for this node, from the last granted one on.
-    pub instance_ids: Vec<InstanceId>,
+    /// For each channel that has been stale, the first outgoing HTLC that no lost period can have decided to pay.
+    pub first_new_htlc_ids: BTreeMap<Scid, HtlcId>,
+    /// For channels that were paid out without this node's evidence, what it has received too much and not refunded yet,
+    /// in msat. A negative value is what it has received too little.
+    pub overpayments: BTreeMap<Scid, i128>,
 }
 
 #[derive(Default)]
@@ -60,10 +65,12 @@ pub(crate) struct Recovery {
     has_channel_list: bool,
     is_marked_since_start: bool,
     /// Paid incoming HTLCs whose outgoing HTLC may be an orphan, or may still become one.
-    orphan_settles: BTreeMap<HashLock, SettledHtlc>,
+    orphan_settles: BTreeMap<Fingerprint, SettledHtlc>,
     orphan_settle_counts: BTreeMap<Scid, usize>,
     is_record_changed: bool,
-    changed_locks: Vec<HashLock>,
+    changed_fingerprints: Vec<Fingerprint>,
+    /// The plain locks that each channel's peer says this node has paid.
+    paid_openings: BTreeMap<Scid, BTreeMap<LockHash, Opening>>,
 }
 
 impl Recovery {
@@ -118,19 +125,20 @@ impl Recovery {
         }
     }
 
-    pub fn complete_channel_list(&mut self) {
+    pub fn complete_channel_list(&mut self, now: Timestamp) {
         self.has_channel_list = true;
         if self.record.is_channel_list_stale {
             self.record_mut().is_channel_list_stale = false;
-            self.confirm_new_node();
+            self.end_lost_period(now);
         }
     }
 
-    pub fn verify_channel(&mut self, scid: Scid) {
+    pub fn verify_channel(&mut self, scid: Scid, next_htlc_id: HtlcId, now: Timestamp) {
         self.unverified_scids.remove(&scid);
         if self.is_channel_stale(scid) {
+            self.record.first_new_htlc_ids.extend((next_htlc_id > HtlcId(0)).then_some((scid, next_htlc_id)));
             self.record_mut().stale_scids.remove(&scid);
-            self.confirm_new_node();
+            self.end_lost_period(now);
         }
     }
 
@@ -147,55 +155,71 @@ impl Recovery {
         (record.has_lost_data, record.may_be_new_node) = (true, false);
     }
 
-    /// Must be durable before the ledger hears of `instance_id`.
-    pub fn add_instance(&mut self, instance_id: InstanceId) {
-        if !self.record.instance_ids.contains(&instance_id) {
-            self.record_mut().instance_ids.push(instance_id);
+    /// Keeps the lost period open until `time`, or until no channel is stale.
+    pub fn extend_lost_period(&mut self, time: Timestamp) {
+        if self.is_stale() && self.record.lost_period.end < time {
+            self.record_mut().lost_period.end = time;
         }
     }
 
-    /// Handles the ledger's grant to `instance_id`. Returns whether `previous_owner` ran from another disk.
-    pub fn record_grant(&mut self, instance_id: InstanceId, previous_owner: Option<InstanceId>) -> bool {
-        let is_foreign = previous_owner.is_some_and(|owner| !self.record.instance_ids.contains(&owner));
-        if self.record.instance_ids != [instance_id] {
-            self.record_mut().instance_ids = vec![instance_id];
-        }
-        is_foreign
+    pub fn get_overpayment(&self, scid: Scid) -> Option<i128> {
+        self.record.overpayments.get(&scid).copied()
     }
 
-    pub fn add_orphan_settle(&mut self, scid: Scid, settle: SettledHtlc) {
+    pub fn set_overpayment(&mut self, scid: Scid, overpayment: Option<i128>) {
+        if self.get_overpayment(scid) != overpayment {
+            self.record_mut().overpayments.remove(&scid);
+            self.record.overpayments.extend(overpayment.map(|overpayment| (scid, overpayment)));
+        }
+    }
+
+    pub fn set_paid_preimages(&mut self, scid: Scid, preimages: &[Preimage]) {
+        let openings = preimages.iter().take(MAX_RECEIVED_PREIMAGE_COUNT).copied().map(Opening::plain);
+        self.paid_openings.insert(scid, openings.map(|opening| (opening.compute_lock_hash(), opening)).collect());
+    }
+
+    pub fn has_paid_openings(&self) -> bool {
+        !self.paid_openings.is_empty()
+    }
+
+    pub fn find_paid_opening(&self, hash: &LockHash) -> Option<Opening> {
+        self.paid_openings.values().find_map(|openings| openings.get(hash)).copied()
+    }
+
+    pub fn add_orphan_settle(&mut self, scid: Scid, fingerprint: Fingerprint, settle: SettledHtlc) {
         let count = self.orphan_settle_counts.entry(scid).or_default();
         if *count < MAX_ORPHAN_SETTLE_COUNT {
             *count += 1;
-            self.set_orphan_settle(settle.to_htlc().lock, Some(settle));
+            self.set_orphan_settle(fingerprint, Some(settle));
         }
     }
 
-    /// Removes the settle that pays for `outgoing`, and returns its opening. It is the one with the same lock and the
-    /// next later expiry, up to `max_expiry`: a route can cross a node more than once.
-    pub fn take_orphan_settle(&mut self, outgoing: &Htlc, max_expiry: Tick) -> Option<Opening> {
-        let first_lock = HashLock { expiry: outgoing.lock.expiry.saturating_add(1), ..outgoing.lock };
-        let (&lock, &settle) = self.orphan_settles.range(first_lock..).next()?;
-        (lock.hash == outgoing.lock.hash && lock.expiry <= max_expiry && settle.amount >= outgoing.amount).then(|| {
-            self.set_orphan_settle(lock, None);
+    /// Removes the settle of `source`, if that pays for `outgoing`, and returns its opening.
+    pub fn take_orphan_settle(&mut self, source: Fingerprint, outgoing: &Htlc) -> Option<Opening> {
+        let settle = *self.orphan_settles.get(&source)?;
+        (settle.opening.compute_lock_hash() == outgoing.lock.hash && settle.amount >= outgoing.amount).then(|| {
+            self.set_orphan_settle(source, None);
             settle.opening
         })
     }
 
     /// Drops the settles for which no orphan exists.
     pub fn prune_orphan_settles(&mut self, has_orphan: impl Fn(LockHash) -> bool) {
-        let unused_locks: Vec<_> = self.orphan_settles.keys().copied().filter(|lock| !has_orphan(lock.hash)).collect();
-        unused_locks.into_iter().for_each(|lock| self.set_orphan_settle(lock, None));
+        self.orphan_settles.retain(|fingerprint, settle| {
+            let is_needed = has_orphan(settle.opening.compute_lock_hash());
+            self.changed_fingerprints.extend((!is_needed).then_some(fingerprint));
+            is_needed
+        });
     }
 
-    pub fn orphan_settles(&self) -> &BTreeMap<HashLock, SettledHtlc> {
+    pub fn orphan_settles(&self) -> &BTreeMap<Fingerprint, SettledHtlc> {
         &self.orphan_settles
     }
 
-    pub fn set_orphan_settle(&mut self, lock: HashLock, settle: Option<SettledHtlc>) {
-        self.changed_locks.push(lock);
-        self.orphan_settles.remove(&lock);
-        self.orphan_settles.extend(settle.map(|settle| (lock, settle)));
+    pub fn set_orphan_settle(&mut self, fingerprint: Fingerprint, settle: Option<SettledHtlc>) {
+        self.changed_fingerprints.push(fingerprint);
+        self.orphan_settles.remove(&fingerprint);
+        self.orphan_settles.extend(settle.map(|settle| (fingerprint, settle)));
     }
 
     pub fn restore_record(&mut self, record: RecoveryRecord) {
@@ -203,17 +227,22 @@ impl Recovery {
     }
 
     pub fn has_changes(&self) -> bool {
-        self.is_record_changed || !self.changed_locks.is_empty()
+        self.is_record_changed || !self.changed_fingerprints.is_empty()
     }
 
     /// Returns whether the record has changed, and the keys of the changed orphan settles.
-    pub fn take_changes(&mut self) -> (bool, Vec<HashLock>) {
-        (take(&mut self.is_record_changed), take(&mut self.changed_locks))
+    pub fn take_changes(&mut self) -> (bool, Vec<Fingerprint>) {
+        (take(&mut self.is_record_changed), take(&mut self.changed_fingerprints))
     }
 
-    fn confirm_new_node(&mut self) {
-        if !self.is_stale() && take(&mut self.record.may_be_new_node) {
-            self.record_mut().lost_period = LostPeriod::default();
+    /// Has no effect until every peer refuses the earlier processes.
+    fn end_lost_period(&mut self, now: Timestamp) {
+        if !self.is_stale() {
+            let record = self.record_mut();
+            record.lost_period.end = record.lost_period.end.min(now);
+            if take(&mut record.may_be_new_node) {
+                record.lost_period = LostPeriod::default();
+            }
         }
     }
 

@@ -5,24 +5,22 @@ use std::borrow::Cow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Reputation;
 use sablewire_api::ForwardEvent;
-use sablewire_proto::{
-    Msat, NodeId, Scid,
-    proof::{HashLock, SettledHtlc},
-};
+use sablewire_proto::{Msat, NodeId, Scid, proof::SettledHtlc};
 
 use crate::{
     books::TotalsRecord,
-    circuit::{HtlcKey, IncomingHtlc, OutgoingHtlc},
+    circuit::{Fingerprint, HtlcKey, IncomingHtlc, OutgoingHtlc},
     clock::NodeTime,
     gate::GateEvent,
     invoices::InvoiceRecord,
+    ledger::OwnershipRecord,
     link::{LinkEvent, LinkInfo},
     payments::{PaidInvoice, PaymentRecord},
     recovery::RecoveryRecord,
 };
 
 /// The format that this release writes. It reads every earlier one.
-pub const STORAGE_VERSION: u16 = 2;
+pub const STORAGE_VERSION: u16 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -66,5 +64,6 @@ pub(crate) enum Entry<'a> {
         prebooked_fee: Msat,
     },
     Recovery(Cow<'a, RecoveryRecord>),
-    OrphanSettle(HashLock, Option<SettledHtlc>),
+    OrphanSettle(Fingerprint, Option<SettledHtlc>),
+    Ownership(Cow<'a, OwnershipRecord>),
 }

@@ -5,6 +5,7 @@
 
 mod entry;
 mod format1;
+mod format2;
 mod state;
 
 pub use entry::{RecoveryError, STORAGE_VERSION};

@@ -8,7 +8,7 @@ use sablewire_proto::NodeId;
 
 use super::{
     entry::{Entry, RecoveryError, STORAGE_VERSION, Settings},
-    format1,
+    format1, format2,
 };
 use crate::{
     books::{Books, Counter},
@@ -17,7 +17,8 @@ use crate::{
     context::Context,
     gate::Gate,
     invoices::InvoiceRegistry,
-    link::{LinkEvent, LinkTable},
+    ledger::NodeOwnership,
+    link::LinkTable,
     payments::OutboundPayments,
     recovery::Recovery,
 };
@@ -33,6 +34,7 @@ pub(crate) struct State {
     pub gate: Gate,
     pub books: Books,
     pub recovery: Recovery,
+    pub ownership: NodeOwnership,
     settings: Option<Settings>,
     are_settings_changed: bool,
     saved_totals: Totals,
@@ -63,11 +65,12 @@ impl State {
             gate,
             books,
             recovery,
+            ownership: NodeOwnership::default(),
             settings: None,
             are_settings_changed: false,
             saved_totals,
         };
-        let mut decoder = Decoder { migration: None, start_time: context.now() };
+        let mut decoder = Decoder { version: STORAGE_VERSION, migration: None, start_time: context.now() };
         let mut stored_time = None;
         let mut apply = |entry: Entry| {
             if let Entry::Progress(time, _) = entry {
@@ -81,6 +84,7 @@ impl State {
         records.into_iter().try_for_each(|record| decoder.decode_record(record.as_ref(), &mut apply))?;
         decoder.select_version(STORAGE_VERSION, &mut apply)?;
         state.write_changes(|_| ());
+        format2::assign_tags(context, &mut state);
         Ok((state, stored_time))
     }
 
@@ -114,6 +118,7 @@ impl State {
             || self.payments.history().has_changes()
             || self.gate.has_changes()
             || self.recovery.has_changes()
+            || self.ownership.has_changes()
             || self.are_settings_changed
             || *self.books.totals() != self.saved_totals
     }
@@ -147,17 +152,15 @@ impl State {
         gate.list_snapshot_events().for_each(|event| write(Entry::GateEvent(event)));
         for link in links.iter() {
             write(Entry::Link(Borrowed(link.info())));
-            write(Entry::LinkEvent(
-                link.scid(),
-                LinkEvent::Replaced(Box::new(link.channel().clone()), link.settle_log().clone()),
-            ));
+            link.list_snapshot_events().into_iter().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
             circuits.list_htlcs(link.scid()).for_each(|htlc| write(build_htlc_entry(circuits, htlc)));
         }
         invoices.history().iter_from(0).for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
         payments.history().iter_from(0).for_each(|payment| write(Entry::Payment(Borrowed(payment))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
+        write(Entry::Ownership(Borrowed(self.ownership.record())));
         write(Entry::Recovery(Borrowed(recovery.record())));
-        recovery.orphan_settles().iter().for_each(|(lock, settle)| write(Entry::OrphanSettle(*lock, Some(*settle))));
+        recovery.orphan_settles().iter().for_each(|(key, settle)| write(Entry::OrphanSettle(*key, Some(*settle))));
         snapshot
     }
 
@@ -175,12 +178,13 @@ impl State {
         self.circuits.take_changes().into_iter().for_each(|htlc| write(build_htlc_entry(&self.circuits, htlc)));
         self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
         self.payments.drain_changes().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
-        let (is_record_changed, locks) = self.recovery.take_changes();
+        self.ownership.take_change().into_iter().for_each(|record| write(Entry::Ownership(Borrowed(record))));
+        let (is_record_changed, fingerprints) = self.recovery.take_changes();
         if is_record_changed {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
         }
-        for lock in locks {
-            write(Entry::OrphanSettle(lock, self.recovery.orphan_settles().get(&lock).copied()));
+        for key in fingerprints {
+            write(Entry::OrphanSettle(key, self.recovery.orphan_settles().get(&key).copied()));
         }
     }
 
@@ -220,7 +224,8 @@ impl State {
                 self.books.restore_position(next_forward_index, prebooked_fee)
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
-            Entry::OrphanSettle(lock, settle) => self.recovery.set_orphan_settle(lock, settle),
+            Entry::OrphanSettle(key, settle) => self.recovery.set_orphan_settle(key, settle),
+            Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
         }
         Ok(())
     }
@@ -235,6 +240,7 @@ fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {
 
 /// Turns stored bytes of any format into current entries.
 struct Decoder {
+    version: u16,
     /// Present while the bytes have format 1.
     migration: Option<format1::Migration>,
     start_time: NodeTime,
@@ -255,6 +261,7 @@ impl Decoder {
         while !bytes.is_empty() {
             let entry = match &mut self.migration {
                 Some(migration) => migration.decode_entry(&mut bytes)?,
+                None if self.version == 2 => Some(format2::decode_entry(&mut bytes)?),
                 None => Some(Entry::deserialize(&mut bytes)?),
             };
             match entry {
@@ -267,9 +274,10 @@ impl Decoder {
     }
 
     fn select_version(&mut self, version: u16, apply: &mut ApplyEntry) -> Result<(), RecoveryError> {
+        self.version = version;
         match version {
             1 => _ = self.migration.get_or_insert_with(|| format1::Migration::new(self.start_time)),
-            STORAGE_VERSION => {
+            2..=STORAGE_VERSION => {
                 self.migration.take().into_iter().flat_map(format1::Migration::finish).try_for_each(apply)?
             }
             version => return Err(RecoveryError::UnsupportedVersion(version)),

@@ -67,7 +67,11 @@ impl Switch {
             LinkPhase::Frozen(reason) => {
                 if !link.has_submitted() && !submissions.is_pending(&Purpose::Evidence(scid)) && self.ledger.is_ready()
                 {
-                    submissions.submit(context, Purpose::Evidence(scid), link.build_force_close(context, reason));
+                    submissions.submit(
+                        context,
+                        Purpose::Evidence(scid),
+                        link.build_force_close(context, &self.state.circuits, reason),
+                    );
                 }
             }
             phase => {
@@ -114,6 +118,10 @@ impl Switch {
 
     /// Closes the channel of the owed HTLC `key` if it is still unsettled `max_stall_ticks` after its `expiry`.
     pub(super) fn close_if_stalled(&mut self, key: HtlcKey, expiry: Tick) {
+        // The lost period may have received the settle, and much else.
+        if self.state.recovery.is_channel_stale(key.scid) {
+            return;
+        }
         let context = &mut self.context;
         // After this node's own outage the peer first gets time to reconnect and settle.
         let online_ms = self.ledger.ready_since().map_or(0, |since| context.clock.measure_uptime_since(since));

@@ -18,7 +18,9 @@ pub struct Commit {
 impl Switch {
     /// Sets the time of the following inputs. Timeouts run in the next commit, after those inputs.
     pub fn set_time(&mut self, time: Time) {
-        self.context.clock.set_time(time, self.context.waits.first_time());
+        let step_ms = self.context.clock.set_time(time, self.context.waits.first_time());
+        self.ledger.handle_clock_step(&mut self.context, step_ms);
+        self.context.rng.start_cycle();
     }
 
     /// Returns the monotonic time at which the next cycle is due if no input arrives. Call it after a commit.
@@ -45,6 +47,9 @@ impl Switch {
             self.run_ready_tasks();
         }
         self.send_registry_requests();
+        if self.exit_reason.is_some() {
+            return Commit::default();
+        }
 
         let outbox = &mut self.context.outbox;
         let mut commit = Commit { record: None, outputs: outbox.take_immediate() };
@@ -61,12 +66,14 @@ impl Switch {
 
     /// Returns the outputs that need no durable write. Those that the caller does not take come with the commit.
     pub fn take_immediate_outputs(&mut self) -> Vec<Output> {
-        self.context.outbox.take_immediate()
+        if self.exit_reason.is_some() { Vec::new() } else { self.context.outbox.take_immediate() }
     }
 
     /// Creates the proofs for a link's staged adds and removals.
     pub(super) fn sign_updates(&mut self, scid: Scid) {
-        while let Some(removals) = self.state.links.get_mut(scid).sign_next_update(&mut self.context) {
+        while let Some(removals) =
+            self.state.links.get_mut(scid).sign_next_update(&mut self.context, &self.state.circuits)
+        {
             self.state.books.increment(Counter::SignedProof);
             for removal in removals {
                 let key = HtlcKey { scid, id: removal.id };

@@ -1,8 +1,9 @@
 //! Takes an add from the peer, and forwards it or refuses it.
 
+use sablewire_admission::Grant;
 use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, Msat, Scid, Tick,
+    CircuitTag, MAX_EXPIRY_TICKS, Msat, Scid, Tick,
     onion::{HopPayload, PeeledOnion},
     proof::HashLock,
     wire::{Add, AddRouting},
@@ -24,16 +25,23 @@ impl Switch {
         Add { htlc, upfront_fee }: Add,
         routing: AddRouting,
         onion: Option<PeeledOnion>,
+        tag: CircuitTag,
     ) {
         let key = HtlcKey { scid, id: htlc.id };
         let incoming = IncomingHtlc {
             secret: onion.as_ref().map(|onion| onion.secret),
             unbooked_fee: Some(upfront_fee),
             is_endorsed: routing.is_endorsed,
+            tag,
             ..IncomingHtlc::new(htlc, Successor::None, self.context.clock.wall_time())
         };
         self.state.circuits.replace_incoming(key, Some(incoming));
         self.state.books.increment(Counter::IncomingAdd);
+        if tag == CircuitTag::CARRIER {
+            self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::Carrier);
+            self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+            return self.confirm_carrier(key);
+        }
         // Until the channel is verified, its adds are retransmissions, which a lost period may have forwarded.
         let recovery = &self.state.recovery;
         let (is_new, is_stale) = (recovery.is_verified(scid), recovery.is_channel_stale(scid));
@@ -78,13 +86,29 @@ impl Switch {
         let input = GateInput { context, links: &state.links, circuits: &state.circuits };
         let grant = state.gate.admit_offer(input, incoming_scid, &offer)?;
         (offer.routing.is_endorsed, offer.routing.headroom) = (grant.is_endorsed, grant.headroom.0);
+        Ok(self.add_outgoing(source, Some(grant), offer))
+    }
+
+    /// Stages the add of an admitted `offer`. Only a carrier has no source.
+    pub(super) fn add_outgoing(&mut self, source: Source, grant: Option<Grant>, offer: Offer) -> HtlcKey {
+        let (Self { context, state, .. }, scid) = (self, offer.scid);
         let htlc = state.links.stage_add(offer);
-        let key = HtlcKey { scid, id: htlc.id };
-        state.circuits.replace_outgoing(key, Some(OutgoingHtlc::new(htlc, source, Some(grant), context.now())));
+        let (key, keys) = (HtlcKey { scid, id: htlc.id }, &context.tag_keys);
+        let tag = match source {
+            Source::Forward(source) => {
+                let incoming = state.circuits.get_incoming(source).expect("the HTLC is pending");
+                keys.compute_tag(Some(keys.identify_incoming(source.scid, &incoming.htlc)), scid, &htlc)
+            }
+            Source::Payment { .. } => keys.compute_tag(None, scid, &htlc),
+            Source::None | Source::Unknown => CircuitTag::CARRIER,
+        };
+        state
+            .circuits
+            .replace_outgoing(key, Some(OutgoingHtlc { tag, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }));
         state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
         state.books.increment(Counter::OutgoingAdd);
         context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));
-        Ok(key)
+        key
     }
 
     pub(super) fn build_gate_input(&self) -> GateInput<'_> {

@@ -43,7 +43,7 @@ impl Switch {
                 return self.cancel_expired_hold(key);
             }
             IncomingState::Fulfilled(_) => Downstream::Fulfilled,
-            IncomingState::Rejected(_) => Downstream::HiddenUntil(Tick(0)),
+            IncomingState::Rejected(_) => Downstream::HiddenUntil(self.find_release_tick(key, incoming)),
             IncomingState::Pending => self.describe_downstream(key, incoming),
         };
         let invoice_index = if let Successor::Invoice { index, .. } = incoming.successor { Some(index) } else { None };
@@ -66,7 +66,9 @@ impl Switch {
                 self.close_if_stalled(key, circuit.expiry);
             }
             (Decision::Fail, _) => self.expire_incoming(key),
-            (Decision::Ask(tick), _) if !self.delay_claim(key) => self.ask_registry(HtlcRef::Incoming(key), tick),
+            (Decision::Ask(tick), _) if !self.delay_claim(key) && !self.delay_swap_claim(key) => {
+                self.ask_registry(HtlcRef::Incoming(key), tick)
+            }
             _ => {}
         }
     }
@@ -111,6 +113,7 @@ impl Switch {
             (Successor::Invoice { index, .. }, _) if self.state.invoices.settle_invoice(&mut self.context, index) => {
                 self.state.books.book_receipt(htlc.amount);
             }
+            (Successor::Carrier, _) => {}
             (Successor::Unknown { .. }, _) => self.credit_orphan(key.scid, SettledHtlc::new(&htlc, opening)),
             _ => {
                 if opening.attempt_secret.is_some() {
@@ -143,6 +146,7 @@ impl Switch {
         self.book_upfront_fee(key);
         self.state.books.increment(Counter::IncomingRemoval);
         self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
+        self.context.schedule_after(Task::QueryDetached(key.scid), 0);
         self.doubt_restored_hold(key);
         self.advance_incoming(key, None);
     }
@@ -193,11 +197,12 @@ impl Switch {
             },
             Successor::Prepaid { .. } => Downstream::HiddenUntil(Tick(0)),
             // A connected payer gets time to remove the expired HTLC itself.
-            Successor::Invoice { .. } => {
+            Successor::Invoice { .. } | Successor::Carrier => {
                 Downstream::HiddenUntil(incoming.htlc.lock.expiry.saturating_add(MIN_EXPIRY_TICKS))
             }
             Successor::Unknown { offer } => {
-                Downstream::HiddenUntil(self.find_last_claim_tick(&incoming.htlc, offer.as_deref()))
+                let claim_tick = self.find_last_claim_tick(&incoming.htlc, offer.as_deref());
+                Downstream::HiddenUntil(claim_tick.max(self.find_release_tick(key, incoming)))
             }
         }
     }
@@ -210,7 +215,7 @@ impl Switch {
             }
             Successor::Invoice { index, .. } => incoming.opening().is_some() || self.is_invoice_restored(index),
             Successor::Prepaid { .. } => true,
-            Successor::None | Successor::Unknown { .. } => false,
+            Successor::None | Successor::Unknown { .. } | Successor::Carrier => false,
         }
     }
 

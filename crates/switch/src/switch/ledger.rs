@@ -6,8 +6,8 @@ use sablewire_proto::{
     LockHash, Tick,
     graph::GraphNode,
     ledger::{
-        ChannelRules, Claim, Heartbeat, LateSettle, LedgerEvent, LedgerRequest, MAX_CLAIM_COUNT, Operation, Ownership,
-        Receipt, Registration, RegistryAnswer,
+        ChannelRules, Claim, Heartbeat, LedgerEvent, LedgerRequest, MAX_CLAIM_COUNT, Operation, Receipt, Registration,
+        RegistryAnswer,
     },
     lock::Opening,
 };
@@ -15,8 +15,7 @@ use sablewire_routing::{Graph, Router};
 
 use super::Switch;
 use crate::{
-    books::Counter,
-    circuit::{HtlcRef, RegistryProgress, Source},
+    circuit::{HtlcKey, HtlcRef, RegistryProgress, Source},
     clock::NodeTime,
     ledger::Purpose,
     outbox::Output,
@@ -33,8 +32,7 @@ impl Switch {
     /// Reports a connection that is authenticated as the ledger's. It replaces any earlier one.
     pub fn handle_ledger_connected(&mut self) {
         self.handle_ledger_disconnected();
-        self.state.recovery.add_instance(self.ledger.instance_id());
-        self.ledger.handle_connected(&mut self.context);
+        self.acquire_node();
     }
 
     pub fn handle_ledger_disconnected(&mut self) {
@@ -45,7 +43,7 @@ impl Switch {
 
     pub fn handle_ledger_event(&mut self, event: LedgerEvent) {
         match event {
-            _ if self.ledger.is_refused() => {}
+            _ if self.exit_reason.is_some() => {}
             LedgerEvent::Ownership(ownership) => self.handle_ownership(ownership),
             LedgerEvent::Challenge { challenger } => {
                 self.context.outbox.push_immediate(Output::Ledger(LedgerRequest::KeepNode { challenger }));
@@ -53,9 +51,10 @@ impl Switch {
             // An answer to a request of an earlier connection must not make the session ready.
             _ if !self.ledger.is_subscribed() => {}
             LedgerEvent::ChannelRules(rules) => self.publish_channel_rules(&rules),
+            LedgerEvent::PeerGrants(grants) => grants.iter().for_each(|grant| self.handle_peer_grant(grant)),
             LedgerEvent::Channels(records) => {
                 records.into_iter().for_each(|record| self.handle_channel_record(record));
-                self.state.recovery.complete_channel_list();
+                self.state.recovery.complete_channel_list(self.context.clock.wall_time());
                 self.wake_all_orphans();
             }
             LedgerEvent::LateSettles { first_index, settles } => self.handle_late_settles(first_index, settles),
@@ -124,16 +123,6 @@ impl Switch {
         }
     }
 
-    fn handle_ownership(&mut self, ownership: Ownership) {
-        self.ledger.handle_ownership(&mut self.context, ownership);
-        self.submissions.set_connected(&mut self.context, matches!(ownership, Ownership::Granted { .. }));
-        if let Ownership::Granted { previous_owner } = ownership
-            && self.state.recovery.record_grant(self.ledger.instance_id(), previous_owner)
-        {
-            self.report_stale_disk("another process has run this node since".into());
-        }
-    }
-
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
         // An unrequested heartbeat has an unknown age, so it only shows that the clock needs correcting.
         let Some(requested_at) = heartbeat.requested_at else { return self.request_heartbeat() };
@@ -145,10 +134,13 @@ impl Switch {
         }
         state.gate.prune_onions(heartbeat.tick);
         state.payments.wake_waiting_payments(context);
+        self.bound_predecessors();
+        self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
+        self.apply_notices(NodeTime(requested_at.0));
         if !was_synced {
             self.announce_node();
             // Sessions can start, and registrations may be due earlier than the stopped clock showed.
-            self.state.links.list_scids().into_iter().for_each(|scid| self.wake_link(scid));
+            self.wake_all_links();
         }
     }
 
@@ -165,17 +157,6 @@ impl Switch {
         }
     }
 
-    fn handle_late_settles(&mut self, first_index: u64, settles: Vec<LateSettle>) {
-        let known_count = self.state.books.totals().received_late_settle_count.saturating_sub(first_index);
-        for LateSettle { scid, htlc } in settles.into_iter().skip(known_count as usize) {
-            self.state.books.increment(Counter::ReceivedLateSettle);
-            if self.state.links.find(scid).is_some() {
-                self.apply_settle(scid, htlc);
-            }
-        }
-        self.request_heartbeat();
-    }
-
     fn handle_receipt(&mut self, nonce: u64, receipt: Receipt) {
         let Some((purpose, operation)) = self.submissions.handle_receipt(&mut self.context, nonce, &receipt) else {
             return;
@@ -186,7 +167,16 @@ impl Switch {
             (Purpose::Command { .. }, _, receipt) => {
                 self.context.outbox.push_durable(Output::Receipt { nonce, receipt })
             }
-            (Purpose::LateSettle(key), ..) => self.delete_outgoing(key),
+            (Purpose::LateSettle(key), ..) => self.finish_late_settle(key),
+            (
+                Purpose::CarriedSettle(key),
+                Operation::SettleLateInChannel { receipt, .. },
+                Receipt::Registered(registrations),
+            ) => {
+                self.finish_late_settle(key);
+                let carrier = HtlcRef::Outgoing(HtlcKey { id: receipt.body.htlc.id, ..key });
+                self.apply_registration(carrier, &index_registrations(registrations));
+            }
             (Purpose::Claims(htlcs), _, Receipt::Registered(registrations)) => {
                 let registrations = index_registrations(registrations);
                 htlcs.into_iter().for_each(|htlc| self.apply_registration(htlc, &registrations));

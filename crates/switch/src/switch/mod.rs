@@ -8,27 +8,34 @@ mod commands;
 mod commit;
 mod forward;
 mod incoming;
+mod late_settles;
 mod ledger;
+mod notices;
+mod orphans;
 mod outgoing;
+mod ownership;
+mod payout;
 mod peer;
 mod rebuild;
 mod views;
 mod wallet;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 pub use commit::Commit;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha20Rng;
-use sablewire_proto::{InstanceId, Scid, crypto::Keyring};
+pub use ownership::{ConnectError, ExitReason};
+use rand::Rng;
+use sablewire_proto::{InstanceId, Scid, Timestamp, crypto::Keyring};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
-    circuit::HtlcRef,
+    carriers::CarrierTable,
+    circuit::{HtlcKey, HtlcRef, TagKeys},
     clock::{Clock, NodeTime, Time},
     codec::MessageCodec,
     config::{Identity, SwitchConfig},
     context::Context,
+    entropy::{Entropy, SecretGenerator},
     ledger::{LedgerSession, Submissions},
     link::LinkPhase,
     recovery::DiskState,
@@ -46,8 +53,9 @@ pub struct Environment {
     pub keyring: Arc<dyn Keyring>,
     /// The initial graph, which may be empty. The ledger supplies what is newer.
     pub graph: Arc<Graph>,
-    /// Secret, and different at every start: preimages and onion keys are derived from it.
-    pub entropy: [u8; 32],
+    pub entropy: Entropy,
+    /// The last process that wrote this disk has provably ended, so the ledger need not wait for its lease.
+    pub has_predecessor_ended: bool,
 }
 
 pub struct Switch {
@@ -57,7 +65,12 @@ pub struct Switch {
     ledger: LedgerSession,
     submissions: Submissions,
     registry: RegistryQueries,
-
+    carriers: CarrierTable,
+    /// When the payer of each detached incoming HTLC said that it will not pay.
+    notice_times: BTreeMap<HtlcKey, NodeTime>,
+    /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
+    predecessor_deadline: Option<Timestamp>,
+    exit_reason: Option<ExitReason>,
     /// When the changes on which no message depends are written.
     commit_deadline: Option<NodeTime>,
 }
@@ -72,10 +85,12 @@ impl Switch {
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<Self, RecoveryError> {
-        let Environment { identity, config, keyring, graph, entropy } = environment;
+        let Environment { identity, config, keyring, graph, entropy, has_predecessor_ended } = environment;
         let mut context = Context {
             node_id: keyring.node_id(),
-            rng: ChaCha20Rng::from_seed(entropy),
+            tag_keys: TagKeys::new(&keyring.circuit_key()),
+            rng: SecretGenerator::new(entropy),
+            lease_end: NodeTime(0),
             clock: Clock::new(time, None),
             ticks: TickClock::new(),
             outbox: Default::default(),
@@ -88,6 +103,7 @@ impl Switch {
         let (mut state, stored_time) = State::load(&mut context, snapshot, records)?;
         context.clock = Clock::new(time, stored_time);
         state.apply_settings(&context, state.tick_ms());
+        state.ownership.start_instance(InstanceId(context.rng.random()), has_predecessor_ended);
         state.invoices.resume_holds(&mut context);
         state.payments.resume_payments();
         context.waits.wake(Task::Keepalive);
@@ -95,17 +111,20 @@ impl Switch {
             state.recovery.add_channel(link.scid());
         }
         let mut switch = Self {
-            ledger: LedgerSession::new(InstanceId(context.rng.random()), graph.version()),
+            ledger: LedgerSession::new(graph.version()),
             router: Router::new(graph),
             submissions: Submissions::default(),
             registry: RegistryQueries::default(),
-
+            carriers: CarrierTable::default(),
+            notice_times: BTreeMap::new(),
+            predecessor_deadline: None,
+            exit_reason: None,
             commit_deadline: Some(context.now()),
             context,
             state,
         };
         switch.apply_disk_state(disk_state);
-        switch.state.links.list_scids().into_iter().for_each(|scid| switch.wake_link(scid));
+        switch.wake_all_links();
         Ok(switch)
     }
 
@@ -121,7 +140,12 @@ impl Switch {
     /// Reexamines a link and its HTLCs after its session, its phase or its sync state has changed.
     fn wake_link(&mut self, scid: Scid) {
         self.context.waits.wake(Task::Link(scid));
+        self.context.waits.wake(Task::QueryDetached(scid));
         self.state.circuits.list_htlcs(scid).for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
+    }
+
+    fn wake_all_links(&mut self) {
+        self.state.links.list_scids().into_iter().for_each(|scid| self.wake_link(scid));
     }
 
     fn run_ready_tasks(&mut self) {
@@ -136,7 +160,7 @@ impl Switch {
                 Task::Invoice { index } => self.end_hold(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),
-                Task::ForceAcquisition => self.ledger.acquire_node(context, true),
+                Task::QueryDetached(scid) => self.query_detached_htlcs(scid),
                 Task::Submission { nonce } => self.submissions.send_transaction(context, nonce),
                 Task::FinishRecovery => self.finish_recovery(),
             }

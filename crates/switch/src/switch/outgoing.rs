@@ -2,10 +2,8 @@
 
 use sablewire_admission::Resolution;
 use sablewire_proto::{
-    ledger::{LateSettle, Operation},
     lock::{LockKind, Opening},
     onion::FailurePacket,
-    proof::SettledHtlc,
     wire::RemovalKind,
 };
 
@@ -14,8 +12,7 @@ use crate::{
     books::Counter,
     circuit::{HtlcKey, HtlcRef, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source, Successor},
     gate::GateEvent,
-    ledger::Purpose,
-    link::{LinkPhase, StagedRemoval},
+    link::StagedRemoval,
     resolver::{Answer, Circuit, Decision, SyncState, Upstream, View, resolve},
     waits::{Deadline, Task},
 };
@@ -68,15 +65,15 @@ impl Switch {
 
     /// Handles the payee's `opening`.
     pub(super) fn fulfill_outgoing(&mut self, key: HtlcKey, opening: Opening) {
-        let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
-        let (source, is_undecided, now) = (outgoing.source, outgoing.is_undecided(), self.context.now());
-        // Even a late fulfill shows which of several orphans with a plain lock was paid upstream.
-        if outgoing.fulfilled_at.is_none() && (is_undecided || source == Source::Unknown) {
+        let Some(outgoing) = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.is_undecided()) else {
+            return;
+        };
+        let (source, now) = (outgoing.source, self.context.now());
+        if outgoing.fulfilled_at.is_none() {
             self.free_slot(key, true);
             self.state.circuits.update_outgoing(key, |outgoing| outgoing.fulfilled_at = Some(now));
         }
         match source {
-            _ if !is_undecided => self.pay_orphan(key),
             Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, opening),
             Source::Payment { index } if index >= self.state.recovery.lost_period().first_new_payment_index => {
                 self.settle_outgoing(key, opening)
@@ -240,15 +237,10 @@ impl Switch {
             (Placement::InChannel, _) => {}
             (Placement::Detached, None) if kind == RemovalKind::Detached => {}
             (Placement::Detached, None) => self.delete_outgoing(key),
-            // While the payee lacks the removal, a backup of this node could settle the HTLC a second time.
-            (Placement::Detached, Some(opening)) => {
-                if link.info().phase == LinkPhase::PaidOut
-                    || (state.recovery.is_verified(key.scid) && !link.has_unacknowledged_removal(key.id))
-                {
-                    let settle = LateSettle { scid: key.scid, htlc: SettledHtlc::new(&outgoing.htlc, opening) };
-                    self.submissions.submit(context, Purpose::LateSettle(key), Operation::SettleLate(settle));
-                } else if link.is_active() {
-                    context.schedule_after(Task::Htlc(HtlcRef::Outgoing(key)), context.config.peer_timeout_ms / 4);
+            (Placement::Detached, Some(_)) => {
+                if self.settle_late(key) {
+                    self.context
+                        .schedule_after(Task::Htlc(HtlcRef::Outgoing(key)), self.context.config.peer_timeout_ms / 4);
                 }
             }
         }

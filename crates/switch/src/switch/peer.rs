@@ -1,16 +1,16 @@
 //! Peer connections and the messages that arrive on them.
 
 use sablewire_proto::{
-    HtlcId, NodeId, Scid,
+    CircuitTag, HtlcId, NodeId, Scid,
     channel::{Ordering, Violation},
-    ledger::CloseReason,
+    ledger::{CloseReason, NodeGrant},
     lock::Opening,
     onion::{FailurePacket, PeeledOnion},
     proof::{Release, Signed},
     wire::{PeerMessage, Reestablish, RemovalKind, RouteTiming, Update},
 };
 
-use super::Switch;
+use super::{ConnectError, Switch};
 use crate::{
     circuit::HtlcKey,
     codec::VerifiedMessage,
@@ -20,11 +20,14 @@ use crate::{
 };
 
 impl Switch {
-    /// Reports an authenticated connection. It replaces any earlier one, whose messages must no longer be delivered.
-    pub fn handle_peer_connected(&mut self, peer: NodeId) {
+    /// Reports an authenticated connection whose other end has presented `grant`. Unless it is refused, it replaces any
+    /// earlier one, whose messages must no longer be delivered.
+    pub fn handle_peer_connected(&mut self, peer: NodeId, grant: &Signed<NodeGrant>) -> Result<(), ConnectError> {
+        self.admit_peer_process(peer, grant)?;
         self.handle_peer_disconnected(peer);
         self.state.links.set_connected(peer, true);
         self.run_ready_tasks();
+        Ok(())
     }
 
     pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
@@ -69,6 +72,9 @@ impl Switch {
         let scid = message.scid();
         let link = self.state.links.find(scid).filter(|link| link.peer() == peer);
         match (link.map(|link| link.session()), message) {
+            (_, PeerMessage::Superseded(grant)) => self.handle_superseded(*grant),
+            (Some(_), PeerMessage::QueryDetached { ids, .. }) => self.answer_detached_query(scid, ids),
+            (Some(_), PeerMessage::Abandoned { ids, .. }) => self.handle_abandoned(scid, ids),
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
                 self.handle_fulfill(HtlcKey { scid, id }, opening, timing)
@@ -96,6 +102,7 @@ impl Switch {
                 self.state.links.get_mut(scid).receive_ack(&mut self.context, sequence)
             }
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(&agreement),
+            (_, PeerMessage::CarrierHeld(receipt)) => self.handle_carrier_receipt(receipt),
         }
         Ok(())
     }
@@ -124,7 +131,7 @@ impl Switch {
             self.state.recovery.get_sync_state(scid),
             &message,
         ) {
-            Ok(rebuild) => self.rebuild_channel(scid, rebuild),
+            Ok(rebuild) => self.rebuild_channel(&message, rebuild),
             Err(reason) => return self.disconnect_peer(scid, reason),
         }
         let link = self.state.links.get_mut(scid);
@@ -132,7 +139,7 @@ impl Switch {
         if link.channel().outgoing.sequence() < shown_sequence {
             return self.disconnect_peer(scid, "a proof of the restored disk was superseded");
         }
-        link.activate_session(&mut self.context, &message);
+        link.activate_session(&mut self.context, &self.state.circuits, &message);
         let release = &message.evidence[link.info().side.index()].release;
         if release.body.is_newer_than(&link.channel().outgoing.release.body)
             && release.is_signed_by(&link.peer(), &*self.context.keyring, &self.context.identity.network_id)
@@ -140,12 +147,14 @@ impl Switch {
             // A peer that has lost data can show a release that contradicts a later one. That is no violation.
             _ = self.handle_release(scid, release.clone(), message.failures);
         }
-        let link = self.state.links.get(scid);
+        let (link, mut carrier_keys) = (self.state.links.get(scid), Vec::new());
         for (key, incoming) in self.state.circuits.list_incoming(scid) {
+            carrier_keys.extend((incoming.tag == CircuitTag::CARRIER).then_some(key));
             if let Some(opening) = incoming.opening() {
                 link.send_message(&mut self.context, PeerMessage::Fulfill { scid, id: key.id, opening, timing: None });
             }
         }
+        carrier_keys.into_iter().for_each(|key| self.confirm_carrier(key));
         self.wake_link(scid);
         self.verify_if_caught_up(scid);
         self.state.payments.wake_delayed_payments(&mut self.context);
@@ -169,8 +178,9 @@ impl Switch {
             }
             if removal.kind == RemovalKind::Detached { self.detach_incoming(key) } else { self.delete_incoming(key) }
         }
+        let mut tags = update.tags.into_iter();
         for ((add, routing), onion) in update.delta.adds.into_iter().zip(update.routing).zip(onions) {
-            self.accept_add(scid, add, routing, onion);
+            self.accept_add(scid, add, routing, onion, tags.next().unwrap_or(CircuitTag::EMPTY));
         }
         if !self.state.links.get(scid).is_open() {
             self.state.links.request_flush(scid);
@@ -213,8 +223,11 @@ impl Switch {
     }
 
     fn disconnect_peer(&mut self, scid: Scid, reason: &str) {
-        let peer = self.state.links.get(scid).peer();
+        self.close_connection(self.state.links.get(scid).peer(), format!("channel {scid}: {reason}"));
+    }
+
+    pub(super) fn close_connection(&mut self, peer: NodeId, reason: String) {
         self.handle_peer_disconnected(peer);
-        self.context.outbox.push_immediate(Output::Disconnect { peer, reason: format!("channel {scid}: {reason}") });
+        self.context.outbox.push_immediate(Output::Disconnect { peer, reason });
     }
 }

@@ -1,6 +1,6 @@
 //! Read-only views of the node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sablewire_admission::Admission;
 use sablewire_api::{
@@ -47,11 +47,6 @@ impl Switch {
         }
     }
 
-    /// Another process runs this node. The driver must stop without dispatching any further output.
-    pub fn is_second_copy(&self) -> bool {
-        self.ledger.is_refused()
-    }
-
     pub fn totals(&self) -> &Totals {
         self.state.books.totals()
     }
@@ -79,15 +74,15 @@ impl Switch {
         self.router.graph.find_node(node_id)
     }
 
-    /// Returns the peers to which the node needs a connection, in order. It changes only on a ledger event, and is empty
-    /// until the ledger has ruled out a second copy, whose connections would replace those of the first.
-    pub fn list_channel_peers(&self) -> Vec<NodeId> {
-        let links = self
-            .state
-            .links
-            .iter()
-            .filter(|link| self.ledger.is_owner() && link.info().record.status == ChannelStatus::Open);
-        links.map(Link::peer).collect::<BTreeSet<_>>().into_iter().collect()
+    /// Returns the nodes that may connect, each with whether this node needs the connection. A former peer may still ask
+    /// about a detached HTLC. Only a ledger event adds to the result, which is empty while the process has no grant.
+    pub fn list_channel_peers(&self) -> BTreeMap<NodeId, bool> {
+        let mut peers = BTreeMap::new();
+        for link in self.state.links.iter().filter(|_| self.get_grant().is_some()) {
+            *peers.entry(link.peer()).or_default() |= link.info().record.status == ChannelStatus::Open
+                || self.state.circuits.get_counters(link.scid()).detached_incoming_count > 0;
+        }
+        peers
     }
 
     /// Returns every channel, closed ones too, in order of scid.
@@ -146,7 +141,7 @@ impl Switch {
                 Successor::Invoice { index, .. } => {
                     (None, self.state.invoices.history().get(index).map(HistoryEntry::payment_hash))
                 }
-                Successor::None | Successor::Unknown { .. } => (None, None),
+                Successor::None | Successor::Unknown { .. } | Successor::Carrier => (None, None),
             };
             HtlcView { is_incoming: true, ..self.describe_htlc(scid, &incoming.htlc, state, linked_scid, payment_hash) }
         });

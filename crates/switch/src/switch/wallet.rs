@@ -53,7 +53,11 @@ impl Switch {
             return Err(CommandError::InvalidArgument(format!("preimage is missing or does not match {payment_hash}")));
         };
         let view = record.to_view();
-        match record.state {
+        let mut state = record.state;
+        if state == InvoiceState::OutcomeUnknown {
+            state = self.adopt_swap_leg(&view).map_or(state, InvoiceState::Accepted);
+        }
+        match state {
             InvoiceState::Accepted(key) => self.reveal_preimage(key, preimage)?,
             InvoiceState::Settled => {}
             _ => {
@@ -71,6 +75,12 @@ impl Switch {
     pub fn cancel_invoice(&mut self, payment_hash: &PaymentHash) -> Result<InvoiceView, CommandError> {
         let record = self.state.invoices.find_record(payment_hash)?;
         match record.state {
+            InvoiceState::Open if !self.context.has_lease() => {
+                self.request_heartbeat();
+                return Err(CommandError::Unavailable(
+                    "the ledger has not confirmed that only this process runs the node".into(),
+                ));
+            }
             InvoiceState::Open => {
                 self.state.invoices.set_state(&mut self.context, record.index, InvoiceState::Cancelled)
             }
@@ -279,7 +289,14 @@ impl Switch {
     /// Fails the last hop `key` with `code`. If it `may_be_claimed` in a lost period, the registry is asked first.
     fn reject_incoming(&mut self, key: HtlcKey, code: FailureCode, may_be_claimed: bool) {
         if may_be_claimed {
-            self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Rejected(code));
+            // The operator's own cancellation of a hold needs no delay.
+            let may_be_swap_leg = self.state.recovery.is_channel_stale(key.scid) && self.find_hold(key).is_none();
+            self.state.circuits.update_incoming(key, |incoming| {
+                incoming.state = IncomingState::Rejected(code);
+                if may_be_swap_leg {
+                    incoming.delay_release_if_plain();
+                }
+            });
             self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
         } else {
             self.fail_incoming_with_code(key, code);

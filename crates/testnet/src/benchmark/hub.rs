@@ -112,6 +112,7 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
     let channels = &plan.genesis.channels;
     let load = Arc::new(Load {
         network_id: network.ledger_endpoint.network_id,
+        ledger_keys: Keys::from_seed(&plan.ledger_seed),
         hub: plan.genesis.nodes[0].clone(),
         hub_policy: channels[0].policies[0],
         amount: Msat(options.amount_msat),

@@ -16,11 +16,12 @@ use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::Headroom;
 use sablewire_node::Generation;
 use sablewire_proto::{
-    AttemptSecret, HtlcId, Msat, NodeId, OnionKey, PaymentHash, PaymentSecret, Preimage, Scid, Side, Signature, Tick,
+    AttemptSecret, CircuitTag, HtlcId, InstanceId, Msat, NodeId, OnionKey, PaymentHash, PaymentSecret, Preimage, Scid,
+    Side, Signature, Tick,
     channel::{Channel, Ordering},
     crypto::{Keyring, Keys, SharedSecret},
     graph::{ChannelPolicy, GraphNode},
-    ledger::GenesisChannel,
+    ledger::{GenesisChannel, NodeGrant},
     lock::Opening,
     onion::{HopPayload, OnionPacket},
     proof::{HashLock, Htlc, Signed},
@@ -35,6 +36,8 @@ const PEER_ONION_KEY: OnionKey = OnionKey([0; 32]);
 /// What all peers share.
 pub struct Load {
     pub network_id: NodeId,
+    /// Signs the peers' grants, so that they need no connection to the ledger.
+    pub ledger_keys: Keys,
     pub hub: GraphNode,
     pub hub_policy: ChannelPolicy,
     pub amount: Msat,
@@ -72,6 +75,10 @@ pub async fn run_peer(
     let keyring = Arc::new(PeerKeyring(keys));
     let transport = Transport::new(keyring.clone(), load.network_id, MAX_MESSAGE_BYTES);
     let Connection { mut reader, mut writer, .. } = transport.connect(&*load.hub.address, load.hub.node_id).await?;
+    let grant =
+        NodeGrant { node_id: keyring.node_id(), instance_id: InstanceId(1), incarnation: 1, base_incarnation: 1 };
+    writer.send_value(&Signed::new(grant, &load.ledger_keys, &load.network_id)).await?;
+    reader.receive_value::<Signed<NodeGrant>>().await?;
     if keyring.node_id() < load.hub.node_id {
         writer.enqueue_value(&Generation { process_nonce: 0, connection_id: 1 });
     } else {
@@ -116,6 +123,8 @@ impl Peer<'_> {
                     acknowledged_sequence: 0,
                     failures: Vec::new(),
                     recent_settles: None,
+                    tags: Default::default(),
+                    received_preimages: Vec::new(),
                 };
                 self.writer.enqueue_value(&PeerMessage::Reestablish(Box::new(message)));
                 self.is_established = true;
@@ -179,8 +188,15 @@ impl Peer<'_> {
             delta: delta.clone(),
             routing: Vec::new(),
             statements: Vec::new(),
+            tags: Vec::new(),
         });
-        self.writer.enqueue_value(&PeerMessage::Update(Box::new(Update { delta, routing, statements: Vec::new() })));
+        let tags = routing.iter().map(|_| CircuitTag(rand::random())).collect();
+        self.writer.enqueue_value(&PeerMessage::Update(Box::new(Update {
+            delta,
+            routing,
+            statements: Vec::new(),
+            tags,
+        })));
         Ok(true)
     }
 
@@ -231,6 +247,10 @@ impl Keyring for PeerKeyring {
 
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
         self.0.derive_payment_secret(payment_hash)
+    }
+
+    fn circuit_key(&self) -> [u8; 32] {
+        self.0.circuit_key()
     }
 
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {

@@ -157,6 +157,10 @@ impl Keyring for MismatchedKeyring {
         self.keys.derive_payment_secret(payment_hash)
     }
 
+    fn circuit_key(&self) -> [u8; 32] {
+        self.keys.circuit_key()
+    }
+
     fn decapsulate(&self, _: &OnionKey) -> Option<SharedSecret> {
         None
     }

@@ -16,7 +16,7 @@ fn open_must_satisfy_the_rules_of_the_peer() {
     rules.allowed_peers = Some(vec![other, opener]);
     harness.execute_operation(B, Operation::SetChannelRules(rules.clone()));
     harness.restart_service();
-    harness.send_request(B, LedgerRequest::Subscribe { node_id: peer });
+    harness.send_request(B, LedgerRequest::Subscribe { node_id: peer, late_settle_count: 0 });
     assert_eq!(harness.drain_events()[0], LedgerEvent::ChannelRules(rules));
 
     // Neither the genesis channel nor one that B has opened counts.

@@ -40,3 +40,17 @@ fn dispute_from_format_1_is_paid_out_and_explained() {
         assert_eq!(settles[0], SettledHtlc { id: HtlcId(0), amount: Msat::ZERO, expiry: Tick(0), opening });
     }
 }
+
+#[test]
+fn format_2_block_lacks_the_grants_and_the_tags_of_each_force_close() {
+    let mut harness = Harness::new(1);
+    let operations = [create_force_close(create_initial_evidence(SCID)), create_registration(0..2, 9)];
+    let block = Block {
+        transactions: operations.map(|operation| harness.create_transaction(A, operation).body).into(),
+        ..Block::default()
+    };
+    let [close, registration] = [0, 1].map(|index| encode(&block.transactions[index]));
+    let header = encode(&(block.rule_set, block.new_epoch_id, block.clock, 2_u32));
+    let bytes = [&header, &close[..close.len() - size_of::<u32>()], &registration].concat();
+    assert_eq!(format_2::decode_block(&bytes).unwrap(), block);
+}

@@ -86,6 +86,7 @@ fn create_force_close(evidence: ChannelEvidence) -> Operation {
         reason: CloseReason::OperatorRequest,
         evidence: Box::new(evidence),
         recent_updates: Default::default(),
+        received_tags: Vec::new(),
     }
 }
 

@@ -31,7 +31,7 @@ fn invalid_transactions_are_rejected_without_a_fee() {
 #[test]
 fn nothing_is_reported_before_its_block_is_applied() {
     let mut harness = Harness::new(1);
-    harness.send_request(A, LedgerRequest::Subscribe { node_id: harness.keys[A].node_id() });
+    harness.send_request(A, LedgerRequest::Subscribe { node_id: harness.keys[A].node_id(), late_settle_count: 0 });
     harness.submit_operation(A, create_open(harness.keys[C].node_id(), 1_000_000, 0));
     let block = harness.service.propose_block().unwrap();
     harness.send_request(A, LedgerRequest::Heartbeat { sent_at: Timestamp(5), graph_version: 1 });

@@ -24,7 +24,7 @@ fn invalid_transfers_and_late_settles_move_nothing() {
 #[test]
 fn late_settle_applies_once_per_payer_and_id_and_reaches_the_payee_in_order() {
     let mut harness = Harness::new(1);
-    let subscription = LedgerRequest::Subscribe { node_id: harness.keys[B].node_id() };
+    let subscription = LedgerRequest::Subscribe { node_id: harness.keys[B].node_id(), late_settle_count: 0 };
     let settles = [5, 3, 4].map(|id| create_late_settle(id, 100));
     harness.execute_operation(A, Operation::SettleLate(settles[0]));
     harness.execute_operation(A, create_force_close(create_initial_evidence(SCID)));
@@ -79,4 +79,54 @@ fn transfer_is_not_repeated_after_its_nonce_has_left_the_recent_ones() {
     assert_eq!(harness.get_account(C).balance_msat, Msat(transfer_count));
     assert_eq!(harness.get_account(A).balance_msat, BALANCE - Msat(1001 * transfer_count));
     assert_eq!(harness.service.state().transaction_counts().transfer, transfer_count);
+}
+
+#[test]
+fn subscription_resumes_after_the_known_late_settles_in_pages() {
+    let mut harness = Harness::new(1);
+    (0..100).for_each(|id| harness.submit_operation(A, Operation::SettleLate(create_late_settle(id, 1))));
+    harness.advance_ticks(1);
+    harness.drain_events();
+    for (late_settle_count, expected) in [(10, &[(10, 64), (74, 26)][..]), (100, &[]), (u64::MAX, &[])] {
+        harness.send_request(B, LedgerRequest::Subscribe { node_id: harness.keys[B].node_id(), late_settle_count });
+        let pages = harness.drain_events().into_iter().filter_map(|event| match event {
+            LedgerEvent::LateSettles { first_index, settles } => Some((first_index, settles.len())),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(pages), expected);
+    }
+}
+
+#[test]
+fn carrier_pays_one_late_settle_and_only_while_the_payee_can_claim_it() {
+    let mut harness = Harness::new(1);
+    let create_operation = |harness: &Harness, id, signer, htlc: Htlc| Operation::SettleLateInChannel {
+        settle: create_late_settle(id, 100),
+        receipt: Box::new(harness.sign(signer, crate::proof::CarrierReceipt { scid: SCID, htlc })),
+        opening: create_opening(htlc.id.0),
+    };
+    let receipt = harness.execute_operation(A, create_operation(&harness, 1, B, create_htlc(10, 100, 999)));
+    assert_eq!(receipt, Receipt::Registered(vec![Registration { opening: create_opening(10), tick: Tick(1) }]));
+    let repeat = harness.execute_operation(A, create_operation(&harness, 1, B, create_htlc(12, 100, 999)));
+    assert_eq!(repeat, Receipt::Registered(Vec::new()));
+    assert_eq!(harness.execute_operation(A, Operation::SettleLate(create_late_settle(1, 100))), Receipt::Applied);
+    for (signer, carrier, expected_text) in [
+        (A, create_htlc(12, 100, 999), "invalid carrier receipt"),
+        (B, create_htlc(12, 99, 999), "does not match"),
+        (B, Htlc { lock: create_lock(14, 999), ..create_htlc(12, 100, 999) }, "does not match"),
+        (B, create_htlc(10, 100, 999), "expired, registered or paid out"),
+        (B, create_htlc(12, 100, 2), "expired, registered or paid out"),
+    ] {
+        assert_rejected(harness.execute_operation(A, create_operation(&harness, 2, signer, carrier)), expected_text);
+    }
+    assert_eq!(harness.get_account(B).balance_msat, BALANCE);
+    assert!(harness.service.state().accounts().all(|account| account.net_late_settle_msat.is_none()));
+
+    harness.execute_operation(A, create_force_close(create_initial_evidence(SCID)));
+    harness.advance_ticks(WINDOW);
+    assert_rejected(
+        harness.execute_operation(A, create_operation(&harness, 2, B, create_htlc(12, 100, 999))),
+        "paid out",
+    );
+    assert_eq!(harness.service.state().late_settles(harness.keys[B].node_id()), [create_late_settle(1, 100)]);
 }

@@ -9,7 +9,7 @@ use sablewire_proto::{
 };
 
 use super::{Link, Session};
-use crate::{context::Context, link::info::LinkPhase};
+use crate::{circuit::CircuitMap, context::Context, link::info::LinkPhase};
 
 /// Orders this node's value and the peer's by side.
 fn order_by_side<T>(side: Side, local: T, remote: T) -> [T; 2] {
@@ -84,7 +84,7 @@ impl Link {
     }
 
     /// Returns the transaction that starts the dispute window, or responds in it.
-    pub fn build_force_close(&self, context: &Context, reason: CloseReason) -> Operation {
+    pub fn build_force_close(&self, context: &Context, circuits: &CircuitMap, reason: CloseReason) -> Operation {
         let adds = self.channel.unacknowledged_updates().iter().rev().flat_map(|update| &update.delta.adds);
         let recent_updates = RecentUpdates {
             acknowledged_sequence: self.channel.acknowledged_sequence(),
@@ -92,7 +92,8 @@ impl Link {
             upfront_fees: adds.map(|add| (add.htlc.id, add.upfront_fee)).take(MAX_PROOF_HTLC_COUNT).collect(),
         };
         let evidence = Box::new(self.channel.sign_evidence(&*context.keyring, &context.identity.network_id));
-        Operation::ForceClose { scid: self.scid(), reason, evidence, recent_updates }
+        let received_tags = self.list_tags(circuits, self.info.side.opposite());
+        Operation::ForceClose { scid: self.scid(), reason, evidence, recent_updates, received_tags }
     }
 
     pub(super) fn resend_close_messages(&self, context: &mut Context) {

@@ -4,16 +4,20 @@ mod close;
 mod session;
 mod updates;
 
-use std::{collections::BTreeMap, mem::take, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::take,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid,
+    HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Preimage, Scid, Tick,
     channel::Channel,
     graph::ChannelPolicy,
     ledger::{ChannelRecord, ChannelStatus},
     proof::{ExpiryStatement, Release, SettledHtlc, Signed},
-    wire::{Add, AddRouting, ProofDelta, RemovalKind, Update},
+    wire::{Add, AddRouting, MAX_RECEIVED_PREIMAGE_COUNT, ProofDelta, RemovalKind, Update},
 };
 
 use super::{
@@ -27,6 +31,9 @@ use crate::{circuit::Usage, clock::NodeTime};
 const POLICY_GRACE_MS: u64 = 600_000;
 const MAX_PREVIOUS_POLICY_COUNT: usize = 8;
 
+/// The preimage and the expiry of the last plain locks that the peer has paid, oldest first.
+type ReceivedPreimages = VecDeque<(Preimage, Tick)>;
+
 /// A change to a channel, which the same code applies when it happens and when it is replayed.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum LinkEvent {
@@ -39,6 +46,7 @@ pub(crate) enum LinkEvent {
     ReleaseSent(Vec<HtlcId>),
     ReleaseReceived(Signed<Release>),
     Replaced(Box<Channel>, SettleLog),
+    PreimagesRestored(ReceivedPreimages),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +102,7 @@ pub(crate) struct Link {
     info: LinkInfo,
     channel: Channel,
     settle_log: SettleLog,
+    received_preimages: ReceivedPreimages,
     session: Session,
     liveness: Liveness,
     /// The end of the peer's last disconnection or timeout.
@@ -117,6 +126,7 @@ impl Link {
             channel: Channel::new(info.record.scid, info.side, info.record.deposits),
             info,
             settle_log: SettleLog::default(),
+            received_preimages: VecDeque::new(),
             session: Session::Inactive,
             liveness: Liveness::Idle,
             responsive_since: NodeTime(0),
@@ -220,6 +230,14 @@ impl Link {
         self.log_event(LinkEvent::Replaced(Box::new(channel), settle_log));
     }
 
+    /// Returns events that recreate the stored state, apart from the `LinkInfo`.
+    pub fn list_snapshot_events(&self) -> [LinkEvent; 2] {
+        [
+            LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone()),
+            LinkEvent::PreimagesRestored(self.received_preimages.clone()),
+        ]
+    }
+
     pub fn apply_event(&mut self, event: &LinkEvent) {
         let channel = &mut self.channel;
         match event {
@@ -235,7 +253,20 @@ impl Link {
                 channel.acknowledge_sequence(acknowledged_sequence);
                 channel.apply_outgoing_update(update.clone());
             }
-            LinkEvent::UpdateReceived(delta) => channel.apply_incoming_delta(delta),
+            LinkEvent::UpdateReceived(delta) => {
+                for removal in &delta.removals {
+                    if let RemovalKind::SettledPlain(preimage) = removal.kind
+                        && let Some(htlc) = channel.incoming.proof.find_htlc(removal.id)
+                    {
+                        if self.received_preimages.len() == MAX_RECEIVED_PREIMAGE_COUNT {
+                            self.received_preimages.pop_front();
+                        }
+                        self.received_preimages.push_back((preimage, htlc.lock.expiry));
+                    }
+                }
+                channel.apply_incoming_delta(delta);
+            }
+            LinkEvent::PreimagesRestored(preimages) => self.received_preimages = preimages.clone(),
             LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),
             LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
             LinkEvent::Replaced(replacement, settle_log) => {

@@ -1,7 +1,7 @@
 //! The session of a link on one connection: its start, acknowledgements, and the timeout of a silent peer.
 
 use sablewire_proto::{
-    HtlcId,
+    CircuitTag, HtlcId, MAX_EXPIRY_TICKS, Side,
     channel::Channel,
     onion::FailurePacket,
     wire::{PeerMessage, Reestablish, RemovalKind, RouteQueue, RouteTiming, Update},
@@ -9,7 +9,7 @@ use sablewire_proto::{
 
 use super::{Link, Liveness, RoundTripEstimator, Session};
 use crate::{
-    circuit::{CircuitMap, HtlcKey, IncomingState},
+    circuit::{CircuitMap, HtlcKey, HtlcRef, IncomingState},
     clock::NodeTime,
     context::Context,
     outbox::Output,
@@ -20,7 +20,7 @@ use crate::{
 const MAX_UNACKNOWLEDGED_UPDATE_COUNT: usize = 4096;
 /// Keep a message within its size limit. The payer treats a missing failure as an unreadable one.
 pub(super) const MAX_RELEASE_FAILURE_COUNT: usize = 4000;
-const MAX_REESTABLISH_FAILURE_COUNT: usize = 800;
+const MAX_REESTABLISH_FAILURE_COUNT: usize = 256;
 /// The first, one for a peer that dropped it, and one with the recent settles. A peer must not be able to ask for more,
 /// because a `Reestablish` can be 50,000 times the size of a `Ping`.
 const MAX_REESTABLISH_COUNT: u8 = 3;
@@ -91,6 +91,11 @@ impl Link {
             Session::Reestablishing { .. } | Session::Active { .. } => return,
         };
         let released_ids = &self.channel.incoming.release.body.htlc_ids;
+        // No HTLC that was added before a lock's expiry outlasts it by more than `MAX_EXPIRY_TICKS`.
+        let preimages = self
+            .received_preimages
+            .iter()
+            .filter(|(_, expiry)| context.tick().ticks_since(*expiry) <= MAX_EXPIRY_TICKS);
         let message = PeerMessage::Reestablish(Box::new(Reestablish {
             scid: self.scid(),
             evidence: self.channel.sign_evidence(&*context.keyring, &context.identity.network_id),
@@ -98,6 +103,8 @@ impl Link {
             has_agreed_to_close: self.has_agreed_to_close(),
             failures: self.list_failures(circuits, released_ids, MAX_REESTABLISH_FAILURE_COUNT),
             recent_settles: has_recent_settles.then(|| self.settle_log.list_settles()),
+            tags: Side::BOTH.map(|payer| self.list_tags(circuits, payer)),
+            received_preimages: preimages.map(|(preimage, _)| *preimage).collect(),
         }));
         context.outbox.push_durable(Output::Message { peer: self.peer(), message });
     }
@@ -126,7 +133,7 @@ impl Link {
     }
 
     /// Accepts the peer's `message`, and retransmits the updates that it lacks.
-    pub fn activate_session(&mut self, context: &mut Context, message: &Reestablish) {
+    pub fn activate_session(&mut self, context: &mut Context, circuits: &CircuitMap, message: &Reestablish) {
         let side = self.info.side;
         let retransmitted_sequence = message.evidence[side.opposite().index()].sequence();
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: false };
@@ -135,7 +142,7 @@ impl Link {
         if !self.is_peer_behind(message) {
             self.channel.acknowledge_sequence(message.evidence[side.index()].sequence());
             for update in self.channel.unacknowledged_updates() {
-                self.send_message(context, PeerMessage::Update(Box::new(update.clone())));
+                self.send_update(context, circuits, update);
             }
         }
         self.await_acknowledgement(context);
@@ -229,6 +236,23 @@ impl Link {
             self.liveness = Liveness::Waiting;
             context.schedule_after(Task::Ping(self.scid()), context.config.peer_timeout_ms / 4);
         }
+    }
+
+    pub(super) fn send_update(&self, context: &mut Context, circuits: &CircuitMap, update: &Update) {
+        let keys = update.delta.adds.iter().map(|add| HtlcKey { scid: self.scid(), id: add.htlc.id });
+        let tags = keys.map(|key| circuits.get_tag(HtlcRef::Outgoing(key))).collect();
+        self.send_message(context, PeerMessage::Update(Box::new(Update { tags, ..update.clone() })));
+    }
+
+    /// Returns the tag of each HTLC in the newest proof of `payer`.
+    pub(super) fn list_tags(&self, circuits: &CircuitMap, payer: Side) -> Vec<CircuitTag> {
+        let (direction, to_reference): (_, fn(HtlcKey) -> HtlcRef) = if payer == self.info.side {
+            (&self.channel.outgoing, HtlcRef::Outgoing)
+        } else {
+            (&self.channel.incoming, HtlcRef::Incoming)
+        };
+        let keys = direction.proof.htlcs.iter().map(|htlc| HtlcKey { scid: self.scid(), id: htlc.id });
+        keys.map(|key| circuits.get_tag(to_reference(key))).collect()
     }
 
     /// Returns the failures of the last `limit` of `ids`.

@@ -67,7 +67,7 @@ impl Link {
     }
 
     /// Signs and sends the next proof, and returns its removals. Returns `None` if nothing is staged.
-    pub fn sign_next_update(&mut self, context: &mut Context) -> Option<Vec<Removal>> {
+    pub fn sign_next_update(&mut self, context: &mut Context, circuits: &CircuitMap) -> Option<Vec<Removal>> {
         let staged = &mut self.staged;
         let (mut removals, mut statements) = (Vec::with_capacity(staged.removals.len()), Vec::new());
         // A payer can settle before its add is forwarded. The removal of a staged add belongs in the following update.
@@ -88,8 +88,8 @@ impl Link {
         }
         staged.added_amount = Msat::ZERO;
         let delta = self.channel.build_delta(removals.clone(), take(&mut staged.adds));
-        let update = Update { delta, routing: take(&mut staged.routing), statements };
-        self.send_message(context, PeerMessage::Update(Box::new(update.clone())));
+        let update = Update { delta, routing: take(&mut staged.routing), statements, tags: Vec::new() };
+        self.send_update(context, circuits, &update);
         self.log_event(LinkEvent::UpdateSent { update, acknowledged_sequence: self.channel.acknowledged_sequence() });
         self.await_acknowledgement(context);
         Some(removals)

@@ -19,7 +19,7 @@ use sablewire_proto::{
 };
 use types as old;
 
-use super::entry::Entry;
+use super::{entry::Entry, format2::convert_orphan_settle};
 use crate::{
     books::TotalsRecord,
     circuit::{HtlcKey, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, Source, Successor},
@@ -111,7 +111,7 @@ impl Migration {
             entries.push(Entry::Outgoing(key, Some(Owned(convert_outgoing(outgoing, is_detached)))));
         }
         for old::UnmatchedSettle { htlc, preimage, .. } in self.unmatched_settles {
-            entries.push(Entry::OrphanSettle(htlc.lock, Some(SettledHtlc::new(&htlc, Opening::plain(preimage)))));
+            entries.push(convert_orphan_settle(htlc.lock, Some(SettledHtlc::new(&htlc, Opening::plain(preimage)))));
         }
         self.recovery.stale_scids.retain(|scid| !self.paid_out_links.contains_key(scid));
         entries.push(Entry::Recovery(Owned(self.recovery)));

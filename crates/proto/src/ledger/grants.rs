@@ -1,0 +1,102 @@
+//! The durable record of which process runs each node.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::LedgerState;
+use crate::{InstanceId, NodeId, crypto::Signable, proof::Signed};
+
+/// The grant is kept for this many of the newest identities, and for every funded one.
+pub(super) const MAX_RECENT_IDENTITY_COUNT: usize = 16_384;
+
+/// The ledger's permission for one process to run a node. A higher `incarnation` supersedes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct NodeGrant {
+    pub node_id: NodeId,
+    pub instance_id: InstanceId,
+    /// Starts at 1.
+    pub incarnation: u64,
+    /// The first of the consecutive incarnations that each started from the disk of the one before. A disk that has not
+    /// stored this incarnation has missed a grant.
+    pub base_incarnation: u64,
+}
+
+impl Signable for NodeGrant {
+    const DOMAIN: &'static str = "grant";
+}
+
+/// A process's request to run the connection's node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acquisition {
+    pub instance_id: InstanceId,
+    /// The process has had a grant, so it must not take the node back from another one.
+    pub was_granted: bool,
+    /// The earlier processes of its disk, each with whether it has provably ended.
+    pub predecessors: Vec<(InstanceId, bool)>,
+    /// Lets a ledger that has lost grants continue after them.
+    pub newest_grant: Option<Signed<NodeGrant>>,
+}
+
+pub(super) enum Verdict {
+    /// The stored grant is the process's own.
+    Resume,
+    Refuse,
+    Issue {
+        grant: NodeGrant,
+        must_await_lease: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct GrantTable {
+    grants: BTreeMap<NodeId, Signed<NodeGrant>>,
+    /// The newest keys of `grants`, in the order of their insertion.
+    recent_identities: VecDeque<NodeId>,
+}
+
+impl LedgerState {
+    pub fn get_grant(&self, node_id: &NodeId) -> Option<&Signed<NodeGrant>> {
+        self.grant_table.grants.get(node_id)
+    }
+
+    /// The signature of `acquisition.newest_grant` must have been verified.
+    pub(super) fn judge_acquisition(&self, node_id: NodeId, acquisition: &Acquisition) -> Verdict {
+        let [shown, stored] =
+            [acquisition.newest_grant.as_ref(), self.get_grant(&node_id)].map(|grant| Some(grant?.body));
+        let instance_id = acquisition.instance_id;
+        // Of equal elements, `max_by_key` returns the last.
+        match shown.into_iter().chain(stored).max_by_key(|grant| grant.incarnation) {
+            Some(grant) if grant.instance_id == instance_id && stored == Some(grant) => Verdict::Resume,
+            Some(grant) if grant.instance_id == instance_id => Verdict::Issue { grant, must_await_lease: false },
+            _ if acquisition.was_granted => Verdict::Refuse,
+            Some(previous) => {
+                let predecessor = acquisition.predecessors.iter().find(|(id, _)| *id == previous.instance_id);
+                let incarnation = previous.incarnation + 1;
+                let base_incarnation = if predecessor.is_some() { previous.base_incarnation } else { incarnation };
+                Verdict::Issue {
+                    grant: NodeGrant { node_id, instance_id, incarnation, base_incarnation },
+                    must_await_lease: predecessor.is_none_or(|(_, has_ended)| !has_ended),
+                }
+            }
+            None => Verdict::Issue {
+                grant: NodeGrant { node_id, instance_id, incarnation: 1, base_incarnation: 1 },
+                must_await_lease: false,
+            },
+        }
+    }
+
+    pub(super) fn store_grant(&mut self, grant: &Signed<NodeGrant>) {
+        let table = &mut self.grant_table;
+        if table.grants.insert(grant.body.node_id, grant.clone()).is_none() {
+            table.recent_identities.push_back(grant.body.node_id);
+        }
+        // Identities without funds cost nothing to create.
+        if table.recent_identities.len() > MAX_RECENT_IDENTITY_COUNT
+            && let Some(node_id) = table.recent_identities.pop_front()
+            && !self.is_funded(&node_id)
+        {
+            self.grant_table.grants.remove(&node_id);
+        }
+    }
+}

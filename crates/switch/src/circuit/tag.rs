@@ -1,0 +1,61 @@
+//! Circuit tags, by which a node that has lost its disk finds the incoming HTLC of an outgoing one.
+//!
+//! A tag is the fingerprint of the incoming HTLC, masked with that of the outgoing one. The payee can neither read it nor
+//! make it name another incoming HTLC.
+
+use sablewire_proto::{CircuitTag, Scid, proof::Htlc};
+
+/// A keyed hash of an HTLC and its channel.
+pub(crate) type Fingerprint = u128;
+
+pub(crate) struct TagKeys {
+    incoming: [u8; 32],
+    outgoing: [u8; 32],
+}
+
+fn compute_fingerprint(key: &[u8; 32], scid: Scid, htlc: &Htlc) -> Fingerprint {
+    let mut bytes = [0; size_of::<Scid>() + size_of::<Htlc>()];
+    borsh::to_writer(&mut bytes[..], &(scid, htlc)).expect("the buffer has the encoded length");
+    Fingerprint::from_le_bytes(*blake3::keyed_hash(key, &bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl TagKeys {
+    pub fn new(circuit_key: &[u8; 32]) -> Self {
+        let [incoming, outgoing] = [b"incoming", b"outgoing"].map(|name| blake3::keyed_hash(circuit_key, name).into());
+        Self { incoming, outgoing }
+    }
+
+    pub fn identify_incoming(&self, scid: Scid, incoming: &Htlc) -> Fingerprint {
+        compute_fingerprint(&self.incoming, scid, incoming)
+    }
+
+    /// `source` is `None` for an own payment, whose tag looks like any other.
+    pub fn compute_tag(&self, source: Option<Fingerprint>, scid: Scid, outgoing: &Htlc) -> CircuitTag {
+        CircuitTag((source.unwrap_or_default() ^ compute_fingerprint(&self.outgoing, scid, outgoing)).to_le_bytes())
+    }
+
+    pub fn read_source(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> Fingerprint {
+        Fingerprint::from_le_bytes(tag.0) ^ compute_fingerprint(&self.outgoing, scid, outgoing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_proto::{HtlcId, LockHash, Msat, Tick, proof::HashLock};
+
+    use super::*;
+
+    #[test]
+    fn tag_names_its_source_only_for_its_own_htlc() {
+        let keys = TagKeys::new(&[1; 32]);
+        let htlc = Htlc { id: HtlcId(1), amount: Msat(5), lock: HashLock { hash: LockHash([2; 32]), expiry: Tick(9) } };
+        let source = keys.identify_incoming(Scid(1), &htlc);
+        let tag = keys.compute_tag(Some(source), Scid(1), &htlc);
+        assert_ne!(tag, CircuitTag::EMPTY);
+        for (scid, outgoing, expected) in
+            [(1, htlc, true), (2, htlc, false), (1, Htlc { id: HtlcId(2), ..htlc }, false)]
+        {
+            assert_eq!(keys.read_source(tag, Scid(scid), &outgoing) == source, expected, "{scid} {outgoing:?}");
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Which process runs this node, and which runs each of its peers. See journal/incarnations.md.
+
+use std::mem::take;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    InstanceId, NodeId,
+    ledger::{Acquisition, MAX_PREDECESSOR_COUNT, NodeGrant},
+    proof::Signed,
+};
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OwnershipRecord {
+    /// The processes of this disk from the last granted one on, each with whether it has provably ended.
+    instances: Vec<(InstanceId, bool)>,
+    /// Of the last grant to a process of this disk.
+    incarnation: u64,
+    /// To any process of this node.
+    newest_grant: Option<Signed<NodeGrant>>,
+}
+
+#[derive(Default)]
+pub(crate) struct NodeOwnership {
+    record: OwnershipRecord,
+    is_changed: bool,
+    instance_id: InstanceId,
+    was_granted: bool,
+    /// Not stored, because the ledger lists them before any session starts.
+    peer_grants: foldhash::HashMap<NodeId, Signed<NodeGrant>>,
+}
+
+impl NodeOwnership {
+    /// The change must be durable before the ledger hears of `instance_id`.
+    pub fn start_instance(&mut self, instance_id: InstanceId, has_predecessor_ended: bool) {
+        let instances = &mut self.record.instances;
+        instances.last_mut().into_iter().for_each(|(_, has_ended)| *has_ended = has_predecessor_ended);
+        if instances.len() == MAX_PREDECESSOR_COUNT {
+            // If that process got a grant and never heard of it, the disk passes for stale, which is safe.
+            instances.remove(1);
+        }
+        instances.push((instance_id, false));
+        (self.instance_id, self.is_changed) = (instance_id, true);
+    }
+
+    /// Returns the grant of this process, unless it has none or has seen a newer one.
+    pub fn get_grant(&self) -> Option<&Signed<NodeGrant>> {
+        self.record.newest_grant.as_ref().filter(|grant| self.was_granted && grant.body.instance_id == self.instance_id)
+    }
+
+    pub fn build_acquisition(&self) -> Acquisition {
+        let (predecessors, newest_grant) = (self.record.instances.clone(), self.record.newest_grant.clone());
+        Acquisition { instance_id: self.instance_id, was_granted: self.was_granted, predecessors, newest_grant }
+    }
+
+    /// Handles the ledger's grant to this process. Returns whether a process of another disk has had one in between.
+    pub fn record_grant(&mut self, grant: Signed<NodeGrant>) -> bool {
+        let has_missed_grant = grant.body.base_incarnation > self.record.incarnation.max(1);
+        self.is_changed |= self.get_grant() != Some(&grant);
+        let (instances, incarnation) = (vec![(self.instance_id, false)], grant.body.incarnation);
+        (self.record, self.was_granted) = (OwnershipRecord { instances, incarnation, newest_grant: Some(grant) }, true);
+        has_missed_grant
+    }
+
+    /// Handles a grant for this node that a peer has shown. Returns whether it is the newest one.
+    pub fn record_foreign_grant(&mut self, grant: Signed<NodeGrant>) -> bool {
+        let is_newest = is_newer(&grant, self.record.newest_grant.as_ref());
+        if is_newest {
+            (self.record.newest_grant, self.is_changed) = (Some(grant), true);
+        }
+        is_newest
+    }
+
+    /// Returns whether `grant` is newer than any known one of its node.
+    pub fn record_peer_grant(&mut self, grant: &Signed<NodeGrant>) -> bool {
+        let is_newest = is_newer(grant, self.find_peer_grant(&grant.body.node_id));
+        self.peer_grants.extend(is_newest.then(|| (grant.body.node_id, grant.clone())));
+        is_newest
+    }
+
+    pub fn find_peer_grant(&self, peer: &NodeId) -> Option<&Signed<NodeGrant>> {
+        self.peer_grants.get(peer)
+    }
+
+    pub fn record(&self) -> &OwnershipRecord {
+        &self.record
+    }
+
+    pub fn restore_record(&mut self, record: OwnershipRecord) {
+        self.record = record;
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.is_changed
+    }
+
+    pub fn take_change(&mut self) -> Option<&OwnershipRecord> {
+        take(&mut self.is_changed).then_some(&self.record)
+    }
+}
+
+fn is_newer(grant: &Signed<NodeGrant>, known: Option<&Signed<NodeGrant>>) -> bool {
+    known.is_none_or(|known| grant.body.incarnation > known.body.incarnation)
+}

@@ -1,0 +1,82 @@
+//! Ends the detached HTLCs that will never be paid. The payee asks, so the payer stores nothing for it.
+
+use sablewire_proto::{HtlcId, MAX_PROOF_HTLC_COUNT, Scid, wire::PeerMessage};
+
+use super::Switch;
+use crate::{
+    circuit::{HtlcKey, Placement},
+    clock::NodeTime,
+    link::LinkPhase,
+    outbox::Output,
+    waits::Task,
+};
+
+const MIN_QUERY_INTERVAL_MS: u64 = 1000;
+/// Limits the queries of a channel to 800 bytes per second.
+const QUERY_INTERVAL_PER_HTLC_MS: u64 = 10;
+
+impl Switch {
+    pub(super) fn query_detached_htlcs(&mut self, scid: Scid) {
+        let Self { context, state, .. } = self;
+        let peer = state.links.get(scid).peer();
+        if state.circuits.get_counters(scid).detached_incoming_count == 0
+            || state.links.find_connection_mut(&peer).is_none()
+        {
+            return;
+        }
+        let detached =
+            state.circuits.list_incoming(scid).filter(|(_, incoming)| incoming.placement == Placement::Detached);
+        let ids: Vec<_> = detached.map(|(key, _)| key.id).collect();
+        for ids in ids.chunks(MAX_PROOF_HTLC_COUNT) {
+            let message = PeerMessage::QueryDetached { scid, ids: ids.to_vec() };
+            context.outbox.push_immediate(Output::Message { peer, message });
+        }
+        context.schedule_after(
+            Task::QueryDetached(scid),
+            MIN_QUERY_INTERVAL_MS + QUERY_INTERVAL_PER_HTLC_MS * ids.len() as u64,
+        );
+    }
+
+    pub(super) fn answer_detached_query(&mut self, scid: Scid, mut ids: Vec<HtlcId>) {
+        let Self { context, state, .. } = self;
+        let link = state.links.get(scid);
+        // A rebuild or a payout can bring back an HTLC of which the node has no record now.
+        let is_complete = (link.is_active() || link.info().phase == LinkPhase::PaidOut)
+            && state.recovery.is_verified(scid)
+            && self.ledger.has_recent_heartbeat(context.now());
+        let first_id = state.recovery.record().first_new_htlc_ids.get(&scid).copied().unwrap_or_default();
+        ids.truncate(MAX_PROOF_HTLC_COUNT);
+        ids.retain(|&id| is_complete && id >= first_id && state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
+        if !ids.is_empty() {
+            context
+                .outbox
+                .push_durable(Output::Message { peer: link.peer(), message: PeerMessage::Abandoned { scid, ids } });
+        }
+    }
+
+    /// The payer has no record of an HTLC that it has paid late either, so the notice waits for a later heartbeat.
+    pub(super) fn handle_abandoned(&mut self, scid: Scid, ids: Vec<HtlcId>) {
+        for key in ids.into_iter().take(MAX_PROOF_HTLC_COUNT).map(|id| HtlcKey { scid, id }) {
+            if self.is_detached(key) {
+                self.notice_times.entry(key).or_insert(self.context.now());
+                self.context.waits.wake(Task::Heartbeat);
+            }
+        }
+    }
+
+    /// Applies the notices from before `requested_at`, the time of the request for a heartbeat that has arrived.
+    pub(super) fn apply_notices(&mut self, requested_at: NodeTime) {
+        for (key, time) in std::mem::take(&mut self.notice_times) {
+            if time >= requested_at {
+                self.notice_times.insert(key, time);
+                self.context.schedule_after(Task::Heartbeat, 1);
+            } else if self.is_detached(key) {
+                self.delete_incoming(key);
+            }
+        }
+    }
+
+    fn is_detached(&self, key: HtlcKey) -> bool {
+        self.state.circuits.get_incoming(key).is_some_and(|incoming| incoming.placement == Placement::Detached)
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides the HTLCs whose other half a stale disk has lost.
+
+use sablewire_api::InvoiceView;
+use sablewire_proto::{
+    LockHash, Scid, Tick,
+    lock::LockKind,
+    proof::{Htlc, SettledHtlc},
+};
+
+use super::Switch;
+use crate::{
+    circuit::{
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, Offer, OutgoingHtlc, Placement, ReleaseDelay, Source, Successor,
+    },
+    waits::{Deadline, Task},
+};
+
+/// This many ticks before its expiry, the claim of a swap's leg stops waiting for unverified channels.
+const SWAP_CLAIM_MARGIN_TICKS: u64 = 16;
+/// Bounds the work for each of many HTLCs with one lock. One whose successor is missed is held until its expiry.
+const MAX_EXAMINED_ORPHAN_COUNT: usize = 64;
+
+impl Switch {
+    /// Handles a paid incoming HTLC whose successor is unknown.
+    pub(super) fn credit_orphan(&mut self, scid: Scid, settle: SettledHtlc) {
+        let Self { context, state, .. } = self;
+        // Only this node's own fulfill can have opened an attempt lock of its invoice.
+        if state.links.get(scid).info().was_rebuilt || settle.opening.attempt_secret.is_some() {
+            state.invoices.doubt_paid_invoice(context, settle.opening.preimage, settle.amount);
+        }
+        if !state.recovery.is_channel_stale(scid) && !state.recovery.record().has_lost_data {
+            state.books.book_surplus(settle.amount);
+        }
+        state.recovery.add_orphan_settle(scid, context.tag_keys.identify_incoming(scid, &settle.to_htlc()), settle);
+        context.schedule_after(Task::FinishRecovery, 0);
+        self.wake_outgoing_orphans(settle.opening.compute_lock_hash());
+    }
+
+    /// Pays an outgoing orphan if its tag names an incoming HTLC that was paid.
+    pub(super) fn pay_orphan(&mut self, key: HtlcKey) {
+        let Some(outgoing) =
+            self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.source == Source::Unknown)
+        else {
+            return;
+        };
+        let source = self.context.tag_keys.read_source(outgoing.tag, key.scid, &outgoing.htlc);
+        if self.state.recovery.is_verified(key.scid)
+            && let Some(opening) = self.state.recovery.take_orphan_settle(source, &outgoing.htlc)
+        {
+            self.settle_outgoing(key, opening);
+        }
+    }
+
+    pub(super) fn orphan_incoming(&mut self, key: HtlcKey, offer: Option<Offer>) {
+        self.state
+            .circuits
+            .update_incoming(key, |incoming| incoming.successor = Successor::Unknown { offer: offer.map(Box::new) });
+        self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+    }
+
+    /// Forwards a retransmitted add once its two channels have shown that it was neither forwarded nor refused before.
+    pub(super) fn forward_deferred_offer(&mut self, key: HtlcKey) {
+        if let Some(IncomingHtlc {
+            state: IncomingState::Pending,
+            successor: Successor::Unknown { offer: Some(offer) },
+            placement: Placement::InChannel,
+            ..
+        }) = self.state.circuits.get_incoming(key)
+            && self.state.recovery.is_verified(key.scid)
+            && self.state.recovery.is_verified(offer.scid)
+        {
+            let offer = Offer::clone(offer);
+            self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::None);
+            self.forward_htlc(key, offer);
+        }
+    }
+
+    /// Returns the tick from which no outgoing HTLC that belongs to the orphan `incoming` can be claimed.
+    pub(super) fn find_last_claim_tick(&self, incoming: &Htlc, offer: Option<&Offer>) -> Tick {
+        let (circuits, latest_tick) = (&self.state.circuits, Tick(incoming.lock.expiry.0.saturating_sub(1)));
+        if !self.state.recovery.is_complete() {
+            return offer.map_or(latest_tick, |offer| offer.lock.expiry.min(latest_tick));
+        }
+        let claimable = circuits.find_outgoing_orphans(incoming.lock.hash).filter(|&(expiry, key)| {
+            expiry <= latest_tick && circuits.get_outgoing(key).is_some_and(OutgoingHtlc::is_undecided)
+        });
+        claimable.map(|(expiry, _)| expiry).max().unwrap_or_default()
+    }
+
+    /// Returns whether a pending incoming HTLC can belong to the orphan `outgoing`.
+    pub(super) fn may_have_orphan_source(&self, outgoing: &Htlc) -> bool {
+        let mut orphans = self.state.circuits.find_incoming_orphans(outgoing.lock.hash);
+        !self.state.recovery.is_complete() || orphans.any(|(expiry, _)| expiry > outgoing.lock.expiry)
+    }
+
+    pub(super) fn wake_orphans(&mut self, hash: LockHash) {
+        self.state.circuits.find_orphans(hash).for_each(|(_, htlc)| self.context.waits.wake(Task::Htlc(htlc)));
+    }
+
+    pub(super) fn wake_outgoing_orphans(&mut self, hash: LockHash) {
+        for (_, key) in self.state.circuits.find_outgoing_orphans(hash) {
+            self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+        }
+    }
+
+    pub(super) fn wake_all_orphans(&mut self) {
+        self.state.circuits.list_orphans().for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
+        self.context.schedule_after(Task::FinishRecovery, 0);
+    }
+
+    /// Returns the first tick at which the `release_delay` of `incoming` allows its release.
+    pub(super) fn find_release_tick(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Tick {
+        match incoming.release_delay {
+            ReleaseDelay::Until(tick) => tick,
+            ReleaseDelay::SwapLeg if !self.has_orphan_successor(key, incoming) => {
+                Tick(incoming.htlc.lock.expiry.0.saturating_sub(1))
+            }
+            ReleaseDelay::SwapLeg | ReleaseDelay::None => Tick(0),
+        }
+    }
+
+    /// Registers the opening of a swap's incoming leg if a peer shows that the lost period has paid the outgoing one.
+    /// Returns whether it first waits for the other channels, which may show that the HTLC is a forward.
+    pub(super) fn delay_swap_claim(&mut self, key: HtlcKey) -> bool {
+        let Some(incoming) = self.state.circuits.get_incoming(key) else { return false };
+        let (lock, htlc) = (incoming.htlc.lock, HtlcRef::Incoming(key));
+        let opening = self.state.recovery.find_paid_opening(&lock.hash);
+        let Some(opening) = opening.filter(|_| self.may_be_swap_leg(key, incoming)) else { return false };
+        let claim_tick = Tick(lock.expiry.0.saturating_sub(SWAP_CLAIM_MARGIN_TICKS));
+        let is_early = !self.state.recovery.is_complete() && self.context.tick() < claim_tick;
+        if is_early {
+            self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(claim_tick));
+        } else {
+            self.claim_htlc(htlc, opening);
+        }
+        is_early
+    }
+
+    /// Returns the HTLC that a lost period may have accepted for `invoice`, and assigns it to that invoice.
+    pub(super) fn adopt_swap_leg(&mut self, invoice: &InvoiceView) -> Option<HtlcKey> {
+        let hash = LockHash::new(invoice.invoice.payment_hash, None);
+        let (key, _) = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid())).find(
+            |(key, incoming)| {
+                incoming.htlc.lock.hash == hash
+                    && incoming.htlc.amount >= invoice.invoice.amount_msat
+                    && incoming.placement == Placement::InChannel
+                    && (self.may_be_swap_leg(*key, incoming)
+                        || matches!(incoming.successor, Successor::Invoice { .. } if incoming.opening().is_some()))
+            },
+        )?;
+        self.state.circuits.update_incoming(key, |incoming| {
+            incoming.successor = Successor::Invoice { index: invoice.index, attempt_secret: None };
+            if incoming.is_unanswered() {
+                incoming.state = IncomingState::Pending;
+            }
+        });
+        Some(key)
+    }
+
+    fn may_be_swap_leg(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
+        match (&incoming.state, &incoming.successor) {
+            (IncomingState::Pending, &Successor::Invoice { index, .. }) => {
+                incoming.htlc.lock.hash.kind() == LockKind::Plain && self.is_invoice_restored(index)
+            }
+            _ => {
+                incoming.is_unanswered()
+                    && incoming.release_delay == ReleaseDelay::SwapLeg
+                    && !self.has_orphan_successor(key, incoming)
+            }
+        }
+    }
+
+    /// Returns whether the tag of an outgoing orphan names the HTLC `key`.
+    fn has_orphan_successor(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
+        let (circuits, keys) = (&self.state.circuits, &self.context.tag_keys);
+        let fingerprint = keys.identify_incoming(key.scid, &incoming.htlc);
+        circuits.find_outgoing_orphans(incoming.htlc.lock.hash).take(MAX_EXAMINED_ORPHAN_COUNT).any(
+            |(_, outgoing_key)| {
+                let outgoing = circuits.get_outgoing(outgoing_key).expect("the index is current");
+                keys.read_source(outgoing.tag, outgoing_key.scid, &outgoing.htlc) == fingerprint
+            },
+        )
+    }
+}

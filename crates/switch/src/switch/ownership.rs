@@ -1,0 +1,105 @@
+//! Acquires the node from the ledger, refuses the superseded processes of peers, and stops if it is one itself.
+
+use sablewire_proto::{
+    NodeId,
+    ledger::{NodeGrant, Ownership},
+    proof::Signed,
+};
+
+use super::Switch;
+use crate::link::Link;
+
+/// Why the driver must end the process, without storing or dispatching anything more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExitReason {
+    /// A service manager must not restart the process, or it would take over at the other one's next restart.
+    #[error("another process is running this node, so this one stops: two copies of one seed must not run")]
+    Superseded,
+    /// The driver marks the disk as stale, and starts a new process.
+    #[error("a channel has a signature of this node that its memory lacks, as after a return to a snapshot")]
+    Rollback,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectError {
+    #[error("the peer's grant is for another node, or lacks the ledger's signature")]
+    InvalidGrant,
+    /// The driver sends the newer grant as a `PeerMessage::Superseded`.
+    #[error("incarnation {} has superseded the peer's process", .0.body.incarnation)]
+    Superseded(Box<Signed<NodeGrant>>),
+}
+
+impl Switch {
+    /// Returns what this process presents to its peers. Without a grant it must connect to none.
+    pub fn get_grant(&self) -> Option<&Signed<NodeGrant>> {
+        self.state.ownership.get_grant().filter(|_| self.exit_reason.is_none())
+    }
+
+    pub fn get_exit_reason(&self) -> Option<ExitReason> {
+        self.exit_reason
+    }
+
+    pub(super) fn acquire_node(&mut self) {
+        self.ledger.acquire_node(&mut self.context, self.state.ownership.build_acquisition());
+    }
+
+    pub(super) fn handle_ownership(&mut self, ownership: Ownership) {
+        match ownership {
+            Ownership::Granted(grant) => {
+                if self.state.ownership.record_grant(grant) {
+                    self.report_stale_disk("another process has run this node since".into());
+                    self.withdraw_statements();
+                }
+                self.ledger.subscribe(&mut self.context, self.state.books.totals().received_late_settle_count);
+                self.submissions.set_connected(&mut self.context, true);
+            }
+            Ownership::Contested => {}
+            Ownership::Refused => self.exit_reason = Some(ExitReason::Superseded),
+        }
+    }
+
+    /// Bounds the life of the superseded processes by the first heartbeat, which is newer than any of theirs.
+    pub(super) fn bound_predecessors(&mut self) {
+        if self.predecessor_deadline.is_none() && self.get_grant().is_some_and(|grant| grant.body.incarnation > 1) {
+            let deadline = self.context.clock.wall_time().add_ms(self.ledger.measure_freshness_ms(self.context.now()));
+            self.predecessor_deadline = Some(deadline);
+            self.state.recovery.extend_lost_period(deadline);
+        }
+    }
+
+    pub(super) fn admit_peer_process(&mut self, peer: NodeId, grant: &Signed<NodeGrant>) -> Result<(), ConnectError> {
+        let (keyring, network_id) = (&*self.context.keyring, &self.context.identity.network_id);
+        match self.state.ownership.find_peer_grant(&peer) {
+            Some(known) if known == grant => {}
+            Some(known) if known.body.incarnation > grant.body.incarnation => {
+                return Err(ConnectError::Superseded(Box::new(known.clone())));
+            }
+            _ if grant.body.node_id != peer || !grant.is_signed_by(network_id, keyring, network_id) => {
+                return Err(ConnectError::InvalidGrant);
+            }
+            _ => _ = self.state.ownership.record_peer_grant(grant),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_peer_grant(&mut self, grant: &Signed<NodeGrant>) {
+        let peer = grant.body.node_id;
+        if self.state.ownership.record_peer_grant(grant) && self.state.links.find_connection_mut(&peer).is_some() {
+            self.close_connection(peer, format!("incarnation {} has superseded its process", grant.body.incarnation));
+        }
+    }
+
+    /// Stops serving if `grant` is that of a later process, and lets the ledger confirm it.
+    pub(super) fn handle_superseded(&mut self, grant: Signed<NodeGrant>) {
+        let reason = format!("incarnation {} has superseded this process", grant.body.incarnation);
+        if grant.body.node_id == self.context.node_id && self.state.ownership.record_foreign_grant(grant) {
+            self.ledger.age_heartbeat(&mut self.context, u64::MAX);
+            for peer in self.state.links.iter().map(Link::peer).collect::<Vec<_>>() {
+                self.close_connection(peer, reason.clone());
+            }
+            if self.ledger.is_connected() {
+                self.handle_ledger_connected();
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Books the payout of a closed channel, and refunds what the stale evidence of its peer has overpaid.
+
+use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
+use sablewire_proto::{
+    HtlcId, Msat, Preimage, Scid, Tick,
+    ledger::{LateSettle, PayoutAnswer},
+    lock::Opening,
+    proof::SettledHtlc,
+};
+
+use super::Switch;
+use crate::{
+    circuit::{HtlcKey, OutgoingHtlc, Placement},
+    link::LinkPhase,
+    recovery::{LostPeriod, has_missed_dispute, is_loss_proven_by_payout, plan_payout},
+};
+
+impl Switch {
+    /// Books the payout of a closed channel. Every HTLC that it leaves unpaid is detached.
+    pub(super) fn book_payout(&mut self, answer: &PayoutAnswer) {
+        let scid = answer.scid;
+        let Some(link) =
+            self.state.links.find(scid).filter(|link| link.is_closed() && link.info().phase != LinkPhase::PaidOut)
+        else {
+            return;
+        };
+        if is_loss_proven_by_payout(link, answer) {
+            self.record_data_loss(scid);
+        } else if answer.peer_state.recent_updates.acknowledged_sequence > link.channel().incoming.sequence() {
+            self.record_unproven_loss(scid);
+        }
+        let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
+        let mut plan =
+            plan_payout(link, is_stale, self.state.recovery.get_overpayment(scid).unwrap_or_default(), answer);
+        if is_stale {
+            let is_in_doubt = |key: HtlcKey, outgoing: &OutgoingHtlc| {
+                outgoing.placement == Placement::InChannel && key.id < plan.next_outgoing_id
+            };
+            let tags = &answer.outgoing_tags;
+            let find_tag = |id| Some(tags[tags.binary_search_by_key(&id, |(id, _)| *id).ok()?].1);
+            self.adopt_outgoing_htlcs(scid, self.collect_outgoing(scid, is_in_doubt), &plan.outgoing_htlcs, find_tag);
+        }
+        // The ledger lacks this node's last proofs if the node missed the dispute window.
+        self.repeat_signed_settles(scid, &plan.outgoing_htlcs);
+        for (id, opening) in plan.paid_outgoing {
+            self.settle_outgoing(HtlcKey { scid, id }, opening);
+            self.delete_outgoing(HtlcKey { scid, id });
+        }
+        plan.omitted_outgoing
+            .iter()
+            .for_each(|settle| self.settle_outgoing(HtlcKey { scid, id: settle.id }, settle.opening));
+        self.collect_outgoing(scid, |_, _| true)
+            .into_iter()
+            .for_each(|htlc| self.detach_outgoing(HtlcKey { scid, id: htlc.id }));
+        // Storage format 1 dropped the record of an owed HTLC when it booked it.
+        let (proof, circuits) = (&self.state.links.get(scid).channel().incoming.proof, &self.state.circuits);
+        plan.settles.retain(|&SettledHtlc { id, .. }| {
+            proof.find_htlc(id).is_none() || circuits.get_incoming(HtlcKey { scid, id }).is_some()
+        });
+        self.remove_incoming_htlcs(scid, plan.settles, |_| true);
+        if !is_stale {
+            for fee in plan.upfront_fees {
+                let event = ForwardEvent::new(ForwardStatus::LocalFailed, scid, fee, self.context.clock.wall_time());
+                self.state.books.book_forward(
+                    &mut self.context,
+                    ForwardEvent { refusal: Some(ForwardError::AddNotReceived), ..event },
+                );
+            }
+            self.state.books.book_surplus(plan.surplus);
+        }
+        self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
+        self.state.recovery.set_overpayment(scid, plan.overpayment);
+        self.refund_overpayment(scid, None);
+        self.verify_if_caught_up(scid);
+    }
+
+    /// Books the peer's refund. It returns funds that a lost period had booked.
+    pub(super) fn book_refund(&mut self, refund: LateSettle) {
+        if self.state.recovery.lost_period() == LostPeriod::default() {
+            self.state.books.book_surplus(refund.htlc.amount);
+        } else {
+            self.state.recovery.record_data_loss();
+        }
+    }
+
+    /// Takes a late settle that a stale peer may have paid in the channel already. Returns false for any other.
+    pub(super) fn count_overpayment(&mut self, LateSettle { scid, htlc }: LateSettle) -> bool {
+        let (link, recovery) = (self.state.links.get(scid), &mut self.state.recovery);
+        let (is_paid_out, previous) = (link.info().phase == LinkPhase::PaidOut, recovery.get_overpayment(scid));
+        let is_counted = has_missed_dispute(link, recovery.is_channel_stale(scid))
+            && htlc.id < link.channel().incoming.proof.header.body.next_htlc_id
+            && self.state.circuits.get_incoming(HtlcKey { scid, id: htlc.id }).is_none()
+            && (previous.is_some() || !is_paid_out);
+        if is_counted {
+            recovery.set_overpayment(scid, Some(previous.unwrap_or_default() + i128::from(htlc.amount.0)));
+            if is_paid_out {
+                self.refund_overpayment(scid, Some(htlc.id));
+            }
+        }
+        is_counted
+    }
+
+    /// Stores the refund as a detached HTLC, so that it is retried and reported like any late settle.
+    fn refund_overpayment(&mut self, scid: Scid, cause: Option<HtlcId>) {
+        if let Some(Ok(amount_msat @ 1..)) = self.state.recovery.get_overpayment(scid).map(u64::try_from) {
+            self.state.recovery.set_overpayment(scid, Some(0));
+            let (id, opening) = (LateSettle::compute_refund_id(cause), Opening::plain(Preimage([0; 32])));
+            let refund = SettledHtlc { id, amount: Msat(amount_msat), expiry: Tick(0), opening };
+            self.adopt_outgoing_htlcs(scid, Vec::new(), &[refund.to_htlc()], |_| None);
+            self.settle_outgoing(HtlcKey { scid, id }, opening);
+            self.detach_outgoing(HtlcKey { scid, id });
+        }
+    }
+}
