@@ -8,6 +8,9 @@ use sablewire_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+/// The longest that a planned stop waits for HTLCs. Those that remain resume at the next start.
+pub const STOP_GRACE_MS: u64 = 2000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChannelState {
@@ -72,6 +75,13 @@ pub struct HtlcView {
     pub linked_scid: Option<Scid>,
     /// That of its channel. If false, the HTLC may have been resolved.
     pub is_confirmed: bool,
+}
+
+impl HtlcView {
+    /// A planned stop waits for the HTLC.
+    pub fn delays_stop(&self) -> bool {
+        self.state != HtlcState::Failed
+    }
 }
 
 /// Lifetime totals. They survive restarts.

@@ -99,6 +99,9 @@ pub struct OpenChannelRequest {
 #[serde(default, deny_unknown_fields)]
 pub struct CloseChannelRequest {
     pub force: bool,
+    /// Withdraws a cooperative close that still waits for HTLCs.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cancel: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,7 +66,12 @@ impl Client {
 
     /// Returns once the request is durable. The channel's `state` shows the progress.
     pub async fn close_channel(&self, scid: Scid, force: bool) -> Result<ChannelView> {
-        self.post(&format!("/v1/channels/{scid}/close"), &CloseChannelRequest { force }).await
+        self.post(&format!("/v1/channels/{scid}/close"), &CloseChannelRequest { force, cancel: false }).await
+    }
+
+    /// Withdraws a cooperative close that still waits for HTLCs.
+    pub async fn cancel_close(&self, scid: Scid) -> Result<ChannelView> {
+        self.post(&format!("/v1/channels/{scid}/close"), &CloseChannelRequest { force: false, cancel: true }).await
     }
 
     /// Returns once the ledger has confirmed the transfer.

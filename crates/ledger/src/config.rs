@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use sablewire_proto::ledger::{Genesis, GenesisAccount, LedgerParameters, LedgerState};
+use sablewire_proto::ledger::{Genesis, GenesisAccount, LedgerParameters, LedgerState, compute_outage_tolerance_ticks};
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerError;
@@ -26,6 +26,9 @@ pub struct LedgerConfig {
     /// Genesis accounts, in addition to those of `genesis_file`.
     pub accounts: Vec<GenesisAccount>,
     pub parameters: LedgerParameters,
+    /// The file omits `parameters.dispute_window_ticks`, so an existing network keeps the window that it has.
+    #[serde(skip)]
+    pub has_default_dispute_window: bool,
     pub replication: Option<ReplicationConfig>,
 }
 
@@ -61,6 +64,7 @@ impl Default for LedgerConfig {
             max_connections: 16_384,
             accounts: Vec::new(),
             parameters: LedgerParameters::default(),
+            has_default_dispute_window: false,
             replication: None,
         }
     }
@@ -69,7 +73,13 @@ impl Default for LedgerConfig {
 impl LedgerConfig {
     /// Reads and validates the file at `path`, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, LedgerError> {
-        let mut config: Self = toml::from_str(&read_text(path)?).map_err(|error| LedgerError::in_file(path, error))?;
+        let text = read_text(path)?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| LedgerError::in_file(path, error))?;
+        let table: toml::Table = text.parse().map_err(|error| LedgerError::in_file(path, error))?;
+        if table.get("parameters").and_then(|parameters| parameters.get("dispute_window_ticks")).is_none() {
+            config.has_default_dispute_window = true;
+            config.parameters.dispute_window_ticks = compute_outage_tolerance_ticks(config.parameters.tick_ms);
+        }
         config.validate().map_err(|reason| LedgerError::in_file(path, reason))?;
         for file in [&mut config.key_file, &mut config.data_directory].into_iter().chain(&mut config.genesis_file) {
             *file = path.with_file_name(&*file);
@@ -87,6 +97,12 @@ impl LedgerConfig {
             return Err(format!("max_connections: {} is outside the range 1 to 1000000", self.max_connections));
         }
         self.replication.as_ref().map_or(Ok(()), ReplicationConfig::validate)
+    }
+
+    /// Returns the configured parameters for an existing network that has `stored` ones.
+    pub(crate) fn resolve_parameters(&self, stored: &LedgerParameters) -> LedgerParameters {
+        let source = if self.has_default_dispute_window { stored } else { &self.parameters };
+        LedgerParameters { dispute_window_ticks: source.dispute_window_ticks, ..self.parameters }
     }
 
     pub(crate) fn replica_index(&self) -> u64 {

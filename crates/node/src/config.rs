@@ -133,6 +133,8 @@ pub struct TestingConfig {
     pub enable_fault_injection: bool,
     /// Delays every message to a peer. A link's round trip is the sum of both ends' values.
     pub link_delay_ms: u32,
+    /// Limits what the node sends to each peer.
+    pub link_kbit_per_second: Option<std::num::NonZeroU32>,
 }
 
 impl NodeConfig {
@@ -202,9 +204,9 @@ impl NodeConfig {
             ("worker_threads", self.worker_threads.unwrap_or(0) as u64, 0..=256),
             ("switch.settle_delay_ms", switch.settle_delay_ms, 0..=MAX_DURATION_MS),
             ("switch.peer_timeout_ms", switch.peer_timeout_ms, 1..=MAX_DURATION_MS),
-            ("switch.registration_timeout_ms", switch.registration_timeout_ms, 0..=MAX_DURATION_MS),
+            ("switch.registration_timeout_ms", switch.registration_timeout_ms.unwrap_or(0), 0..=MAX_DURATION_MS),
             ("switch.heartbeat_interval_ms", switch.heartbeat_interval_ms, 1..=MAX_DURATION_MS),
-            ("switch.max_stall_ticks", switch.max_stall_ticks, 1..=MAX_COUNT),
+            ("switch.max_stall_ticks", switch.get_detach_ticks(), 1..=MAX_COUNT),
             ("switch.history_limit", switch.history_limit as u64, 1..=MAX_COUNT),
             ("history.max_size_mib", self.history.max_size_mib.into(), 1..=MAX_COUNT),
             ("history.max_age_days", self.history.max_age_days.into(), 1..=MAX_COUNT),

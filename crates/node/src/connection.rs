@@ -50,6 +50,7 @@ pub struct Network {
     pub input_budget: Arc<Semaphore>,
     pub workers: runtime::Handle,
     pub link_delay: Duration,
+    pub link_time_per_byte: Option<Duration>,
     pub is_isolated: AtomicBool,
 }
 
@@ -167,6 +168,10 @@ impl Network {
                     writer.flush().await?;
                     time::sleep_until(queued_at + self.link_delay).await;
                 }
+                if let Some(time_per_byte) = self.link_time_per_byte {
+                    writer.flush().await?;
+                    time::sleep(time_per_byte * borsh::object_length(&message)? as u32).await;
+                }
                 self.codec.sign(&mut message);
                 writer.enqueue_value(&message);
             }
@@ -206,6 +211,7 @@ mod tests {
             input_budget,
             workers: runtime::Handle::current(),
             link_delay: Duration::ZERO,
+            link_time_per_byte: None,
             is_isolated: false.into(),
         };
         tokio::spawn(async move { network.receive_messages(&mut node_end.reader, node_id, 0).await });

@@ -38,6 +38,7 @@ use crate::{
     logger::Logger,
     reload::Reloader,
     seed::read_seed_file,
+    termination::TerminationSignals,
     tls::ServerIdentity,
 };
 
@@ -69,7 +70,7 @@ impl Daemon {
         })
     }
 
-    /// Runs the node on the calling thread until it is stopped through the API or a write fails.
+    /// Runs the node on the calling thread until it is stopped through the API, SIGTERM or SIGINT, or a write fails.
     ///
     /// SIGHUP reloads the configuration. Any other signal may end the node: all that it has acknowledged is durable.
     pub fn run(self) -> anyhow::Result<()> {
@@ -88,6 +89,7 @@ impl Daemon {
             runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
         )?;
         let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
+        let terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let environment = create_environment(&config, keyring.clone(), graph);
@@ -115,6 +117,7 @@ impl Daemon {
         let handle = DriverHandle { calls: call_sender };
         let api =
             Arc::new(Api::new(&config, keyring.clone(), Credentials::issue(&config, &seed, tls)?, handle.clone()));
+        workers.spawn(terminations.stop_on_signal(handle.clone()));
         let reloader =
             Reloader { config_path, config: config.clone(), seed, logger, api: Arc::clone(&api), driver: handle };
         workers.spawn(reloader.handle_signals(hangups));
@@ -128,6 +131,7 @@ impl Daemon {
             )),
             workers: workers.clone(),
             link_delay: Duration::from_millis(config.testing.link_delay_ms.into()),
+            link_time_per_byte: config.testing.link_kbit_per_second.map(|rate| Duration::from_millis(8) / rate.get()),
             is_isolated: false.into(),
         });
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());

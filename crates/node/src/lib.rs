@@ -24,6 +24,7 @@ mod logger;
 mod outbox;
 mod reload;
 pub mod seed;
+mod termination;
 pub mod tls;
 pub mod token;
 

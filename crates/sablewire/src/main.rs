@@ -7,6 +7,7 @@ mod history_damage;
 mod launcher;
 mod node_connection;
 mod output;
+mod pending_htlcs;
 mod query_options;
 mod stderr;
 

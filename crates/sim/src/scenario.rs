@@ -65,7 +65,7 @@ pub fn play_scenario(scenario: &Scenario, world: World, mut report_progress: imp
         }
     }
     let config = &player.world.config;
-    let drain_ticks = 2 * MAX_EXPIRY_TICKS + config.switch.max_stall_ticks + config.ledger.dispute_window_ticks;
+    let drain_ticks = 2 * MAX_EXPIRY_TICKS + config.switch.get_detach_ticks() + config.ledger.dispute_window_ticks;
     let fault_ends = scenario.faults.iter().map(|fault| fault.time_ms + fault.duration_ms);
     let deadline_ms = fault_ends.fold(player.world.now_ms(), u64::max) + drain_ticks * scenario.tick_ms;
     while !player.world.is_drained() && player.world.now_ms() < deadline_ms {
@@ -164,7 +164,7 @@ impl Player<'_> {
         let run = RunInfo {
             mode: RunMode::Simulation,
             policy: world.config.switch.admission.policy,
-            max_stall_ticks: world.config.switch.max_stall_ticks,
+            max_stall_ticks: world.config.switch.compute_force_close_ticks(world.config.ledger.tick_ms),
             startup_ms: 0,
             drain_ms: world.now_ms() - scenario.compute_duration_ms(),
             core_count: 1,

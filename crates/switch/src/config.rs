@@ -2,8 +2,18 @@
 
 use sablewire_admission::AdmissionConfig;
 use sablewire_api::CommandError;
-use sablewire_proto::{MAX_SLOT_COUNT, NodeId, graph::ChannelPolicy, ledger::ChannelRules};
+use sablewire_proto::{
+    MAX_SLOT_COUNT, NodeId,
+    graph::ChannelPolicy,
+    ledger::{ChannelRules, compute_outage_tolerance_ticks},
+};
 use serde::{Deserialize, Serialize};
+
+const DEFAULT_DETACH_TICKS: u64 = 2016;
+/// A sixth of the default expiry. With ticks of 1 s it covers a burst of 150 payments on a link of 64 kbit/s.
+const DEFAULT_REGISTRATION_TICKS: u64 = 20;
+const MIN_DEFAULT_REGISTRATION_MS: u64 = 2200;
+const MAX_DEFAULT_REGISTRATION_MS: u64 = 20_000;
 
 /// What the node announces, and the network that it belongs to.
 #[derive(Clone, Debug)]
@@ -24,12 +34,13 @@ pub struct SwitchConfig {
     pub final_expiry_ticks: u64,
     /// Raises `final_expiry_ticks` on a ledger with short ticks, so that a receiver has seconds in which to register.
     pub min_final_expiry_ms: u64,
-    /// How long after its expiry an owed HTLC may stay unsettled before the channel is force-closed.
-    pub max_stall_ticks: u64,
+    /// How long after its expiry an HTLC may await its settle. It replaces two defaults: the timeout for detaching the
+    /// HTLC, and that for force-closing its channel if it is owed.
+    pub max_stall_ticks: Option<u64>,
     /// A peer that acknowledges no update for this long receives no new HTLCs until it answers.
     pub peer_timeout_ms: u64,
     /// The shortest time between a fulfill and the registration of its preimage, if no settle arrives.
-    pub registration_timeout_ms: u64,
+    pub registration_timeout_ms: Option<u64>,
     pub heartbeat_interval_ms: u64,
     /// Own payments avoid channels with a higher `upfront_fee_ppm`, whose node would gain from failing them.
     pub max_upfront_fee_ppm: u32,
@@ -48,9 +59,9 @@ impl Default for SwitchConfig {
             settle_delay_ms: 100,
             final_expiry_ticks: 120,
             min_final_expiry_ms: 6000,
-            max_stall_ticks: 2016,
+            max_stall_ticks: None,
             peer_timeout_ms: 2000,
-            registration_timeout_ms: 2200,
+            registration_timeout_ms: None,
             heartbeat_interval_ms: 4000,
             max_upfront_fee_ppm: 100_000,
             history_limit: 250_000,
@@ -58,6 +69,24 @@ impl Default for SwitchConfig {
             channel_rules: ChannelRules::default(),
             admission: AdmissionConfig::default(),
         }
+    }
+}
+
+impl SwitchConfig {
+    /// Returns how long after its expiry an undecided HTLC locks funds in its channel.
+    pub fn get_detach_ticks(&self) -> u64 {
+        self.max_stall_ticks.unwrap_or(DEFAULT_DETACH_TICKS)
+    }
+
+    /// Returns how long after its expiry an owed HTLC may stay unsettled before its channel is force-closed.
+    pub fn compute_force_close_ticks(&self, tick_ms: u64) -> u64 {
+        self.max_stall_ticks.unwrap_or(compute_outage_tolerance_ticks(tick_ms))
+    }
+
+    pub fn compute_registration_timeout_ms(&self, tick_ms: u64) -> u64 {
+        let default_ms = DEFAULT_REGISTRATION_TICKS.saturating_mul(tick_ms);
+        self.registration_timeout_ms
+            .unwrap_or(default_ms.clamp(MIN_DEFAULT_REGISTRATION_MS, MAX_DEFAULT_REGISTRATION_MS))
     }
 }
 

@@ -47,7 +47,7 @@ impl Context {
 
     /// Returns the tick at which the node stops waiting for a peer to decide an HTLC with `expiry`.
     pub fn compute_stall_end(&self, expiry: Tick) -> Tick {
-        expiry.saturating_add(self.config.max_stall_ticks)
+        expiry.saturating_add(self.config.get_detach_ticks())
     }
 
     pub fn schedule_after(&mut self, task: Task, delay_ms: u64) {

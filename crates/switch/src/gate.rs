@@ -121,7 +121,7 @@ impl Gate {
         if self.is_draining {
             return Err(ForwardError::Draining);
         }
-        if !link.is_open() {
+        if !link.is_in_service() {
             return Err(ForwardError::UnknownChannel);
         }
         if incoming.htlc_count > MAX_SLOT_COUNT.into() {

@@ -45,14 +45,14 @@ struct DurableImage {
 impl DurableImage {
     /// Sets `image.disk.state` from all evidence. Stores nothing in the WAL, so a refused directory keeps its content.
     fn load(config: &LedgerConfig, network_id: NodeId, allows_data_loss: bool) -> Result<Self, LedgerError> {
-        let (directory, replica_count, parameters) =
-            (&config.data_directory, config.replica_count(), config.parameters);
+        let (directory, replica_count) = (&config.data_directory, config.replica_count());
         let describe_directory = || describe_directory(config);
         let (wal, recovered) = Wal::open(directory, WalOptions::default()).with_context(describe_directory)?;
         let mut image = match recovered.snapshot {
             Some(bytes) => Image::recover(&bytes, &recovered.records).with_context(describe_directory)?,
             None => Image::from_genesis(&config.build_genesis_state()?, network_id, replica_count),
         };
+        let parameters = config.resolve_parameters(&image.identity.parameters);
         let configured = ClusterIdentity { network_id, replica_count, parameters, ..image.identity.clone() };
         if let Some(difference) = configured.describe_difference(&image.identity, "the data directory") {
             let reason = format!("{difference}; key_file, the replica count and parameters cannot change");
@@ -161,6 +161,19 @@ impl LogStore {
         if std::mem::take(&mut durable.is_provisional) {
             durable.advance_witnesses();
         }
+    }
+
+    /// Gives an empty replica the genesis of the network of `other`, if only a default of `config` differs from it.
+    pub(super) fn adopt_genesis(&self, config: &LedgerConfig, other: &ReplicaStatus) -> Result<(), LedgerError> {
+        let (mut durable, parameters) = (self.lock(), config.resolve_parameters(&other.identity.parameters));
+        let image = &mut durable.image;
+        if image.get_last_log_id().is_none() && other.last_log_id.is_some() && parameters != image.identity.parameters {
+            let state = LedgerConfig { parameters, ..config.clone() }.build_genesis_state()?;
+            let genesis = Image::from_genesis(&state, image.identity.network_id, image.identity.replica_count);
+            (image.identity, image.snapshot) = (genesis.identity, genesis.snapshot);
+            durable.write_image()?;
+        }
+        Ok(())
     }
 
     pub fn get_reset_count(&self) -> u64 {

@@ -67,7 +67,7 @@ pub(crate) async fn start_raft(
         // With its timers off, `openraft` uses the minimum as the timeout of a vote, and the maximum as the leader's lease.
         raft_config.election_timeout_min = timeout_ms - 1;
         raft_config.election_timeout_max = timeout_ms;
-        recovery::catch_up(&store, &network, config.replica_index()).await?;
+        recovery::catch_up(&store, &network, config).await?;
     }
     if store.get_status().last_log_id.is_none() {
         genesis_permission?;

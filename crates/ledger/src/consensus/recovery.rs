@@ -17,7 +17,7 @@ use super::{
     log_store::LogStore,
     network::{ReplicaClient, ReplicaNetwork, ReplicaRequest},
 };
-use crate::LedgerError;
+use crate::{LedgerConfig, LedgerError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPTS_PER_WARNING: u64 = 50;
@@ -28,10 +28,10 @@ type Answer = (ReplicaClient, ReplicaStatus);
 pub(super) async fn catch_up(
     store: &LogStore,
     network: &ReplicaNetwork,
-    replica_index: u64,
+    config: &LedgerConfig,
 ) -> Result<(), LedgerError> {
     loop {
-        match try_catch_up(store, network, replica_index).await {
+        match try_catch_up(store, network, config).await {
             Err(LedgerError::Failed(error)) if !error.is::<sablewire_store::StoreError>() => {
                 tracing::warn!("the catch-up failed and starts again: {error:#}");
             }
@@ -41,15 +41,15 @@ pub(super) async fn catch_up(
     }
 }
 
-async fn try_catch_up(store: &LogStore, network: &ReplicaNetwork, replica_index: u64) -> Result<(), LedgerError> {
-    let local = store.get_status();
+async fn try_catch_up(store: &LogStore, network: &ReplicaNetwork, config: &LedgerConfig) -> Result<(), LedgerError> {
+    let (local, replica_index) = (store.get_status(), config.replica_index());
     let find_incarnation = |answers: &[Answer]| {
         let incarnations = answers.iter().map(|(_, status)| status.disk.get_incarnation(replica_index));
         incarnations.fold(local.disk.get_incarnation(replica_index), u64::max)
     };
     let peer_count = network.clients().count();
     if local.disk.state <= DiskState::Trusted {
-        let answers = collect_answers(&local, network, peer_count / 2, DiskState::Trusted).await?;
+        let answers = collect_answers(store, config, network, peer_count / 2, DiskState::Trusted).await?;
         if find_incarnation(&answers) == local.disk.get_incarnation(replica_index) {
             // An intact log stays as the leader knows it. A trusted one may be behind without anyone knowing.
             adopt_newest_state(store, if local.disk.state == DiskState::Current { &[] } else { &answers }).await?;
@@ -59,7 +59,7 @@ async fn try_catch_up(store: &LogStore, network: &ReplicaNetwork, replica_index:
         store.mark_incomplete()?;
     }
 
-    let answers = collect_answers(&local, network, peer_count, DiskState::Incomplete).await?;
+    let answers = collect_answers(store, config, network, peer_count, DiskState::Incomplete).await?;
     adopt_newest_state(store, &answers).await?;
     let incarnation = find_incarnation(&answers) + 1;
     for client in network.clients() {
@@ -76,7 +76,8 @@ async fn try_catch_up(store: &LogStore, network: &ReplicaNetwork, replica_index:
 
 /// Waits for `answer_count` other replicas whose disk state is at most `max_state`.
 async fn collect_answers(
-    local: &ReplicaStatus,
+    store: &LogStore,
+    config: &LedgerConfig,
     network: &ReplicaNetwork,
     answer_count: usize,
     max_state: DiskState,
@@ -103,7 +104,8 @@ async fn collect_answers(
     {
         let (client, status) = answer.context("a status request failed")?;
         let replica_name = format!("replica {}", client.replica_index);
-        if let Some(difference) = local.identity.describe_difference(&status.identity, &replica_name) {
+        store.adopt_genesis(config, &status)?;
+        if let Some(difference) = store.get_status().identity.describe_difference(&status.identity, &replica_name) {
             return Err(LedgerError::InvalidInput(difference));
         }
         answers.push((client, status));

@@ -95,6 +95,21 @@ async fn losing_a_minority_and_its_disks_loses_no_confirmed_transaction() {
     }
 }
 
+#[tokio::test]
+async fn empty_replica_adopts_the_dispute_window_that_its_configuration_omits() {
+    let mut cluster = Cluster::start_with_config(3, |config| config.parameters.dispute_window_ticks = 2016);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    cluster.wait_for_leader().await;
+    cluster.servers[0] = None;
+    let config = &mut cluster.configs[0];
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    (config.parameters.dispute_window_ticks, config.has_default_dispute_window) = (345_600, true);
+    cluster.start_replica(0);
+    cluster.wait_for_leader().await;
+    cluster.servers[1] = None;
+    assert_eq!(create_admin(&cluster.configs).get_status().await.unwrap().parameters.dispute_window_ticks, 2016);
+}
+
 /// A transaction is on two of three replicas. One of them forgets it and can then reach only the replica that never
 /// had it. Plain Raft would let those two elect a leader and lose the transaction.
 #[tokio::test]

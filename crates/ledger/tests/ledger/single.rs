@@ -96,8 +96,8 @@ async fn key_file_is_private_and_data_directory_is_bound_to_its_configuration() 
     assert!(!other_key.key_file.exists());
     std::fs::write(&other_key.key_file, hex::encode([LEDGER_SEED; 32])).unwrap();
     assert_start_refused(&other_key, &format!("network_id is \"{}\"", get_network_id()));
-    config.parameters.dispute_window_ticks += 1;
-    assert_start_refused(&config, "parameters.dispute_window_ticks is 2017, but the data directory has 2016");
+    (config.parameters.dispute_window_ticks, config.has_default_dispute_window) = (2017, false);
+    assert_start_refused(&config, "parameters.dispute_window_ticks is 2017, but the data directory has 345600");
 }
 
 #[tokio::test]

@@ -80,7 +80,11 @@ impl Api {
 
     pub(super) async fn close_channel(&self, scid: Scid, request: CloseChannelRequest) -> ApiResult<ChannelView> {
         let call = self.driver.call(move |driver| {
-            driver.switch.close_channel(scid, request.force)?;
+            match (request.cancel, request.force) {
+                (true, true) => return Err(reject_argument("cancel and force cannot both be true")),
+                (true, false) => driver.switch.cancel_close(scid)?,
+                (false, is_forced) => driver.switch.close_channel(scid, is_forced)?,
+            }
             get_channel(&driver.switch, scid)
         });
         call.await

@@ -21,8 +21,10 @@ use crate::{
 const REDIAL_DELAYS_MS: [u64; 6] = [20, 200, 500, 1000, 2000, 5000];
 /// An unreachable peer is dialled without backoff until it has been disconnected for this long.
 const URGENT_DIAL_PERIOD_MS: u64 = 600_000;
-/// A connection that ends sooner does not reset the backoff.
+/// A connection that ends sooner resets the backoff only if it had a usable channel.
 const STABLE_CONNECTION_MS: u64 = 1000;
+/// A connection that ends sooner is not followed by the shortest delay, which limits the rate of handshakes.
+const BRIEF_CONNECTION_MS: u64 = 100;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum DialState {
@@ -196,8 +198,9 @@ impl Driver {
             return;
         }
         peer.disconnected_at = self.now;
-        if self.now.ms_since(peer.connected_at) >= STABLE_CONNECTION_MS {
-            peer.redial_count = 0;
+        let duration_ms = self.now.ms_since(peer.connected_at);
+        if duration_ms >= STABLE_CONNECTION_MS || self.switch.has_active_session(&node_id) {
+            peer.redial_count = usize::from(duration_ms < BRIEF_CONNECTION_MS);
         }
         self.peers.schedule_dial(node_id, self.now, true);
         self.switch.handle_peer_disconnected(node_id);

@@ -12,6 +12,15 @@ use crate::Msat;
 
 /// The most that accounts and channels hold together, so that no sum of balances overflows.
 const MAX_SUPPLY: Msat = Msat(1 << 63);
+/// The outage that a node survives under default settings without a close or a loss: a long weekend.
+const OUTAGE_TOLERANCE_MS: u64 = 4 * 86_400_000;
+/// The dispute window of test networks, and the least default at any tick length.
+pub const SHORT_DISPUTE_WINDOW_TICKS: u64 = 2016;
+
+/// Returns the default of the dispute window, and of a node's force-close timeout.
+pub fn compute_outage_tolerance_ticks(tick_ms: u64) -> u64 {
+    OUTAGE_TOLERANCE_MS.div_ceil(tick_ms.max(1)).max(SHORT_DISPUTE_WINDOW_TICKS)
+}
 
 /// The rules that stay fixed for the lifetime of a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -33,7 +42,7 @@ impl Default for LedgerParameters {
     fn default() -> Self {
         Self {
             tick_ms: 1000,
-            dispute_window_ticks: 2016,
+            dispute_window_ticks: compute_outage_tolerance_ticks(1000),
             block_capacity: 2048,
             transaction_fee_msat: Msat(1000),
             registration_fee_msat: Msat(100),

@@ -57,7 +57,7 @@ pub enum CloseReason {
     Cooperative,
     OperatorRequest,
     ProtocolViolation,
-    /// The peer left an owed HTLC unsettled for `max_stall_ticks`.
+    /// The peer left an owed HTLC unsettled for the force-close timeout.
     SettleOverdue,
 }
 
@@ -272,6 +272,8 @@ pub struct Heartbeat {
     /// False while the ledger holds its clock at tick 0 until a test network is ready.
     pub is_ticking: bool,
     pub dispute_window_ticks: u64,
+    pub transaction_fee: Msat,
+    pub registration_fee: Msat,
     pub account: Account,
     pub fee_debt: Msat,
     /// No other process gets the node for this long after the request. 0 unless the owner has requested the heartbeat.

@@ -21,7 +21,7 @@ mod storage_fee;
 mod tests;
 
 pub use checkpoint::{Checkpoint, CheckpointHistory};
-pub use genesis::{GenesisError, LedgerParameters};
+pub use genesis::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
 pub use grants::{Acquisition, NodeGrant};
 pub use messages::*;
 pub use ownership::{ConnectionId, DEFAULT_LEASE_MS, MAX_CONNECTIONS_PER_IDENTITY};

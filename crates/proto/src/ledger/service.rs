@@ -392,6 +392,8 @@ fn build_heartbeat(
         tick_ms: state.parameters.tick_ms,
         is_ticking: state.is_ticking,
         dispute_window_ticks: state.parameters.dispute_window_ticks,
+        transaction_fee: state.parameters.transaction_fee_msat,
+        registration_fee: state.parameters.registration_fee_msat,
         account: Account { balance_msat: account.balance_msat, fee_paid_msat: account.fee_paid_msat },
         fee_debt: account.fee_debt_msat,
         lease_ms,

@@ -20,6 +20,7 @@ mod metrics;
 mod network;
 mod operator_errors;
 mod partition;
+mod payment_flow;
 mod payments;
 mod recovery;
 mod reload;

@@ -84,7 +84,7 @@ pub fn install_cheater(world: &mut World, node: NodeIndex, cheat: Cheat, mut per
     // The restart makes the cheater's switch repeat what was dropped, so that it drains too.
     world.schedule_action(period_ms.end - world.now_ms(), move |world| world.inject_fault(node, FaultAction::Kill, 0));
     if cheat == Cheat::WithholdSettle {
-        period_ms.end += 2 * world.config.switch.max_stall_ticks * world.config.ledger.tick_ms;
+        period_ms.end += 2 * world.config.switch.get_detach_ticks() * world.config.ledger.tick_ms;
         world.schedule_action(period_ms.end - world.now_ms(), move |world| {
             world.inject_fault(node, FaultAction::Kill, 0)
         });

@@ -197,7 +197,7 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> ScheduleReport {
         Scenario { seed: rng.random(), tick_ms: TICK_MS, topology: generate_topology(rng), ..Scenario::default() };
     let mut config = WorldConfig { is_traced, ..generate_config(rng) };
     if kind.has_long_outages() {
-        config.switch.max_stall_ticks = rng.random_range(10..100);
+        config.switch.max_stall_ticks = Some(rng.random_range(10..100));
     }
     if kind == ScheduleKind::ClosesAndLongOutages {
         config.ledger.dispute_window_ticks = choose_value(rng, &[40, 100, DISPUTE_WINDOW_TICKS]);
@@ -267,7 +267,7 @@ fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
         rng,
         &[Headroom, Headroom, UpfrontOnly, UpfrontOnly, UpfrontOnly, PolicyKind::None, Bolt1071, Bolt1280],
     );
-    config.switch.max_stall_ticks = DISPUTE_WINDOW_TICKS;
+    config.switch.max_stall_ticks = Some(DISPUTE_WINDOW_TICKS);
     config.switch.final_expiry_ticks = choose_value(rng, &[15, 40, 120]);
     config.switch.min_final_expiry_ms = 0;
     config.switch.settle_delay_ms = choose_value(rng, &[0, 100, 400]);

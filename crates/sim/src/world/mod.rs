@@ -18,7 +18,7 @@ use sablewire_api::{ForwardError, PaymentView};
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
-    ledger::{ChannelRecord, ChannelStatus, GenesisError, LedgerParameters, LedgerState},
+    ledger::{ChannelRecord, ChannelStatus, GenesisError, LedgerParameters, LedgerState, SHORT_DISPUTE_WINDOW_TICKS},
 };
 use sablewire_routing::Graph;
 use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
@@ -50,11 +50,21 @@ pub struct WorldConfig {
 }
 
 impl WorldConfig {
-    /// Returns the daemons' defaults, with latencies like those of processes on one machine.
+    /// Returns the daemons' defaults, with latencies like those of processes on one machine, and with a dispute window and
+    /// a force-close timeout that a run can wait for.
     pub fn new(tick_ms: u64, admission: AdmissionConfig) -> Self {
         Self {
-            ledger: LedgerParameters { tick_ms, wait_for_start: true, ..LedgerParameters::default() },
-            switch: SwitchConfig { admission, ..SwitchConfig::default() },
+            ledger: LedgerParameters {
+                tick_ms,
+                dispute_window_ticks: SHORT_DISPUTE_WINDOW_TICKS,
+                wait_for_start: true,
+                ..LedgerParameters::default()
+            },
+            switch: SwitchConfig {
+                admission,
+                max_stall_ticks: Some(SHORT_DISPUTE_WINDOW_TICKS),
+                ..SwitchConfig::default()
+            },
             wal: WalOptions { min_growth_bytes: 4096, ..WalOptions::default() },
             max_latency_us: 400,
             write_latency_us: 300,

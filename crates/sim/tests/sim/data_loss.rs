@@ -263,6 +263,10 @@ fn peer_that_lost_its_shutdown_causes_no_violation() {
         world.back_up_disk(A);
         let answers = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, A));
         world.close_channel(A, AB, false);
+        if has_pending_htlc {
+            // A would wait for the HTLC before it sends this.
+            world.inject_payload(A, B, Payload::Peer(PeerMessage::Shutdown { scid: AB }));
+        }
         world.run_for(100);
         let answers = answers.take();
         assert!(matches!(answers[0], Payload::Peer(PeerMessage::Shutdown { .. })));

@@ -227,7 +227,7 @@ fn receiver_is_paid_although_the_forwarder_loses_its_disk_during_the_outage() {
 
 #[test]
 fn unfunded_late_settle_is_retried_across_a_restart_until_it_is_funded() {
-    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_stall_ticks = 100);
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_stall_ticks = Some(100));
     world.allow_long_outages();
     let [sender_id, forwarder_id] = [A, B].map(|node| world.plan.node_ids[node as usize]);
     let amount = world.get_ledger_state().get_account(forwarder_id).balance_msat - AMOUNT;

@@ -1,4 +1,5 @@
 mod campaign;
+mod channel_upkeep;
 mod cheaters;
 mod clocks;
 mod data_loss;

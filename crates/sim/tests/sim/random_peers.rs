@@ -127,7 +127,8 @@ fn force_close(world: &mut World, scid: Scid) {
 /// Returns the number of HTLCs that B forwarded.
 fn run_seed(seed: u64) -> u64 {
     let mut world = start_network(&[[A, B], [B, C], [C, REGISTRANT]], |config| {
-        (config.is_checked, config.ledger.dispute_window_ticks, config.switch.max_stall_ticks) = (false, 200, 200);
+        (config.is_checked, config.ledger.dispute_window_ticks, config.switch.max_stall_ticks) =
+            (false, 200, Some(200));
         config.switch.admission.policy = PolicyKind::ALL[seed as usize % PolicyKind::ALL.len()];
     });
     let (rng, keyrings) = (ChaCha8Rng::seed_from_u64(seed), [A, B, C].map(|node| world.get_keyring(node)));

@@ -81,7 +81,7 @@ fn invoice_that_only_a_payout_pays_does_not_stay_open() {
 #[test]
 fn registration_of_a_released_htlc_settles_no_invoice_and_closes_no_channel() {
     for restore in list_revealed_restores() {
-        let mut world = start_line_with_registrant(|config| config.switch.max_stall_ticks = 200);
+        let mut world = start_line_with_registrant(|config| config.switch.max_stall_ticks = Some(200));
         let invoice = create_swap_invoice(&mut world, B, Wait);
         pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
         let lock = get_lock(&world, A, AB);

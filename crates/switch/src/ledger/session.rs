@@ -17,6 +17,8 @@ use crate::{
 
 /// The tick estimate can lag by a heartbeat's round trip. After a longer one than this, the node asks again at once.
 const MAX_HEARTBEAT_DELAY_TICKS: u64 = 4;
+/// A heartbeat is recent for this long, or for four heartbeat intervals if that is longer.
+const MAX_HEARTBEAT_AGE_TICKS: u64 = 1008;
 /// The node uses this much of its lease, because its clock may be slower than the ledger's.
 const USABLE_LEASE_PERCENT: u64 = 90;
 /// A smaller difference between the two clocks is an error of reading them.
@@ -37,6 +39,8 @@ pub(crate) struct LedgerSession {
     phase: Phase,
     account: Account,
     fee_debt: Msat,
+    transaction_fee: Msat,
+    registration_fee: Msat,
     is_heartbeat_pending: bool,
     /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
     was_heartbeat_slow: bool,
@@ -50,6 +54,8 @@ impl LedgerSession {
             phase: Phase::Disconnected,
             account: Account::default(),
             fee_debt: Msat::ZERO,
+            transaction_fee: Msat::ZERO,
+            registration_fee: Msat::ZERO,
             is_heartbeat_pending: false,
             was_heartbeat_slow: false,
             fresh_until: NodeTime(0),
@@ -59,6 +65,14 @@ impl LedgerSession {
 
     pub fn account(&self) -> Account {
         self.account
+    }
+
+    pub fn transaction_fee(&self) -> Msat {
+        self.transaction_fee
+    }
+
+    pub fn registration_fee(&self) -> Msat {
+        self.registration_fee
     }
 
     pub fn fee_debt(&self) -> Msat {
@@ -77,7 +91,7 @@ impl LedgerSession {
         self.ready_since().is_some()
     }
 
-    /// The channel states are from the last half dispute window, so there is time to answer any close since then.
+    /// The channel states are at most half a dispute window old, so there is time to answer any close since then.
     pub fn has_recent_heartbeat(&self, now: NodeTime) -> bool {
         now < self.fresh_until
     }
@@ -145,14 +159,16 @@ impl LedgerSession {
         context.ticks.tick_ms = heartbeat.tick_ms.max(1);
         context.ticks.observe_tick(heartbeat.tick, requested_at, now);
         context.ticks.set_running(now, heartbeat.is_ticking);
-        let dispute_window_ms = context.ticks.to_ms(heartbeat.dispute_window_ticks);
-        self.fresh_until = requested_at.add_ms(dispute_window_ms / 2);
+        let max_age_ms = (context.ticks.to_ms(MAX_HEARTBEAT_AGE_TICKS).max(4 * context.config.heartbeat_interval_ms))
+            .min(context.ticks.to_ms(heartbeat.dispute_window_ticks) / 2);
+        self.fresh_until = requested_at.add_ms(max_age_ms);
+        (self.transaction_fee, self.registration_fee) = (heartbeat.transaction_fee, heartbeat.registration_fee);
         context.lease_end = requested_at.add_ms(heartbeat.lease_ms * USABLE_LEASE_PERCENT / 100);
         (self.account, self.fee_debt, self.is_heartbeat_pending) = (heartbeat.account, heartbeat.fee_debt, false);
         self.phase = Phase::Ready { since: self.ready_since().unwrap_or(now) };
 
         // The jitter spreads the heartbeats of nodes that started together.
-        let interval_ms = context.config.heartbeat_interval_ms.min(dispute_window_ms / 8);
+        let interval_ms = context.config.heartbeat_interval_ms.min(max_age_ms / 4);
         let next_time = requested_at.add_ms(context.rng.random_range(interval_ms * 3 / 4..=interval_ms));
         let is_slow = now.ms_since(requested_at) > context.ticks.to_ms(MAX_HEARTBEAT_DELAY_TICKS);
         let is_repeated = !replace(&mut self.was_heartbeat_slow, is_slow) && is_slow;

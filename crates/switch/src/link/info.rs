@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    Side,
+    HtlcId, Side, Tick,
     graph::ChannelPolicy,
     ledger::{ChannelRecord, CloseReason},
 };
@@ -27,6 +27,23 @@ pub(crate) enum LinkPhase {
     /// The channel accepts no more proofs or releases, and its payout is not booked yet.
     Frozen(CloseReason),
     PaidOut,
+    /// The operator's cooperative close waits for HTLCs, and the peer does not know of it. From `service_end` on the
+    /// channel takes no new HTLC, so that overlapping holds cannot keep it open.
+    CloseRequested {
+        service_end: Tick,
+    },
+}
+
+/// The progress of [`LinkPhase::CloseRequested`], which is not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CloseWait {
+    /// The channel works until the HTLCs below `next_ids`, the outgoing and the incoming one, have ended.
+    Serving {
+        next_ids: [HtlcId; 2],
+    },
+    Refusing {
+        until: NodeTime,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

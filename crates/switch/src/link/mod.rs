@@ -6,7 +6,7 @@ mod settle_log;
 mod state;
 mod table;
 
-pub(crate) use info::{LinkInfo, LinkPhase};
+pub(crate) use info::{CloseWait, LinkInfo, LinkPhase};
 pub(crate) use settle_log::SettleLog;
 pub(crate) use state::{Link, LinkEvent, Session, StagedRemoval};
 pub(crate) use table::LinkTable;

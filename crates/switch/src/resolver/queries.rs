@@ -1,6 +1,9 @@
 //! Batches the queries and the claims that go to the registry.
 
-use std::{collections::BTreeMap, mem::take};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
 
 use sablewire_proto::{
     Tick,
@@ -10,7 +13,7 @@ use sablewire_proto::{
 
 use super::decision::Answer;
 use crate::{
-    circuit::{HtlcRef, RegistryProgress},
+    circuit::{HtlcKey, HtlcRef, RegistryProgress},
     clock::NodeTime,
     context::Context,
     outbox::Output,
@@ -35,13 +38,17 @@ pub(crate) struct RegistryQueries {
     pending: BTreeMap<u64, Query>,
     next_request_id: u64,
     claims: Vec<(HtlcRef, Claim)>,
+    /// Incoming HTLCs of forwards whose claim waits until a transaction is worth its fee.
+    overdue_forwards: BTreeSet<HtlcKey>,
+    has_new_overdue_forward: bool,
 }
 
 /// Returns how long a node that fulfills an HTLC with `expiry` now waits for the settle before it registers.
 pub(crate) fn compute_claim_delay_ms(context: &Context, expiry: Tick, is_tick_known: bool) -> u64 {
     let remaining_ticks = expiry.ticks_since(context.tick());
     let stagger_ticks = 2 * REGISTRATION_STAGGER_TICKS - remaining_ticks.min(REGISTRATION_STAGGER_TICKS);
-    let delay_ms = context.config.registration_timeout_ms * stagger_ticks / REGISTRATION_STAGGER_TICKS;
+    let timeout_ms = context.config.compute_registration_timeout_ms(context.ticks.tick_ms);
+    let delay_ms = timeout_ms * stagger_ticks / REGISTRATION_STAGGER_TICKS;
     let max_delay_ms = context.ticks.to_ms(remaining_ticks.saturating_sub(REGISTRATION_MARGIN_TICKS)) / 4 * 3;
     if is_tick_known { delay_ms.min(max_delay_ms) } else { delay_ms }
 }
@@ -69,6 +76,23 @@ impl RegistryQueries {
 
     pub fn queue_claim(&mut self, htlc: HtlcRef, claim: Claim) {
         self.claims.push((htlc, claim));
+    }
+
+    pub fn count_claims(&self) -> usize {
+        self.claims.len()
+    }
+
+    pub fn add_overdue_forward(&mut self, key: HtlcKey) {
+        self.has_new_overdue_forward |= self.overdue_forwards.insert(key);
+    }
+
+    /// Returns `None` unless a forward or a claim has been added since the last call.
+    pub fn take_overdue_forwards(&mut self) -> Option<BTreeSet<HtlcKey>> {
+        (take(&mut self.has_new_overdue_forward) || !self.claims.is_empty()).then(|| take(&mut self.overdue_forwards))
+    }
+
+    pub fn retain_overdue_forwards(&mut self, keys: impl Iterator<Item = HtlcKey>) {
+        self.overdue_forwards.extend(keys);
     }
 
     pub fn take_claims(&mut self) -> Vec<(HtlcRef, Claim)> {

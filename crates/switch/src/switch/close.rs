@@ -83,8 +83,10 @@ impl Switch {
                     );
                 }
                 self.start_session(scid);
-                if let LinkPhase::ForceRequested { requested_at } = phase {
-                    self.advance_force_close(scid, requested_at);
+                match phase {
+                    LinkPhase::ForceRequested { requested_at } => self.advance_force_close(scid, requested_at),
+                    LinkPhase::CloseRequested { service_end } => self.advance_close_request(scid, service_end),
+                    _ => {}
                 }
             }
         }
@@ -95,7 +97,7 @@ impl Switch {
         if !is_initiator {
             link.receive_shutdown();
         }
-        if link.is_open() {
+        if let LinkPhase::Open | LinkPhase::CloseRequested { .. } = link.info().phase {
             link.set_phase(LinkPhase::ShuttingDown { is_initiator });
             // The peer relies on every add preceding the `Shutdown`.
             self.sign_updates(scid);
@@ -116,7 +118,7 @@ impl Switch {
         }
     }
 
-    /// Closes the channel of the owed HTLC `key` if it is still unsettled `max_stall_ticks` after its `expiry`.
+    /// Closes the channel of the owed HTLC `key` if it is still unsettled the force-close timeout after its `expiry`.
     pub(super) fn close_if_stalled(&mut self, key: HtlcKey, expiry: Tick) {
         // The lost period may have received the settle, and much else.
         if self.state.recovery.is_channel_stale(key.scid) {
@@ -125,8 +127,9 @@ impl Switch {
         let context = &mut self.context;
         // After this node's own outage the peer first gets time to reconnect and settle.
         let online_ms = self.ledger.ready_since().map_or(0, |since| context.clock.measure_uptime_since(since));
-        let grace_ticks = (context.config.max_stall_ticks / 8 + 1).saturating_sub(online_ms / context.ticks.tick_ms);
-        let close_tick = context.compute_stall_end(expiry).max(context.tick().saturating_add(grace_ticks));
+        let grace_ticks = (context.config.get_detach_ticks() / 8 + 1).saturating_sub(online_ms / context.ticks.tick_ms);
+        let timeout_ticks = context.config.compute_force_close_ticks(context.ticks.tick_ms);
+        let close_tick = expiry.saturating_add(timeout_ticks).max(context.tick().saturating_add(grace_ticks));
         if close_tick <= context.tick() {
             self.freeze_link(key.scid, CloseReason::SettleOverdue);
         } else {
@@ -168,7 +171,7 @@ impl Switch {
         let (context, recovery) = (&mut self.context, &self.state.recovery);
         let mut close_time = self.ledger.ready_since().unwrap_or(context.now()).add_ms(VERIFICATION_TIMEOUT_MS);
         if recovery.is_channel_stale(scid) && recovery.record().has_lost_data {
-            close_time = close_time.max(requested_at.add_ms(context.ticks.to_ms(context.config.max_stall_ticks)));
+            close_time = close_time.max(requested_at.add_ms(context.ticks.to_ms(context.config.get_detach_ticks())));
         }
         if recovery.is_verified(scid) || close_time <= context.now() {
             self.freeze_link(scid, CloseReason::OperatorRequest);

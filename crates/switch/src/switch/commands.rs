@@ -81,9 +81,10 @@ impl Switch {
     pub fn close_channel(&mut self, scid: Scid, is_forced: bool) -> Result<(), CommandError> {
         match self.find_link(scid)?.info().phase {
             LinkPhase::ForceRequested { .. } | LinkPhase::Frozen(_) | LinkPhase::PaidOut => {}
-            _ if !is_forced => self.start_shutdown(scid, true),
+            LinkPhase::Open if !is_forced => self.request_close(scid),
+            _ if !is_forced => {}
             LinkPhase::Agreed { .. } => self.freeze_link(scid, CloseReason::OperatorRequest),
-            LinkPhase::Open | LinkPhase::ShuttingDown { .. } => {
+            LinkPhase::Open | LinkPhase::CloseRequested { .. } | LinkPhase::ShuttingDown { .. } => {
                 self.state
                     .links
                     .get_mut(scid)
@@ -110,7 +111,7 @@ impl Switch {
         Ok(())
     }
 
-    fn find_link(&self, scid: Scid) -> Result<&Link, CommandError> {
+    pub(super) fn find_link(&self, scid: Scid) -> Result<&Link, CommandError> {
         self.state
             .links
             .find(scid)

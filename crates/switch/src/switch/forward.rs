@@ -74,7 +74,8 @@ impl Switch {
     /// Stages an outgoing add for a forward or an own payment, or refuses it at once.
     pub(super) fn offer_htlc(&mut self, source: Source, mut offer: Offer) -> Result<HtlcKey, ForwardError> {
         let scid = offer.scid;
-        let link = self.state.links.find(scid).filter(|link| link.is_open()).ok_or(ForwardError::UnknownChannel)?;
+        let link =
+            self.state.links.find(scid).filter(|link| link.is_in_service()).ok_or(ForwardError::UnknownChannel)?;
         if !self.ledger.has_recent_heartbeat(self.context.now()) {
             return Err(ForwardError::LedgerUnreachable);
         }

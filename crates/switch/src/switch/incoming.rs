@@ -233,17 +233,23 @@ impl Switch {
         let (now, htlc) = (self.context.now(), HtlcRef::Incoming(key));
         let delay_ms =
             compute_claim_delay_ms(&self.context, incoming.htlc.lock.expiry, self.ledger.has_recent_heartbeat(now));
-        let claim_time = now.add_ms(if self.state.links.get(key.scid).is_frozen() { 0 } else { delay_ms });
+        let is_frozen = self.state.links.get(key.scid).is_frozen();
+        let is_optional = !is_frozen && self.state.circuits.find_successor(key, incoming).is_some();
+        let claim_time = now.add_ms(if is_frozen { 0 } else { delay_ms });
         let claim_time = match incoming.registry {
             RegistryProgress::Idle => claim_time,
             RegistryProgress::ClaimDue(previous_time) => claim_time.min(previous_time),
             _ => return false,
         };
-        if claim_time <= now {
-            self.claim_htlc(htlc, opening);
-        } else if let Some((_, progress)) = self.state.circuits.get_progress_mut(htlc) {
+        if let Some((_, progress)) = self.state.circuits.get_progress_mut(htlc) {
             *progress = RegistryProgress::ClaimDue(claim_time);
+        }
+        if claim_time > now {
             self.context.waits.schedule(Task::Htlc(htlc), Deadline::Time(claim_time));
+        } else if is_optional {
+            self.registry.add_overdue_forward(key);
+        } else {
+            self.claim_htlc(htlc, opening);
         }
         claim_time > now
     }

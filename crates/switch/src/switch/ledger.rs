@@ -104,6 +104,7 @@ impl Switch {
     pub(super) fn send_registry_requests(&mut self) {
         if self.ledger.is_ready() {
             self.registry.send_queries(&mut self.context);
+            self.claim_overdue_forwards();
             for batch in self.registry.take_claims().chunks(MAX_CLAIM_COUNT) {
                 let (htlcs, claims) = batch.iter().copied().unzip();
                 self.submissions.submit(

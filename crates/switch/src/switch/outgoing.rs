@@ -222,9 +222,9 @@ impl Switch {
                 let config = &context.config;
                 let max_delay_ms =
                     context.ticks.to_ms(outgoing.htlc.lock.expiry.ticks_since(context.tick())) / REMOVAL_DELAY_DIVISOR;
-                let is_late = outgoing
-                    .fulfilled_at
-                    .is_some_and(|time| context.now().ms_since(time) >= config.registration_timeout_ms / 2);
+                let is_late = outgoing.fulfilled_at.is_some_and(|time| {
+                    context.now().ms_since(time) >= config.compute_registration_timeout_ms(context.ticks.tick_ms) / 2
+                });
                 let delay_ms = if is_late { 0 } else { config.settle_delay_ms.min(max_delay_ms) };
                 let statement = match (&outgoing.registry, kind) {
                     (RegistryProgress::Expired(statement), RemovalKind::Expired | RemovalKind::Detached) => {

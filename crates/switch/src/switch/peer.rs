@@ -39,6 +39,12 @@ impl Switch {
         }
     }
 
+    /// Returns whether the current connection to `peer` has reestablished a channel.
+    pub fn has_active_session(&self, peer: &NodeId) -> bool {
+        let links = &self.state.links;
+        links.list_peer_scids(peer).iter().any(|scid| links.get(*scid).is_active())
+    }
+
     pub fn handle_peer_message(&mut self, verified: VerifiedMessage) {
         let scid = verified.message.scid();
         if let Err(violation) = self.dispatch_message(verified) {

@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, Result};
 use sablewire_ledger::{AdminClient, LedgerConfig, ReplicationConfig};
 use sablewire_node::{NodeConfig, Scope, config::LedgerEndpoint, derive_token};
-use sablewire_proto::crypto::{Keyring, Keys, Seed};
+use sablewire_proto::{
+    crypto::{Keyring, Keys, Seed},
+    ledger::SHORT_DISPUTE_WINDOW_TICKS,
+};
 use sablewire_routing::Graph;
 use sablewire_scenario::{FaultAction, FaultTarget, NetworkPlan, NodeIndex, Scenario};
 
@@ -95,7 +98,7 @@ pub fn provision_network(
         if layout.is_local(location) {
             let mut config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
             config.shared_log_directory = next_shared_logs.next().cloned().or(config.shared_log_directory);
-            max_stall_ticks = config.switch.max_stall_ticks;
+            max_stall_ticks = config.switch.get_detach_ticks();
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment = size.nice_increment;
             local_node.drops_invoices = size.row_count > config.switch.history_limit;
@@ -146,6 +149,8 @@ impl Provisioner<'_> {
         config.max_connections = config.max_connections.max(2 * self.layout.nodes.len());
         config.parameters.tick_ms = self.scenario.tick_ms;
         config.parameters.wait_for_start = true;
+        // A run must be able to wait for the payout of a force-close.
+        config.parameters.dispute_window_ticks = SHORT_DISPUTE_WINDOW_TICKS;
         if locations.len() > 1 {
             let addresses = (locations.iter().enumerate())
                 .map(|(peer_index, peer)| self.route_to_replica(&peer.internal.address, [replica_index, peer_index]))

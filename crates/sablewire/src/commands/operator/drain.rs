@@ -1,13 +1,15 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use sablewire_api::HtlcState;
+use sablewire_api::{HtlcState, HtlcView, STOP_GRACE_MS};
 
-use crate::{deadline::Deadline, failure::CommandResult, node_connection::NodeConnection};
+use crate::{
+    deadline::Deadline, failure::CommandResult, node_connection::NodeConnection, pending_htlcs::describe_pending_htlcs,
+};
 
 /// Refuses new HTLCs and waits for the pending ones to resolve.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Stop the node once it is drained.
+    /// Wait at most 2 s, and then stop the node. Held HTLCs resume at its next start.
     #[arg(long)]
     stop: bool,
     /// Fail after this long, and leave the node draining.
@@ -28,18 +30,21 @@ pub fn run(arguments: Arguments) -> CommandResult {
         if arguments.resume {
             return Ok(());
         }
+        let grace_end = Instant::now() + Duration::from_millis(STOP_GRACE_MS);
+        // Peers keep sending HTLCs that are refused at once, so the failed ones never reach zero under load.
+        let is_awaited = |htlc: &HtlcView| match arguments.stop {
+            true => htlc.delays_stop() && Instant::now() < grace_end,
+            false => htlc.state != HtlcState::Failed,
+        };
         loop {
-            // Peers keep sending HTLCs that are refused at once, so the failed ones never reach zero under load.
-            let htlcs = deadline.limit_request(client.list_htlcs()).await??;
-            let pending_count = htlcs.iter().filter(|htlc| htlc.state != HtlcState::Failed).count();
-            if pending_count == 0 {
-                break;
-            }
+            let mut htlcs = deadline.limit_request(client.list_htlcs()).await??;
+            htlcs.retain(is_awaited);
+            let Some(description) = describe_pending_htlcs(&htlcs) else { break };
             anyhow::ensure!(
                 !deadline.has_passed(),
-                "{pending_count} HTLCs are still pending after {timeout_seconds} s; the node stays draining"
+                "after {timeout_seconds} s, {description}; the node stays draining until `drain --resume` or a restart"
             );
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
         if arguments.stop {
             deadline.limit_request(super::stop::stop_node(&client)).await??;

@@ -9,7 +9,11 @@ use sablewire_proto::{
 };
 
 use super::{Link, Session};
-use crate::{circuit::CircuitMap, context::Context, link::info::LinkPhase};
+use crate::{
+    circuit::CircuitMap,
+    context::Context,
+    link::info::{CloseWait, LinkPhase},
+};
 
 /// Orders this node's value and the peer's by side.
 fn order_by_side<T>(side: Side, local: T, remote: T) -> [T; 2] {
@@ -19,6 +23,15 @@ fn order_by_side<T>(side: Side, local: T, remote: T) -> [T; 2] {
 impl Link {
     pub fn set_phase(&mut self, phase: LinkPhase) {
         self.info_mut().phase = phase;
+        self.close_wait = None;
+    }
+
+    pub fn close_wait(&self) -> Option<CloseWait> {
+        self.close_wait
+    }
+
+    pub fn set_close_wait(&mut self, wait: CloseWait) {
+        self.close_wait = Some(wait);
     }
 
     pub fn has_agreed_to_close(&self) -> bool {
@@ -29,7 +42,9 @@ impl Link {
         match (self.info.record.status, self.info.phase) {
             (ChannelStatus::Closing { reason, .. } | ChannelStatus::Closed { reason, .. }, _)
             | (_, LinkPhase::Frozen(reason)) => Some(reason),
-            (_, LinkPhase::ShuttingDown { .. } | LinkPhase::Agreed { .. }) => Some(CloseReason::Cooperative),
+            (_, LinkPhase::CloseRequested { .. } | LinkPhase::ShuttingDown { .. } | LinkPhase::Agreed { .. }) => {
+                Some(CloseReason::Cooperative)
+            }
             (_, LinkPhase::ForceRequested { .. }) => Some(CloseReason::OperatorRequest),
             (_, LinkPhase::Open | LinkPhase::PaidOut) => None,
         }

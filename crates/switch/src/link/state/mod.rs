@@ -21,7 +21,7 @@ use sablewire_proto::{
 };
 
 use super::{
-    info::{LinkInfo, LinkPhase},
+    info::{CloseWait, LinkInfo, LinkPhase},
     round_trip::RoundTripEstimator,
     settle_log::SettleLog,
 };
@@ -29,7 +29,8 @@ use crate::{circuit::Usage, clock::NodeTime};
 
 /// How long senders with an older graph may still pay a channel's previous fees.
 const POLICY_GRACE_MS: u64 = 600_000;
-const MAX_PREVIOUS_POLICY_COUNT: usize = 8;
+/// The policies that are replaced within one such period are stored as one, with the lowest of each of their terms.
+const POLICY_MERGE_PERIOD_MS: u64 = 60_000;
 
 /// The preimage and the expiry of the last plain locks that the peer has paid, oldest first.
 type ReceivedPreimages = VecDeque<(Preimage, Tick)>;
@@ -112,6 +113,7 @@ pub(crate) struct Link {
     /// The keepalive intervals that have ended since the peer's last message.
     silent_interval_count: u8,
     round_trip: RoundTripEstimator,
+    close_wait: Option<CloseWait>,
     staged: Staged,
     /// When the last two updates with adds were signed, the older first.
     add_times: [NodeTime; 2],
@@ -133,6 +135,7 @@ impl Link {
             connecting_until: None,
             silent_interval_count: 0,
             round_trip: RoundTripEstimator::default(),
+            close_wait: None,
             staged: Staged::default(),
             add_times: Default::default(),
             committed: CommittedProof::default(),
@@ -173,6 +176,12 @@ impl Link {
         self.info.phase == LinkPhase::Open
     }
 
+    /// The phase allows new HTLCs.
+    pub fn is_in_service(&self) -> bool {
+        matches!(self.info.phase, LinkPhase::Open | LinkPhase::CloseRequested { .. })
+            && !matches!(self.close_wait, Some(CloseWait::Refusing { .. }))
+    }
+
     pub fn is_frozen(&self) -> bool {
         matches!(self.info.phase, LinkPhase::Frozen(_) | LinkPhase::PaidOut)
     }
@@ -199,8 +208,16 @@ impl Link {
         if self.info.policy != policy {
             let info = self.info_mut();
             info.previous_policies.retain(|(_, grace_end)| now < *grace_end);
-            info.previous_policies.truncate(MAX_PREVIOUS_POLICY_COUNT - 1);
-            info.previous_policies.insert(0, (info.policy, now.add_ms(POLICY_GRACE_MS)));
+            let grace_end = NodeTime(now.add_ms(POLICY_GRACE_MS).0.next_multiple_of(POLICY_MERGE_PERIOD_MS));
+            match info.previous_policies.first_mut().filter(|(_, newest_end)| *newest_end == grace_end) {
+                Some((merged, _)) => {
+                    merged.base_fee_msat = merged.base_fee_msat.min(info.policy.base_fee_msat);
+                    merged.fee_rate_ppm = merged.fee_rate_ppm.min(info.policy.fee_rate_ppm);
+                    merged.upfront_fee_ppm = merged.upfront_fee_ppm.min(info.policy.upfront_fee_ppm);
+                    merged.cltv_expiry_delta = merged.cltv_expiry_delta.min(info.policy.cltv_expiry_delta);
+                }
+                None => info.previous_policies.insert(0, (info.policy, grace_end)),
+            }
             (info.policy, info.is_policy_published) = (policy, false);
         }
     }

@@ -57,12 +57,12 @@ impl Link {
     }
 
     pub fn is_usable(&self, now: NodeTime) -> bool {
-        self.is_open() && self.is_responsive(now)
+        self.is_in_service() && self.is_responsive(now)
     }
 
     /// Returns until when a link without a session is likely to get one.
     pub fn find_connect_deadline(&self, now: NodeTime) -> Option<NodeTime> {
-        self.connecting_until.filter(|deadline| now < *deadline && self.is_open() && !self.is_active())
+        self.connecting_until.filter(|deadline| now < *deadline && self.is_in_service() && !self.is_active())
     }
 
     /// Reports that the ledger has listed the channel, after which the node dials its peer.
