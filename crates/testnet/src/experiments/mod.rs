@@ -7,6 +7,7 @@ mod mass_close;
 mod mass_expiry;
 mod overload;
 mod random_faults;
+mod realistic_links;
 mod restart;
 mod steady_load;
 
@@ -44,6 +45,8 @@ pub enum ExperimentKind {
     LinkLatency,
     /// Raises the rate until the network saturates, then offers twice the peak goodput.
     Overload,
+    /// The mission at 1 s ticks, with long paths and slow, flapping and hung peers, while COUNT (all) nodes restart.
+    RealisticLinks,
 }
 
 /// Every default is the experiment's full size.
@@ -113,6 +116,7 @@ impl Experiment {
             ExperimentKind::HubFailure => self.measure_hub_failure().await,
             ExperimentKind::LinkLatency => self.measure_link_latency().await,
             ExperimentKind::Overload => self.measure_overload().await,
+            ExperimentKind::RealisticLinks => self.measure_realistic_links().await,
         }
     }
 

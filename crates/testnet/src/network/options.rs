@@ -1,8 +1,10 @@
 //! The settings of a test network that are not part of its scenario.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::PolicyKind;
-use sablewire_scenario::{FaultTarget, Scenario};
+use sablewire_scenario::{FaultTarget, NodeIndex, Scenario};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
@@ -25,6 +27,9 @@ pub struct NetworkOptions {
     /// Overrides a key of every node's configuration, such as `testing.link_delay_ms=25`. Repeatable.
     #[arg(long = "node-setting", value_name = "KEY=VALUE")]
     pub node_settings: Vec<String>,
+    /// The settings of single nodes, which `node_settings` override.
+    #[arg(skip)]
+    pub individual_node_settings: BTreeMap<NodeIndex, Vec<String>>,
     /// Overrides a key of the ledger's configuration, such as `parameters.block_capacity=1024`. Repeatable.
     #[arg(long = "ledger-setting", value_name = "KEY=VALUE")]
     pub ledger_settings: Vec<String>,

@@ -177,6 +177,8 @@ impl Provisioner<'_> {
         // The audit reads every invoice after the drain, and a fault can cause a second invoice for a row.
         config.switch.history_limit = config.switch.history_limit.max(2 * size.row_count);
         config.testing.enable_fault_injection = true;
+        let config =
+            apply_settings(config, self.options.individual_node_settings.get(&node).map_or(&[], Vec::as_slice))?;
         apply_settings(config, &self.options.node_settings)
     }
 

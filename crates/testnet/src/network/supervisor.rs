@@ -100,6 +100,7 @@ struct ProcessState {
     child: Option<Child>,
     /// The CPU time of earlier instances.
     exited_cpu_time: Duration,
+    is_exit_expected: bool,
 }
 
 /// A daemon that can be killed and started again. Dropping it kills it.
@@ -182,9 +183,32 @@ impl Process {
         Ok(())
     }
 
-    /// Returns an error with the end of the log if the process has exited by itself.
+    /// Runs `request_stop`, and waits until the process has exited by itself, successfully.
+    pub async fn wait_for_stop(&self, request_stop: impl Future<Output = Result<()>>) -> Result<()> {
+        self.lock_state().is_exit_expected = true;
+        request_stop.await?;
+        while !self.reap_stopped_child()? {
+            tokio::time::sleep(STATE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns false while the process runs.
+    fn reap_stopped_child(&self) -> Result<bool> {
+        let mut state = self.lock_state();
+        let child = state.child.as_mut().with_context(|| format!("{} is not running", self.name))?;
+        let cpu_time = usage::read_cpu_time(child.id()).unwrap_or_default();
+        let Some(status) = child.try_wait()? else { return Ok(false) };
+        *state = ProcessState { exited_cpu_time: state.exited_cpu_time + cpu_time, ..ProcessState::default() };
+        if status.success() { Ok(true) } else { Err(self.describe_exit(status)) }
+    }
+
+    /// Returns an error with the end of the log if the process has exited unexpectedly.
     pub fn check_running(&self) -> Result<()> {
         let mut state = self.lock_state();
+        if state.is_exit_expected {
+            return Ok(());
+        }
         let Some(status) = state.child.as_mut().map(Child::try_wait).transpose()?.flatten() else { return Ok(()) };
         state.child = None;
         Err(self.describe_exit(status))

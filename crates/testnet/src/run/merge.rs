@@ -18,7 +18,7 @@ use sablewire_scenario::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{faults::Recovery, load::RowRecord, records::NodeState};
+use super::{faults::Recovery, load::RowRecord, records::NodeState, restarts::RestartRecord};
 
 const HOST_FILE_NAME: &str = "host.json";
 const RECOVERY_COLUMNS: [&str; 5] = ["time_ms", "node", "action", "api_ready_ms", "channels_active_ms"];
@@ -37,6 +37,8 @@ pub struct HostRecords {
     pub(crate) ledger: Option<LedgerRecord>,
     pub(crate) samples: Samples,
     pub(crate) recoveries: Vec<Recovery>,
+    #[serde(default)]
+    pub(crate) restarts: Vec<RestartRecord>,
 }
 
 pub struct RunOutput {
@@ -46,6 +48,7 @@ pub struct RunOutput {
     /// Includes writing the records and the reports.
     pub audit_time: Duration,
     pub(crate) recoveries: Vec<Recovery>,
+    pub(crate) restarts: Vec<RestartRecord>,
 }
 
 impl RunOutput {
@@ -59,7 +62,7 @@ impl RunOutput {
         let start_time = Instant::now();
         let report = write_output_directory(output_directory, scenario, &records)?;
         let report_path = output_directory.join("report.html");
-        Ok(Self { records, report, report_path, audit_time: start_time.elapsed(), recoveries })
+        Ok(Self { records, report, report_path, audit_time: start_time.elapsed(), recoveries, restarts: Vec::new() })
     }
 }
 
@@ -109,6 +112,7 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
     };
     let ledger = hosts[0].ledger.take().context("the first host's records omit the ledger")?;
 
+    let restarts = hosts.iter().flat_map(|host| &host.restarts).copied().collect();
     let (mut rows, mut nodes, mut recoveries, mut samples) = (Vec::new(), Vec::new(), Vec::new(), Samples::default());
     for host in hosts {
         rows.extend(host.rows);
@@ -144,7 +148,7 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
         ledger,
         samples,
     };
-    let output = RunOutput::write_reports(scenario, records, recoveries, output_directory)?;
+    let output = RunOutput { restarts, ..RunOutput::write_reports(scenario, records, recoveries, output_directory)? };
     let recovery_rows = output.recoveries.iter().map(|recovery| {
         let alias = escape_formula(scenario.topology.get_alias(recovery.node));
         (recovery.time_ms, alias, recovery.action, recovery.api_ready_ms, recovery.channels_active_ms)

@@ -6,6 +6,7 @@ mod faults;
 pub mod load;
 pub mod merge;
 mod records;
+pub(crate) mod restarts;
 mod sampling;
 
 use std::{io::Write, path::PathBuf, sync::Arc, time::Duration};
@@ -26,6 +27,7 @@ use self::{
     load::{LoadGenerator, LoadProgress},
     merge::{merge_hosts, remove_reports},
     records::{read_ledger, read_nodes, watch_invoices},
+    restarts::{PlannedRestart, restart_nodes},
     sampling::Sampler,
 };
 use crate::{
@@ -52,11 +54,19 @@ pub struct Run {
     /// The default is the longest time that the protocol can take to resolve an HTLC.
     pub drain_timeout: Option<Duration>,
     pub(crate) force_closes: Vec<ForceClose>,
+    pub(crate) restarts: Vec<PlannedRestart>,
 }
 
 impl Run {
     pub fn new(scenario: impl Into<Arc<Scenario>>, options: NetworkOptions, output_directory: PathBuf) -> Self {
-        Self { scenario: scenario.into(), options, output_directory, drain_timeout: None, force_closes: Vec::new() }
+        Self {
+            scenario: scenario.into(),
+            options,
+            output_directory,
+            drain_timeout: None,
+            force_closes: Vec::new(),
+            restarts: Vec::new(),
+        }
     }
 
     /// Plays the whole scenario on this machine, audits it and writes the output directory.
@@ -125,8 +135,9 @@ impl Run {
         let drain_timeout = self.drain_timeout.unwrap_or_else(|| compute_drain_timeout(scenario, network));
         let last_event_ms = scenario.faults.iter().map(Fault::compute_end_ms).fold(duration_ms, u64::max);
         let deadline = clock.to_instant(last_event_ms) + drain_timeout;
-        let (recoveries, (), ()) = tokio::try_join!(
+        let (recoveries, restarts, (), ()) = tokio::try_join!(
             inject_faults(network, &scenario.faults, clock),
+            restart_nodes(network, &self.restarts, clock),
             self.request_force_closes(network, clock),
             self.wait_for_rows(&generator, clock, deadline),
         )?;
@@ -145,6 +156,7 @@ impl Run {
             ledger: if hosts.is_first_host() { Some(read_ledger(network).await?) } else { None },
             samples: sampler.take_samples(),
             recoveries,
+            restarts,
             run: RunInfo {
                 mode: if self.options.shared_log { RunMode::ProcessesWithSharedLog } else { RunMode::Processes },
                 policy: self.options.policy,
