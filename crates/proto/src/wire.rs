@@ -23,8 +23,8 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 pub const MAX_UPDATE_ADD_COUNT: usize = 128;
 /// The most expiry statements in one [`Update`].
 pub const MAX_UPDATE_STATEMENT_COUNT: usize = 32;
-/// The most entries in [`Reestablish::received_preimages`].
-pub const MAX_RECEIVED_PREIMAGE_COUNT: usize = 512;
+/// The most entries in [`Reestablish::received_settles`].
+pub const MAX_RECEIVED_SETTLE_COUNT: usize = 512;
 
 /// The part of an add that changes the balance proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -131,8 +131,8 @@ pub struct Reestablish {
     pub recent_settles: Option<Vec<SettledHtlc>>,
     /// One entry for each HTLC of `evidence`.
     pub tags: [Vec<CircuitTag>; 2],
-    /// Of the last plain locks that the receiver has paid. It may have lost one that opens the other leg of a swap.
-    pub received_preimages: Vec<Preimage>,
+    /// The last HTLCs with a plain lock that the receiver has paid. One may open the other leg of a swap.
+    pub received_settles: Vec<(SettledHtlc, CircuitTag)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

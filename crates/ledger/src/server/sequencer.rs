@@ -38,6 +38,8 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_millis(10);
 /// In election timeouts. Clients move to a successor by themselves, so a slow quorum need not disconnect them early.
 const QUORUM_TIMEOUT_FACTOR: u32 = 5;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Grants are free, so a flood of requests must not cause a durable write for each.
+const MIN_GRANT_INTERVAL: Duration = Duration::from_millis(5);
 /// The service takes a much longer silence of its driver for a pause of the process.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 
@@ -157,13 +159,17 @@ impl Sequencer {
 
         let mut schedule = TickSchedule::resume(self.tick_interval, Instant::now());
         let (mut inputs, start_time) = (Vec::new(), Instant::now());
+        let mut next_grant_time = start_time;
         loop {
             self.update_time(start_time);
-            self.commit_grants().await?;
+            if Instant::now() >= next_grant_time && self.commit_grants().await? {
+                next_grant_time = Instant::now() + MIN_GRANT_INTERVAL;
+            }
             let idle_end = Instant::now() + MAX_IDLE_TIME;
             let grant_time_ms = self.service.lock().poll_timeout();
-            let wake_time =
-                grant_time_ms.map_or(idle_end, |time_ms| idle_end.min(start_time + Duration::from_millis(time_ms)));
+            let wake_time = grant_time_ms.map_or(idle_end, |time_ms| {
+                idle_end.min(next_grant_time.max(start_time + Duration::from_millis(time_ms)))
+            });
             tokio::select! {
                 biased;
                 () = sleep_until(schedule.next_block_time) => {
@@ -199,9 +205,11 @@ impl Sequencer {
         self.service.lock().set_time(start_time.elapsed().as_millis() as u64);
     }
 
-    async fn commit_grants(&mut self) -> anyhow::Result<()> {
+    /// Returns whether there were any.
+    async fn commit_grants(&mut self) -> anyhow::Result<bool> {
         let block = self.service.lock().propose_grants();
-        self.publish_block(block).await
+        let has_grants = block.is_some();
+        self.publish_block(block).await.map(|()| has_grants)
     }
 
     fn has_handshake_backlog(&self) -> bool {

@@ -76,8 +76,16 @@ impl Api {
     }
 
     pub(super) async fn cancel_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
-        let mut invoice = self.driver.call(move |driver| Ok(driver.switch.cancel_invoice(&payment_hash)?)).await?;
         let deadline = Instant::now() + CANCELLATION_TIMEOUT;
+        let mut invoice = loop {
+            match self.driver.call(move |driver| Ok(driver.switch.cancel_invoice(&payment_hash)?)).await {
+                // A node that has just started has no lease yet.
+                Err(error) if error.code == ErrorCode::Unavailable && Instant::now() < deadline => {
+                    sleep(CANCELLATION_POLL_INTERVAL).await
+                }
+                result => break result?,
+            }
+        };
         while invoice.status == InvoiceStatus::Accepted && Instant::now() < deadline {
             sleep(CANCELLATION_POLL_INTERVAL).await;
             invoice = self.get_invoice(payment_hash).await?;

@@ -18,7 +18,7 @@ pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
 use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
-use sablewire_store::{SharedWal, witness::StaleReason};
+use sablewire_store::SharedWal;
 use sablewire_switch::{ExitReason, Switch};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -183,9 +183,8 @@ impl Driver {
         let has_immediate_outputs = self.dispatch_immediate_outputs();
         let commit = self.switch.commit(!self.replies.is_empty());
         if let Some(reason) = self.switch.get_exit_reason() {
-            if reason == ExitReason::Rollback {
-                self.wal.witness.mark_stale(StaleReason::RecordsMissing)?;
-            }
+            commit.record.map(|record| self.wal.append(&record)).transpose().context("cannot append to the WAL")?;
+            tracing::warn!("{reason}");
             return Err(reason.into());
         }
         let mut snapshot = None;

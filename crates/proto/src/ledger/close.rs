@@ -9,7 +9,7 @@ use super::{
 use crate::{
     CircuitTag, LockHash, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
     graph::GraphUpdate,
-    proof::{ChannelEvidence, DirectionEvidence},
+    proof::{ChannelEvidence, DirectionEvidence, Proof},
 };
 
 /// How often a channel whose dispute window has ended is checked for newly registered HTLCs.
@@ -84,7 +84,16 @@ impl LedgerState {
     /// Pays out a closing channel and returns its scid, or schedules another attempt while an HTLC is unresolved.
     pub(super) fn settle_dispute(&mut self, scid: Scid, rule_set: RuleSet) -> Option<Scid> {
         let channel = &self.channels[&scid];
-        let ChannelStatus::Closing { initiator, reason, dispute_end, .. } = channel.status else { return None };
+        let ChannelStatus::Closing { initiator, reason, dispute_end, has_submitted } = channel.status else {
+            return None;
+        };
+        let is_stale = |side| self.stale_submitters.contains(&(scid, side));
+        for payer in Side::BOTH {
+            if is_stale(payer) && has_submitted[payer.opposite().index()] && !is_stale(payer.opposite()) {
+                let submissions = self.disputes.get_mut(&scid).expect("the channel is closing");
+                submissions[payer.index()][payer.index()].proof = Proof::initial(scid, payer);
+            }
+        }
         let submissions = &*self.disputes[&scid];
         let unresolved_htlcs = submissions
             .iter()
@@ -137,6 +146,7 @@ impl LedgerState {
             account.deposit(payout);
             account.charge_fee(storage_fee);
         }
+        Side::BOTH.into_iter().for_each(|side| _ = self.stale_submitters.remove(&(scid, side)));
         // A disputed channel left the graph when its dispute began.
         if self.disputes.remove(&scid).is_none() {
             self.publish_graph_update(GraphUpdate::RemoveChannel(scid));

@@ -164,6 +164,7 @@ impl From<Operation> for super::Operation {
                 evidence,
                 recent_updates: recent_updates.into(),
                 received_tags: Vec::new(),
+                is_stale: false,
             },
             Operation::RegisterPreimages(claims) => {
                 let convert_claim = |(preimage, deadline)| super::Claim { opening: Opening::plain(preimage), deadline };

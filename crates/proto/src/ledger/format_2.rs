@@ -8,7 +8,7 @@ use super::{Block, LedgerState, Operation, Transaction};
 
 const FORCE_CLOSE_DISCRIMINANT: u8 = 4;
 /// The collections that follow `LedgerState::checkpoints`. An empty one is encoded as its length, a `u32`.
-const APPENDED_COLLECTION_COUNT: usize = 4;
+const APPENDED_COLLECTION_COUNT: usize = 5;
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
     borsh::from_slice(&[bytes, &[0; APPENDED_COLLECTION_COUNT * size_of::<u32>()]].concat())
@@ -25,7 +25,7 @@ fn decode_transaction(bytes: &mut &[u8]) -> io::Result<Transaction> {
     let operation = if let [FORCE_CLOSE_DISCRIMINANT, fields @ ..] = *bytes {
         *bytes = fields;
         let (scid, reason, evidence, recent_updates) = BorshDeserialize::deserialize(bytes)?;
-        Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags: Vec::new() }
+        Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags: Vec::new(), is_stale: false }
     } else {
         Operation::deserialize(bytes)?
     };

@@ -175,6 +175,8 @@ pub enum Operation {
         recent_updates: RecentUpdates,
         /// One for each HTLC in the peer's proof.
         received_tags: Vec<CircuitTag>,
+        /// The author's own proof may be one that it has abandoned. It counts only if the peer submits no current evidence.
+        is_stale: bool,
     },
     RegisterPreimages(Vec<Claim>),
     /// Pays an HTLC that left its channel unpaid, from the author's account to the peer's. It is applied once for each

@@ -163,7 +163,7 @@ impl LedgerState {
                 }
                 Ok((!matches!(channel.status, ChannelStatus::Closed { .. })).then_some(base_fee))
             }
-            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags } => {
+            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags, .. } => {
                 if *reason == CloseReason::Cooperative {
                     return Err(format!("the force-close of channel {scid} cannot have the reason cooperative"));
                 }
@@ -395,7 +395,12 @@ impl LedgerState {
                 self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts, rule_set);
                 Some(agreement.scid)
             }
-            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags } => {
+            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags, is_stale } => {
+                // A restore after the first submission does not discredit that.
+                let (_, side) = self.get_checked_channel(&author, *scid);
+                if *is_stale && !self.final_states.contains_key(&(*scid, side)) {
+                    self.stale_submitters.insert((*scid, side));
+                }
                 self.record_evidence(&author, *scid, *reason, evidence, recent_updates, received_tags);
                 Some(*scid)
             }

@@ -163,6 +163,8 @@ pub struct LedgerState {
     pub(super) circuit_tags: BTreeMap<(Scid, Side), Vec<(HtlcId, CircuitTag)>>,
     /// The payee and the index of each entry of `late_settles` that a carrier has paid.
     pub(super) carried_settles: BTreeSet<(NodeId, u64)>,
+    /// The submitters in `disputes` whose disks were stale.
+    pub(super) stale_submitters: BTreeSet<(Scid, Side)>,
 }
 
 impl ChannelRecord {

@@ -21,7 +21,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let result = Daemon::load(&config_path).map_err(Failure::InvalidInput)?.run();
     result.map_err(|error| match find_exit_reason(&error) {
         Some(ExitReason::Superseded) => Failure::InvalidInput(error),
-        Some(ExitReason::Rollback) => {
+        Some(ExitReason::Rollback(_)) => {
             let mut arguments = env::args_os();
             // This path is valid even if the file has been replaced since the start.
             let cause =

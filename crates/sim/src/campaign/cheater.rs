@@ -119,7 +119,14 @@ pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelE
     submit_operation(
         world,
         node,
-        Operation::ForceClose { scid, reason, evidence: Box::new(evidence), recent_updates, received_tags: Vec::new() },
+        Operation::ForceClose {
+            scid,
+            reason,
+            evidence: Box::new(evidence),
+            recent_updates,
+            received_tags: Vec::new(),
+            is_stale: false,
+        },
     );
 }
 

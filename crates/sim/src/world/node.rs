@@ -183,8 +183,8 @@ impl World {
         let Process { switch, wal, clock, busy_until_us, .. } = self.find_running_process(node)?;
         let commit = switch.commit(is_forced);
         if switch.get_exit_reason().is_some() {
+            _ = commit.record.map(|record| wal.append(&record));
             self.inject_fault(node, sablewire_scenario::FaultAction::Kill, 0);
-            self.get_host_mut(node).disk_state = DiskState::Stale;
             return None;
         }
         let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time));

@@ -109,7 +109,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
             failures: vec![(HtlcId(0), FailurePacket::unauthenticated())],
             recent_settles: Some(vec![SettledHtlc::new(&add.htlc, opening)]),
             tags: [Vec::new(), vec![sablewire_proto::CircuitTag::CARRIER]],
-            received_preimages: vec![opening.preimage],
+            received_settles: vec![(SettledHtlc::new(&add.htlc, opening), sablewire_proto::CircuitTag::EMPTY)],
         })),
         PeerMessage::Update(Box::new(Update {
             delta: channel.build_delta(Vec::new(), vec![add]),

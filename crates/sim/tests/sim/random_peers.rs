@@ -109,7 +109,7 @@ impl Peers {
                     failures: Vec::new(),
                     recent_settles: Some(Vec::new()),
                     tags: Default::default(),
-                    received_preimages: Vec::new(),
+                    received_settles: Vec::new(),
                 }))
             }
             (54, _) if self.rng.random_bool(0.2) => PeerMessage::Shutdown { scid },

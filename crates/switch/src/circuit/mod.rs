@@ -7,4 +7,4 @@ mod tag;
 
 pub(crate) use htlc::*;
 pub(crate) use map::{CircuitMap, Counters, Usage};
-pub(crate) use tag::{Fingerprint, TagKeys};
+pub(crate) use tag::{Fingerprint, NO_SOURCE, OWN_PAYMENT, TagKeys};

@@ -8,6 +8,10 @@ use sablewire_proto::{CircuitTag, Scid, proof::Htlc};
 /// A keyed hash of an HTLC and its channel.
 pub(crate) type Fingerprint = u128;
 
+/// In place of a source. To the payee, such a tag looks like any other.
+pub(crate) const OWN_PAYMENT: Fingerprint = 0;
+pub(crate) const NO_SOURCE: Fingerprint = 1;
+
 pub(crate) struct TagKeys {
     incoming: [u8; 32],
     outgoing: [u8; 32],
@@ -29,9 +33,8 @@ impl TagKeys {
         compute_fingerprint(&self.incoming, scid, incoming)
     }
 
-    /// `source` is `None` for an own payment, whose tag looks like any other.
-    pub fn compute_tag(&self, source: Option<Fingerprint>, scid: Scid, outgoing: &Htlc) -> CircuitTag {
-        CircuitTag((source.unwrap_or_default() ^ compute_fingerprint(&self.outgoing, scid, outgoing)).to_le_bytes())
+    pub fn compute_tag(&self, source: Fingerprint, scid: Scid, outgoing: &Htlc) -> CircuitTag {
+        CircuitTag((source ^ compute_fingerprint(&self.outgoing, scid, outgoing)).to_le_bytes())
     }
 
     pub fn read_source(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> Fingerprint {
@@ -50,7 +53,7 @@ mod tests {
         let keys = TagKeys::new(&[1; 32]);
         let htlc = Htlc { id: HtlcId(1), amount: Msat(5), lock: HashLock { hash: LockHash([2; 32]), expiry: Tick(9) } };
         let source = keys.identify_incoming(Scid(1), &htlc);
-        let tag = keys.compute_tag(Some(source), Scid(1), &htlc);
+        let tag = keys.compute_tag(source, Scid(1), &htlc);
         assert_ne!(tag, CircuitTag::EMPTY);
         for (scid, outgoing, expected) in
             [(1, htlc, true), (2, htlc, false), (1, Htlc { id: HtlcId(2), ..htlc }, false)]

@@ -33,6 +33,10 @@ pub(crate) enum Purpose {
     CooperativeClose(Scid),
     Evidence(Scid),
     Claims(Vec<HtlcRef>),
+    LostPayments {
+        scid: Scid,
+        batch_index: usize,
+    },
     LateSettle(HtlcKey),
     /// The late settle of this HTLC by a carrier. The ledger applies only one of the two kinds.
     CarriedSettle(HtlcKey),
@@ -133,6 +137,7 @@ fn describe_purpose(purpose: &Purpose) -> String {
         Purpose::CooperativeClose(scid) => format!("cooperative_close of channel {scid}"),
         Purpose::Evidence(scid) => format!("force_close of channel {scid}"),
         Purpose::Claims(htlcs) => format!("register_preimages with {} claims", htlcs.len()),
+        Purpose::LostPayments { scid, .. } => format!("register_preimages for the lost payments of channel {scid}"),
         Purpose::LateSettle(key) | Purpose::CarriedSettle(key) => {
             format!("settle_late of HTLC {} of channel {}", key.id, key.scid)
         }

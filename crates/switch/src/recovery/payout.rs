@@ -18,6 +18,7 @@ pub(crate) struct PayoutPlan {
     pub outgoing_htlcs: Vec<Htlc>,
     /// The outgoing HTLCs from this id on were not in that proof yet.
     pub next_outgoing_id: HtlcId,
+    pub is_own_proof_paid: bool,
     pub paid_outgoing: Vec<(HtlcId, Opening)>,
     /// The owed HTLCs that the payout lacks, because it has neither this node's proof nor a current copy of it.
     pub omitted_outgoing: Vec<SettledHtlc>,
@@ -124,6 +125,7 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
     PayoutPlan {
         outgoing_htlcs,
         next_outgoing_id: header.next_htlc_id,
+        is_own_proof_paid: answer.paid_proofs.is_some() && header == own_proof.header.body,
         paid_outgoing: paid_outgoing.iter().map(|settle| (settle.id, settle.opening)).collect(),
         settles,
         upfront_fees,

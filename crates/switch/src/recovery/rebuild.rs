@@ -3,17 +3,17 @@
 use std::collections::BTreeSet;
 
 use sablewire_proto::{
-    MAX_PROOF_HTLC_COUNT, Msat,
+    MAX_PROOF_HTLC_COUNT, Msat, Side,
     channel::{Channel, Ordering},
     proof::{DirectionEvidence, Proof, SettledHtlc},
     wire::Reestablish,
 };
 
+use super::Recovery;
 use crate::{
-    circuit::{CircuitMap, Placement},
+    circuit::{CircuitMap, Placement, Successor},
     context::Context,
     link::Link,
-    resolver::SyncState,
 };
 
 pub(crate) struct Rebuild {
@@ -29,7 +29,7 @@ pub(crate) fn plan_rebuild(
     context: &Context,
     link: &Link,
     circuits: &CircuitMap,
-    sync_state: SyncState,
+    recovery: &Recovery,
     message: &Reestablish,
 ) -> Result<Option<Rebuild>, &'static str> {
     let (current, scid, side) = (link.channel(), link.scid(), link.info().side);
@@ -41,14 +41,20 @@ pub(crate) fn plan_rebuild(
     if !is_loss_proven && !has_gap {
         return Ok(None);
     }
-    let is_valid = |direction: &DirectionEvidence, payer| {
-        direction.is_valid(scid, payer, &link.info().record.nodes, &*context.keyring, &context.identity.network_id)
-    };
-    if !is_valid(outgoing, side) || !is_valid(incoming, side.opposite()) {
+    if !has_valid_evidence(context, link, message) {
         return Err("the reestablish message has invalid evidence");
     }
     let (mut channel, mut settles) = (current.clone(), Vec::new());
     if has_newer_proof {
+        // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
+        let mut added = circuits.list_outgoing(scid).filter(|(_, entry)| {
+            (entry.is_added_since_start || recovery.follows_rollback())
+                && entry.is_undecided()
+                && entry.registry.to_answer().is_none()
+        });
+        if added.any(|(key, entry)| outgoing.proof.find_htlc(key.id) != Some(&entry.htlc)) {
+            return Err("the peer shows a proof that lacks an HTLC which it may still claim");
+        }
         channel.restore_outgoing_proof(outgoing.proof.clone());
     }
     if has_newer_release {
@@ -58,7 +64,8 @@ pub(crate) fn plan_rebuild(
         if !is_successor(&current.incoming.proof, &incoming.proof) {
             return Err("the peer's proof contradicts an earlier one");
         }
-        let is_gap_proven = is_loss_proven && sync_state != SyncState::Verified;
+        // A peer can cause the start after a rollback, so that start makes the node no more credulous.
+        let is_gap_proven = is_loss_proven && !recovery.is_verified(scid) && !recovery.follows_rollback();
         let listed = message.recent_settles.as_deref().unwrap_or_default();
         let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];
         settles = explain_gap(current, circuits, &incoming.proof, listed, is_gap_proven)?;
@@ -73,6 +80,21 @@ pub(crate) fn plan_rebuild(
         channel.apply_outgoing_release(outgoing.release.clone());
     }
     Ok(Some(Rebuild { channel, is_loss_proven, settles }))
+}
+
+/// Returns whether `message` shows this node's signature on something that `link` lacks.
+pub(crate) fn is_loss_proven_by_peer(context: &Context, link: &Link, message: &Reestablish) -> bool {
+    let side = link.info().side;
+    (is_proof_forgotten(link.channel(), &message.evidence[side.index()])
+        || is_release_forgotten(link.channel(), &message.evidence[side.opposite().index()]))
+        && has_valid_evidence(context, link, message)
+}
+
+fn has_valid_evidence(context: &Context, link: &Link, message: &Reestablish) -> bool {
+    let (nodes, network_id) = (&link.info().record.nodes, &context.identity.network_id);
+    Side::BOTH.iter().all(|&payer| {
+        message.evidence[payer.index()].is_valid(link.scid(), payer, nodes, &*context.keyring, network_id)
+    })
 }
 
 /// Returns those of the peer's `claims` that `funds` pay for, and the remaining funds. A claim must name an HTLC of
@@ -97,8 +119,8 @@ pub(super) fn select_funded_settles(
     (settles, funds)
 }
 
-/// Returns the settles between the current incoming proof and `proof`. Unless the gap is proven, `proof` must first pay
-/// every HTLC that it omits and for which this node may have given value.
+/// Returns the settles between the current incoming proof and `proof`. That must first pay every omitted HTLC that
+/// is owed and, unless the gap is proven, every one for which this node may have given value.
 fn explain_gap(
     current: &Channel,
     circuits: &CircuitMap,
@@ -112,9 +134,10 @@ fn explain_gap(
     let settled_ids: BTreeSet<_> = settles.iter().map(|settle| settle.id).collect();
     let unpaid = circuits.list_incoming(current.scid).filter(|(key, incoming)| {
         let is_omitted = incoming.placement == Placement::InChannel && proof.find_htlc(key.id).is_none();
-        is_omitted && incoming.is_exposed() && !settled_ids.contains(&key.id)
+        let is_owed = incoming.is_paid() || matches!(incoming.successor, Successor::Prepaid { .. });
+        is_omitted && incoming.is_exposed() && (is_owed || !is_gap_proven) && !settled_ids.contains(&key.id)
     });
-    if !is_gap_proven && unpaid.map(|(_, incoming)| incoming.htlc.amount).sum::<Msat>() > remaining_funds {
+    if unpaid.map(|(_, incoming)| incoming.htlc.amount).sum::<Msat>() > remaining_funds {
         return Err("the peer skips updates and removes HTLCs that it may owe");
     }
     Ok(settles)

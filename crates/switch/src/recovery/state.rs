@@ -7,10 +7,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Preimage, Scid, Timestamp,
+    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Scid, Timestamp,
     lock::Opening,
     proof::{Htlc, SettledHtlc},
-    wire::MAX_RECEIVED_PREIMAGE_COUNT,
 };
 
 use crate::{circuit::Fingerprint, resolver::SyncState};
@@ -55,6 +54,8 @@ pub(crate) struct RecoveryRecord {
     /// For channels that were paid out without this node's evidence, what it has received too much and not refunded yet,
     /// in msat. A negative value is what it has received too little.
     pub overpayments: BTreeMap<Scid, i128>,
+    /// The channels that have ended a process. A peer that has withheld a signature can show it any number of times.
+    pub rollback_scids: BTreeSet<Scid>,
 }
 
 #[derive(Default)]
@@ -69,8 +70,8 @@ pub(crate) struct Recovery {
     orphan_settle_counts: BTreeMap<Scid, usize>,
     is_record_changed: bool,
     changed_fingerprints: Vec<Fingerprint>,
-    /// The plain locks that each channel's peer says this node has paid.
-    paid_openings: BTreeMap<Scid, BTreeMap<LockHash, Opening>>,
+    /// The previous process has ended because a channel showed a rollback of its memory.
+    follows_rollback: bool,
 }
 
 impl Recovery {
@@ -173,19 +174,6 @@ impl Recovery {
         }
     }
 
-    pub fn set_paid_preimages(&mut self, scid: Scid, preimages: &[Preimage]) {
-        let openings = preimages.iter().take(MAX_RECEIVED_PREIMAGE_COUNT).copied().map(Opening::plain);
-        self.paid_openings.insert(scid, openings.map(|opening| (opening.compute_lock_hash(), opening)).collect());
-    }
-
-    pub fn has_paid_openings(&self) -> bool {
-        !self.paid_openings.is_empty()
-    }
-
-    pub fn find_paid_opening(&self, hash: &LockHash) -> Option<Opening> {
-        self.paid_openings.values().find_map(|openings| openings.get(hash)).copied()
-    }
-
     pub fn add_orphan_settle(&mut self, scid: Scid, fingerprint: Fingerprint, settle: SettledHtlc) {
         let count = self.orphan_settle_counts.entry(scid).or_default();
         if *count < MAX_ORPHAN_SETTLE_COUNT {
@@ -223,7 +211,16 @@ impl Recovery {
     }
 
     pub fn restore_record(&mut self, record: RecoveryRecord) {
-        self.record = record;
+        (self.record, self.follows_rollback) = (record, false);
+    }
+
+    pub fn restore_rollback(&mut self, scid: Scid) {
+        self.record.rollback_scids.insert(scid);
+        self.follows_rollback = true;
+    }
+
+    pub fn follows_rollback(&self) -> bool {
+        self.follows_rollback
     }
 
     pub fn has_changes(&self) -> bool {

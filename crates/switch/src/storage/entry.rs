@@ -66,4 +66,6 @@ pub(crate) enum Entry<'a> {
     Recovery(Cow<'a, RecoveryRecord>),
     OrphanSettle(Fingerprint, Option<SettledHtlc>),
     Ownership(Cow<'a, OwnershipRecord>),
+    /// The last entry of a process to which this channel has shown a rollback of its memory.
+    Rollback(Scid),
 }

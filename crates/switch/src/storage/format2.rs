@@ -14,7 +14,7 @@ use sablewire_proto::{
 
 use super::{State, entry::Entry};
 use crate::{
-    circuit::{HtlcKey, IncomingHtlc, OutgoingHtlc, Source},
+    circuit::{HtlcKey, IncomingHtlc, NO_SOURCE, OWN_PAYMENT, OutgoingHtlc, Source},
     context::Context,
     recovery::RecoveryRecord,
 };
@@ -99,9 +99,10 @@ pub(super) fn assign_tags(context: &Context, state: &mut State) {
                     .find(|(_, settle)| settle.expiry == source_lock.expiry && settle.to_htlc().lock == source_lock)
                     .map(|(fingerprint, _)| *fingerprint)
             }
-            Source::Payment { .. } | Source::None => None,
+            Source::Payment { .. } => Some(OWN_PAYMENT),
+            Source::None => None,
         };
-        (key, context.tag_keys.compute_tag(source, key.scid, &outgoing.htlc))
+        (key, context.tag_keys.compute_tag(source.unwrap_or(NO_SOURCE), key.scid, &outgoing.htlc))
     };
     let tags: Vec<_> = outgoing.filter(|(_, outgoing)| outgoing.tag == CircuitTag::EMPTY).map(compute_tag).collect();
     tags.into_iter().for_each(|(key, tag)| _ = state.circuits.update_outgoing(key, |outgoing| outgoing.tag = tag));

@@ -4,7 +4,7 @@ use std::{borrow::Cow::Borrowed, io, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::Totals;
-use sablewire_proto::NodeId;
+use sablewire_proto::{NodeId, Scid, encode};
 
 use super::{
     entry::{Entry, RecoveryError, STORAGE_VERSION, Settings},
@@ -137,6 +137,11 @@ impl State {
         Some(record)
     }
 
+    /// Returns a record that makes the next start a stale one, and has none of the unsaved changes.
+    pub fn encode_rollback(scid: Scid) -> Vec<u8> {
+        encode(&[Entry::Version(STORAGE_VERSION), Entry::Rollback(scid)])
+    }
+
     pub fn encode_snapshot(&self, now: NodeTime) -> Vec<u8> {
         assert!(!self.has_changes(), "a snapshot requires that every change is committed");
         let mut snapshot = STORAGE_VERSION.to_le_bytes().to_vec();
@@ -152,7 +157,7 @@ impl State {
         gate.list_snapshot_events().for_each(|event| write(Entry::GateEvent(event)));
         for link in links.iter() {
             write(Entry::Link(Borrowed(link.info())));
-            link.list_snapshot_events().into_iter().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
+            link.list_snapshot_events().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
             circuits.list_htlcs(link.scid()).for_each(|htlc| write(build_htlc_entry(circuits, htlc)));
         }
         invoices.history().iter_from(0).for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
@@ -225,6 +230,7 @@ impl State {
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
             Entry::OrphanSettle(key, settle) => self.recovery.set_orphan_settle(key, settle),
+            Entry::Rollback(scid) => self.recovery.restore_rollback(scid),
             Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
         }
         Ok(())

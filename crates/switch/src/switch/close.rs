@@ -70,7 +70,12 @@ impl Switch {
                     submissions.submit(
                         context,
                         Purpose::Evidence(scid),
-                        link.build_force_close(context, &self.state.circuits, reason),
+                        link.build_force_close(
+                            context,
+                            &self.state.circuits,
+                            self.state.recovery.is_channel_stale(scid),
+                            reason,
+                        ),
                     );
                 }
             }

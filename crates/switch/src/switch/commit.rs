@@ -2,8 +2,8 @@
 
 use sablewire_proto::{Scid, Timestamp, wire::RemovalKind};
 
-use super::Switch;
-use crate::{books::Counter, circuit::HtlcKey, clock::Time, outbox::Output};
+use super::{ExitReason, Switch};
+use crate::{books::Counter, circuit::HtlcKey, clock::Time, outbox::Output, storage::State};
 
 /// The longest that a change waits for a WAL record when no message depends on it.
 const MAX_COMMIT_DELAY_MS: u64 = 500;
@@ -47,8 +47,10 @@ impl Switch {
             self.run_ready_tasks();
         }
         self.send_registry_requests();
-        if self.exit_reason.is_some() {
-            return Commit::default();
+        if let Some(reason) = self.exit_reason {
+            let record =
+                if let ExitReason::Rollback(scid) = reason { Some(State::encode_rollback(scid)) } else { None };
+            return Commit { record, ..Commit::default() };
         }
 
         let outbox = &mut self.context.outbox;

@@ -12,7 +12,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     books::Counter,
-    circuit::{HtlcKey, HtlcRef, IncomingHtlc, Offer, OutgoingHtlc, Source, Successor},
+    circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
     gate::{GateEvent, GateInput, check_expiry},
     waits::{Deadline, Task},
 };
@@ -98,9 +98,9 @@ impl Switch {
         let tag = match source {
             Source::Forward(source) => {
                 let incoming = state.circuits.get_incoming(source).expect("the HTLC is pending");
-                keys.compute_tag(Some(keys.identify_incoming(source.scid, &incoming.htlc)), scid, &htlc)
+                keys.compute_tag(keys.identify_incoming(source.scid, &incoming.htlc), scid, &htlc)
             }
-            Source::Payment { .. } => keys.compute_tag(None, scid, &htlc),
+            Source::Payment { .. } => keys.compute_tag(OWN_PAYMENT, scid, &htlc),
             Source::None | Source::Unknown => CircuitTag::CARRIER,
         };
         state

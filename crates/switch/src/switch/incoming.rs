@@ -66,9 +66,7 @@ impl Switch {
                 self.close_if_stalled(key, circuit.expiry);
             }
             (Decision::Fail, _) => self.expire_incoming(key),
-            (Decision::Ask(tick), _) if !self.delay_claim(key) && !self.delay_swap_claim(key) => {
-                self.ask_registry(HtlcRef::Incoming(key), tick)
-            }
+            (Decision::Ask(tick), _) if !self.delay_claim(key) => self.ask_registry(HtlcRef::Incoming(key), tick),
             _ => {}
         }
     }
@@ -101,6 +99,9 @@ impl Switch {
             return;
         }
         let (htlc, successor) = (incoming.htlc, incoming.successor.clone());
+        if opening.attempt_secret.is_none() {
+            self.state.links.get_mut(key.scid).record_plain_settle(SettledHtlc::new(&htlc, opening), incoming.tag);
+        }
         let outgoing_key = self.state.circuits.find_successor(key, incoming).map(|(outgoing_key, _)| outgoing_key);
         self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Paid(opening));
         match (successor, outgoing_key) {

@@ -22,7 +22,7 @@ use crate::{
     waits::{Deadline, Task},
 };
 
-type Registrations = foldhash::HashMap<LockHash, Registration>;
+pub(super) type Registrations = foldhash::HashMap<LockHash, Registration>;
 
 fn index_registrations(registrations: Vec<Registration>) -> Registrations {
     registrations.into_iter().map(|registration| (registration.opening.compute_lock_hash(), registration)).collect()
@@ -182,6 +182,10 @@ impl Switch {
                 let registrations = index_registrations(registrations);
                 htlcs.into_iter().for_each(|htlc| self.apply_registration(htlc, &registrations));
             }
+            (Purpose::LostPayments { .. }, _, Receipt::Registered(registrations)) => {
+                self.own_registrations.extend(index_registrations(registrations));
+                self.state.links.list_scids().into_iter().for_each(|scid| self.apply_own_registrations(scid));
+            }
             (_, Operation::UpdatePolicy { scid, policy }, _) => {
                 self.state.links.get_mut(scid).record_published_policy(policy);
                 self.context.waits.wake(Task::Link(scid));
@@ -220,7 +224,7 @@ impl Switch {
 
     /// Records a timely registration for `htlc`, and for the incoming HTLCs that pay for it. These expire later, so a
     /// registration can be timely for them alone.
-    fn apply_registration(&mut self, htlc: HtlcRef, registrations: &Registrations) {
+    pub(super) fn apply_registration(&mut self, htlc: HtlcRef, registrations: &Registrations) {
         let circuits = &mut self.state.circuits;
         let Some((lock, _)) = circuits.get_progress_mut(htlc) else { return };
         let Some(&registration) = registrations.get(&lock.hash) else { return };

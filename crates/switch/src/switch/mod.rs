@@ -68,6 +68,8 @@ pub struct Switch {
     submissions: Submissions,
     registry: RegistryQueries,
     carriers: CarrierTable,
+    /// Of the plain locks that a lost period has paid as a sender.
+    own_registrations: ledger::Registrations,
     /// When the payer of each detached incoming HTLC said that it will not pay.
     notice_times: BTreeMap<HtlcKey, NodeTime>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
@@ -105,6 +107,12 @@ impl Switch {
         let (mut state, stored_time) = State::load(&mut context, snapshot, records)?;
         context.clock = Clock::new(time, stored_time);
         state.apply_settings(&context, state.tick_ms());
+        // The memory may have been copied from a process that still runs.
+        let (disk_state, has_predecessor_ended) = if state.recovery.follows_rollback() {
+            (DiskState::Stale, false)
+        } else {
+            (disk_state, has_predecessor_ended)
+        };
         state.ownership.start_instance(InstanceId(context.rng.random()), has_predecessor_ended);
         state.invoices.resume_holds(&mut context);
         state.payments.resume_payments();
@@ -118,6 +126,7 @@ impl Switch {
             submissions: Submissions::default(),
             registry: RegistryQueries::default(),
             carriers: CarrierTable::default(),
+            own_registrations: Default::default(),
             notice_times: BTreeMap::new(),
             predecessor_deadline: None,
             exit_reason: None,

@@ -2,21 +2,22 @@
 
 use sablewire_api::InvoiceView;
 use sablewire_proto::{
-    LockHash, Scid, Tick,
-    lock::LockKind,
+    CircuitTag, LockHash, MAX_EXPIRY_TICKS, Preimage, Scid, Tick,
+    ledger::{Claim, MAX_CLAIM_COUNT, Operation},
     proof::{Htlc, SettledHtlc},
+    wire::MAX_RECEIVED_SETTLE_COUNT,
 };
 
 use super::Switch;
 use crate::{
     circuit::{
-        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, Offer, OutgoingHtlc, Placement, ReleaseDelay, Source, Successor,
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OWN_PAYMENT, Offer, OutgoingHtlc, Placement, ReleaseDelay,
+        Source, Successor,
     },
-    waits::{Deadline, Task},
+    ledger::Purpose,
+    waits::Task,
 };
 
-/// This many ticks before its expiry, the claim of a swap's leg stops waiting for unverified channels.
-const SWAP_CLAIM_MARGIN_TICKS: u64 = 16;
 /// Bounds the work for each of many HTLCs with one lock. One whose successor is missed is held until its expiry.
 const MAX_EXAMINED_ORPHAN_COUNT: usize = 64;
 
@@ -119,21 +120,46 @@ impl Switch {
         }
     }
 
-    /// Registers the opening of a swap's incoming leg if a peer shows that the lost period has paid the outgoing one.
-    /// Returns whether it first waits for the other channels, which may show that the HTLC is a forward.
-    pub(super) fn delay_swap_claim(&mut self, key: HtlcKey) -> bool {
-        let Some(incoming) = self.state.circuits.get_incoming(key) else { return false };
-        let (lock, htlc) = (incoming.htlc.lock, HtlcRef::Incoming(key));
-        let opening = self.state.recovery.find_paid_opening(&lock.hash);
-        let Some(opening) = opening.filter(|_| self.may_be_swap_leg(key, incoming)) else { return false };
-        let claim_tick = Tick(lock.expiry.0.saturating_sub(SWAP_CLAIM_MARGIN_TICKS));
-        let is_early = !self.state.recovery.is_complete() && self.context.tick() < claim_tick;
-        if is_early {
-            self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(claim_tick));
-        } else {
-            self.claim_htlc(htlc, opening);
+    /// Registers the openings of the own payments among `settles`, after a data loss. Each may be the outgoing leg of a
+    /// swap, whose incoming leg is then owed, even if its channel is not rebuilt before its expiry.
+    pub(super) fn register_lost_payments(&mut self, scid: Scid, settles: &[(SettledHtlc, CircuitTag)]) {
+        let (recovery, is_stale) = (&self.state.recovery, self.state.recovery.is_channel_stale(scid));
+        // A restart can interrupt the registration after the channel has ceased to be stale.
+        if !is_stale && (recovery.is_verified(scid) || !recovery.record().has_lost_data) {
+            return;
         }
-        is_early
+        let is_known = |preimage: Preimage| {
+            self.find_payment_by_hash(&preimage.compute_hash()).is_some_and(|view| view.preimage.is_some())
+        };
+        let lost = settles.iter().take(MAX_RECEIVED_SETTLE_COUNT).filter(|(settle, tag)| {
+            settle.opening.attempt_secret.is_none()
+                && self.context.tag_keys.read_source(*tag, scid, &settle.to_htlc()) == OWN_PAYMENT
+                && (is_stale || !is_known(settle.opening.preimage))
+        });
+        let claims: Vec<_> = lost
+            .map(|(settle, _)| Claim {
+                opening: settle.opening,
+                deadline: settle.expiry.saturating_add(MAX_EXPIRY_TICKS),
+            })
+            .collect();
+        for (batch_index, claims) in claims.chunks(MAX_CLAIM_COUNT).enumerate() {
+            let purpose = Purpose::LostPayments { scid, batch_index };
+            self.submissions.submit(&mut self.context, purpose, Operation::RegisterPreimages(claims.to_vec()));
+        }
+    }
+
+    /// Spares the incoming legs on the channel `scid` the wait for their expiry.
+    pub(super) fn apply_own_registrations(&mut self, scid: Scid) {
+        let registrations = std::mem::take(&mut self.own_registrations);
+        let incoming = self
+            .state
+            .circuits
+            .list_incoming(scid)
+            .filter(|(_, incoming)| registrations.contains_key(&incoming.htlc.lock.hash));
+        for htlc in incoming.map(|(key, _)| HtlcRef::Incoming(key)).collect::<Vec<_>>() {
+            self.apply_registration(htlc, &registrations);
+        }
+        self.own_registrations = registrations;
     }
 
     /// Returns the HTLC that a lost period may have accepted for `invoice`, and assigns it to that invoice.
@@ -158,16 +184,9 @@ impl Switch {
     }
 
     fn may_be_swap_leg(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
-        match (&incoming.state, &incoming.successor) {
-            (IncomingState::Pending, &Successor::Invoice { index, .. }) => {
-                incoming.htlc.lock.hash.kind() == LockKind::Plain && self.is_invoice_restored(index)
-            }
-            _ => {
-                incoming.is_unanswered()
-                    && incoming.release_delay == ReleaseDelay::SwapLeg
-                    && !self.has_orphan_successor(key, incoming)
-            }
-        }
+        incoming.is_unanswered()
+            && incoming.release_delay == ReleaseDelay::SwapLeg
+            && !self.has_orphan_successor(key, incoming)
     }
 
     /// Returns whether the tag of an outgoing orphan names the HTLC `key`.

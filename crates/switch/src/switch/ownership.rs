@@ -1,7 +1,7 @@
 //! Acquires the node from the ledger, refuses the superseded processes of peers, and stops if it is one itself.
 
 use sablewire_proto::{
-    NodeId,
+    NodeId, Scid,
     ledger::{NodeGrant, Ownership},
     proof::Signed,
 };
@@ -9,15 +9,15 @@ use sablewire_proto::{
 use super::Switch;
 use crate::link::Link;
 
-/// Why the driver must end the process, without storing or dispatching anything more.
+/// Why the driver must end the process. It first stores the record of the last commit, and writes no snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExitReason {
     /// A service manager must not restart the process, or it would take over at the other one's next restart.
     #[error("another process is running this node, so this one stops: two copies of one seed must not run")]
     Superseded,
-    /// The driver marks the disk as stale, and starts a new process.
-    #[error("a channel has a signature of this node that its memory lacks, as after a return to a snapshot")]
-    Rollback,
+    /// The driver starts a new process, which finds its disk stale.
+    #[error("channel {0} has a signature of this node that its memory lacks, as after a return to a snapshot")]
+    Rollback(Scid),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,6 +13,7 @@ use crate::{
     circuit::{HtlcKey, OutgoingHtlc, Placement},
     link::LinkPhase,
     recovery::{LostPeriod, has_missed_dispute, is_loss_proven_by_payout, plan_payout},
+    waits::{Deadline, Task},
 };
 
 impl Switch {
@@ -32,9 +33,21 @@ impl Switch {
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
         let mut plan =
             plan_payout(link, is_stale, self.state.recovery.get_overpayment(scid).unwrap_or_default(), answer);
+        // A stale payee may still register an HTLC that the payout lacks.
+        let unanswered = self.state.circuits.list_outgoing(scid).filter(|(key, outgoing)| {
+            key.id >= plan.next_outgoing_id && outgoing.is_undecided() && outgoing.registry.to_answer().is_none()
+        });
+        if let Some(expiry) = unanswered.map(|(_, outgoing)| outgoing.htlc.lock.expiry).max()
+            && has_missed_dispute(link, is_stale)
+        {
+            let tick = expiry.max(self.context.tick()).saturating_add(1);
+            return self.context.waits.schedule(Task::Link(scid), Deadline::Tick(tick));
+        }
         if is_stale {
             let is_in_doubt = |key: HtlcKey, outgoing: &OutgoingHtlc| {
-                outgoing.placement == Placement::InChannel && key.id < plan.next_outgoing_id
+                // The paid proof may supersede the update that detached an HTLC.
+                let may_be_pending = !plan.is_own_proof_paid && link.has_unacknowledged_removal(key.id);
+                (outgoing.placement == Placement::InChannel || may_be_pending) && key.id < plan.next_outgoing_id
             };
             let tags = &answer.outgoing_tags;
             let find_tag = |id| Some(tags[tags.binary_search_by_key(&id, |(id, _)| *id).ok()?].1);

@@ -16,7 +16,7 @@ use crate::{
     codec::VerifiedMessage,
     link::Session,
     outbox::{Alert, Output},
-    recovery::plan_rebuild,
+    recovery::{is_loss_proven_by_peer, plan_rebuild},
 };
 
 impl Switch {
@@ -119,6 +119,10 @@ impl Switch {
 
     fn handle_reestablish(&mut self, message: Reestablish) {
         let scid = message.scid;
+        if self.can_reveal_rollback(scid) && is_loss_proven_by_peer(&self.context, self.state.links.get(scid), &message)
+        {
+            return self.record_data_loss(scid);
+        }
         if message.has_agreed_to_close {
             self.start_shutdown(scid, false);
         }
@@ -130,13 +134,7 @@ impl Switch {
             return;
         }
         let shown_sequence = link.channel().outgoing.sequence();
-        match plan_rebuild(
-            &self.context,
-            link,
-            &self.state.circuits,
-            self.state.recovery.get_sync_state(scid),
-            &message,
-        ) {
+        match plan_rebuild(&self.context, link, &self.state.circuits, &self.state.recovery, &message) {
             Ok(rebuild) => self.rebuild_channel(&message, rebuild),
             Err(reason) => return self.disconnect_peer(scid, reason),
         }

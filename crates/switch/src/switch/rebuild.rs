@@ -12,7 +12,8 @@ use super::{ExitReason, Switch};
 use crate::{
     books::Counter,
     circuit::{
-        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, Placement, ReleaseDelay, Source, Successor,
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, NO_SOURCE, OutgoingHtlc, Placement, ReleaseDelay, Source,
+        Successor,
     },
     link::LinkPhase,
     outbox::Alert,
@@ -61,11 +62,15 @@ impl Switch {
         }
     }
 
+    /// Returns whether a loss on the channel `scid` would be one of memory, after which nothing verified still holds.
+    pub(super) fn can_reveal_rollback(&self, scid: Scid) -> bool {
+        self.state.recovery.is_verified(scid) && !self.state.recovery.record().rollback_scids.contains(&scid)
+    }
+
     /// Handles this node's own signature, on something of the channel `scid` that the disk lacks.
     pub(super) fn record_data_loss(&mut self, scid: Scid) {
-        // The process has lost memory, so nothing that it has verified still holds.
-        if self.state.recovery.is_verified(scid) {
-            self.exit_reason = Some(ExitReason::Rollback);
+        if self.can_reveal_rollback(scid) {
+            self.exit_reason = Some(ExitReason::Rollback(scid));
         }
         // A disk that was stale in an earlier run can have been rolled back again.
         if !self.state.recovery.is_channel_stale(scid) || !self.state.recovery.is_marked_since_start() {
@@ -89,9 +94,7 @@ impl Switch {
                 link.channel().outgoing.proof.header.body.next_htlc_id
             };
             self.state.recovery.verify_channel(scid, next_id, self.context.clock.wall_time());
-            if self.state.recovery.is_complete() && self.state.recovery.has_paid_openings() {
-                self.wake_all_links();
-            }
+            self.apply_own_registrations(scid);
             self.wake_link(scid);
             self.wake_all_orphans();
         }
@@ -145,11 +148,7 @@ impl Switch {
         for (key, tag) in untagged.filter_map(|(key, _)| Some((key, find_incoming_tag(key.id)?))).collect::<Vec<_>>() {
             self.state.circuits.update_incoming(key, |incoming| incoming.tag = tag);
         }
-        let recovery = &mut self.state.recovery;
-        if recovery.record().has_lost_data && !recovery.is_verified(scid) && !message.received_preimages.is_empty() {
-            recovery.set_paid_preimages(scid, &message.received_preimages);
-            self.wake_all_links();
-        }
+        self.register_lost_payments(scid, &message.received_settles);
         // The lost period may have failed the source of an add that the peer has not received.
         let link = self.state.links.get_mut(scid);
         if self.state.recovery.is_channel_stale(scid) && !link.channel().unacknowledged_updates().is_empty() {
@@ -208,8 +207,10 @@ impl Switch {
     fn withdraw_failure(&mut self, key: HtlcKey) {
         let Self { state, .. } = self;
         state.circuits.update_incoming(key, |incoming| match incoming.successor {
-            // These follow from the payee's release or from the registry.
-            Successor::Forward(_) | Successor::Prepaid { .. } | Successor::Carrier => {}
+            // The lost period may have learned the opening first, and registered it.
+            Successor::Forward(_) | Successor::Prepaid { .. } | Successor::Carrier => {
+                incoming.state = IncomingState::Rejected(FailureCode::Expired)
+            }
             // The application decides a swap again.
             Successor::Invoice { index, .. }
                 if incoming.htlc.lock.hash.kind() == LockKind::Plain && state.invoices.is_accepted_for(index, key) =>
@@ -248,7 +249,8 @@ impl Switch {
             let key = HtlcKey { scid, id: htlc.id };
             if self.state.circuits.get_outgoing(key).is_none_or(|outgoing| outgoing.htlc != htlc) {
                 self.forget_outgoing(key);
-                let tag = find_tag(htlc.id).unwrap_or_else(|| self.context.tag_keys.compute_tag(None, scid, &htlc));
+                let tag =
+                    find_tag(htlc.id).unwrap_or_else(|| self.context.tag_keys.compute_tag(NO_SOURCE, scid, &htlc));
                 let source = if tag == CircuitTag::CARRIER { Source::None } else { Source::Unknown };
                 let orphan = OutgoingHtlc { tag, ..OutgoingHtlc::new(htlc, source, None, self.context.now()) };
                 self.state.circuits.replace_outgoing(key, Some(orphan));

@@ -124,7 +124,7 @@ impl Peer<'_> {
                     failures: Vec::new(),
                     recent_settles: None,
                     tags: Default::default(),
-                    received_preimages: Vec::new(),
+                    received_settles: Vec::new(),
                 };
                 self.writer.enqueue_value(&PeerMessage::Reestablish(Box::new(message)));
                 self.is_established = true;

@@ -51,6 +51,6 @@ fn format_2_block_lacks_the_grants_and_the_tags_of_each_force_close() {
     };
     let [close, registration] = [0, 1].map(|index| encode(&block.transactions[index]));
     let header = encode(&(block.rule_set, block.new_epoch_id, block.clock, 2_u32));
-    let bytes = [&header, &close[..close.len() - size_of::<u32>()], &registration].concat();
+    let bytes = [&header, &close[..close.len() - size_of::<u32>() - size_of::<bool>()], &registration].concat();
     assert_eq!(format_2::decode_block(&bytes).unwrap(), block);
 }

@@ -87,6 +87,7 @@ fn create_force_close(evidence: ChannelEvidence) -> Operation {
         evidence: Box::new(evidence),
         recent_updates: Default::default(),
         received_tags: Vec::new(),
+        is_stale: false,
     }
 }
 

@@ -18,6 +18,7 @@ fn create_close_with_settles(evidence: ChannelEvidence, settle_count: usize) -> 
         evidence: Box::new(evidence),
         recent_updates,
         received_tags: Vec::new(),
+        is_stale: false,
     }
 }
 

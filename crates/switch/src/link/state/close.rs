@@ -99,7 +99,13 @@ impl Link {
     }
 
     /// Returns the transaction that starts the dispute window, or responds in it.
-    pub fn build_force_close(&self, context: &Context, circuits: &CircuitMap, reason: CloseReason) -> Operation {
+    pub fn build_force_close(
+        &self,
+        context: &Context,
+        circuits: &CircuitMap,
+        is_stale: bool,
+        reason: CloseReason,
+    ) -> Operation {
         let adds = self.channel.unacknowledged_updates().iter().rev().flat_map(|update| &update.delta.adds);
         let recent_updates = RecentUpdates {
             acknowledged_sequence: self.channel.acknowledged_sequence(),
@@ -108,7 +114,7 @@ impl Link {
         };
         let evidence = Box::new(self.channel.sign_evidence(&*context.keyring, &context.identity.network_id));
         let received_tags = self.list_tags(circuits, self.info.side.opposite());
-        Operation::ForceClose { scid: self.scid(), reason, evidence, recent_updates, received_tags }
+        Operation::ForceClose { scid: self.scid(), reason, evidence, recent_updates, received_tags, is_stale }
     }
 
     pub(super) fn resend_close_messages(&self, context: &mut Context) {

@@ -12,12 +12,12 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Preimage, Scid, Tick,
+    CircuitTag, HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid,
     channel::Channel,
     graph::ChannelPolicy,
     ledger::{ChannelRecord, ChannelStatus},
     proof::{ExpiryStatement, Release, SettledHtlc, Signed},
-    wire::{Add, AddRouting, MAX_RECEIVED_PREIMAGE_COUNT, ProofDelta, RemovalKind, Update},
+    wire::{Add, AddRouting, MAX_RECEIVED_SETTLE_COUNT, ProofDelta, RemovalKind, Update},
 };
 
 use super::{
@@ -32,9 +32,6 @@ const POLICY_GRACE_MS: u64 = 600_000;
 /// The policies that are replaced within one such period are stored as one, with the lowest of each of their terms.
 const POLICY_MERGE_PERIOD_MS: u64 = 60_000;
 
-/// The preimage and the expiry of the last plain locks that the peer has paid, oldest first.
-type ReceivedPreimages = VecDeque<(Preimage, Tick)>;
-
 /// A change to a channel, which the same code applies when it happens and when it is replayed.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum LinkEvent {
@@ -47,7 +44,7 @@ pub(crate) enum LinkEvent {
     ReleaseSent(Vec<HtlcId>),
     ReleaseReceived(Signed<Release>),
     Replaced(Box<Channel>, SettleLog),
-    PreimagesRestored(ReceivedPreimages),
+    PlainSettleReceived(SettledHtlc, CircuitTag),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +100,8 @@ pub(crate) struct Link {
     info: LinkInfo,
     channel: Channel,
     settle_log: SettleLog,
-    received_preimages: ReceivedPreimages,
+    /// The last HTLCs with a plain lock that the peer has paid, oldest first.
+    received_settles: VecDeque<(SettledHtlc, CircuitTag)>,
     session: Session,
     liveness: Liveness,
     /// The end of the peer's last disconnection or timeout.
@@ -128,7 +126,7 @@ impl Link {
             channel: Channel::new(info.record.scid, info.side, info.record.deposits),
             info,
             settle_log: SettleLog::default(),
-            received_preimages: VecDeque::new(),
+            received_settles: VecDeque::new(),
             session: Session::Inactive,
             liveness: Liveness::Idle,
             responsive_since: NodeTime(0),
@@ -248,11 +246,14 @@ impl Link {
     }
 
     /// Returns events that recreate the stored state, apart from the `LinkInfo`.
-    pub fn list_snapshot_events(&self) -> [LinkEvent; 2] {
-        [
-            LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone()),
-            LinkEvent::PreimagesRestored(self.received_preimages.clone()),
-        ]
+    pub fn list_snapshot_events(&self) -> impl Iterator<Item = LinkEvent> {
+        let settles = self.received_settles.iter().map(|&(settle, tag)| LinkEvent::PlainSettleReceived(settle, tag));
+        settles.chain([LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone())])
+    }
+
+    /// Keeps a paid incoming HTLC for its payer, since it may be the leg of a swap.
+    pub fn record_plain_settle(&mut self, settle: SettledHtlc, tag: CircuitTag) {
+        self.log_event(LinkEvent::PlainSettleReceived(settle, tag));
     }
 
     pub fn apply_event(&mut self, event: &LinkEvent) {
@@ -270,20 +271,13 @@ impl Link {
                 channel.acknowledge_sequence(acknowledged_sequence);
                 channel.apply_outgoing_update(update.clone());
             }
-            LinkEvent::UpdateReceived(delta) => {
-                for removal in &delta.removals {
-                    if let RemovalKind::SettledPlain(preimage) = removal.kind
-                        && let Some(htlc) = channel.incoming.proof.find_htlc(removal.id)
-                    {
-                        if self.received_preimages.len() == MAX_RECEIVED_PREIMAGE_COUNT {
-                            self.received_preimages.pop_front();
-                        }
-                        self.received_preimages.push_back((preimage, htlc.lock.expiry));
-                    }
+            LinkEvent::UpdateReceived(delta) => channel.apply_incoming_delta(delta),
+            &LinkEvent::PlainSettleReceived(settle, tag) => {
+                if self.received_settles.len() == MAX_RECEIVED_SETTLE_COUNT {
+                    self.received_settles.pop_front();
                 }
-                channel.apply_incoming_delta(delta);
+                self.received_settles.push_back((settle, tag));
             }
-            LinkEvent::PreimagesRestored(preimages) => self.received_preimages = preimages.clone(),
             LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),
             LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
             LinkEvent::Replaced(replacement, settle_log) => {

@@ -20,7 +20,7 @@ use crate::{
 const MAX_UNACKNOWLEDGED_UPDATE_COUNT: usize = 4096;
 /// Keep a message within its size limit. The payer treats a missing failure as an unreadable one.
 pub(super) const MAX_RELEASE_FAILURE_COUNT: usize = 4000;
-const MAX_REESTABLISH_FAILURE_COUNT: usize = 256;
+const MAX_REESTABLISH_FAILURE_COUNT: usize = 128;
 /// The first, one for a peer that dropped it, and one with the recent settles. A peer must not be able to ask for more,
 /// because a `Reestablish` can be 50,000 times the size of a `Ping`.
 const MAX_REESTABLISH_COUNT: u8 = 3;
@@ -92,10 +92,10 @@ impl Link {
         };
         let released_ids = &self.channel.incoming.release.body.htlc_ids;
         // No HTLC that was added before a lock's expiry outlasts it by more than `MAX_EXPIRY_TICKS`.
-        let preimages = self
-            .received_preimages
+        let settles = self
+            .received_settles
             .iter()
-            .filter(|(_, expiry)| context.tick().ticks_since(*expiry) <= MAX_EXPIRY_TICKS);
+            .filter(|(settle, _)| context.tick().ticks_since(settle.expiry) <= MAX_EXPIRY_TICKS);
         let message = PeerMessage::Reestablish(Box::new(Reestablish {
             scid: self.scid(),
             evidence: self.channel.sign_evidence(&*context.keyring, &context.identity.network_id),
@@ -104,7 +104,7 @@ impl Link {
             failures: self.list_failures(circuits, released_ids, MAX_REESTABLISH_FAILURE_COUNT),
             recent_settles: has_recent_settles.then(|| self.settle_log.list_settles()),
             tags: Side::BOTH.map(|payer| self.list_tags(circuits, payer)),
-            received_preimages: preimages.map(|(preimage, _)| *preimage).collect(),
+            received_settles: settles.copied().collect(),
         }));
         context.outbox.push_durable(Output::Message { peer: self.peer(), message });
     }
