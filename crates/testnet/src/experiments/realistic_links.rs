@@ -47,6 +47,8 @@ impl Experiment {
         let mut run = self.create_run(scenario);
         let plan_restart = |(&node, index)| PlannedRestart { time_ms: index * duration_ms / nodes.len() as u64, node };
         run.restarts = nodes.iter().zip(0_u64..).map(plan_restart).collect();
+        // The launcher would choose an interval, and `init` sets none.
+        run.options.node_settings.insert(0, "batch_interval_ms=0".into());
         let settings = &mut run.options.individual_node_settings;
         settings
             .extend((0..).zip(&delays_ms).map(|(node, delay)| (node, vec![format!("testing.link_delay_ms={delay}")])));

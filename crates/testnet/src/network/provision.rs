@@ -100,7 +100,8 @@ pub fn provision_network(
             config.shared_log_directory = next_shared_logs.next().cloned().or(config.shared_log_directory);
             max_stall_ticks = config.switch.get_detach_ticks();
             let mut local_node = provisioner.write_node(node, &config)?;
-            local_node.daemon.process.nice_increment = size.nice_increment;
+            local_node.daemon.process.nice_increment =
+                if config.batch_interval_ms > 0 { size.nice_increment } else { 0 };
             local_node.drops_invoices = size.row_count > config.switch.history_limit;
             local = Some(Arc::new(local_node));
         }
