@@ -1,6 +1,9 @@
 //! `campaign FIRST_SEED COUNT [trace]`: a minimal `sablewire campaign` that builds without the daemons.
 
-use sablewire_sim::campaign::{Coverage, get_current_seed, run_schedules};
+use sablewire_sim::{
+    Coverage,
+    campaign::{get_current_seed, run_schedules},
+};
 
 fn main() {
     let parse_argument = |index| -> u64 {
@@ -20,5 +23,5 @@ fn main() {
             println!("seed {}: {violation} [{:?}]", report.seed, report.kind);
         }
     });
-    eprintln!("{coverage:?}");
+    coverage.list_counts().for_each(|(description, count)| eprintln!("{description:<44}{count:>12}"));
 }

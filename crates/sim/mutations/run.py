@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Shows that the fault campaign catches each bug in mutations.toml.
 
-Copies the workspace to target/mutations, plants every bug there behind an environment variable, builds once, and runs
-the campaign with each bug enabled. The product's sources never contain a planted bug. Requires Python 3.11.
+`build` copies the workspace to target/mutations, plants every bug there behind an environment variable, and builds one
+executable. `run` runs the campaign with each bug enabled, and needs only that executable, this script and
+mutations.toml. Without a step, it does both. The product's sources never contain a planted bug. Requires Python 3.11.
 """
 
+import argparse
 import os
 import re
 import shutil
@@ -13,27 +15,55 @@ import sys
 import tomllib
 from pathlib import Path
 
-WORKSPACE = Path(__file__).resolve().parents[3]
+DIRECTORY = Path(__file__).resolve().parent
+WORKSPACE = (DIRECTORY / "../../..").resolve()
 COPY = WORKSPACE / "target/mutations"
-# Only stale-node-trusts-registration needs more than 2,000 seeds.
-MAX_SEED_COUNT = 100_000
+# Read once: the environment's lock would serialize the campaign's threads.
+CONDITION = """({{
+    static IS_ACTIVE: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var("MUTATION").is_ok_and(|name| name == "{name}"));
+    *IS_ACTIVE
+}})"""
+
+Mutations = dict[str, list[dict[str, str]]]
 
 
-def plant_mutation(name: str, mutation: dict[str, str]) -> None:
-    """Replaces mutation["original"], ignoring whitespace. In the replacement, ENABLED and ORIGINAL are expanded."""
-    path = COPY / "crates" / mutation["file"]
-    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", mutation["original"])))
-    condition = f'std::env::var("MUTATION").is_ok_and(|name| name == "{name}")'
-    replacement = mutation["replacement"].replace("ENABLED", condition).replace("ORIGINAL", mutation["original"])
-    source, match_count = re.subn(pattern, lambda _: replacement, path.read_text())
-    if match_count != 1:
-        sys.exit(f"mutation {name}: original occurs {match_count} times in {mutation['file']}, expected 1")
-    path.write_text(source)
+def load_mutations() -> Mutations:
+    """Returns the edits of each mutation. One with several edits is an array of tables."""
+    entries = tomllib.loads((DIRECTORY / "mutations.toml").read_text())
+    return {name: entry if isinstance(entry, list) else [entry] for name, entry in entries.items()}
 
 
-def find_violation(name: str, seed_count: int) -> str:
+def plant_mutations(mutations: Mutations) -> None:
+    """Replaces each "original" in the copy, ignoring whitespace. In a replacement, ENABLED and ORIGINAL are expanded."""
+    shutil.rmtree(COPY / "crates", ignore_errors=True)
+    shutil.copytree(WORKSPACE / "crates", COPY / "crates")
+    for file_name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy2(WORKSPACE / file_name, COPY)
+    errors = []
+    for name, edits in mutations.items():
+        for edit in edits:
+            path = COPY / "crates" / edit["file"]
+            pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["original"])))
+            text = edit["replacement"].replace("ENABLED", CONDITION.format(name=name))
+            text = text.replace("ORIGINAL", edit["original"]).replace("\\", "\\\\")
+            source, match_count = re.subn(pattern, text, path.read_text())
+            if match_count != 1:
+                errors.append(f"mutation {name}: original occurs {match_count} times in {edit['file']}, expected 1")
+            path.write_text(source)
+    if errors:
+        sys.exit("\n".join(errors))
+
+
+def build_executable(executable: Path) -> None:
+    arguments = ["build", "--release", "--target-dir", "target", "-p", "sablewire-sim", "--example", "campaign"]
+    subprocess.run([os.environ.get("CARGO", "cargo"), *arguments], cwd=COPY, check=True)
+    shutil.copy(COPY / "target/release/examples/campaign", executable)
+
+
+def find_violation(executable: Path, name: str, first_seed: int, seed_count: int) -> str:
     """Returns the campaign's first violation with mutation `name` enabled, or an empty string."""
-    command = [str(COPY / "target/release/examples/campaign"), "0", str(seed_count)]
+    command = [str(executable.resolve()), str(first_seed), str(seed_count)]
     environment = os.environ | {"MUTATION": name}
     with subprocess.Popen(
         command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
@@ -44,26 +74,36 @@ def find_violation(name: str, seed_count: int) -> str:
     return violation
 
 
-def main() -> None:
-    mutations = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
-    shutil.rmtree(COPY / "crates", ignore_errors=True)
-    shutil.copytree(WORKSPACE / "crates", COPY / "crates", copy_function=shutil.copy)
-    for file_name in ["Cargo.toml", "Cargo.lock"]:
-        shutil.copy(WORKSPACE / file_name, COPY)
-    for name, mutation in mutations.items():
-        plant_mutation(name, mutation)
-    build_arguments = ["build", "--release", "--target-dir", "target", "-p", "sablewire-sim", "--example", "campaign"]
-    subprocess.run([os.environ.get("CARGO", "cargo"), *build_arguments], cwd=COPY, check=True)
+def run_mutations(executable: Path, names: list[str], seed_count: int) -> None:
+    caught_count = 0
+    for name in names:
+        match = re.match(r"seed (\d+): ([^:]+)", find_violation(executable, name, 0, seed_count))
+        if not match:
+            result = "NOT CAUGHT"
+        elif find_violation(executable, "", int(match[1]), 1):
+            result = f"INCONCLUSIVE: seed {match[1]} also fails without the bug"
+        else:
+            result = f"caught at {match[0]}"
+            caught_count += 1
+        print(f"{name:<40}", result, flush=True)
+    print(f"Caught {caught_count} of {len(names)} bugs, at seeds that pass without them.")
+    sys.exit(caught_count < len(names))
 
-    failing_seeds = []
-    for name in mutations:
-        if match := re.match(r"seed (\d+): ([^:]+)", find_violation(name, MAX_SEED_COUNT)):
-            failing_seeds.append(int(match[1]))
-        print(f"{name:<36}", f"caught at {match[0]}" if match else "NOT CAUGHT", flush=True)
-    if violation := find_violation("", max(failing_seeds, default=0) + 1):
-        sys.exit(f"the control without a mutation fails: {violation}")
-    print(f"Caught {len(failing_seeds)} of {len(mutations)} bugs. The same seeds pass without them.")
-    sys.exit(len(failing_seeds) < len(mutations))
+
+def main() -> None:
+    mutations = load_mutations()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", nargs="?", choices=["plant", "build", "run"], help="plant only checks that all apply")
+    parser.add_argument("--executable", type=Path, default=COPY / "campaign")
+    parser.add_argument("--seed-count", type=int, default=100_000)
+    parser.add_argument("--only", nargs="+", choices=mutations, metavar="NAME", help="the mutations to run")
+    arguments = parser.parse_args()
+    if arguments.step != "run":
+        plant_mutations(mutations)
+    if arguments.step in [None, "build"]:
+        build_executable(arguments.executable)
+    if arguments.step in [None, "run"]:
+        run_mutations(arguments.executable, arguments.only or list(mutations), arguments.seed_count)
 
 
 if __name__ == "__main__":

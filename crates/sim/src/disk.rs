@@ -53,6 +53,23 @@ impl SimulatedDisk {
         self.0.borrow_mut().is_full = is_full;
     }
 
+    /// Undoes every unsynced write, and returns whether there was one.
+    pub fn drop_unsynced_writes(&self) -> bool {
+        let state = &mut *self.0.borrow_mut();
+        let has_unsynced_write = state.unsynced_writes.iter().any(|writes| !writes.is_empty());
+        for (content, writes) in state.contents.iter_mut().zip(&mut state.unsynced_writes) {
+            for write in writes.drain(..).rev() {
+                content
+                    .iter_mut()
+                    .skip(write.offset)
+                    .zip(write.previous_bytes)
+                    .for_each(|(byte, previous)| *byte = previous);
+                content.truncate(write.previous_length);
+            }
+        }
+        has_unsynced_write
+    }
+
     /// Leaves each unsynced write complete, lost or torn. Each sector of a torn write is new, old or partly garbage.
     pub fn lose_power(&self, rng: &mut impl Rng) {
         let state = &mut *self.0.borrow_mut();

@@ -5,6 +5,7 @@
 
 pub mod campaign;
 mod checker;
+mod coverage;
 mod disk;
 pub mod fuzz;
 mod keyring;
@@ -12,7 +13,8 @@ mod scenario;
 mod world;
 
 pub use checker::Violation;
+pub use coverage::{Coverage, Situation};
 pub use disk::SimulatedDisk;
 pub use keyring::HashKeyring;
 pub use scenario::{play_scenario, simulate_scenario};
-pub use world::{Envelope, LEDGER, Payload, World, WorldConfig};
+pub use world::{Envelope, HostId, LEDGER, Payload, World, WorldConfig};

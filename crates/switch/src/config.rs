@@ -9,6 +9,7 @@ use sablewire_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) const RETAINED_SETTLE_COUNT: usize = 512;
 const DEFAULT_DETACH_TICKS: u64 = 2016;
 /// A sixth of the default expiry. With ticks of 1 s it covers a burst of 150 payments on a link of 64 kbit/s.
 const DEFAULT_REGISTRATION_TICKS: u64 = 20;
@@ -46,6 +47,9 @@ pub struct SwitchConfig {
     pub max_upfront_fee_ppm: u32,
     /// The invoices, and the payments, that are kept. Beyond it the oldest finished ones are dropped.
     pub history_limit: usize,
+    /// The acknowledged settles that a channel keeps for its payee, at most 512. Only the simulator lowers it.
+    #[serde(skip)]
+    pub retained_settle_count: usize,
     /// The policy of a new channel.
     pub default_policy: ChannelPolicy,
     /// The channels that others may open to this node.
@@ -65,6 +69,7 @@ impl Default for SwitchConfig {
             heartbeat_interval_ms: 4000,
             max_upfront_fee_ppm: 100_000,
             history_limit: 250_000,
+            retained_settle_count: RETAINED_SETTLE_COUNT,
             default_policy: ChannelPolicy::default(),
             channel_rules: ChannelRules::default(),
             admission: AdmissionConfig::default(),

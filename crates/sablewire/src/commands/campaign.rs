@@ -4,7 +4,10 @@ use std::time::Instant;
 
 use anstream::println;
 use indicatif::ProgressBar;
-use sablewire_sim::campaign::{Coverage, get_current_seed, run_schedules};
+use sablewire_sim::{
+    Coverage,
+    campaign::{get_current_seed, run_schedules},
+};
 
 use crate::failure::{CommandResult, Failure};
 
@@ -46,18 +49,10 @@ pub fn run(Arguments { seed, count, trace }: Arguments) -> CommandResult {
         }
     });
     progress.finish_and_clear();
-    for (name, value) in [
-        ("schedules", count),
-        ("faults", coverage.fault_count),
-        ("messages", coverage.message_count),
-        ("settled payments", coverage.settled_payment_count),
-        ("failed payments", coverage.failed_payment_count),
-        ("expired HTLCs", coverage.expired_htlc_count),
-        ("registrations", coverage.registration_count),
-        ("closes", coverage.close_count),
-        ("violations", violation_count),
-    ] {
-        println!("{name:<17}{value:>12}");
+    for (name, value) in
+        [("schedules", count)].into_iter().chain(coverage.list_counts()).chain([("violations", violation_count)])
+    {
+        println!("{name:<44}{value:>12}");
     }
     println!("Finished in {:.1?}.", start_time.elapsed());
     if violation_count > 0 { Err(Failure::AuditViolation) } else { Ok(()) }

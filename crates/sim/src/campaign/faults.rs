@@ -1,14 +1,20 @@
 //! The faults of a schedule.
 
-use std::ops::Range;
-
 use rand::{Rng, seq::IndexedRandom};
+use sablewire_proto::graph::ChannelPolicy;
 use sablewire_scenario::{FaultAction, NodeIndex, Topology};
 
 use super::{
-    FAULT_END_MS, LOAD_DURATION_MS, ScheduleKind, cheater::install_cheater, choose_value, workload::BURST_DURATION_MS,
+    DiskFault, FAULT_END_MS, LOAD_DURATION_MS, ScheduleKind,
+    cheater::install_cheater,
+    choose_value,
+    disk_faults::{
+        inject_data_loss, schedule_data_loss, schedule_data_loss_at_both_ends, schedule_stale_close,
+        start_second_process,
+    },
+    workload::{BURST_DURATION_MS, send_command},
 };
-use crate::{LEDGER, World};
+use crate::{LEDGER, Situation, World};
 
 const MAX_CLOCK_STEP_MS: u64 = 4000;
 /// 3 s, 2 h and 30 days.
@@ -31,76 +37,71 @@ pub(super) fn schedule_faults(world: &mut World, topology: &Topology, kind: Sche
     world.schedule_action(FAULT_END_MS, |world| {
         world.list_nodes().chain([LEDGER]).for_each(|host| world.get_disk(host).set_crash_point(None));
     });
+    world.schedule_action(FAULT_END_MS + 10_000, World::close_lost_channels);
     let node = world.rng.random_range(world.list_nodes());
-    if kind.has_data_loss() || matches!(kind, ScheduleKind::CheaterAndDataLoss(_)) {
-        for _ in 0..world.rng.random_range(1..=3) {
-            let node_count = world.list_nodes().end;
-            let node = match kind {
-                ScheduleKind::CheaterAndDataLoss(_) => (node + world.rng.random_range(1..node_count)) % node_count,
-                _ if world.rng.random() => node,
-                _ => world.rng.random_range(0..node_count),
-            };
-            let times_ms = [sample_time_ms(world), sample_time_ms(world)];
-            world.schedule_action(times_ms[0].min(times_ms[1]), move |world| world.back_up_disk(node));
-            world.schedule_action(times_ms[0].max(times_ms[1]), move |world| inject_data_loss(world, node));
+    let sample_period_ms = |world: &mut World| {
+        let times_ms = [sample_time_ms(world), sample_time_ms(world)];
+        times_ms[0].min(times_ms[1])..times_ms[0].max(times_ms[1])
+    };
+    let choose_channel =
+        |world: &mut World| topology.channels.choose(&mut world.rng).expect("the topology has channels");
+    match kind.disk_fault {
+        Some(DiskFault::Loss) => {
+            for _ in 0..world.rng.random_range(1..=3) {
+                let node_count = world.list_nodes().end;
+                let node = match kind.cheat {
+                    Some(_) => (node + world.rng.random_range(1..node_count)) % node_count,
+                    None if world.rng.random() => node,
+                    None => world.rng.random_range(0..node_count),
+                };
+                let period_ms = sample_period_ms(world);
+                schedule_data_loss(world, node, period_ms);
+            }
         }
-    }
-    if kind == ScheduleKind::SecondCopies {
-        for _ in 0..world.rng.random_range(1..=5) {
-            let time_ms = sample_time_ms(world);
-            world.schedule_action(time_ms, move |world| world.start_second_copy(node, 5000));
+        Some(DiskFault::SecondCopy) => {
+            for _ in 0..world.rng.random_range(1..=4) {
+                let time_ms = sample_time_ms(world);
+                world.schedule_action(time_ms, move |world| start_second_process(world, node));
+            }
         }
+        Some(DiskFault::StaleClose) => {
+            let (channel, period_ms) = (choose_channel(world), sample_period_ms(world));
+            schedule_stale_close(world, channel, period_ms);
+        }
+        Some(DiskFault::LossAtBothEnds) => {
+            let (channel, period_ms) = (choose_channel(world), sample_period_ms(world));
+            schedule_data_loss_at_both_ends(world, topology, channel.nodes, period_ms);
+        }
+        // The workload schedules these.
+        Some(DiskFault::HiddenLoss | DiskFault::MemorySnapshot | DiskFault::Fork) | None => {}
     }
-    if kind.has_closes() {
+    for _ in 0..choose_value(&mut world.rng, &[0, 0, 2, 6]) {
+        let (channel, side_index, time_ms) =
+            (choose_channel(world), world.rng.random_range(0..2), sample_time_ms(world));
+        let cltv_expiry_delta = choose_value(&mut world.rng, &[15, 40, 100, 200]);
+        let policy = ChannelPolicy { cltv_expiry_delta, ..channel.policies[side_index] };
+        let (scid, node) = (channel.scid, channel.nodes[side_index]);
+        world.schedule_action(time_ms, move |world| {
+            let result = send_command(world, node, move |switch| switch.set_channel_policy(scid, policy));
+            world.coverage.add(Situation::ChangedDelta, matches!(result, Some(Ok(()))).into());
+        });
+    }
+    if kind.has_closes {
         for _ in 0..world.rng.random_range(1..=3) {
-            let channel = topology.channels.choose(&mut world.rng).expect("the topology has channels");
+            let channel = choose_channel(world);
             let (scid, node, is_forced) =
                 (channel.scid, choose_value(&mut world.rng, &channel.nodes), world.rng.random_bool(0.6));
             let time_ms = sample_time_ms(world);
             world.schedule_action(time_ms, move |world| world.close_channel(node, scid, is_forced));
         }
     }
-    if kind == ScheduleKind::DataLossAtBothEnds {
-        let channel = topology.channels.choose(&mut world.rng).expect("the topology has channels");
-        let times_ms = [sample_time_ms(world), sample_time_ms(world)];
-        let lost_period_ms = times_ms[0].min(times_ms[1])..times_ms[0].max(times_ms[1]);
-        schedule_data_loss_at_both_ends(world, topology, channel.nodes, lost_period_ms);
-    }
-    if kind.has_long_outages() {
+    if kind.has_long_outages {
         world.allow_long_outages();
     }
-    if let ScheduleKind::Cheater(cheat) | ScheduleKind::CheaterAndDataLoss(cheat) = kind {
+    if let Some(cheat) = kind.cheat {
         let start_ms = sample_time_ms(world);
         install_cheater(world, node, cheat, start_ms..FAULT_END_MS);
     }
-}
-
-/// Backs up the disk of `node` within a round trip and restores it soon afterwards, while one neighbor is unreachable.
-pub(super) fn schedule_hidden_data_loss(world: &mut World, node: NodeIndex) {
-    let round_trip_ms = compute_round_trip_ms(world);
-    let [backup_delay_ms, lost_duration_ms] =
-        [[1, round_trip_ms, round_trip_ms], [2 * round_trip_ms, 600, 5000]].map(|limits_ms| {
-            let limit_ms = choose_value(&mut world.rng, &limits_ms);
-            world.rng.random_range(0..limit_ms)
-        });
-    world.schedule_action(backup_delay_ms, move |world| world.back_up_disk(node));
-    world.schedule_action(backup_delay_ms + lost_duration_ms, move |world| {
-        let neighbors = world.list_neighbors(node).to_vec();
-        let silent_neighbor = choose_value(&mut world.rng, &neighbors);
-        let (outage_ms, silence_ms) =
-            (sample_duration_ms(world), world.rng.random_range(0..FAULT_END_MS - world.now_ms()));
-        if world.can_rebuild_from_peers(node) {
-            if world.rng.random() {
-                world.roll_back_disk(node, outage_ms);
-            } else {
-                world.inject_fault(node, FaultAction::StaleDisk, outage_ms);
-            }
-            world.partition_hosts(node, silent_neighbor, silence_ms);
-            if world.rng.random_bool(0.25) {
-                world.schedule_action(outage_ms + 1, move |world| cancel_invoices(world, node));
-            }
-        }
-    });
 }
 
 /// Takes the end of `path` down within a round trip, for long enough that a payment which its sender has just settled
@@ -116,11 +117,11 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
             world.inject_fault(node, FaultAction::PowerLoss, outage_ms);
         }
         let node = choose_value(&mut world.rng, &path);
-        if kind.has_data_loss() {
+        if kind.disk_fault == Some(DiskFault::Loss) && kind.cheat.is_none() {
             let delay_ms = world.rng.random_range(0..2000);
             world.schedule_action(delay_ms, move |world| inject_data_loss(world, node));
         }
-        for &node in path.iter().filter(|_| kind.has_closes()) {
+        for &node in path.iter().filter(|_| kind.has_closes) {
             let scids: Vec<_> = world
                 .get_ledger_state()
                 .find_channels(world.plan.node_ids[node as usize])
@@ -132,56 +133,24 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
     });
 }
 
-fn cancel_invoices(world: &mut World, node: NodeIndex) {
-    world.execute_command(node, |switch| {
-        let payment_hashes: Vec<_> = switch.list_invoices(0).map(|view| view.invoice.payment_hash).collect();
-        payment_hashes.iter().for_each(|payment_hash| _ = switch.cancel_invoice(payment_hash));
-    });
-}
-
-fn inject_data_loss(world: &mut World, node: NodeIndex) {
-    if world.can_rebuild_from_peers(node) {
-        replace_disk(world, node);
-    }
-}
-
-fn replace_disk(world: &mut World, node: NodeIndex) {
-    let duration_ms = sample_duration_ms(world);
-    match world.rng.random_range(0..3) {
-        0 => world.inject_fault(node, FaultAction::StaleDisk, duration_ms),
-        1 => world.inject_fault(node, FaultAction::EmptyDisk, duration_ms),
-        _ => world.roll_back_disk(node, duration_ms),
-    }
-}
-
-/// Neither of `nodes` can rebuild the other, so both may contradict what they signed. They count as cheaters.
-fn schedule_data_loss_at_both_ends(
-    world: &mut World,
-    topology: &Topology,
-    nodes: [NodeIndex; 2],
-    lost_period_ms: Range<u64>,
-) {
-    for node in nodes {
-        world.mark_cheater(node);
-        let backup_time_ms = lost_period_ms.start.saturating_sub(choose_value(&mut world.rng, &[0, 0, 50, 2000]));
-
-        world.schedule_action(backup_time_ms, move |world| world.back_up_disk(node));
-        world.schedule_action(lost_period_ms.end, move |world| replace_disk(world, node));
-    }
-    // Their channels to each other may never be reestablished.
-    for channel in topology.channels.iter().filter(|channel| channel.nodes.iter().all(|node| nodes.contains(node))) {
-        let scid = channel.scid;
-        world.schedule_action(FAULT_END_MS + 5000, move |world| world.close_channel(nodes[0], scid, true));
-    }
-}
-
-fn compute_round_trip_ms(world: &World) -> u64 {
+pub(super) fn compute_round_trip_ms(world: &World) -> u64 {
     8 * (world.config.max_latency_us + world.config.write_latency_us) / 1000
 }
 
-fn sample_duration_ms(world: &mut World) -> u64 {
-    let max_duration_ms = choose_value(&mut world.rng, &[1, 100, 100, 100, 1000, 1000, 5000, 20_000]);
-    world.rng.random_range(0..max_duration_ms).min(FAULT_END_MS - world.now_ms())
+/// Returns a value below one of `limits_ms`, or 0.
+pub(super) fn sample_delay_ms(world: &mut World, limits_ms: &[u64]) -> u64 {
+    let limit_ms = choose_value(&mut world.rng, limits_ms);
+    world.rng.random_range(0..limit_ms.max(1))
+}
+
+pub(super) fn sample_duration_ms(world: &mut World) -> u64 {
+    let duration_ms = sample_delay_ms(world, &[1, 100, 100, 100, 1000, 1000, 5000, 20_000]);
+    limit_duration_ms(world, duration_ms)
+}
+
+/// Shortens a fault that starts now, so that it ends by [`FAULT_END_MS`].
+pub(super) fn limit_duration_ms(world: &World, duration_ms: u64) -> u64 {
+    duration_ms.min(FAULT_END_MS.saturating_sub(world.now_ms()))
 }
 
 fn inject_random_fault(world: &mut World) {

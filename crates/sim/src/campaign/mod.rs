@@ -1,7 +1,10 @@
 //! Seeded fault schedules. A seed determines the network, the settings, the payments, the faults and the cheater.
 
 pub mod cheater;
+mod disk_faults;
 mod faults;
+mod kind;
+mod swap;
 mod workload;
 
 use std::{
@@ -12,13 +15,13 @@ use std::{
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use sablewire_admission::{AdmissionConfig, PolicyKind};
-use sablewire_api::PaymentStatus;
+
 use sablewire_proto::{Msat, Scid, graph::ChannelPolicy};
-use sablewire_scenario::{Channel, Scenario, Topology};
+use sablewire_scenario::{Channel, NodeIndex, Scenario, Topology};
 use sablewire_store::WalOptions;
 
-use self::cheater::Cheat;
-use crate::{Violation, World, WorldConfig};
+pub use self::kind::{DiskFault, ScheduleKind};
+use crate::{Coverage, Violation, World, WorldConfig};
 
 const TICK_MS: u64 = 50;
 /// Payments and faults start before this time.
@@ -32,88 +35,6 @@ thread_local! {
     static CURRENT_SEED: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
 }
 
-/// What a schedule adds to the crashes, outages and disk errors that all of them have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ScheduleKind {
-    /// Nothing, so every promise applies.
-    Outages,
-    /// `max_stall_ticks` is shorter than the outages.
-    LongOutages,
-    Closes,
-    /// The dispute window can be shorter than the outages too.
-    ClosesAndLongOutages,
-    /// Copies of one node are started while it runs, or while it is unreachable.
-    SecondCopies,
-    /// Up to three times, a node whose peers have their data returns with a backup, a rolled-back machine or an empty disk.
-    DataLoss,
-    DataLossAndCloses,
-    DataLossAndLongOutages,
-    Cheater(Cheat),
-    /// Nodes return with a backup from the start of a payment, and a peer that could show the loss is silent. Half of
-    /// them cannot tell at the start that their disk is stale.
-    HiddenDataLoss,
-    HiddenDataLossAndCloses,
-    /// The cheater keeps its disk. Any other node may lose it.
-    CheaterAndDataLoss(Cheat),
-    /// Two peers lose their disks at once. The promises apply to the other nodes.
-    DataLossAtBothEnds,
-}
-
-impl ScheduleKind {
-    fn sample_kind(rng: &mut ChaCha8Rng) -> Self {
-        match rng.random_range(0..32) {
-            0..4 => Self::Outages,
-            4 => Self::DataLossAndLongOutages,
-            5..7 => Self::LongOutages,
-            7..10 => Self::Closes,
-            10..14 => Self::ClosesAndLongOutages,
-            14 => Self::SecondCopies,
-            15..18 => Self::DataLoss,
-            18..20 => Self::DataLossAndCloses,
-            20..23 => Self::HiddenDataLoss,
-            23 => Self::HiddenDataLossAndCloses,
-            24..28 => Self::Cheater(choose_value(rng, &Cheat::ALL)),
-            28..31 => Self::CheaterAndDataLoss(choose_value(rng, &Cheat::ALL)),
-            _ => Self::DataLossAtBothEnds,
-        }
-    }
-
-    fn has_long_outages(self) -> bool {
-        matches!(self, Self::LongOutages | Self::ClosesAndLongOutages | Self::DataLossAndLongOutages)
-    }
-
-    fn has_data_loss(self) -> bool {
-        matches!(self, Self::DataLoss | Self::DataLossAndCloses | Self::DataLossAndLongOutages)
-    }
-
-    fn has_closes(self) -> bool {
-        matches!(
-            self,
-            Self::Closes | Self::ClosesAndLongOutages | Self::DataLossAndCloses | Self::HiddenDataLossAndCloses
-        )
-    }
-
-    fn has_hidden_data_loss(self) -> bool {
-        matches!(self, Self::HiddenDataLoss | Self::HiddenDataLossAndCloses)
-    }
-}
-
-/// What one or more schedules exercised.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Coverage {
-    pub message_count: u64,
-    pub fault_count: u64,
-    pub settled_payment_count: u64,
-    pub failed_payment_count: u64,
-    pub expired_htlc_count: u64,
-    pub registration_count: u64,
-    pub close_count: u64,
-    pub late_settle_count: u64,
-    /// Payments that failed because another payer had the invoice.
-    pub second_payer_count: u64,
-    pub stopped_copy_count: u64,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScheduleReport {
     pub seed: u64,
@@ -122,50 +43,6 @@ pub struct ScheduleReport {
     /// A hash of the time and content of every node's WAL records, which a replay reproduces.
     pub digest: u64,
     pub coverage: Coverage,
-}
-
-impl Coverage {
-    fn from_world(world: &World) -> Self {
-        let count_payments =
-            |status| world.resolved_payments.iter().filter(|(_, _, view)| view.status == status).count();
-        let switches = world.list_nodes().filter_map(|node| world.find_switch(node));
-        let reasons = world.resolved_payments.iter().filter_map(|(_, _, view)| view.failure_reason.as_deref());
-        let ledger = world.get_ledger_state();
-        Self {
-            message_count: world.message_count,
-            fault_count: world.fault_count,
-            settled_payment_count: count_payments(PaymentStatus::Settled) as u64,
-            failed_payment_count: count_payments(PaymentStatus::Failed) as u64,
-            expired_htlc_count: switches.map(|switch| switch.totals().expired_htlc_count).sum(),
-            registration_count: ledger.registrations().len() as u64,
-            close_count: ledger.transaction_counts().force_close + ledger.transaction_counts().cooperative_close,
-            late_settle_count: world
-                .plan
-                .node_ids
-                .iter()
-                .map(|node_id| ledger.late_settles(*node_id).len() as u64)
-                .sum(),
-            second_payer_count: reasons
-                .filter(|reason| ["invoice_already_paid", "invoice_payment_pending"].contains(reason))
-                .count() as u64,
-            stopped_copy_count: world.stopped_copy_count,
-        }
-    }
-}
-
-impl std::ops::AddAssign for Coverage {
-    fn add_assign(&mut self, other: Self) {
-        self.message_count += other.message_count;
-        self.fault_count += other.fault_count;
-        self.settled_payment_count += other.settled_payment_count;
-        self.failed_payment_count += other.failed_payment_count;
-        self.expired_htlc_count += other.expired_htlc_count;
-        self.registration_count += other.registration_count;
-        self.close_count += other.close_count;
-        self.late_settle_count += other.late_settle_count;
-        self.second_payer_count += other.second_payer_count;
-        self.stopped_copy_count += other.stopped_copy_count;
-    }
 }
 
 /// Returns the seed that this thread last started, so that a panic hook can name it.
@@ -196,25 +73,28 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> ScheduleReport {
     let scenario =
         Scenario { seed: rng.random(), tick_ms: TICK_MS, topology: generate_topology(rng), ..Scenario::default() };
     let mut config = WorldConfig { is_traced, ..generate_config(rng) };
-    if kind.has_long_outages() {
+    if kind.has_long_outages {
         config.switch.max_stall_ticks = Some(rng.random_range(10..100));
     }
-    if kind == ScheduleKind::ClosesAndLongOutages {
+    if kind.disk_fault == Some(DiskFault::StaleClose) {
+        config.ledger.dispute_window_ticks = choose_value(rng, &[40, 100]);
+    } else if kind.has_closes && kind.has_long_outages && kind.disk_fault.is_none() {
         config.ledger.dispute_window_ticks = choose_value(rng, &[40, 100, DISPUTE_WINDOW_TICKS]);
     }
+    let nodes = 0..scenario.topology.node_count() as NodeIndex;
+    if kind.disk_fault == Some(DiskFault::MemorySnapshot) {
+        config.snapshot_nodes = nodes.clone().collect();
+    }
+    // Node 0 keeps its funds, so that it can transfer them to a node that has to wait for some.
+    let empty_probability = choose_value(rng, &[0.0, 0.5, 1.0]);
+    config.unfunded_nodes = nodes.skip(1).filter(|_| rng.random_bool(empty_probability)).collect();
     let mut world = World::new(&scenario, config).expect("the generated genesis is valid");
     world.trace_event(format_args!("{kind:?}, {:?}, {:?}", world.config, scenario.topology));
     let burst_times_ms = workload::schedule_payments(&mut world, kind);
     faults::schedule_faults(&mut world, &scenario.topology, kind, &burst_times_ms);
     world.run_for(FAULT_END_MS + 1);
     let violation = world.drain_and_verify(DRAIN_TIMEOUT_MS).err();
-    ScheduleReport {
-        seed,
-        kind,
-        violation,
-        digest: world.get_checker_mut().digest,
-        coverage: Coverage::from_world(&world),
-    }
+    ScheduleReport { seed, kind, violation, digest: world.get_checker_mut().digest, coverage: world.compute_coverage() }
 }
 
 fn choose_value<T: Copy>(rng: &mut impl Rng, values: &[T]) -> T {
@@ -258,6 +138,7 @@ fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
         },
         max_latency_us: choose_value(rng, &[400, 10_000, 80_000]),
         write_latency_us: choose_value(rng, &[300, 20_000]),
+        lease_ms: choose_value(rng, &[500, 500, 1500, 5000]),
         is_checked: true,
         ..WorldConfig::new(TICK_MS, AdmissionConfig::default())
     };
@@ -269,6 +150,7 @@ fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
     );
     config.switch.max_stall_ticks = Some(DISPUTE_WINDOW_TICKS);
     config.switch.final_expiry_ticks = choose_value(rng, &[15, 40, 120]);
+    config.switch.retained_settle_count = choose_value(rng, &[1, 3, 512, 512]);
     config.switch.min_final_expiry_ms = 0;
     config.switch.settle_delay_ms = choose_value(rng, &[0, 100, 400]);
     config

@@ -4,12 +4,15 @@ use rand::Rng;
 use sablewire_api::{Hold, HoldAction, InvoiceRequest, PaymentOptions};
 use sablewire_proto::{MAX_AMOUNT, Msat, Preimage, invoice::Invoice, lock::LockKind};
 use sablewire_scenario::NodeIndex;
+use sablewire_switch::Switch;
 
 use super::{
-    LOAD_DURATION_MS, ScheduleKind,
+    DiskFault, LOAD_DURATION_MS, ScheduleKind,
     cheater::Cheat,
     choose_value,
-    faults::{schedule_hidden_data_loss, schedule_late_settle},
+    disk_faults::{schedule_fork, schedule_hidden_data_loss},
+    faults::schedule_late_settle,
+    swap::start_swap,
 };
 use crate::{LEDGER, World};
 
@@ -26,25 +29,45 @@ pub(super) fn list_swap_preimages() -> impl Iterator<Item = Preimage> {
 pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u64> {
     let burst_times_ms: Vec<_> = (0..BURST_COUNT).map(|_| world.rng.random_range(0..LOAD_DURATION_MS)).collect();
     // With fewer payments, fewer channels can show a loss.
-    let payment_count =
-        if kind.has_hidden_data_loss() { choose_value(&mut world.rng, &[8, 16, 40]) } else { usize::MAX };
+    let payment_count = if kind.has_payment_faults() { choose_value(&mut world.rng, &[8, 16, 40]) } else { usize::MAX };
     // Only a close or a long outage takes a late settle to the ledger, so most such schedules have a late payment.
     let full_count = BURST_COUNT * PAYMENTS_PER_BURST;
-    let index_count = if kind.has_closes() || kind.has_long_outages() { full_count / 5 * 6 } else { 3 * full_count };
+    let index_count = if kind.has_closes || kind.has_long_outages { full_count / 5 * 6 } else { 3 * full_count };
     let late_payment_index = world.rng.random_range(0..index_count);
     for (preimage, burst_time_ms) in list_swap_preimages().zip(burst_times_ms.iter().cycle()).take(payment_count) {
-        let has_data_loss = kind.has_hidden_data_loss() && world.rng.random_ratio(3, payment_count as u32);
+        let has_data_loss = kind.has_payment_faults() && world.rng.random_ratio(3, payment_count as u32);
         let delay_ms = burst_time_ms + world.rng.random_range(0..BURST_DURATION_MS);
         world.schedule_action(delay_ms, move |world| {
             let path = generate_path(world);
             let is_late = preimage.0[0] == late_payment_index;
-            start_payment(world, kind, &path, preimage, has_data_loss, is_late);
+            let (sender, receiver) = (path[0], path[path.len() - 1]);
+            if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.08 }) {
+                start_swap(world, path.clone(), preimage);
+            } else {
+                start_payment(world, kind, &path, preimage, has_data_loss, is_late);
+            }
+            if has_data_loss && kind.disk_fault == Some(DiskFault::Fork) {
+                schedule_fork(world, &path);
+            } else if has_data_loss {
+                let node = if world.rng.random_bool(0.3) { sender } else { choose_value(&mut world.rng, &path) };
+                schedule_hidden_data_loss(world, node);
+            }
             if is_late {
                 schedule_late_settle(world, path, kind);
             }
         });
     }
     burst_times_ms
+}
+
+/// Runs a client's `command` on `node`. While the node has two processes, the client reaches either.
+pub(super) fn send_command<R>(
+    world: &mut World,
+    node: NodeIndex,
+    command: impl FnOnce(&mut Switch) -> R + Clone + 'static,
+) -> Option<R> {
+    let host = world.find_secondary(node).filter(|_| world.rng.random()).unwrap_or(world.get_primary(node));
+    world.execute_logged_command(host, command)
 }
 
 /// Returns a random walk of 1 to 5 hops that rarely turns back.
@@ -70,7 +93,7 @@ fn share_invoice(world: &mut World, invoice: &Invoice) {
         let max_delay_ms = choose_value(&mut world.rng, &[1, 300, 4000]);
         let delay_ms = world.rng.random_range(0..max_delay_ms);
         world.schedule_action(delay_ms, move |world| {
-            world.execute_command(payer, |switch| switch.send_payment(invoice, options));
+            send_command(world, payer, |switch| switch.send_payment(invoice, options));
         });
     }
 }
@@ -106,11 +129,11 @@ fn start_payment(
         route: (sender == receiver || rng.random_bool(if has_data_loss { 0.2 } else { 0.6 })).then_some(route),
         ..PaymentOptions::default()
     };
-    let Some(Ok(mut view)) = world.execute_command(receiver, |switch| switch.create_invoice(request)) else { return };
+    let Some(Ok(mut view)) = send_command(world, receiver, |switch| switch.create_invoice(request)) else { return };
     let payment_hash = view.invoice.payment_hash;
     assert_eq!(view.invoice.lock_kind == LockKind::Plain, is_swap, "the checker excuses only the plain locks of swaps");
     // This cheater replays an onion in an own payment, whose lock it can choose only if that is plain.
-    if let ScheduleKind::Cheater(Cheat::ReplayOnion) | ScheduleKind::CheaterAndDataLoss(Cheat::ReplayOnion) = kind {
+    if kind.cheat == Some(Cheat::ReplayOnion) {
         view.invoice.lock_kind = LockKind::Plain;
     }
     if world.rng.random_bool(0.15) {
@@ -119,19 +142,17 @@ fn start_payment(
     if world.rng.random_bool(0.1) {
         let delay_ms = world.rng.random_range(0..3000);
         world.schedule_action(delay_ms, move |world| {
-            world.execute_command(receiver, |switch| switch.cancel_invoice(&payment_hash));
+            send_command(world, receiver, move |switch| switch.cancel_invoice(&payment_hash));
         });
     }
     let send_payment = move |world: &mut World| {
-        world.execute_command(sender, |switch| switch.send_payment(view.invoice.clone(), options.clone()));
+        let (invoice, options) = (view.invoice.clone(), options.clone());
+        send_command(world, sender, |switch| switch.send_payment(invoice, options));
     };
     send_payment(world);
-    if has_data_loss {
-        let node = if world.rng.random() { sender } else { choose_value(&mut world.rng, path) };
-        schedule_hidden_data_loss(world, node);
-    }
+
     // A client that is unsure whether its request arrived repeats it.
-    if world.rng.random_bool(0.2) {
+    if world.rng.random_bool(if world.find_secondary(sender).is_some() { 0.8 } else { 0.2 }) {
         let delay_ms = world.rng.random_range(0..4000);
         world.schedule_action(delay_ms, send_payment);
     }
@@ -140,7 +161,7 @@ fn start_payment(
         let expiry_ms = duration_ms + world.config.switch.final_expiry_ticks * super::TICK_MS;
         let delay_ms = expiry_ms - world.rng.random_range(0..500);
         world.schedule_action(delay_ms, move |world| {
-            world.execute_command(receiver, |switch| {
+            send_command(world, receiver, move |switch| {
                 switch.settle_invoice(&payment_hash, is_swap.then_some(swap_preimage))
             });
         });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sablewire_proto::{
-    HtlcId, MAX_SLOT_COUNT, Msat, PaymentHash, Scid, Side,
+    HtlcId, MAX_SLOT_COUNT, Msat, PaymentHash, Scid, Side, Tick,
     graph::ChannelPolicy,
     ledger::ChannelStatus,
     onion::{HopPayload, OnionPacket},
@@ -17,7 +17,7 @@ use crate::World;
 
 /// An onion's MAC, which is unique to one hop of one attempt.
 pub type OnionId = [u8; 16];
-/// That of an undelivered add of a stale node.
+/// That of a carrier, and of an undelivered add of a stale node.
 pub const ERASED_ONION_ID: OnionId = [0; 16];
 
 pub fn get_onion_id(packet: &OnionPacket) -> OnionId {
@@ -28,6 +28,13 @@ pub fn get_onion_id(packet: &OnionPacket) -> OnionId {
 pub fn peel_next_onion_id(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<OnionId> {
     let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
     matches!(peeled.payload, HopPayload::Forward { .. }).then(|| get_onion_id(&peeled.next_packet))
+}
+
+fn peel_next_scid(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<Scid> {
+    let HopPayload::Forward { scid, .. } = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?.payload else {
+        return None;
+    };
+    world.get_ledger_state().get_channel(scid).map(|channel| channel.scid)
 }
 
 /// Returns the hash of the invoice at the end of the route in `packet`.
@@ -54,6 +61,7 @@ pub struct HtlcRecord {
     pub onion_id: OnionId,
     /// `None` at the last hop.
     pub next_onion_id: Option<OnionId>,
+    pub next_scid: Option<Scid>,
     /// The onion of the last transmission before the payee stored the add.
     pub sent_onion_id: OnionId,
     pub added_at_ms: u64,
@@ -62,16 +70,21 @@ pub struct HtlcRecord {
     pub is_paid: bool,
     /// A removal or a close has left it open to a late settle.
     pub is_detached: bool,
-    /// When an update detached it.
-    pub detached_at_ms: Option<u64>,
-    /// Its payer has lost the write of that update.
-    pub is_detachment_lost: bool,
+    /// When the payer stored the update that removed it.
+    pub removed_at_ms: Option<u64>,
+    /// It funds a late settle.
+    pub is_carrier: bool,
     /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
     pub is_void: bool,
     /// The payee has sent a fulfill.
     pub is_fulfilled: bool,
     /// The payee has stored a release.
     pub is_released: bool,
+    pub released_at_tick: Option<Tick>,
+    /// The payee stored that release while a rollback was hidden from it.
+    pub is_released_unknowingly: bool,
+    /// That rollback included its memory.
+    pub is_released_from_snapshot: bool,
 }
 
 /// A history that the payer lost with its disk. Its last updates may still be in transit to the payee.
@@ -98,8 +111,13 @@ pub struct Direction {
     /// The proofs outside this history that were seen on the payer's disk since its last data loss.
     pub diverged_headers: Vec<ProofHeader>,
     lost_histories: Vec<LostHistory>,
+    /// The ids in the release on the payee's restored disk that it may have abandoned. They count once it sends them.
+    /// `None` until the checker has seen that disk.
+    pub restored_release_ids: Option<Vec<HtlcId>>,
     /// What the ledger has accepted in a force-close.
     pub submitted_evidence: Vec<DirectionEvidence>,
+    /// The author of each submission, and whether it declared itself stale.
+    pub submitters: Vec<(NodeIndex, bool)>,
 }
 
 impl Direction {
@@ -117,7 +135,19 @@ impl Direction {
             is_diverged: false,
             diverged_headers: Vec::new(),
             lost_histories: Vec::new(),
+            restored_release_ids: Some(Vec::new()),
             submitted_evidence: Vec::new(),
+            submitters: Vec::new(),
+        }
+    }
+
+    /// Records that `node` continues from another disk.
+    pub fn record_disk_change(&mut self, node: NodeIndex) {
+        if node == self.payer {
+            self.is_diverged = true;
+            self.diverged_headers.clear();
+        } else if node == self.payee {
+            self.restored_release_ids = None;
         }
     }
 
@@ -171,6 +201,9 @@ impl Direction {
         let received_htlcs = std::mem::replace(&mut self.htlcs, history.htlcs);
         for (record, received) in self.htlcs.iter_mut().zip(received_htlcs) {
             (record.is_fulfilled, record.is_released) = (received.is_fulfilled, received.is_released);
+            record.released_at_tick = received.released_at_tick;
+            record.is_released_unknowingly = received.is_released_unknowingly;
+            record.is_released_from_snapshot = received.is_released_from_snapshot;
         }
         self.index_pending_htlcs();
     }
@@ -185,11 +218,25 @@ impl Direction {
         self.index_pending_htlcs();
     }
 
+    /// Returns the submitted evidence, without the proofs of a stale payer if its payee has submitted current ones.
+    pub fn list_valued_evidence(&self) -> Vec<DirectionEvidence> {
+        let is_payer_ignored = self.submitters.contains(&(self.payer, true))
+            && self.submitters.contains(&(self.payee, false))
+            && !self.submitters.contains(&(self.payee, true));
+        let mut copies = self.submitted_evidence.clone();
+        for (copy, _) in
+            copies.iter_mut().zip(&self.submitters).filter(|(_, (node, _))| is_payer_ignored && *node == self.payer)
+        {
+            copy.proof = Proof::initial(self.scid, copy.proof.header.body.payer);
+        }
+        copies
+    }
+
     /// Returns whether the channel was paid out by evidence from before the add of `record`.
     pub fn is_omitted_from_payout(&self, world: &World, record: &HtlcRecord) -> bool {
         let status = world.get_ledger_state().get_channel(self.scid).map(|channel| channel.status);
         matches!(status, Some(ChannelStatus::Closed { .. }))
-            && self.submitted_evidence.iter().all(|copy| copy.sequence() < record.add_sequence)
+            && self.list_valued_evidence().iter().all(|copy| copy.sequence() < record.add_sequence)
     }
 
     /// Ends the history with the proof `sequence`, by which the channel was paid out.
@@ -234,7 +281,7 @@ impl Direction {
             let record = &mut self.htlcs[index];
             (record.removal_sequence, record.is_detached) =
                 (Some(header.sequence), removal.kind == RemovalKind::Detached);
-            record.detached_at_ms = record.is_detached.then(|| world.now_ms());
+            record.removed_at_ms = Some(world.now_ms());
             record.is_paid = removal.kind.opening().is_some();
             in_flight -= record.htlc.amount;
             if record.is_paid {
@@ -249,16 +296,19 @@ impl Direction {
                 upfront_fee: add.upfront_fee,
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: peel_next_onion_id(world, self.payee, &add.htlc, &routing.onion),
+                next_scid: peel_next_scid(world, self.payee, &add.htlc, &routing.onion),
                 sent_onion_id: get_onion_id(&routing.onion),
                 added_at_ms: world.now_ms(),
                 add_sequence: header.sequence,
                 removal_sequence: None,
                 is_paid: false,
                 is_detached: false,
-                detached_at_ms: None,
-                is_detachment_lost: false,
+                removed_at_ms: None,
+                is_carrier: false,
+                released_at_tick: None,
+                is_released_unknowingly: false,
+                is_released_from_snapshot: false,
                 is_void: false,
-
                 is_fulfilled: false,
                 is_released: false,
             });

@@ -1,18 +1,44 @@
 //! The methods of a [`World`] that run the checker or tell it what to expect.
 
-use sablewire_proto::Scid;
+use rand::Rng;
+use sablewire_api::InvoiceStatus;
+use sablewire_proto::{Msat, PaymentHash, Scid, Side};
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
 
 use super::{CheckResult, Checker, Direction};
-use crate::World;
+use crate::{Situation, World};
 
 const DRAIN_POLL_INTERVAL_MS: u64 = 500;
+/// Exceeds the life of a carrier whose opening was forgotten.
+const FUNDING_DELAY_MS: u64 = 20_000;
+/// Covers any late settle and fee debt of a schedule.
+const FUNDING_AMOUNT: Msat = Msat(1_000_000_000);
+/// Exceeds the time that notices need to pass along a route.
+const NOTICE_TIMEOUT_MS: u64 = 15_000;
 
 impl World {
     /// Exempts `node` from the promises. They still hold for its peers.
     pub fn mark_cheater(&mut self, node: NodeIndex) {
         self.get_checker_mut().nodes[node as usize].is_cheater = true;
+    }
+
+    /// Declares that both ends of the channel `scid` lose their data. The promises still hold on their other channels.
+    pub fn mark_channel_lost(&mut self, scid: Scid) {
+        self.get_checker_mut().lost_scids.insert(scid);
+    }
+
+    /// Force-closes the channels whose ends have both lost their data, since they may never be reestablished.
+    pub(crate) fn close_lost_channels(&mut self) {
+        for scid in self.get_checker_mut().lost_scids.clone() {
+            let node = self.get_checker_mut().directions[&(scid, Side::First)].payer;
+            self.close_channel(node, scid, true);
+        }
+    }
+
+    /// Declares that `node` has accepted one leg of a swap, and pays the other.
+    pub fn expect_swap(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
+        self.get_checker_mut().swaps.push((node, payment_hash));
     }
 
     /// Declares that an outage may exceed `max_stall_ticks` or the dispute window, which permits a close for an overdue settle.
@@ -24,18 +50,50 @@ impl World {
     pub fn close_channel(&mut self, node: NodeIndex, scid: Scid, is_forced: bool) {
         self.trace_event(format_args!("{node} closes channel {scid}, is_forced {is_forced}"));
         self.get_checker_mut().requested_closes.insert(scid);
-        self.execute_command(node, |switch| switch.close_channel(scid, is_forced));
+        self.execute_logged_command(self.get_primary(node), move |switch| switch.close_channel(scid, is_forced));
     }
 
     /// Runs until the network is drained and verifies the final accounting. Returns the run's first violation.
     pub fn drain_and_verify(&mut self, timeout_ms: u64) -> CheckResult {
         let deadline_ms = self.now_ms() + timeout_ms;
-        while self.get_checker_mut().violation.is_none() && !self.commit_if_drained() && self.now_ms() < deadline_ms {
+        let (mut busy_at_ms, mut solvent_at_ms) = (self.now_ms(), vec![self.now_ms(); self.list_nodes().len()]);
+        while self.get_checker_mut().violation.is_none() && self.now_ms() < deadline_ms {
+            if !self.commit_if_drained() {
+                busy_at_ms = self.now_ms();
+            } else if !self.has_accepted_invoice() || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS {
+                break;
+            }
+            for node in self.config.unfunded_nodes.clone() {
+                if self.find_switch(node).is_none_or(|switch| switch.get_info().pending_late_settle_msat == Msat::ZERO)
+                {
+                    solvent_at_ms[node as usize] = self.now_ms();
+                } else if self.now_ms() >= solvent_at_ms[node as usize] + FUNDING_DELAY_MS {
+                    self.fund_account(node);
+                }
+            }
             self.run_for(DRAIN_POLL_INTERVAL_MS);
         }
 
         self.run_check(Checker::check_outcome);
         self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
+    }
+
+    fn has_accepted_invoice(&self) -> bool {
+        let switches = self.list_nodes().filter_map(|node| self.find_switch(node));
+        switches.flat_map(|switch| switch.list_invoices(0)).any(|view| view.status == InvoiceStatus::Accepted)
+    }
+
+    /// Transfers funds from node 0 to `node`, whose late settle waits for them.
+    fn fund_account(&mut self, node: NodeIndex) {
+        self.run_check(|checker, world| checker.check_unfunded_settle(world, node));
+        let (nonce, payee) = (self.rng.random(), self.plan.node_ids[node as usize]);
+        if let Some(Ok(())) = self.execute_command(0, |switch| switch.transfer_funds(nonce, payee, FUNDING_AMOUNT)) {
+            self.coverage.increment(Situation::UnfundedLateSettle);
+            self.config.unfunded_nodes.retain(|other| *other != node);
+            let nodes = &mut self.get_checker_mut().nodes;
+            nodes[node as usize].transferred_amounts[0] += FUNDING_AMOUNT;
+            nodes[0].transferred_amounts[1] += FUNDING_AMOUNT;
+        }
     }
 
     /// Makes a drained network's state durable, since the checker sees nothing else. Returns whether it is drained.
@@ -50,13 +108,14 @@ impl World {
         self.get_checker_mut().nodes[node as usize].outgoing_directions.clone().into_iter().all(|id| {
             let checker = self.get_checker_mut();
             let Direction { scid, payee, received_sequence, .. } = checker.directions[&id];
-            let has_caught_up = |switch: &mut Switch| {
+            let has_caught_up = move |switch: &mut Switch| {
                 switch.find_channel(scid).is_some_and(|view| view.is_active)
                     && switch
                         .find_channel_state(scid)
                         .is_some_and(|channel| channel.incoming.proof.header.body.sequence >= received_sequence)
             };
-            !checker.has_lost_data(payee) || self.execute_command(payee, has_caught_up) == Some(true)
+            !checker.has_lost_data(payee)
+                || self.execute_logged_command(self.get_primary(payee), has_caught_up) == Some(true)
         })
     }
 

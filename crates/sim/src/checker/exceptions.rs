@@ -1,52 +1,73 @@
-//! Every exception to promises 7 and 8. Apart from a shared plain lock, each needs a lost disk or a cheater.
-//! journal/remaining-exceptions.md argues why none can be avoided.
+//! Every exception to promises 7 and 8, one for each row of the limits in docs/protocol.md. Apart from a shared plain lock,
+//! each needs a lost disk or a cheater. journal/remaining-exceptions.md argues why none can be avoided.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use sablewire_proto::{
-    LockHash, PaymentHash,
+    PaymentHash,
     ledger::{ChannelStatus, CloseReason},
     lock::LockKind,
 };
 use sablewire_scenario::NodeIndex;
 
-use super::{Checker, Direction, HtlcRecord};
-use crate::World;
+use super::{Checker, Direction, HtlcRecord, RECONNECT_MARGIN_MS, are_overlapping};
+use crate::{LEDGER, World};
 
 pub(super) type Hop<'a> = (&'a Direction, &'a HtlcRecord);
 
 impl Checker {
     /// Returns whether the payee of the paid `hop` may have failed to pay the next one.
-    pub(super) fn may_keep_payment(&self, world: &World, (direction, record): Hop) -> bool {
+    pub(super) fn may_keep_payment(&self, world: &World, hop @ (_, record): Hop) -> bool {
         let successor = self.find_htlcs(record.next_onion_id).next();
-        if successor.is_some_and(|(outgoing, _)| !self.are_ends_honest(outgoing.scid)) {
+        if record.next_scid.is_some_and(|scid| !self.is_reliable(scid)) {
             return true;
         }
         // An owed HTLC is never exempt.
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
-            && (self.may_have_foreign_registration(world, record.htlc.lock.hash)
-                || self.is_route_misled(world, record)
-                || self.is_registered_unknowingly(world, record)
-                || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, (direction, record), outgoing)))
+            && (self.may_have_foreign_registration(world, hop)
+                || self.is_route_misled(world, hop)
+                || self.is_registered_unknowingly(world, hop)
+                || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, hop, outgoing)))
     }
 
-    /// Returns whether a sender can have lost its decision to settle the first `hop` before that left the node.
-    pub(super) fn may_have_lost_decision(&self, world: &World, (direction, record): Hop) -> bool {
-        self.has_lost_htlc(direction.payer, record) && needs_settle(world, record)
+    /// Returns whether a sender has lost its decision to settle the first `hop`, which it stored within `decision_ms`.
+    pub(super) fn may_have_lost_decision(
+        &self,
+        world: &World,
+        (direction, record): Hop,
+        decision_ms: RangeInclusive<u64>,
+    ) -> bool {
+        self.has_lost_writes(direction.payer, decision_ms) && needs_settle(world, record)
     }
 
-    /// Returns whether a second payer or a cheater can have registered the plain lock `hash`.
-    pub(super) fn may_have_foreign_registration(&self, world: &World, hash: LockHash) -> bool {
-        let list_records =
-            || self.list_htlcs().map(|(_, record)| record).filter(|record| record.htlc.lock.hash == hash);
+    /// Returns whether `hop` can have been paid because a cheater, or another payment, registered its plain lock. Without
+    /// a cheater, an outage on its route must have delayed the release.
+    pub(super) fn may_have_foreign_registration(&self, world: &World, hop @ (_, record): Hop) -> bool {
+        let (hash, route) = (record.htlc.lock.hash, self.list_route(hop));
         // A sender that has lost its disk can be its own second payer.
         let count_payers = || {
-            let payments = list_records().filter_map(|record| self.payments_by_onion.get(&record.onion_id));
+            let records = self.list_htlcs().map(|(_, record)| record).filter(|record| record.htlc.lock.hash == hash);
+            let payments = records.filter_map(|record| self.payments_by_onion.get(&record.onion_id));
             payments.map(|id| (id.sender, self.has_lost_data(id.sender).then_some(id))).collect::<BTreeSet<_>>().len()
         };
+        let pending_ms = route[0].1.added_at_ms..=route[0].1.removed_at_ms.unwrap_or(u64::MAX);
+        let has_outage = |(direction, _): &Hop| {
+            self.outages.iter().any(|(node, period_ms)| {
+                let end_ms = period_ms.end() + world.config.lease_ms + RECONNECT_MARGIN_MS;
+                [direction.payer, direction.payee, LEDGER].contains(node)
+                    && are_overlapping(&(*period_ms.start()..=end_ms), &pending_ms)
+            }) || !direction.submitted_evidence.is_empty()
+        };
         hash.kind() == LockKind::Plain
-            && list_records().any(|record| record.is_registered_in_time(world))
-            && (self.nodes.iter().any(|node| node.is_cheater) || count_payers() > 1)
+            && route[0].1.is_registered_in_time(world)
+            && (self.cheater_locks.contains(&hash) || (count_payers() > 1 && route.iter().any(has_outage)))
+    }
+
+    /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.
+    pub(super) fn may_lack_notice(&self, hop: Hop) -> bool {
+        self.list_route(hop).iter().any(|(direction, record)| {
+            !self.is_reliable(direction.scid) || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+        })
     }
 
     /// Returns whether `node` handled the invoice of `payment_hash` both before a rollback and before anything showed it.
@@ -54,6 +75,16 @@ impl Checker {
         let record = &self.nodes[node as usize];
         record.repeated_hashes.contains(&payment_hash)
             || (record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash))
+    }
+
+    /// Returns whether `node` released `record` from a memory snapshot that precedes the add of its `successor`.
+    pub(super) fn has_forgotten_forward(&self, node: NodeIndex, record: &HtlcRecord, successor: &HtlcRecord) -> bool {
+        record.is_released_from_snapshot && self.has_lost_writes(node, successor.added_at_ms..=successor.added_at_ms)
+    }
+
+    /// Returns whether `node` can keep a result for `payment_hash` that it reached from a memory snapshot.
+    pub(super) fn may_keep_wrong_result(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
+        self.nodes[node as usize].unwithdrawn_hashes.contains(&payment_hash)
     }
 
     /// Returns whether a clock error makes an invoice, which `sender` paid at `paid_ms`, look newer than a later data loss.
@@ -64,46 +95,59 @@ impl Checker {
         self.nodes[sender as usize].recovery_times.range(paid_ms..).any(|(_, time)| created_at >= Some(*time))
     }
 
-    /// Returns whether the payee of `hop` has lost its circuit, and nobody can show it that settle, or the `successor`.
-    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop, (_, successor): Hop) -> bool {
+    /// Returns whether the payee of `hop` has lost the receipt of its settle, and nobody can show it that settle, or the
+    /// `successor`.
+    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop, (outgoing, successor): Hop) -> bool {
+        let is_unlisted = self.may_be_unlisted(world, (direction, record));
+        let settled_ms = record.removed_at_ms.filter(|_| !record.is_detached);
+        (is_unlisted && settled_ms.is_some_and(|time_ms| self.has_lost_writes(direction.payee, time_ms..=u64::MAX)))
+            || (successor.is_detached && self.has_lost_removal((outgoing, successor)))
+    }
+
+    /// Returns whether the payer of `hop` can be unable to list its settle.
+    pub(super) fn may_be_unlisted(&self, world: &World, hop @ (direction, record): Hop) -> bool {
         let status = world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status);
-        let is_unlisted = self.has_lost_htlc(direction.payer, record)
-            || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }));
-        self.has_lost_htlc(direction.payee, record)
-            && (is_unlisted || successor.is_detachment_lost || record.htlc.lock.hash.kind() == LockKind::Plain)
+        let later_settles =
+            direction.htlcs.iter().filter(|other| other.is_paid && other.removal_sequence >= record.removal_sequence);
+        self.has_lost_removal(hop)
+            || later_settles.count() > world.config.switch.retained_settle_count
+            || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }))
     }
 
-    /// Returns whether the receiver behind `record` has released its HTLC, and registered it during a hidden rollback.
-    fn is_registered_unknowingly(&self, world: &World, record: &HtlcRecord) -> bool {
-        let mut hops = self.list_htlcs().filter(|(_, last)| {
-            last.htlc.lock.hash == record.htlc.lock.hash && last.next_onion_id.is_none() && last.is_released
-        });
-        record.is_registered_in_time(world)
-            && hops.any(|(direction, last)| {
-                last.payment_hash.is_some_and(|hash| self.has_repeated_unknowingly(direction.payee, hash))
-            })
+    /// Returns whether the receiver behind `hop` has released its HTLC, and registered it while a rollback was hidden.
+    fn is_registered_unknowingly(&self, world: &World, hop @ (_, record): Hop) -> bool {
+        let route = self.list_route(hop);
+        let (direction, last) = route[route.len() - 1];
+        route[0].1.is_registered_in_time(world)
+            && last.is_released
+            && self.nodes[direction.payee as usize].unknowingly_claimed_locks.contains(&record.htlc.lock.hash)
     }
 
-    /// Returns whether the route of `record` touches a cheater, or a node that relies on one after a data loss. One that is
-    /// further downstream can only act through a registration, which may be timely for an earlier hop alone.
-    fn is_route_misled(&self, world: &World, record: &HtlcRecord) -> bool {
-        let lock = record.htlc.lock;
+    /// Returns whether the route of `hop` has an unreliable channel. One that is further downstream can only act through a
+    /// registration, which may be timely for an earlier hop alone.
+    fn is_route_misled(&self, world: &World, hop @ (_, record): Hop) -> bool {
+        let route = self.list_route(hop);
         let is_released = self.find_htlcs(record.next_onion_id).all(|(_, successor)| successor.is_released);
-        let is_registered = record.is_registered_in_time(world)
-            || (is_released
-                && self
-                    .list_htlcs()
-                    .any(|(_, other)| other.htlc.lock.hash == lock.hash && other.is_registered_in_time(world)));
-        let mut hops = self.list_htlcs().filter(|(_, other)| {
-            other.htlc.lock.hash == lock.hash && (is_registered || other.htlc.lock.expiry >= lock.expiry)
-        });
-        hops.any(|(direction, _)| {
-            self.may_contradict_itself(direction.payer) || self.may_contradict_itself(direction.payee)
+        let is_registered =
+            record.is_registered_in_time(world) || (is_released && route[0].1.is_registered_in_time(world));
+        route.iter().any(|(direction, other)| {
+            !self.is_reliable(direction.scid) && (is_registered || other.htlc.lock.expiry >= record.htlc.lock.expiry)
         })
     }
 
-    pub(super) fn has_lost_htlc(&self, node: NodeIndex, record: &HtlcRecord) -> bool {
-        self.nodes[node as usize].last_data_loss_ms >= Some(record.added_at_ms)
+    pub(super) fn has_lost_removal(&self, (direction, record): Hop) -> bool {
+        record.removed_at_ms.is_some_and(|time_ms| self.has_lost_writes(direction.payer, time_ms..=time_ms))
+    }
+
+    /// Returns the hops of the attempt of `hop`, from the sender on, with every copy of a replayed onion.
+    fn list_route<'a>(&'a self, hop: Hop<'a>) -> Vec<Hop<'a>> {
+        let find_predecessor =
+            |&(_, record): &Hop| self.list_htlcs().find(|(_, other)| other.next_onion_id == Some(record.onion_id));
+        let (_, first) = std::iter::successors(Some(hop), find_predecessor).last().unwrap_or(hop);
+        let find_next = |onion_id: &_| self.find_htlcs(Some(*onion_id)).find_map(|(_, record)| record.next_onion_id);
+        std::iter::successors(Some(first.onion_id), find_next)
+            .flat_map(|onion_id| self.find_htlcs(Some(onion_id)))
+            .collect()
     }
 }
 

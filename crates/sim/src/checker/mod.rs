@@ -13,27 +13,37 @@ macro_rules! ensure {
     };
 }
 
+mod coverage;
 mod direction;
 mod driver;
 mod exceptions;
+mod late_settles;
 mod outcome;
+mod ownership;
 mod reports;
 mod step;
+mod swaps;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
+    ops::RangeInclusive,
 };
 
 use sablewire_api::{ForwardEvent, HtlcState, InvoiceView};
-use sablewire_proto::{HtlcId, LockHash, PaymentHash, Scid, Side, Tick, Timestamp};
+use sablewire_proto::{HtlcId, LockHash, Msat, PaymentHash, Scid, Side, Tick, Timestamp};
 use sablewire_scenario::{NodeIndex, Topology};
-use sablewire_switch::{Output, Switch};
+use sablewire_switch::Output;
 
 use self::{
     direction::{Direction, HtlcRecord, OnionId},
+    ownership::Incarnations,
     reports::PaymentId,
 };
+use crate::{HostId, World};
+
+/// Exceeds the time that two hosts need to connect and to start their sessions.
+const RECONNECT_MARGIN_MS: u64 = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{property}: {detail}")]
@@ -50,15 +60,29 @@ type DirectionId = (Scid, Side);
 struct NodeRecord {
     outgoing_directions: Vec<DirectionId>,
     is_cheater: bool,
-    last_data_loss_ms: Option<u64>,
+    /// The times of the writes that the node has lost.
+    lost_periods_ms: Vec<RangeInclusive<u64>>,
+    /// A second process has been started from a copy of its disk.
+    has_had_copy: bool,
+    /// The most that it has lost by missing the dispute window of a stale peer.
+    forfeited_amount: Msat,
+    /// What it has received by transfers, and what it has sent.
+    transferred_amounts: [Msat; 2],
+    peer_incarnations: BTreeMap<NodeIndex, Incarnations>,
     /// The disk was rolled back, and nothing has shown that to the node yet.
     is_loss_hidden: bool,
+    /// The last rollback included the memory, so the process relies on the channels that it had verified.
+    is_memory_lost: bool,
     /// The invoices that the node has paid, accepted or reported on.
     handled_hashes: BTreeSet<PaymentHash>,
     /// Those of them from before a hidden loss.
     rolled_back_hashes: BTreeSet<PaymentHash>,
     /// Those that it handled again while that loss was hidden.
     repeated_hashes: BTreeSet<PaymentHash>,
+    /// Those of them that it handled with the memory of a snapshot, whose results it cannot withdraw.
+    unwithdrawn_hashes: BTreeSet<PaymentHash>,
+    /// The locks that it sent to the ledger while a loss was hidden.
+    unknowingly_claimed_locks: BTreeSet<LockHash>,
     /// By the time of each loss, the least value that the wall clock can give for a start after it.
     recovery_times: BTreeMap<u64, Timestamp>,
     invoice_updates: Vec<InvoiceView>,
@@ -80,9 +104,22 @@ pub(crate) struct Checker {
     /// The HTLCs that ask their payee to forward, by expiry.
     deadlines: BTreeSet<(Tick, DirectionId, HtlcId)>,
     requested_closes: BTreeSet<Scid>,
-    /// The locks whose opening an honest node has sent to the ledger, in time or not.
-    claimed_locks: BTreeSet<LockHash>,
+    /// The channels whose ends have both lost their data, or that were paid out by stale evidence alone.
+    lost_scids: BTreeSet<Scid>,
+    /// The locks that a cheater has registered or has sent an HTLC with.
+    cheater_locks: BTreeSet<LockHash>,
+    /// Of the carriers by which the ledger has paid a late settle.
+    used_carrier_locks: BTreeSet<LockHash>,
+    /// The nodes that pay one leg of a swap because they have accepted the other.
+    swaps: Vec<(NodeIndex, PaymentHash)>,
+    /// The faults of each node and of the ledger.
+    outages: Vec<(NodeIndex, RangeInclusive<u64>)>,
+    tick_times_ms: BTreeMap<Tick, u64>,
     has_long_outage: bool,
+}
+
+fn are_overlapping(first: &RangeInclusive<u64>, second: &RangeInclusive<u64>) -> bool {
+    first.start() <= second.end() && second.start() <= first.end()
 }
 
 impl Checker {
@@ -121,10 +158,12 @@ impl Checker {
         record.handled_hashes.insert(payment_hash);
         if record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash) {
             record.repeated_hashes.insert(payment_hash);
+            record.unwithdrawn_hashes.extend(record.is_memory_lost.then_some(payment_hash));
         }
     }
 
-    pub fn record_start(&mut self, node: NodeIndex, switch: &Switch, wall_time: Timestamp) {
+    pub fn record_start(&mut self, world: &World, host: HostId, wall_time: Timestamp) {
+        let (node, switch) = (host.node, world.find_host_switch(host).expect("the process has started"));
         // A crash can follow the write of a fulfill and precede its message.
         for view in switch.list_htlcs().filter(|view| view.is_incoming && view.state == HtlcState::Fulfilled) {
             let mut directions = self.directions.values_mut();
@@ -134,7 +173,9 @@ impl Checker {
             }
         }
         let record = &mut self.nodes[node as usize];
-        if let Some(loss_ms) = record.last_data_loss_ms {
+        if let Some(loss_ms) =
+            record.lost_periods_ms.last().map(|period_ms| *period_ms.end()).filter(|_| !record.has_had_copy)
+        {
             let time = record.recovery_times.entry(loss_ms).or_insert(wall_time);
             *time = wall_time.min(*time);
         }
@@ -146,23 +187,22 @@ impl Checker {
         }
     }
 
-    /// Follows [`Self::record_data_loss`] if the node cannot notice the loss at its start.
-    pub fn hide_data_loss(&mut self, node: NodeIndex) {
+    /// Records that `node` has lost its writes of `period_ms`. If that `is_hidden`, it cannot notice at its start.
+    pub fn record_data_loss(&mut self, node: NodeIndex, period_ms: RangeInclusive<u64>, is_hidden: bool) {
         let record = &mut self.nodes[node as usize];
-        (record.is_loss_hidden, record.rolled_back_hashes) = (true, record.handled_hashes.clone());
+        record.lost_periods_ms.push(period_ms);
+        record.is_memory_lost = false;
+        (record.is_loss_hidden, record.rolled_back_hashes) = (is_hidden, record.handled_hashes.clone());
+        self.directions.values_mut().for_each(|direction| direction.record_disk_change(node));
     }
 
-    /// Records that `node` has lost its writes from `start_ms` to `time_ms`.
-    pub fn record_data_loss(&mut self, node: NodeIndex, start_ms: u64, time_ms: u64) {
-        let record = &mut self.nodes[node as usize];
-        (record.last_data_loss_ms, record.is_loss_hidden) = (Some(time_ms), false);
-        for direction in self.directions.values_mut().filter(|direction| direction.payer == node) {
-            direction.is_diverged = true;
-            direction.diverged_headers.clear();
-            for record in &mut direction.htlcs {
-                record.is_detachment_lost |= record.detached_at_ms >= Some(start_ms);
-            }
-        }
+    /// Follows [`Self::record_data_loss`] if the process continues from a snapshot.
+    pub fn record_memory_loss(&mut self, node: NodeIndex) {
+        self.nodes[node as usize].is_memory_lost = true;
+    }
+
+    pub fn record_outage(&mut self, node: NodeIndex, period_ms: RangeInclusive<u64>) {
+        self.outages.push((node, period_ms));
     }
 
     fn is_honest(&self, node: NodeIndex) -> bool {
@@ -170,17 +210,25 @@ impl Checker {
     }
 
     fn has_lost_data(&self, node: NodeIndex) -> bool {
-        self.nodes[node as usize].last_data_loss_ms.is_some()
+        !self.nodes[node as usize].lost_periods_ms.is_empty()
     }
 
-    /// Returns whether `node` and all its peers are honest.
-    fn has_honest_channels(&self, node: NodeIndex) -> bool {
-        self.nodes[node as usize].outgoing_directions.iter().all(|(scid, _)| self.are_ends_honest(*scid))
+    fn has_lost_writes(&self, node: NodeIndex, period_ms: RangeInclusive<u64>) -> bool {
+        self.nodes[node as usize].lost_periods_ms.iter().any(|lost_ms| are_overlapping(lost_ms, &period_ms))
     }
 
-    /// Returns whether `node` cheats, or relies on a cheater after a data loss. It may then reuse sequences.
+    /// Returns whether `node` must keep to what it has signed on the channel `scid`.
+    fn is_bound(&self, node: NodeIndex, scid: Scid) -> bool {
+        self.is_honest(node) && !self.lost_scids.contains(&scid)
+    }
+
+    fn has_reliable_channels(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].outgoing_directions.iter().all(|(scid, _)| self.is_reliable(*scid))
+    }
+
+    /// Returns whether `node` cheats, or relies on an unreliable channel after a data loss. It may then reuse sequences.
     fn may_contradict_itself(&self, node: NodeIndex) -> bool {
-        !self.is_honest(node) || (self.has_lost_data(node) && !self.has_honest_channels(node))
+        !self.is_honest(node) || (self.has_lost_data(node) && !self.has_reliable_channels(node))
     }
 
     /// A cheater's replayed onion passes every node that has lost its replay tags.
@@ -188,9 +236,10 @@ impl Checker {
         !self.is_honest(node) || (self.has_lost_data(node) && self.nodes.iter().any(|record| record.is_cheater))
     }
 
-    fn are_ends_honest(&self, scid: Scid) -> bool {
+    /// Returns whether both ends are honest, and one of them or the ledger has the newest proofs.
+    fn is_reliable(&self, scid: Scid) -> bool {
         let direction = &self.directions[&(scid, Side::First)];
-        self.is_honest(direction.payer) && self.is_honest(direction.payee)
+        self.is_bound(direction.payer, scid) && self.is_honest(direction.payee)
     }
 
     fn get_direction_mut(&mut self, id: DirectionId) -> &mut Direction {

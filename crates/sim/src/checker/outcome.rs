@@ -7,7 +7,7 @@ use sablewire_proto::{
     Msat, PaymentHash, Scid, Side,
     ledger::{ChannelRecord, ChannelStatus},
 };
-use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
+use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
 
 use super::{CheckResult, Checker, Direction, HtlcRecord};
@@ -49,13 +49,19 @@ impl Checker {
     pub fn check_outcome(&mut self, world: &World) -> CheckResult {
         ensure!(world.is_drained(), "drain", "{}", describe_pending_work(world).join("; "));
         for record in world.get_ledger_state().channels() {
-            if self.are_ends_honest(record.scid) {
+            if let Some(closer) = self.find_stale_closer(record).filter(|_| self.is_reliable(record.scid)) {
+                let (amount, peer) =
+                    (self.check_refunds(world, record, closer)?, self.directions[&(record.scid, closer)].payee);
+                self.nodes[peer as usize].forfeited_amount += amount;
+                self.lost_scids.insert(record.scid);
+            } else if self.is_reliable(record.scid) {
                 self.check_submitted_proofs(record.scid)?;
                 self.check_final_balances(world, record)?;
             }
         }
         self.record_late_settles(world)?;
         self.check_circuits(world)?;
+        self.check_swaps(world)?;
         self.check_payment_sums(world)?;
         self.check_payment_statuses(world)?;
         self.check_invoice_statuses(world)?;
@@ -72,25 +78,7 @@ impl Checker {
 
     /// Returns whether `node` and all its peers are honest, and it has kept its disk.
     fn has_exact_records(&self, node: NodeIndex) -> bool {
-        !self.has_lost_data(node) && self.has_honest_channels(node)
-    }
-
-    /// Counts the HTLCs that the ledger paid after they had left their channel, each of which must have been unpaid.
-    fn record_late_settles(&mut self, world: &World) -> CheckResult {
-        let honest_ids: Vec<_> =
-            self.directions.keys().copied().filter(|(scid, _)| self.are_ends_honest(*scid)).collect();
-        for id in honest_ids {
-            let direction = self.get_direction_mut(id);
-            let settles = world.get_ledger_state().late_settles(world.plan.node_ids[direction.payee as usize]);
-            for settle in settles.iter().filter(|settle| settle.scid == id.0) {
-                let record = direction
-                    .find_htlc_mut(settle.htlc.id)
-                    .filter(|record| record.htlc == settle.htlc.to_htlc() && !record.is_paid);
-                let is_unpaid = record.map(|record| record.is_paid = true).is_some();
-                ensure!(is_unpaid, "paid once", "{settle:?} pays an HTLC that is paid already or does not exist");
-            }
-        }
-        Ok(())
+        !self.has_lost_data(node) && self.has_reliable_channels(node)
     }
 
     /// The expected payout follows the submitted evidence, so that must be current unless an end has lost data.
@@ -115,7 +103,7 @@ impl Checker {
         let scid = record.scid;
         let paid_amounts = Side::BOTH.map(|side| {
             let direction = self.get_direction_mut((scid, side));
-            let copies = direction.submitted_evidence.clone();
+            let copies = direction.list_valued_evidence();
             let submitted_sequence = copies.iter().map(|copy| copy.proof.header.body.sequence).max();
             // Of two proofs with one sequence, which a data loss can cause, the ledger keeps the first.
             let mut headers = copies.iter().map(|copy| &copy.proof.header.body);
@@ -169,14 +157,16 @@ impl Checker {
                 "upfront fees",
                 "the payout of channel {scid} omits the add of {htlc:?}"
             );
-            if record.next_onion_id.is_none() || !self.are_ends_honest(scid) {
+            if record.next_onion_id.is_none() || !self.is_reliable(scid) {
                 continue;
             }
             // A cheating payee can hide the successor from a node that has lost data.
             let paid_count = self
                 .find_htlcs(record.next_onion_id)
                 .filter(|(outgoing, successor)| {
-                    successor.is_paid && (self.is_honest(outgoing.payee) || !self.has_lost_data(node))
+                    successor.is_paid
+                        && (self.is_reliable(outgoing.scid) || !self.has_lost_data(node))
+                        && !self.has_forgotten_forward(node, record, successor)
                 })
                 .count();
             let received_count = if self.may_repeat_onions(direction.payer) {
@@ -193,7 +183,9 @@ impl Checker {
                 record.is_paid
             );
             ensure!(
-                paid_count > 0 || !record.is_paid || self.may_keep_payment(world, (direction, record)),
+                self.find_htlcs(record.next_onion_id).any(|(_, successor)| successor.is_paid)
+                    || !record.is_paid
+                    || self.may_keep_payment(world, (direction, record)),
                 "atomicity",
                 "node {node} was paid {htlc:?} on channel {scid} and did not pay the next hop"
             );
@@ -241,7 +233,8 @@ impl Checker {
         for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| is_intact(*node)) {
             let current = get_switch(world, *node).find_payment(&view.idempotency_key);
             ensure!(
-                current.as_ref().is_none_or(|current| current == view),
+                current.as_ref().is_none_or(|current| current == view)
+                    || (view.status == PaymentStatus::Pending && self.nodes[*node as usize].has_had_copy),
                 "sender's report",
                 "node {node} changed {view:?} to {current:?}"
             );
@@ -287,17 +280,28 @@ impl Checker {
         let (switch, directions) = (get_switch(world, node), &self.nodes[node as usize].outgoing_directions);
         let (totals, account) =
             (switch.totals(), world.get_ledger_state().get_account(world.plan.node_ids[node as usize]));
+        let [received_transfers, sent_transfers] = self.nodes[node as usize].transferred_amounts;
         let open_channels = switch.list_channels().filter(|view| view.state != ChannelState::Closed);
         let funds = account.balance_msat + open_channels.map(|view| view.local_balance_msat).sum();
-        let spent =
-            totals.sent_msat + totals.success_fee_paid_msat + totals.upfront_fee_paid_msat + account.fee_paid_msat;
-        let initial_funds = INITIAL_ACCOUNT_BALANCE + directions.iter().map(|id| self.directions[id].deposit).sum();
+        let spent = totals.sent_msat
+            + totals.success_fee_paid_msat
+            + totals.upfront_fee_paid_msat
+            + account.fee_paid_msat
+            + sent_transfers;
+        let initial_funds = world.plan.genesis.accounts[node as usize].balance_msat
+            + received_transfers
+            + directions.iter().map(|id| self.directions[id].deposit).sum();
         let earned = totals.received_msat
             + totals.surplus_msat
             + totals.success_fee_earned_msat
             + totals.upfront_fee_earned_msat;
         let (actual, expected) = (funds + spent, initial_funds + earned);
-        ensure!(actual >= expected, "no loss", "node {node} has {} msat less than it reports", expected - actual);
+        ensure!(
+            actual + self.nodes[node as usize].forfeited_amount >= expected,
+            "no loss",
+            "node {node} has {} msat less than it reports",
+            expected - actual
+        );
         if !self.has_exact_records(node) {
             return Ok(());
         }

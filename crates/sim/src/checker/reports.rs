@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
-use sablewire_proto::{LockHash, PaymentHash, Timestamp, lock::LockKind};
+use sablewire_proto::{PaymentHash, Timestamp, lock::LockKind};
 use sablewire_scenario::NodeIndex;
 
 use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch};
@@ -40,7 +40,7 @@ impl Checker {
                 attempts.entry((id.sender, id.payment_hash)).or_default().push((id, hop));
             }
         }
-        for node in world.list_nodes().filter(|node| !self.may_contradict_itself(*node)) {
+        for node in world.list_nodes().filter(|node| self.is_honest(*node)) {
             let results = world.resolved_payments.iter().filter(|(_, sender, _)| *sender == node);
             let final_reports = get_switch(world, node).list_payments(0).map(|view| {
                 let time_ms =
@@ -70,28 +70,39 @@ impl Checker {
     ) -> CheckResult {
         let payment_id = PaymentId::new(node, &view);
         let mut own_attempts = attempts.iter().filter(|(id, _)| *id == payment_id).map(|(_, hop)| *hop);
-        let paid_count = own_attempts.clone().filter(|(_, record)| record.is_paid).count();
-        let is_unknowing = !is_final && self.has_repeated_unknowingly(node, view.payment_hash);
+        // The channel of a lost settle can have returned to an earlier state.
+        let is_paid = |hop: &Hop| hop.1.is_paid && (self.is_reliable(hop.0.scid) || !self.has_lost_removal(*hop));
+        let paid_count = own_attempts.clone().filter(is_paid).count();
+        let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
+            && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
         ensure!(paid_count <= 1, "one paid attempt", "node {node} paid {view:?} twice");
         match view.status {
             PaymentStatus::Pending => {
-                ensure!(self.has_lost_data(node), "known outcome", "node {node} reports {view:?}");
+                ensure!(
+                    self.has_lost_data(node) || (!is_final && self.nodes[node as usize].has_had_copy),
+                    "known outcome",
+                    "node {node} reports {view:?}"
+                );
             }
             PaymentStatus::Failed => {
-                let mut earlier_records =
-                    attempts.iter().map(|(_, (_, record))| record).filter(|record| record.added_at_ms < time_ms);
+                let mut earlier_hops = attempts.iter().map(|(_, hop)| hop).filter(|hop| hop.1.added_at_ms < time_ms);
                 let is_paid = paid_count > 0
-                    || earlier_records.any(|record| {
-                        record.is_paid && !self.is_invoice_postdated(node, view.payment_hash, record.added_at_ms)
+                    || earlier_hops.any(|hop| {
+                        is_paid(hop) && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
                     });
                 ensure!(!is_paid || is_unknowing, "failed payment is unpaid", "node {node} paid {view:?}");
             }
             // `check_circuits` follows a paid hop to the receiver. The checker does not value a cheater's channel.
             PaymentStatus::Settled => {
-                let is_excused =
-                    |hop: Hop| !self.are_ends_honest(hop.0.scid) || self.may_have_lost_decision(world, hop);
+                // A crash can follow the write of the decision and precede its report.
+                let is_excused = |hop @ (direction, record): Hop| {
+                    let decision_ms = if time_ms == 0 { record.added_at_ms..=u64::MAX } else { time_ms..=time_ms };
+                    !self.is_reliable(direction.scid) || self.may_have_lost_decision(world, hop, decision_ms)
+                };
+                let is_unrecorded =
+                    self.may_contradict_itself(node) && own_attempts.clone().count() < view.attempt_count as usize;
                 ensure!(
-                    paid_count > 0 || own_attempts.any(is_excused),
+                    paid_count > 0 || is_unrecorded || own_attempts.any(is_excused),
                     "settled payment is paid",
                     "node {node} reports {view:?}, but paid no attempt"
                 );
@@ -106,20 +117,21 @@ impl Checker {
         for (direction, record) in self.list_htlcs().filter(|(_, record)| record.next_onion_id.is_none()) {
             last_hops.entry((direction.payee, record.payment_hash)).or_default().push((direction, record));
         }
-        for node in world.list_nodes().filter(|node| self.has_honest_channels(*node)) {
+        for node in world.list_nodes().filter(|node| self.has_reliable_channels(*node)) {
             let results = self.nodes[node as usize].invoice_updates.iter().filter(|view| view.resolved_at_ms.is_some());
             let final_views = get_switch(world, node).list_invoices(0).map(|view| (view, true));
             for (view, is_final) in final_views.chain(results.map(|view| (view.clone(), false))) {
                 let payment_hash = view.invoice.payment_hash;
                 let records = last_hops.get(&(node, Some(payment_hash))).map_or(&[][..], Vec::as_slice);
                 let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
-                let is_shared = || self.may_have_foreign_registration(world, LockHash::new(payment_hash, None));
+                let is_shared =
+                    || records.iter().any(|hop| hop.1.is_paid && self.may_have_foreign_registration(world, *hop));
                 let is_unknowing = self.has_repeated_unknowingly(node, payment_hash);
-                // Nothing proves the rollback if the payer has lost the settle, or if anybody can have opened the lock.
+                // Nothing proves the rollback if the payer cannot list the settle, or if anybody can have opened the lock.
                 let is_unproven = self.nodes[node as usize].is_loss_hidden
                     && records.iter().any(|(direction, record)| {
                         record.is_paid
-                            && (self.has_lost_htlc(direction.payer, record)
+                            && (self.may_be_unlisted(world, (direction, record))
                                 || record.htlc.lock.hash.kind() == LockKind::Plain)
                     });
                 let is_correct = match view.status {
@@ -129,17 +141,15 @@ impl Checker {
                         _ => is_unknowing || is_shared(),
                     },
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => {
-                        paid_count == 0 || (is_unknowing && (!is_final || is_unproven)) || is_shared()
+                        paid_count == 0
+                            || (is_unknowing
+                                && (!is_final || is_unproven || self.may_keep_wrong_result(node, payment_hash)))
+                            || is_shared()
                     }
-                    InvoiceStatus::OutcomeUnknown => self.has_lost_data(node),
-                    // Nothing can rule out a late settle.
-                    InvoiceStatus::Accepted => records.iter().any(|(direction, record)| {
-                        (record.is_fulfilled || self.claimed_locks.contains(&record.htlc.lock.hash))
-                            && (record.is_detached
-                                || self.has_lost_htlc(direction.payer, record)
-                                || record.removal_sequence > Some(direction.received_sequence))
-                            && !record.is_paid
-                    }),
+                    InvoiceStatus::OutcomeUnknown => {
+                        self.has_lost_data(node) || (!is_final && self.nodes[node as usize].has_had_copy)
+                    }
+                    InvoiceStatus::Accepted => records.iter().any(|hop| !hop.1.is_paid && self.may_lack_notice(*hop)),
                 };
                 ensure!(
                     is_correct,

@@ -1,7 +1,7 @@
 //! The checks after each durable write, message, alert and block.
 
 use sablewire_proto::{
-    HtlcId, Side,
+    CircuitTag, HtlcId, NodeId, Side,
     channel::Channel,
     ledger::{Block, CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
@@ -11,38 +11,38 @@ use sablewire_scenario::NodeIndex;
 use sablewire_switch::Alert;
 
 use super::{
-    CheckResult, Checker, DirectionId, PaymentId,
-    direction::{OnionId, get_onion_id, peel_next_onion_id},
+    CheckResult, Checker, DirectionId, NodeRecord, PaymentId, RECONNECT_MARGIN_MS,
+    direction::{ERASED_ONION_ID, OnionId, get_onion_id, peel_next_onion_id},
 };
-use crate::{Envelope, LEDGER, Payload, World};
-
-/// A node is held to a deadline only if its connections were stable this long before the add, so that its sessions had
-/// been reestablished, and the add preceded the deadline by as much.
-const DEADLINE_MARGIN_MS: u64 = 500;
+use crate::{Envelope, HostId, LEDGER, Payload, World};
 
 impl Checker {
-    /// Called when the state of `node` equals its disk: after a write and after recovery.
-    pub fn check_durable_state(&mut self, world: &World, node: NodeIndex) -> CheckResult {
-        let switch = world.find_switch(node).expect("the node is running");
-        let directions = self.nodes[node as usize].outgoing_directions.iter();
+    /// Called when the state of `host` equals its disk: after a write and after recovery. It covers the channels whose
+    /// peers have their sessions with that machine, or only those of `peer`.
+    pub fn check_durable_state(&mut self, world: &World, host: HostId, peer: Option<NodeIndex>) -> CheckResult {
+        let (node, Some(switch)) = (host.node, world.find_host_switch(host)) else { return Ok(()) };
+        let directions = self.nodes[node as usize].outgoing_directions.iter().filter(|id| {
+            let payee = self.directions[id].payee;
+            world.is_serving(host, payee) && peer.is_none_or(|peer| peer == payee)
+        });
         let channels: Vec<_> = directions.filter_map(|(scid, _)| switch.find_channel_state(*scid)).collect();
         for channel in &channels {
-            self.record_outgoing_updates(world, node, channel)?;
+            self.record_outgoing_updates(world, host, channel)?;
             self.record_incoming_proof(node, channel)?;
         }
         for channel in channels {
             self.record_releases(world, node, channel)?;
-            if self.are_ends_honest(channel.scid) && !self.directions[&(channel.scid, channel.side)].is_diverged {
+            if self.is_reliable(channel.scid) && !self.directions[&(channel.scid, channel.side)].is_diverged {
                 self.check_balances(node, channel)?;
             }
         }
         Ok(())
     }
 
-    fn record_outgoing_updates(&mut self, world: &World, node: NodeIndex, channel: &Channel) -> CheckResult {
-        let switch = world.find_switch(node).expect("the node is running");
+    fn record_outgoing_updates(&mut self, world: &World, host: HostId, channel: &Channel) -> CheckResult {
+        let (node, switch) = (host.node, world.find_host_switch(host).expect("the node is running"));
         let (direction_id, header) = ((channel.scid, channel.side), &channel.outgoing.proof.header.body);
-        let (has_lost_data, is_honest) = (self.has_lost_data(node), self.is_honest(node));
+        let (has_lost_data, is_honest) = (self.has_lost_data(node), self.is_bound(node, channel.scid));
         let direction = &self.directions[&direction_id];
         let sequence = direction.get_sequence();
         // A cheater's switch goes back when it adopts a proof that the cheater forged. Any recorded proof must not.
@@ -57,9 +57,13 @@ impl Checker {
         // A stale node that must answer a close cannot know that its final proof reuses a sequence.
         let was_diverged = std::mem::take(&mut self.get_direction_mut(direction_id).is_diverged);
         // A cheating payee can hide the proofs that the node has lost.
-        let may_be_misled = has_lost_data && !self.are_ends_honest(channel.scid);
-        let may_diverge =
-            was_diverged || may_be_misled || (has_lost_data && self.requested_closes.contains(&channel.scid));
+        let may_be_misled = has_lost_data && !self.is_reliable(channel.scid);
+        // A resumed process signs until it notices that its connections are closed.
+        let is_resumed = self.nodes[node as usize].is_memory_lost && self.nodes[node as usize].is_loss_hidden;
+        let may_diverge = was_diverged
+            || is_resumed
+            || may_be_misled
+            || (has_lost_data && self.requested_closes.contains(&channel.scid));
         for update in updates.range(known_count..) {
             let (direction, header) = (self.get_direction_mut(direction_id), update.delta.header.body);
             // A cheater's switch leaves the recorded history when it adopts a forged proof of a later or equal sequence.
@@ -86,9 +90,12 @@ impl Checker {
             direction.append_update(world, update)?;
             for id in update.delta.adds.iter().map(|add| add.htlc.id) {
                 let record = &self.directions[&direction_id].htlcs[id.0 as usize];
+                if self.nodes[node as usize].is_cheater && !self.inner_onions.contains(&record.onion_id) {
+                    self.cheater_locks.insert(record.htlc.lock.hash);
+                }
                 let htlc_keys = self.htlcs_by_onion.entry(record.onion_id).or_default();
                 ensure!(
-                    htlc_keys.is_empty() || has_lost_data || !is_honest,
+                    htlc_keys.is_empty() || record.onion_id == ERASED_ONION_ID || has_lost_data || !is_honest,
                     "one forward per onion",
                     "node {node} sent the onion of {htlc_keys:?} again as HTLC {id}"
                 );
@@ -111,6 +118,13 @@ impl Checker {
     fn record_incoming_proof(&mut self, node: NodeIndex, channel: &Channel) -> CheckResult {
         let (scid, sequence) = (channel.scid, channel.incoming.proof.header.body.sequence);
         let (direction_id, has_lost_data) = ((scid, channel.side.opposite()), self.has_lost_data(node));
+        // A restored disk can hold a proof that the payee's later disk and the payer have both lost.
+        let direction = &self.directions[&direction_id];
+        let is_unknown =
+            sequence > direction.received_sequence || !direction.contains_header(&channel.incoming.proof.header.body);
+        if is_unknown && direction.restored_release_ids.is_none() && self.has_lost_data(direction.payer) {
+            self.lost_scids.insert(scid);
+        }
         let direction = self.get_direction_mut(direction_id);
         let previous_sequence = direction.received_sequence;
         ensure!(
@@ -124,24 +138,41 @@ impl Checker {
     }
 
     fn record_releases(&mut self, world: &World, node: NodeIndex, channel: &Channel) -> CheckResult {
+        let stored_ids = &channel.incoming.release.body.htlc_ids;
+        let direction = self.get_direction_mut((channel.scid, channel.side.opposite()));
+        let restored_ids = direction.restored_release_ids.get_or_insert_with(|| stored_ids.clone());
+        restored_ids.retain(|id| stored_ids.contains(id));
+        let new_ids: Vec<_> = stored_ids.iter().copied().filter(|id| !restored_ids.contains(id)).collect();
+        self.check_releases(world, node, channel, &new_ids)
+    }
+
+    fn check_releases(&mut self, world: &World, node: NodeIndex, channel: &Channel, ids: &[HtlcId]) -> CheckResult {
         let (scid, has_lost_data) = (channel.scid, self.has_lost_data(node));
         let direction_id = (scid, channel.side.opposite());
-        for &id in &channel.incoming.release.body.htlc_ids {
+        let NodeRecord { is_loss_hidden, is_memory_lost, .. } = self.nodes[node as usize];
+        for &id in ids {
             let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
             let Some(record) = record.filter(|record| !record.is_released) else { continue };
-            record.is_released = true;
+            (record.is_released, record.released_at_tick) = (true, Some(world.get_ledger_state().tick()));
+            (record.is_released_unknowingly, record.is_released_from_snapshot) =
+                (is_loss_hidden, is_loss_hidden && is_memory_lost);
             // A cheater that loses its disk reuses ids outside the recorded history.
             let is_reused_id = channel.incoming.proof.find_htlc(id).is_some_and(|htlc| *htlc != record.htlc);
             let payer = self.directions[&direction_id].payer;
-            if is_reused_id && !self.is_honest(payer) && self.has_lost_data(payer) {
+            if is_reused_id && !self.is_bound(payer, scid) && self.has_lost_data(payer) {
                 continue;
             }
             for (outgoing, successor) in self.find_htlcs(self.find_unbacked_onion(world, direction_id, id)) {
-                let may_be_misled = has_lost_data && !(self.are_ends_honest(scid) && self.is_honest(outgoing.payee));
+                let may_be_misled = has_lost_data && !(self.is_reliable(scid) && self.is_reliable(outgoing.scid));
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
                     may_be_lost
                         || may_be_misled
+                        || self.has_forgotten_forward(
+                            node,
+                            &self.directions[&direction_id].htlcs[id.0 as usize],
+                            successor
+                        )
                         || outgoing.is_omitted_from_payout(world, successor)
                         || !self.is_honest(node)
                         || !successor.is_payable(world),
@@ -204,18 +235,22 @@ impl Checker {
     }
 
     /// Checks that whatever a message shows or acknowledges is durable.
-    pub fn check_sent_message(&mut self, envelope: &Envelope) -> CheckResult {
+    pub fn check_sent_message(&mut self, world: &World, envelope: &Envelope) -> CheckResult {
         let source = envelope.source;
         match &envelope.payload {
-            Payload::Peer(PeerMessage::Update(_) | PeerMessage::Reestablish(_)) | Payload::Request(_)
-                if !self.is_honest(source) =>
+            Payload::Request(_) if !self.is_honest(source) => Ok(()),
+            // The peer has its sessions with the node's other machine.
+            Payload::Peer(_) if !world.is_serving(envelope.source_host(), envelope.target) => Ok(()),
+            Payload::Peer(message @ (PeerMessage::Update(_) | PeerMessage::Reestablish(_)))
+                if !self.is_bound(source, message.scid()) =>
             {
                 Ok(())
             }
             Payload::Peer(PeerMessage::Update(update)) => self.check_header_is_stored(&update.delta.header.body),
             Payload::Peer(PeerMessage::Release { release, .. }) => self.check_release_is_stored(&release.body),
             Payload::Peer(PeerMessage::Reestablish(message)) => {
-                self.check_evidence_is_stored(source, &message.evidence)
+                self.check_fence(source, envelope.target)?;
+                self.check_sent_evidence(world, envelope.source_host(), &message.evidence)
             }
             &Payload::Peer(PeerMessage::Fulfill { scid, id, .. }) => {
                 let payer =
@@ -230,16 +265,20 @@ impl Checker {
                 let is_stored = record.map(|record| record.is_fulfilled = true).is_some();
                 received_hash.into_iter().for_each(|payment_hash| self.record_action(source, payment_hash));
                 ensure!(
-                    is_stored || !self.is_honest(envelope.target),
+                    is_stored || !self.is_bound(envelope.target, scid),
                     "durable before sent",
                     "node {source} fulfilled unsaved HTLC {id} of channel {scid}"
                 );
                 Ok(())
             }
             Payload::Request(LedgerRequest::Submit(transaction)) => match &transaction.body.operation {
-                Operation::ForceClose { evidence, .. } => self.check_evidence_is_stored(source, evidence),
-                Operation::RegisterPreimages(claims) => {
-                    self.claimed_locks.extend(claims.iter().map(|claim| claim.opening.compute_lock_hash()));
+                Operation::ForceClose { evidence, .. } => {
+                    self.check_sent_evidence(world, envelope.source_host(), evidence)
+                }
+                Operation::RegisterPreimages(claims) if self.nodes[source as usize].is_loss_hidden => {
+                    self.nodes[source as usize]
+                        .unknowingly_claimed_locks
+                        .extend(claims.iter().map(|claim| claim.opening.compute_lock_hash()));
                     Ok(())
                 }
                 _ => Ok(()),
@@ -262,10 +301,26 @@ impl Checker {
         let header = &update.delta.header.body;
         let direction = self.get_direction_mut((header.scid, header.payer));
         if header.sequence > direction.received_sequence && direction.contains_header(header) {
-            for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
-                direction.htlcs[add.htlc.id.0 as usize].sent_onion_id = get_onion_id(&routing.onion);
+            for ((add, routing), tag) in update.delta.adds.iter().zip(&update.routing).zip(&update.tags) {
+                let record = &mut direction.htlcs[add.htlc.id.0 as usize];
+                record.sent_onion_id = get_onion_id(&routing.onion);
+                record.is_carrier |= *tag == CircuitTag::CARRIER;
             }
         }
+    }
+
+    fn check_sent_evidence(&mut self, world: &World, host: HostId, evidence: &ChannelEvidence) -> CheckResult {
+        let scid = evidence[0].proof.header.body.scid;
+        let channel = world.find_host_switch(host).and_then(|switch| switch.find_channel_state(scid));
+        let channel = channel.expect("the sender of evidence has its channel");
+        let incoming = &self.directions[&(scid, channel.side.opposite())];
+        if !self.is_bound(host.node, scid) || !world.is_serving(host, incoming.payer) {
+            return Ok(());
+        }
+        let mut restored_ids = incoming.restored_release_ids.clone().unwrap_or_default();
+        restored_ids.retain(|id| evidence[channel.side.opposite().index()].release.body.contains(*id));
+        self.check_releases(world, host.node, channel, &restored_ids)?;
+        self.check_evidence_is_stored(host.node, evidence)
     }
 
     fn check_evidence_is_stored(&self, node: NodeIndex, evidence: &ChannelEvidence) -> CheckResult {
@@ -287,7 +342,7 @@ impl Checker {
         let direction = &self.directions[&(header.scid, header.payer)];
         ensure!(
             direction.contains_header(header)
-                || (self.has_lost_data(direction.payer) && !self.is_honest(direction.payee))
+                || (self.has_lost_data(direction.payer) && !self.is_bound(direction.payee, header.scid))
                 || (direction.is_diverged && direction.diverged_headers.contains(header)),
             "durable before sent",
             "node {} has not stored {header:?}",
@@ -308,18 +363,29 @@ impl Checker {
         Ok(())
     }
 
-    pub fn record_block(&mut self, block: &Block) {
+    pub fn record_block(&mut self, block: &Block, node_indices: &foldhash::HashMap<NodeId, NodeIndex>) {
         for transaction in &block.transactions {
-            let Operation::ForceClose { scid, evidence, .. } = &transaction.operation else { continue };
+            match &transaction.operation {
+                Operation::SettleLateInChannel { opening, .. } => {
+                    _ = self.used_carrier_locks.insert(opening.compute_lock_hash())
+                }
+                Operation::RegisterPreimages(claims) if !self.is_honest(node_indices[&transaction.author]) => {
+                    self.cheater_locks.extend(claims.iter().map(|claim| claim.opening.compute_lock_hash()));
+                }
+                _ => {}
+            }
+            let Operation::ForceClose { scid, evidence, is_stale, .. } = &transaction.operation else { continue };
             for (side, evidence) in Side::BOTH.into_iter().zip(evidence.iter()) {
                 let direction = self.get_direction_mut((*scid, side));
                 direction.submitted_evidence.push(evidence.clone());
+                direction.submitters.push((node_indices[&transaction.author], *is_stale));
             }
         }
     }
 
     /// Checks that a forwarder that suffered no fault has answered each HTLC that expires now.
     pub fn check_deadlines(&mut self, world: &World) -> CheckResult {
+        self.tick_times_ms.insert(world.get_ledger_state().tick(), world.now_ms());
         while let Some(&(expiry, direction_id, id)) = self.deadlines.first()
             && expiry <= world.get_ledger_state().tick()
         {
@@ -329,12 +395,13 @@ impl Checker {
             let record = direction.htlcs.get(id.0 as usize).filter(|record| record.htlc.lock.expiry == expiry);
             // After a data loss, the id and the expiry can belong to another HTLC, which may end at the payee.
             let Some(record) = record.filter(|record| record.next_onion_id.is_some()) else { continue };
-            let start_ms = record.added_at_ms.saturating_sub(DEADLINE_MARGIN_MS);
-            let is_exempt = !self.are_ends_honest(scid)
+            // The connections must have been stable before the add, and the add must precede the deadline.
+            let start_ms = record.added_at_ms.saturating_sub(RECONNECT_MARGIN_MS);
+            let is_exempt = !self.is_reliable(scid)
                 || self.has_lost_data(payee)
                 || self.has_long_outage
                 || self.requested_closes.contains(&scid)
-                || world.now_ms() < record.added_at_ms + DEADLINE_MARGIN_MS
+                || world.now_ms() < record.added_at_ms + RECONNECT_MARGIN_MS
                 || [direction.payer, LEDGER].iter().any(|host| !world.is_stable_since(payee, *host, start_ms));
             ensure!(
                 is_exempt || record.is_fulfilled || record.is_released || record.is_paid,
@@ -346,17 +413,23 @@ impl Checker {
         Ok(())
     }
 
-    pub fn check_alert(&mut self, node: NodeIndex, alert: &Alert) -> CheckResult {
+    pub fn check_alert(&mut self, world: &World, node: NodeIndex, alert: &Alert) -> CheckResult {
         let is_justified = match alert {
             Alert::StaleDisk { .. } => {
-                self.nodes[node as usize].is_loss_hidden = false;
+                let record = &mut self.nodes[node as usize];
+                record.is_loss_hidden = false;
+                // The ledger can give the node to a copy that is removed before it hears of that.
+                let grant = world.get_ledger_state().get_grant(&world.plan.node_ids[node as usize]);
+                if record.has_had_copy && grant.is_some_and(|grant| grant.body.base_incarnation > 1) {
+                    record.lost_periods_ms.push(world.now_ms()..=world.now_ms());
+                }
                 self.has_lost_data(node) || !self.is_honest(node)
             }
             Alert::DataLoss { .. } => self.has_lost_data(node) || !self.is_honest(node),
-            Alert::UnprovenDataLoss { scid } => self.has_lost_data(node) || !self.are_ends_honest(*scid),
-            Alert::ProtocolViolation { scid, .. } => !self.are_ends_honest(*scid),
+            Alert::UnprovenDataLoss { scid } => self.has_lost_data(node) || !self.is_reliable(*scid),
+            Alert::ProtocolViolation { scid, .. } => !self.is_reliable(*scid),
             Alert::ForceClose { scid, reason } => {
-                !self.are_ends_honest(*scid)
+                !self.is_reliable(*scid)
                     || (*reason == CloseReason::OperatorRequest && self.requested_closes.contains(scid))
                     || (*reason == CloseReason::SettleOverdue && self.has_long_outage)
             }

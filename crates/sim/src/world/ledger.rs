@@ -10,11 +10,12 @@ use sablewire_proto::{
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
 
-use super::{Event, Host, LEDGER, Payload, US_PER_MS, World};
-use crate::{HashKeyring, SimulatedDisk};
+use super::{Event, Host, HostId, Payload, US_PER_MS, World};
+use crate::{HashKeyring, SimulatedDisk, Situation};
 
 pub(super) struct LedgerProcess {
     pub host: Host,
+    pub neighbors: Vec<NodeIndex>,
     /// Keeps the last state while the process is down, for the checker.
     pub service: LedgerService,
     /// `None` while the process is down.
@@ -28,12 +29,18 @@ impl LedgerProcess {
     pub fn new(genesis_state: LedgerState, keyring: HashKeyring) -> Self {
         let keyring = Arc::new(keyring);
         let service = LedgerService::new(genesis_state.clone(), keyring.clone());
-        Self { host: Host::default(), service, wal: None, genesis_state, keyring, has_missed_tick: false }
+        let mut host = Host::default();
+        host.is_provisioned = true;
+        Self { host, neighbors: Vec::new(), service, wal: None, genesis_state, keyring, has_missed_tick: false }
     }
 }
 
-fn to_connection_id(node: NodeIndex, epoch: u32) -> ConnectionId {
-    ConnectionId((u64::from(epoch) << NodeIndex::BITS) | u64::from(node))
+fn to_connection_id(host: HostId, epoch: u32) -> ConnectionId {
+    ConnectionId(((2 * u64::from(epoch) + u64::from(host.machine_index)) << NodeIndex::BITS) | u64::from(host.node))
+}
+
+fn to_host_id(ConnectionId(id): ConnectionId) -> HostId {
+    HostId { node: id as NodeIndex, machine_index: (id >> NodeIndex::BITS) as u8 % 2 }
 }
 
 impl World {
@@ -48,13 +55,16 @@ impl World {
             None => ledger.genesis_state.clone(),
         };
         ledger.service = LedgerService::new(state, ledger.keyring.clone());
-        ledger.service.set_lease_ms(500);
+        ledger.service.set_lease_ms(self.config.lease_ms);
         for record in recovered.records {
             let block = borsh::from_slice(&record).expect("a stored block decodes");
             ledger.service.apply_block(&block);
-            self.checker.iter_mut().for_each(|checker| checker.record_block(&block));
+            self.checker.iter_mut().for_each(|checker| checker.record_block(&block, &self.node_indices));
         }
         ledger.wal = Some(wal);
+        if self.list_nodes().any(|node| self.find_secondary(node).is_some()) {
+            self.coverage.increment(Situation::ContestedLedgerRestart);
+        }
         Ok(())
     }
 
@@ -65,7 +75,7 @@ impl World {
         self.ledger.service.set_time(self.now_us / US_PER_MS);
         for envelope in std::mem::take(&mut self.ledger.host.inbox) {
             let (is_current, service) = (self.accept_envelope(&envelope), &mut self.ledger.service);
-            let connection_id = to_connection_id(envelope.source, envelope.epoch);
+            let connection_id = to_connection_id(envelope.source_host(), envelope.epoch);
             match envelope.payload {
                 Payload::Disconnected => service.close_connection(connection_id),
                 Payload::Connected if is_current => {
@@ -88,11 +98,11 @@ impl World {
         let Some(block) = service.propose_block() else { return };
         let result = wal.append(&encode(&block)).and_then(|()| {
             service.apply_block(&block);
-            self.checker.iter_mut().for_each(|checker| checker.record_block(&block));
+            self.checker.iter_mut().for_each(|checker| checker.record_block(&block, &self.node_indices));
             if wal.should_snapshot() { wal.write_snapshot(&encode(service.state())) } else { Ok(()) }
         });
         if let Err(error) = result {
-            return self.handle_store_error(LEDGER, &error);
+            return self.handle_store_error(HostId::LEDGER, &error);
         }
         if std::mem::take(has_missed_tick) {
             service.push_heartbeats();
@@ -102,27 +112,22 @@ impl World {
     }
 
     pub(super) fn dispatch_ledger_events(&mut self) {
-        let LedgerProcess { service, wal, .. } = &mut self.ledger;
+        let LedgerProcess { service, wal: Some(wal), .. } = &mut self.ledger else { return };
         service.set_time(self.now_us / US_PER_MS);
-        if let Some(wal) = wal
-            && let Some(block) = service.propose_grants()
-        {
+        if let Some(block) = service.propose_grants() {
             if let Err(error) = wal.append(&encode(&block)) {
-                return self.handle_store_error(LEDGER, &error);
+                return self.handle_store_error(HostId::LEDGER, &error);
             }
             service.apply_block(&block);
         }
         while let Some((connection_id, event)) = self.ledger.service.poll_event() {
-            if let Some(copy) = self.second_copy.as_mut().filter(|copy| copy.connection_id == connection_id) {
-                copy.inbox.push(event);
-                continue;
-            }
-            let node = connection_id.0 as NodeIndex;
-            if self.get_attached_epoch(LEDGER, node).is_some_and(|epoch| to_connection_id(node, epoch) == connection_id)
+            let host = to_host_id(connection_id);
+            if self
+                .get_attached_epoch(HostId::LEDGER, host)
+                .is_some_and(|epoch| to_connection_id(host, epoch) == connection_id)
             {
-                self.send_payload(LEDGER, node, Payload::Event(event), 0);
+                self.send_payload(HostId::LEDGER, host, Payload::Event(event), 0);
             }
         }
-        self.promote_granted_copy();
     }
 }

@@ -1,34 +1,39 @@
 //! The discrete-event loop.
 
+mod backup;
 mod faults;
+mod host;
 mod ledger;
 mod network;
 mod node;
+mod process;
 mod queue;
 mod second_copy;
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
+pub use host::HostId;
 pub use network::{Envelope, Payload};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use sablewire_admission::AdmissionConfig;
 use sablewire_api::{ForwardError, PaymentView};
 use sablewire_proto::{
-    NodeId,
+    Msat, NodeId,
     crypto::Keyring,
-    ledger::{ChannelRecord, ChannelStatus, GenesisError, LedgerParameters, LedgerState, SHORT_DISPUTE_WINDOW_TICKS},
+    ledger::{
+        ChannelRecord, ChannelStatus, DEFAULT_LEASE_MS, GenesisError, LedgerParameters, LedgerState,
+        SHORT_DISPUTE_WINDOW_TICKS,
+    },
 };
 use sablewire_routing::Graph;
 use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
 use sablewire_store::WalOptions;
 use sablewire_switch::{Alert, Switch, config::SwitchConfig};
 
-use self::{
-    faults::Host, ledger::LedgerProcess, network::Connection, node::Node, queue::EventQueue, second_copy::SecondCopy,
-};
-use crate::{HashKeyring, checker::Checker};
+use self::{host::Host, ledger::LedgerProcess, network::Connection, node::Node, process::Machine, queue::EventQueue};
+use crate::{Coverage, HashKeyring, SimulatedDisk, checker::Checker};
 
 /// The ledger's index among the hosts.
 pub const LEDGER: NodeIndex = NodeIndex::MAX;
@@ -39,6 +44,12 @@ pub struct WorldConfig {
     pub ledger: LedgerParameters,
     pub switch: SwitchConfig,
     pub wal: WalOptions,
+    /// How long the ledger waits for a silent process before it gives its node to another.
+    pub lease_ms: u64,
+    /// The nodes that start with an empty ledger account.
+    pub unfunded_nodes: Vec<NodeIndex>,
+    /// The nodes whose inputs are logged, so that their backups include the memory.
+    pub snapshot_nodes: Vec<NodeIndex>,
     /// A message takes between a quarter of this and all of it.
     pub max_latency_us: u64,
     /// Inputs that arrive during a write form the next batch.
@@ -66,6 +77,9 @@ impl WorldConfig {
                 ..SwitchConfig::default()
             },
             wal: WalOptions { min_growth_bytes: 4096, ..WalOptions::default() },
+            lease_ms: DEFAULT_LEASE_MS,
+            unfunded_nodes: Vec::new(),
+            snapshot_nodes: Vec::new(),
             max_latency_us: 400,
             write_latency_us: 300,
             is_checked: false,
@@ -76,7 +90,7 @@ impl WorldConfig {
 
 enum Event {
     Deliver(Box<Envelope>),
-    Wake(NodeIndex),
+    Wake(HostId),
     Tick,
     Action(Box<dyn FnOnce(&mut World)>),
 }
@@ -96,8 +110,8 @@ pub struct World {
     pub refusals: Vec<(NodeIndex, ForwardError)>,
     pub message_count: u64,
     pub fault_count: u64,
-    /// The second copies that the ledger has refused.
-    pub stopped_copy_count: u64,
+    /// The situations that are counted as they occur.
+    pub coverage: Coverage,
     pub(crate) checker: Option<Box<Checker>>,
     now_us: u64,
     /// The value of `now_us` at time 0.
@@ -107,16 +121,17 @@ pub struct World {
     node_indices: HashMap<NodeId, NodeIndex>,
     graph: Arc<Graph>,
     ledger: LedgerProcess,
-    connections: HashMap<[NodeIndex; 2], Connection>,
+    connections: HashMap<[HostId; 2], Connection>,
     interceptor: Option<Interceptor>,
-    second_copy: Option<Box<SecondCopy>>,
 }
 
 impl World {
     /// Starts the network of `scenario` and runs it to time 0, when every channel is usable.
     pub fn new(scenario: &Scenario, config: WorldConfig) -> Result<Self, GenesisError> {
         let policy = config.switch.admission.policy;
-        let plan = NetworkPlan::new(scenario, policy, HashKeyring::from_seed, |node| format!("node{node}.invalid:1"));
+        let mut plan =
+            NetworkPlan::new(scenario, policy, HashKeyring::from_seed, |node| format!("node{node}.invalid:1"));
+        config.unfunded_nodes.iter().for_each(|node| plan.genesis.accounts[*node as usize].balance_msat = Msat::ZERO);
         let ledger_keyring = HashKeyring::from_seed(&plan.ledger_seed);
         let network_id = ledger_keyring.node_id();
         let mut world = Self {
@@ -137,14 +152,13 @@ impl World {
             ledger: LedgerProcess::new(LedgerState::from_genesis(&plan.genesis, config.ledger)?, ledger_keyring),
             connections: HashMap::default(),
             interceptor: None,
-            second_copy: None,
-            stopped_copy_count: 0,
+            coverage: Coverage::default(),
             config,
             plan,
         };
-        world.list_nodes().for_each(|node| world.add_connection(node, LEDGER));
-        scenario.topology.channels.iter().for_each(|channel| world.add_connection(channel.nodes[0], channel.nodes[1]));
-        world.list_nodes().chain([LEDGER]).for_each(|host| world.start_host(host));
+        world.list_nodes().for_each(|node| world.add_neighbors(node, LEDGER));
+        scenario.topology.channels.iter().for_each(|channel| world.add_neighbors(channel.nodes[0], channel.nodes[1]));
+        world.list_nodes().chain([LEDGER]).for_each(|node| world.start_host(world.get_primary(node)));
         world.run_for(
             2 * network::MAX_RECONNECT_DELAY_MS
                 + 20 * (world.config.max_latency_us + world.config.write_latency_us) / US_PER_MS,
@@ -156,7 +170,11 @@ impl World {
     }
 
     pub fn now_ms(&self) -> u64 {
-        (self.now_us - self.origin_us) / US_PER_MS
+        self.to_ms(self.now_us)
+    }
+
+    fn to_ms(&self, time_us: u64) -> u64 {
+        time_us.saturating_sub(self.origin_us) / US_PER_MS
     }
 
     pub fn list_nodes(&self) -> std::ops::Range<NodeIndex> {
@@ -165,7 +183,20 @@ impl World {
 
     /// Returns `None` while the node is down.
     pub fn find_switch(&self, node: NodeIndex) -> Option<&Switch> {
-        self.nodes[node as usize].process.as_ref().map(|process| &process.switch)
+        self.find_host_switch(self.get_primary(node))
+    }
+
+    pub fn find_host_switch(&self, host: HostId) -> Option<&Switch> {
+        self.get_machine(host).process.as_ref().map(|process| &process.switch)
+    }
+
+    pub fn get_disk(&self, node: NodeIndex) -> &SimulatedDisk {
+        &self.get_host(self.get_primary(node)).disk
+    }
+
+    /// The neighbors of a node include the ledger.
+    pub fn list_neighbors(&self, node: NodeIndex) -> &[NodeIndex] {
+        if node == LEDGER { &self.ledger.neighbors } else { &self.nodes[node as usize].neighbors }
     }
 
     pub fn get_keyring(&self, node: NodeIndex) -> HashKeyring {
@@ -200,7 +231,7 @@ impl World {
             self.now_us = time_us;
             match event {
                 Event::Deliver(envelope) => self.deliver_envelope(*envelope),
-                Event::Wake(node) => self.handle_wake(node),
+                Event::Wake(host) => self.handle_wake(host),
                 Event::Tick => self.produce_block(),
                 Event::Action(action) => action(self),
             }
@@ -228,17 +259,27 @@ impl World {
             });
             record.status != ChannelStatus::Open || first == second.map(|[outgoing, incoming]| [incoming, outgoing])
         };
-        self.list_nodes().chain([LEDGER]).all(|host| self.get_host(host).is_reachable())
+        self.list_nodes()
+            .chain([LEDGER])
+            .all(|node| self.get_host(self.get_primary(node)).is_reachable() && self.find_secondary(node).is_none())
             && self.list_nodes().all(|node| self.find_switch(node).is_some_and(is_idle))
             && ledger.channels().all(has_no_update_in_transit)
     }
 
-    fn get_host(&self, host: NodeIndex) -> &Host {
-        if host == LEDGER { &self.ledger.host } else { &self.nodes[host as usize].host }
+    fn get_host(&self, host: HostId) -> &Host {
+        if host == HostId::LEDGER { &self.ledger.host } else { &self.get_machine(host).host }
     }
 
-    fn get_host_mut(&mut self, host: NodeIndex) -> &mut Host {
-        if host == LEDGER { &mut self.ledger.host } else { &mut self.nodes[host as usize].host }
+    fn get_host_mut(&mut self, host: HostId) -> &mut Host {
+        if host == HostId::LEDGER { &mut self.ledger.host } else { &mut self.get_machine_mut(host).host }
+    }
+
+    fn get_machine(&self, host: HostId) -> &Machine {
+        &self.nodes[host.node as usize].machines[usize::from(host.machine_index)]
+    }
+
+    fn get_machine_mut(&mut self, host: HostId) -> &mut Machine {
+        &mut self.nodes[host.node as usize].machines[usize::from(host.machine_index)]
     }
 
     pub(crate) fn trace_event(&self, description: std::fmt::Arguments) {

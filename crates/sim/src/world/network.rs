@@ -2,12 +2,14 @@
 
 use rand::Rng;
 use sablewire_proto::{
-    ledger::{LedgerEvent, LedgerRequest},
+    ledger::{LedgerEvent, LedgerRequest, NodeGrant},
+    proof::Signed,
     wire::PeerMessage,
 };
 use sablewire_scenario::NodeIndex;
 
-use super::{Event, LEDGER, World};
+use super::{Event, HostId, LEDGER, US_PER_MS, World};
+use crate::Situation;
 
 pub(super) const MAX_RECONNECT_DELAY_MS: u64 = 200;
 
@@ -26,6 +28,23 @@ pub struct Envelope {
     pub target: NodeIndex,
     pub payload: Payload,
     pub(super) epoch: u32,
+    /// Of the source and of the target.
+    machine_indices: [u8; 2],
+}
+
+impl Envelope {
+    fn new(source: HostId, target: HostId, payload: Payload, epoch: u32) -> Self {
+        let machine_indices = [source.machine_index, target.machine_index];
+        Self { source: source.node, target: target.node, payload, epoch, machine_indices }
+    }
+
+    pub fn source_host(&self) -> HostId {
+        HostId { node: self.source, machine_index: self.machine_indices[0] }
+    }
+
+    pub fn target_host(&self) -> HostId {
+        HostId { node: self.target, machine_index: self.machine_indices[1] }
+    }
 }
 
 /// The successive connections of two hosts, which are numbered by epoch. Arrays are indexed by [`get_end_index`].
@@ -40,23 +59,34 @@ pub(super) struct Connection {
     /// Added to the latency of each message.
     delay_us: u64,
     kbit_per_second: Option<u64>,
+    /// What each end of a connection between nodes presented in its handshake.
+    grants: Option<Box<[Signed<NodeGrant>; 2]>>,
     /// When the connection was established, or an end last resumed from a pause.
     stable_since_us: u64,
 }
 
-fn get_end_index(local: NodeIndex, remote: NodeIndex) -> usize {
+fn get_end_index(local: HostId, remote: HostId) -> usize {
     usize::from(local > remote)
 }
 
-fn get_connection_key(first: NodeIndex, second: NodeIndex) -> [NodeIndex; 2] {
+fn get_connection_key(first: HostId, second: HostId) -> [HostId; 2] {
     [first.min(second), first.max(second)]
 }
 
 impl World {
-    /// Breaks the connection of two hosts and keeps them apart for `duration_ms`, which may be 0.
+    /// Breaks the connection of two nodes, or of a node and the ledger, and keeps them apart for `duration_ms`, which may be 0.
     pub fn partition_hosts(&mut self, first: NodeIndex, second: NodeIndex, duration_ms: u64) {
+        self.partition_machines(self.get_primary(first), self.get_primary(second), duration_ms);
+    }
+
+    /// Like [`Self::partition_hosts`], for either machine of a node.
+    pub fn partition_machines(&mut self, first: HostId, second: HostId, duration_ms: u64) {
         self.trace_event(format_args!("partition of {first} and {second} for {duration_ms} ms"));
-        self.fault_count += 1;
+        self.record_fault(first.node.min(second.node), duration_ms);
+        let (other_node, now_ms) = (first.node.max(second.node), self.now_ms());
+        if let Some(checker) = self.checker.as_mut().filter(|_| other_node != LEDGER) {
+            checker.record_outage(other_node, now_ms..=now_ms + duration_ms);
+        }
         self.get_connection_mut(first, second).partition_count += 1;
         self.break_connection(first, second);
         self.schedule_action(duration_ms, move |world| {
@@ -72,23 +102,26 @@ impl World {
         round_trip_ms: u64,
         kbit_per_second: Option<u64>,
     ) {
-        let connection = self.get_connection_mut(first, second);
-        (connection.delay_us, connection.kbit_per_second) = (round_trip_ms * super::US_PER_MS / 2, kbit_per_second);
+        let connection = self.get_connection_mut(self.get_primary(first), self.get_primary(second));
+        (connection.delay_us, connection.kbit_per_second) = (round_trip_ms * US_PER_MS / 2, kbit_per_second);
     }
 
     /// Sends `payload` on the current connection without showing it to the interceptor or the checker.
     pub fn inject_payload(&mut self, source: NodeIndex, target: NodeIndex, payload: Payload) {
-        if let Some(epoch) = self.get_attached_epoch(source, target) {
-            self.transmit_envelope(Envelope { source, target, payload, epoch }, 0);
+        let source = self.get_primary(source);
+        if let Some(target) = self.find_attached_host(source, target)
+            && let Some(epoch) = self.get_attached_epoch(source, target)
+        {
+            self.transmit_envelope(Envelope::new(source, target, payload, epoch), 0);
         }
     }
 
-    pub(super) fn send_payload(&mut self, source: NodeIndex, target: NodeIndex, payload: Payload, delay_us: u64) {
+    pub(super) fn send_payload(&mut self, source: HostId, target: HostId, payload: Payload, delay_us: u64) {
         let Some(epoch) = self.get_attached_epoch(source, target) else { return };
-        let mut envelope = Envelope { source, target, payload, epoch };
+        let mut envelope = Envelope::new(source, target, payload, epoch);
         self.run_check(|checker, world| {
             checker.record_inner_onions(world, &envelope);
-            checker.check_sent_message(&envelope)
+            checker.check_sent_message(world, &envelope)
         });
         if let Some(mut interceptor) = self.interceptor.take() {
             let is_delivered = interceptor(self, &mut envelope);
@@ -105,13 +138,14 @@ impl World {
 
     fn transmit_envelope(&mut self, envelope: Envelope, delay_us: u64) {
         let earliest_arrival_us = self.now_us + delay_us + self.sample_latency_us();
-        let connection = self.get_connection_mut(envelope.source, envelope.target);
+        let connection = self.get_connection_mut(envelope.source_host(), envelope.target_host());
         if connection.is_established && connection.epoch == envelope.epoch {
-            let last_arrival_us = &mut connection.last_arrival_us[get_end_index(envelope.target, envelope.source)];
+            let last_arrival_us =
+                &mut connection.last_arrival_us[get_end_index(envelope.target_host(), envelope.source_host())];
             let mut arrival_us = (earliest_arrival_us + connection.delay_us).max(*last_arrival_us);
             if let (Some(kbit_per_second), Payload::Peer(message)) = (connection.kbit_per_second, &envelope.payload) {
                 let byte_count = borsh::object_length(message).expect("a PeerMessage is serializable") as u64;
-                arrival_us += 8 * byte_count * super::US_PER_MS / kbit_per_second;
+                arrival_us += 8 * byte_count * US_PER_MS / kbit_per_second;
             }
             *last_arrival_us = arrival_us;
             self.queue.push(arrival_us, Event::Deliver(Box::new(envelope)));
@@ -119,7 +153,7 @@ impl World {
     }
 
     pub(super) fn deliver_envelope(&mut self, envelope: Envelope) {
-        let target = envelope.target;
+        let target = envelope.target_host();
         let host = self.get_host_mut(target);
         if host.is_alive() {
             host.inbox.push(envelope);
@@ -127,13 +161,14 @@ impl World {
         }
     }
 
-    pub(super) fn process_inbox(&mut self, host: NodeIndex) {
-        if host == LEDGER { self.process_ledger_inbox() } else { self.run_node_when_idle(host) }
+    pub(super) fn process_inbox(&mut self, host: HostId) {
+        if host == HostId::LEDGER { self.process_ledger_inbox() } else { self.run_node_when_idle(host) }
     }
 
     /// Updates the target's end of the connection, and returns false if `envelope` belongs to an earlier connection.
     pub(super) fn accept_envelope(&mut self, envelope: &Envelope) -> bool {
-        let &Envelope { source, target, epoch, ref payload } = envelope;
+        let (source, target, &Envelope { epoch, ref payload, .. }) =
+            (envelope.source_host(), envelope.target_host(), envelope);
         let connection = self.get_connection_mut(source, target);
         let attached_epoch = &mut connection.attached_epochs[get_end_index(target, source)];
         match payload {
@@ -144,29 +179,65 @@ impl World {
             Payload::Disconnected => *attached_epoch = None,
             _ => self.message_count += 1,
         }
-        self.trace_event(format_args!("{} > {} {payload:?}", source.cast_signed(), target.cast_signed()));
+        self.trace_event(format_args!("{source} > {target} {payload:?}"));
+        match payload {
+            Payload::Peer(PeerMessage::Update(_)) if source != self.get_primary(source.node) => {
+                self.coverage.increment(Situation::SupersededUpdate)
+            }
+            Payload::Peer(PeerMessage::Reestablish(message))
+                if message
+                    .recent_settles
+                    .as_ref()
+                    .is_some_and(|settles| settles.len() >= self.config.switch.retained_settle_count) =>
+            {
+                self.coverage.increment(Situation::FullSettleLog)
+            }
+            _ => {}
+        }
         true
     }
 
-    pub(super) fn add_connection(&mut self, first: NodeIndex, second: NodeIndex) {
-        if self.connections.insert(get_connection_key(first, second), Connection::default()).is_none() {
-            self.get_host_mut(first).neighbors.push(second);
-            self.get_host_mut(second).neighbors.push(first);
+    pub(super) fn add_neighbors(&mut self, first: NodeIndex, second: NodeIndex) {
+        if !self.list_neighbors(first).contains(&second) {
+            self.nodes[first as usize].neighbors.push(second);
+            if second == LEDGER { &mut self.ledger.neighbors } else { &mut self.nodes[second as usize].neighbors }
+                .push(first);
         }
     }
 
+    /// Returns the machines of the neighbors of `host`.
+    pub(super) fn list_adjacent_hosts(&self, host: HostId) -> Vec<HostId> {
+        let neighbors = self.list_neighbors(host.node).iter();
+        neighbors.flat_map(|&node| [Some(self.get_primary(node)), self.find_secondary(node)]).flatten().collect()
+    }
+
+    /// Returns the machine of `node` to which `local` believes that it is connected.
+    pub(super) fn find_attached_host(&self, local: HostId, node: NodeIndex) -> Option<HostId> {
+        let primary = self.get_primary(node);
+        [primary, primary.to_sibling()].into_iter().find(|remote| self.get_attached_epoch(local, *remote).is_some())
+    }
+
+    /// Lets `local` believe for `delay_ms` that its closed connection is open.
+    pub(super) fn reset_connection(&mut self, local: HostId, remote: HostId, delay_ms: u64) {
+        let connection = self.get_connection_mut(local, remote);
+        connection.epoch += 1;
+        connection.attached_epochs[get_end_index(local, remote)] = Some(connection.epoch);
+        let envelope = Envelope::new(remote, local, Payload::Disconnected, connection.epoch);
+        self.queue.push(self.now_us + delay_ms * US_PER_MS, Event::Deliver(Box::new(envelope)));
+    }
+
     /// Breaks a connection that `local` already knows to be closed.
-    pub(super) fn close_connection(&mut self, local: NodeIndex, remote: NodeIndex) {
+    pub(super) fn close_connection(&mut self, local: HostId, remote: HostId) {
         self.get_connection_mut(local, remote).attached_epochs[get_end_index(local, remote)] = None;
         self.break_connection(local, remote);
     }
 
-    pub(super) fn break_connection(&mut self, first: NodeIndex, second: NodeIndex) {
+    pub(super) fn break_connection(&mut self, first: HostId, second: HostId) {
         let connection = self.get_connection_mut(first, second);
         if std::mem::take(&mut connection.is_established) {
             let epoch = connection.epoch;
             for (source, target) in [(first, second), (second, first)] {
-                let envelope = Envelope { source, target, payload: Payload::Disconnected, epoch };
+                let envelope = Envelope::new(source, target, Payload::Disconnected, epoch);
                 let arrival_us = self.now_us + self.rng.random_range(0..=2 * self.config.max_latency_us);
                 self.queue.push(arrival_us, Event::Deliver(Box::new(envelope)));
             }
@@ -175,45 +246,54 @@ impl World {
     }
 
     /// Connects `host` to its neighbors after a fault.
-    pub(super) fn restore_connections(&mut self, host: NodeIndex) {
-        for neighbor in self.get_host(host).neighbors.clone() {
+    pub(super) fn restore_connections(&mut self, host: HostId) {
+        for neighbor in self.list_adjacent_hosts(host) {
             self.get_connection_mut(host, neighbor).stable_since_us = self.now_us;
             self.schedule_connect(host, neighbor);
         }
     }
 
-    pub(super) fn schedule_connect(&mut self, first: NodeIndex, second: NodeIndex) {
+    fn schedule_connect(&mut self, first: HostId, second: HostId) {
         let delay_ms = self.rng.random_range(1..=MAX_RECONNECT_DELAY_MS);
-        self.schedule_action(delay_ms, move |world| {
-            let (now_us, is_reachable) = (world.now_us, world.are_reachable(first, second));
-            let lacks_grant = |host| world.find_switch(host).is_some_and(|switch| switch.get_grant().is_none());
-            if first.max(second) != LEDGER && (lacks_grant(first) || lacks_grant(second)) {
-                return;
-            }
-            let connection = world.get_connection_mut(first, second);
-            if is_reachable && !connection.is_established && connection.partition_count == 0 {
-                let epoch = connection.epoch + 1;
-                (connection.epoch, connection.is_established, connection.stable_since_us) = (epoch, true, now_us);
-                for (source, target) in [(first, second), (second, first)] {
-                    world.transmit_envelope(Envelope { source, target, payload: Payload::Connected, epoch }, 0);
-                }
-            }
-        });
+        self.schedule_action(delay_ms, move |world| world.connect_hosts(first, second));
     }
 
-    /// Returns whether the two hosts have been connected and running without interruption since `time_ms`.
+    /// Has no effect unless both hosts are reachable. A node connects to its peers only while it has a grant.
+    pub(super) fn connect_hosts(&mut self, first: HostId, second: HostId) {
+        let ends = get_connection_key(first, second);
+        let [first_grant, second_grant] = ends
+            .map(|host| self.find_host_switch(Some(host).filter(|_| ends[1] != HostId::LEDGER)?)?.get_grant().cloned());
+        let grants = first_grant.zip(second_grant).map(|grants| Box::new(grants.into()));
+        let can_connect = self.are_reachable(first, second) && (grants.is_some() || ends[1] == HostId::LEDGER);
+        let (now_us, connection) = (self.now_us, self.get_connection_mut(first, second));
+        if can_connect && !connection.is_established && connection.partition_count == 0 {
+            let epoch = connection.epoch + 1;
+            (connection.epoch, connection.is_established, connection.stable_since_us) = (epoch, true, now_us);
+            connection.grants = grants;
+            for (source, target) in [(first, second), (second, first)] {
+                self.transmit_envelope(Envelope::new(source, target, Payload::Connected, epoch), 0);
+            }
+        }
+    }
+
+    pub(super) fn get_presented_grant(&self, local: HostId, remote: HostId) -> &Signed<NodeGrant> {
+        let grants = self.connections[&get_connection_key(local, remote)].grants.as_ref();
+        &grants.expect("both hosts are nodes")[get_end_index(local, remote)]
+    }
+
+    /// Returns whether the two nodes, or a node and the ledger, have been connected and running since `time_ms`.
     pub(crate) fn is_stable_since(&self, first: NodeIndex, second: NodeIndex, time_ms: u64) -> bool {
-        let connection = &self.connections[&get_connection_key(first, second)];
-        connection.is_established
-            && connection.stable_since_us <= self.origin_us + time_ms * super::US_PER_MS
-            && self.are_reachable(first, second)
+        let (first, second) = (self.get_primary(first), self.get_primary(second));
+        self.connections.get(&get_connection_key(first, second)).is_some_and(|connection| {
+            connection.is_established && connection.stable_since_us <= self.origin_us + time_ms * US_PER_MS
+        }) && self.are_reachable(first, second)
     }
 
-    pub(super) fn get_attached_epoch(&self, local: NodeIndex, remote: NodeIndex) -> Option<u32> {
-        self.connections[&get_connection_key(local, remote)].attached_epochs[get_end_index(local, remote)]
+    pub(super) fn get_attached_epoch(&self, local: HostId, remote: HostId) -> Option<u32> {
+        self.connections.get(&get_connection_key(local, remote))?.attached_epochs[get_end_index(local, remote)]
     }
 
-    fn are_reachable(&self, first: NodeIndex, second: NodeIndex) -> bool {
+    fn are_reachable(&self, first: HostId, second: HostId) -> bool {
         self.get_host(first).is_reachable() && self.get_host(second).is_reachable()
     }
 
@@ -221,7 +301,7 @@ impl World {
         self.rng.random_range(self.config.max_latency_us / 4..=self.config.max_latency_us)
     }
 
-    fn get_connection_mut(&mut self, first: NodeIndex, second: NodeIndex) -> &mut Connection {
-        self.connections.get_mut(&get_connection_key(first, second)).expect("the hosts are neighbors")
+    fn get_connection_mut(&mut self, first: HostId, second: HostId) -> &mut Connection {
+        self.connections.entry(get_connection_key(first, second)).or_default()
     }
 }

@@ -1,65 +1,37 @@
 //! Drives a switch through the same cycle as the daemon: inputs, immediate outputs, a durable record, other outputs.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use rand::Rng;
-use sablewire_proto::{NodeId, Timestamp};
-use sablewire_scenario::NodeIndex;
-use sablewire_store::{StoreError, Wal};
-use sablewire_switch::{DiskState, Entropy, Environment, MessageCodec, Output, Switch, Time, config::Identity};
+use sablewire_proto::{NodeId, wire::PeerMessage};
+use sablewire_scenario::{FaultAction, NodeIndex};
+use sablewire_switch::{ConnectError, DiskState, ExitReason, MessageCodec, Output, Switch};
 
-use super::{Envelope, Event, Host, LEDGER, Payload, US_PER_MS, World};
-use crate::{HashKeyring, SimulatedDisk};
-
-const INITIAL_TIME_MS: u64 = 1_800_000_000_000;
-const NOMINAL_CLOCK_RATE: u64 = 1000;
-
-pub(super) struct Process {
-    pub switch: Switch,
-    wal: Wal<SimulatedDisk>,
-    clock: Clock,
-    busy_until_us: u64,
-    wake_at_us: Option<u64>,
-}
-
-#[derive(Clone, Copy)]
-struct Clock {
-    origin_ms: u64,
-    /// Local milliseconds per true second.
-    rate: u64,
-}
-
-impl Clock {
-    fn to_local_time(self, true_us: u64) -> Timestamp {
-        Timestamp(self.origin_ms + true_us * self.rate / (NOMINAL_CLOCK_RATE * US_PER_MS))
-    }
-
-    fn to_true_us(self, local_time: Timestamp) -> u64 {
-        local_time.0.saturating_sub(self.origin_ms).saturating_mul(NOMINAL_CLOCK_RATE * US_PER_MS).div_ceil(self.rate)
-    }
-}
+use super::{
+    Envelope, Event, HostId, LEDGER, Payload, World,
+    backup::BackupSet,
+    process::{Machine, Process},
+};
+use crate::{HashKeyring, Situation};
 
 pub(super) struct Node {
-    pub host: Host,
     pub keyring: HashKeyring,
-    pub process: Option<Box<Process>>,
+    pub machines: [Machine; 2],
+    pub primary_index: u8,
+    /// The peers that had their last session with the machine that is not the primary.
+    pub secondary_peers: BTreeSet<NodeIndex>,
+    /// When the newer machine got its copy of the disk.
+    pub copied_at_us: u64,
+    pub neighbors: Vec<NodeIndex>,
+    pub backup_set: BackupSet,
     codec: MessageCodec,
-    /// The clock of the next process.
-    clock: Clock,
-    /// The sum of the steps of the wall clock.
-    wall_offset_ms: i64,
 }
 
 impl Node {
     pub fn new(keyring: HashKeyring, network_id: NodeId) -> Self {
-        let codec = MessageCodec::new(Arc::new(keyring), network_id);
-        let clock = Clock { origin_ms: INITIAL_TIME_MS, rate: NOMINAL_CLOCK_RATE };
-        Self { host: Host::default(), keyring, process: None, codec, clock, wall_offset_ms: 0 }
-    }
-
-    pub fn read_time(&self, true_us: u64) -> Time {
-        let monotonic = self.process.as_ref().map_or(self.clock, |process| process.clock).to_local_time(true_us);
-        Time { monotonic, wall: Timestamp(monotonic.0.saturating_add_signed(self.wall_offset_ms)) }
+        let (codec, mut machines) = (MessageCodec::new(Arc::new(keyring), network_id), <[Machine; 2]>::default());
+        machines[0].host.is_provisioned = true;
+        let (primary_index, secondary_peers, copied_at_us, neighbors, backup_set) = Default::default();
+        Self { keyring, machines, primary_index, secondary_peers, copied_at_us, neighbors, backup_set, codec }
     }
 }
 
@@ -67,126 +39,78 @@ impl World {
     /// Runs an operator's `command` and makes its effects durable. Returns `None` if the node is down or paused, or
     /// crashes before it answers.
     pub fn execute_command<R>(&mut self, node: NodeIndex, command: impl FnOnce(&mut Switch) -> R) -> Option<R> {
-        self.run_cycle(node, true, command)
+        self.run_cycle(self.get_primary(node), true, |process| command(process.discard_input_log()))
     }
 
-    /// Sets the error of a node's clock from its next start on. Within a process the clock is monotonic.
-    pub fn set_clock_skew(&mut self, node: NodeIndex, offset_ms: i64, drift_ms_per_second: i64) {
-        self.nodes[node as usize].clock = Clock {
-            origin_ms: INITIAL_TIME_MS.saturating_add_signed(offset_ms),
-            rate: NOMINAL_CLOCK_RATE.saturating_add_signed(drift_ms_per_second),
-        };
-    }
-
-    /// Steps the wall clock of a node, which keeps the step across restarts.
-    pub fn step_wall_clock(&mut self, node: NodeIndex, step_ms: i64) {
-        self.trace_event(format_args!("wall clock step of {node} by {step_ms} ms"));
-        self.fault_count += 1;
-        self.nodes[node as usize].wall_offset_ms += step_ms;
-        self.checker.iter_mut().for_each(|checker| checker.record_clock_step(node, step_ms));
-    }
-
-    /// Moves both clocks of a running node forward, as a suspend does.
-    pub fn advance_clock(&mut self, node: NodeIndex, step_ms: u64) {
-        self.trace_event(format_args!("clock step of {node} by {step_ms} ms"));
-        self.fault_count += 1;
-        if let Some(process) = &mut self.nodes[node as usize].process {
-            process.clock.origin_ms += step_ms;
+    /// Like [`Self::execute_command`], for either machine of a node. A memory snapshot can repeat `command`.
+    pub fn execute_logged_command<R>(
+        &mut self,
+        host: HostId,
+        command: impl FnOnce(&mut Switch) -> R + Clone + 'static,
+    ) -> Option<R> {
+        let result = self.run_cycle(host, true, |process| process.apply_input(command))?;
+        if host != self.get_primary(host.node) && self.find_host_switch(host)?.get_grant().is_some() {
+            self.coverage.increment(Situation::SupersededCommand);
         }
+        Some(result)
     }
 
-    pub(super) fn recover_node(&mut self, index: NodeIndex) -> Result<(), StoreError> {
-        let node = &mut self.nodes[index as usize];
-        if node.process.is_some() {
-            return Ok(());
-        }
-        let (wal, recovered) = Wal::open_storage(node.host.disk.clone(), self.config.wal, self.rng.random())?;
-        let (time, disk_state) = (node.read_time(self.now_us), node.host.disk_state);
-        let switch = Switch::recover(
-            self.build_environment(index),
-            time,
-            disk_state,
-            recovered.snapshot.as_deref(),
-            &recovered.records,
-        )
-        .unwrap_or_else(|error| panic!("node {index} cannot load its stored state: {error}"));
-        let node = &mut self.nodes[index as usize];
-        self.checker.iter_mut().for_each(|checker| checker.record_start(index, &switch, time.wall));
-        node.process = Some(Box::new(Process { switch, wal, clock: node.clock, busy_until_us: 0, wake_at_us: None }));
-        self.trace_event(format_args!("start of {index}"));
-        self.run_check(|checker, world| checker.check_durable_state(world, index));
-        Ok(())
-    }
-
-    pub(super) fn build_environment(&mut self, node: NodeIndex) -> Environment {
-        let announcement = self.plan.genesis.nodes[node as usize].clone();
-        let mut config = self.config.switch.clone();
-        config.admission.policy = self.plan.node_policies[node as usize];
-        Environment {
-            identity: Identity {
-                network_id: self.network_id,
-                alias: announcement.alias,
-                address: announcement.address,
-            },
-            config,
-            keyring: Arc::new(self.get_keyring(node)),
-            graph: self.graph.clone(),
-            entropy: Entropy::Seed(self.rng.random()),
-            has_predecessor_ended: self.get_host(node).disk_state == DiskState::Current,
-        }
-    }
-
-    pub(super) fn handle_wake(&mut self, node: NodeIndex) {
-        if let Some(process) = &mut self.nodes[node as usize].process
-            && process.wake_at_us.take_if(|time_us| *time_us == self.now_us).is_some()
+    pub(super) fn handle_wake(&mut self, host: HostId) {
+        let now_us = self.now_us;
+        if let Some(process) = &mut self.get_machine_mut(host).process
+            && process.wake_at_us.take_if(|time_us| *time_us == now_us).is_some()
         {
-            self.run_node_when_idle(node);
+            self.run_node_when_idle(host);
         }
     }
 
-    pub(super) fn run_node_when_idle(&mut self, node: NodeIndex) {
-        match self.nodes[node as usize].process.as_ref().map(|process| process.busy_until_us) {
-            Some(busy_until_us) if busy_until_us > self.now_us => self.schedule_wake(node, busy_until_us),
-            _ => _ = self.run_cycle(node, false, |_| ()),
+    pub(super) fn run_node_when_idle(&mut self, host: HostId) {
+        match self.get_machine(host).process.as_ref().map(|process| process.busy_until_us) {
+            Some(busy_until_us) if busy_until_us > self.now_us => self.schedule_wake(host, busy_until_us),
+            _ => _ = self.run_cycle(host, false, |_| ()),
         }
     }
 
-    fn schedule_wake(&mut self, node: NodeIndex, time_us: u64) {
-        if let Some(process) = &mut self.nodes[node as usize].process
+    fn schedule_wake(&mut self, host: HostId, time_us: u64) {
+        if let Some(process) = &mut self.get_machine_mut(host).process
             && process.wake_at_us.is_none_or(|scheduled_us| time_us < scheduled_us)
         {
             process.wake_at_us = Some(time_us);
-            self.queue.push(time_us, Event::Wake(node));
+            self.queue.push(time_us, Event::Wake(host));
         }
     }
 
-    fn find_running_process(&mut self, node: NodeIndex) -> Option<&mut Process> {
-        let node = &mut self.nodes[node as usize];
-        node.process.as_deref_mut().filter(|_| node.host.is_running())
+    fn find_running_process(&mut self, host: HostId) -> Option<&mut Process> {
+        let machine = self.get_machine_mut(host);
+        machine.process.as_deref_mut().filter(|_| machine.host.is_running())
     }
 
-    fn run_cycle<R>(&mut self, node: NodeIndex, is_forced: bool, command: impl FnOnce(&mut Switch) -> R) -> Option<R> {
+    fn run_cycle<R>(&mut self, host: HostId, is_forced: bool, command: impl FnOnce(&mut Process) -> R) -> Option<R> {
         let (now_us, write_latency_us) = (self.now_us, self.config.write_latency_us);
-        let time = self.nodes[node as usize].read_time(now_us);
-        self.find_running_process(node)?.switch.set_time(time);
-        let mut inbox = std::mem::take(&mut self.get_host_mut(node).inbox);
+        let time = self.get_machine(host).read_time(now_us);
+        self.find_running_process(host)?.apply_input(move |switch| switch.set_time(time));
+        let mut inbox = std::mem::take(&mut self.get_host_mut(host).inbox);
         for envelope in inbox.drain(..) {
             if self.accept_envelope(&envelope) {
                 self.feed_switch(envelope);
             }
         }
-        self.get_host_mut(node).inbox = inbox;
-        let switch = &mut self.find_running_process(node)?.switch;
-        let (result, immediate_outputs) = (command(switch), switch.take_immediate_outputs());
-        self.dispatch_outputs(node, immediate_outputs, 0);
+        self.get_host_mut(host).inbox = inbox;
+        let process = self.find_running_process(host)?;
+        let (result, immediate_outputs) = (command(process), process.apply_input(Switch::take_immediate_outputs));
+        self.dispatch_outputs(host, immediate_outputs, 0);
 
-        let Process { switch, wal, clock, busy_until_us, .. } = self.find_running_process(node)?;
-        let commit = switch.commit(is_forced);
-        if switch.get_exit_reason().is_some() {
-            _ = commit.record.map(|record| wal.append(&record));
-            self.inject_fault(node, sablewire_scenario::FaultAction::Kill, 0);
+        let process = self.find_running_process(host)?;
+        let commit = process.apply_input(move |switch| switch.commit(is_forced));
+        let Process { switch, wal, clock, busy_until_us, has_grant, .. } = process;
+        if let Some(reason) = switch.get_exit_reason() {
+            match commit.record.map_or(Ok(()), |record| wal.append(&record)) {
+                Ok(()) => self.handle_exit(host, reason),
+                Err(error) => self.handle_store_error(host, &error),
+            }
             return None;
         }
+        let is_grant_new = !std::mem::replace(has_grant, switch.get_grant().is_some()) && *has_grant;
         let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time));
         let delay_us = if commit.record.is_some() { write_latency_us } else { 0 };
         if let Some(record) = commit.record {
@@ -196,74 +120,135 @@ impl World {
             });
             if let Err(error) = write_result {
                 // A snapshot may have become durable, after which a restart would not repeat these events.
-                self.checker.iter_mut().for_each(|checker| checker.record_forward_events(node, &commit.outputs));
-                self.handle_store_error(node, &error);
+                self.record_forward_events(host, &commit.outputs);
+                self.handle_store_error(host, &error);
                 return None;
             }
-            self.get_host_mut(node).disk_state = DiskState::Current;
+            self.get_host_mut(host).disk_state = DiskState::Current;
             self.run_check(|checker, world| {
                 checker.update_digest(now_us, &record);
-                checker.check_durable_state(world, node)
+                checker.check_durable_state(world, host, None)
             });
         }
-        self.dispatch_outputs(node, commit.outputs, delay_us);
+        if is_grant_new {
+            self.handle_grant(host);
+        }
+        self.dispatch_outputs(host, commit.outputs, delay_us);
         if let Some(timeout_us) = timeout_us {
-            self.schedule_wake(node, timeout_us.max(now_us + write_latency_us));
+            self.schedule_wake(host, timeout_us.max(now_us + write_latency_us));
         }
         Some(result)
     }
 
-    fn feed_switch(&mut self, Envelope { source, target, payload, .. }: Envelope) {
-        let grant = self.nodes.get(source as usize).and_then(|node| node.process.as_ref()?.switch.get_grant().cloned());
-        let Node { process: Some(process), codec, .. } = &mut self.nodes[target as usize] else { return };
-        let (switch, peer) = (&mut process.switch, self.plan.node_ids.get(source as usize).copied());
-        match (payload, peer) {
-            (Payload::Connected, Some(peer)) => {
-                if switch.get_grant().is_none()
-                    || grant.is_none_or(|grant| switch.handle_peer_connected(peer, &grant).is_err())
-                {
-                    switch.handle_peer_disconnected(peer);
-                    self.close_connection(target, source);
-                }
+    fn handle_grant(&mut self, host: HostId) {
+        let newest_grant = self.get_ledger_state().get_grant(&self.plan.node_ids[host.node as usize]);
+        if host != self.get_primary(host.node)
+            && self.find_host_switch(host).and_then(Switch::get_grant) == newest_grant
+        {
+            self.promote_machine(host);
+        }
+        self.list_adjacent_hosts(host).into_iter().for_each(|neighbor| self.connect_hosts(host, neighbor));
+    }
+
+    fn handle_exit(&mut self, host: HostId, reason: ExitReason) {
+        self.trace_event(format_args!("{host} exits with {reason:?}"));
+        self.run_check(|checker, _| checker.check_exit(host.node, reason));
+        match reason {
+            ExitReason::Superseded => self.handle_refusal(host),
+            ExitReason::Rollback(_) => {
+                self.coverage.increment(Situation::RollbackExit);
+
+                self.inject_host_fault(host, FaultAction::Kill, 0);
             }
-            (Payload::Disconnected, Some(peer)) => switch.handle_peer_disconnected(peer),
+        }
+    }
+
+    fn feed_switch(&mut self, envelope: Envelope) {
+        let (source, target) = (envelope.source_host(), envelope.target_host());
+        let Node { machines, codec, .. } = &mut self.nodes[target.node as usize];
+        let Some(process) = &mut machines[usize::from(target.machine_index)].process else { return };
+        match (envelope.payload, self.plan.node_ids.get(source.node as usize).copied()) {
+            (Payload::Connected, Some(peer)) => self.complete_handshake(target, source, peer),
+            (Payload::Disconnected, Some(peer)) => {
+                process.apply_input(move |switch| switch.handle_peer_disconnected(peer))
+            }
             (Payload::Peer(message), Some(peer)) => match codec.verify(peer, message) {
-                Ok(message) => switch.handle_peer_message(message),
+                Ok(message) => process.apply_input(|switch| switch.handle_peer_message(message)),
                 Err(_) => {
-                    switch.handle_peer_disconnected(peer);
+                    process.apply_input(move |switch| switch.handle_peer_disconnected(peer));
                     self.close_connection(target, source);
                 }
             },
-            (Payload::Connected, None) => switch.handle_ledger_connected(),
-            (Payload::Disconnected, None) => switch.handle_ledger_disconnected(),
-            (Payload::Event(event), None) => {
-                let had_grant = switch.get_grant().is_some();
-                switch.handle_ledger_event(event);
-                if !had_grant && switch.get_grant().is_some() {
-                    self.get_host(target)
-                        .neighbors
-                        .clone()
-                        .into_iter()
-                        .for_each(|peer| self.schedule_connect(target, peer));
-                }
-            }
+            (Payload::Connected, None) => process.apply_input(Switch::handle_ledger_connected),
+            (Payload::Disconnected, None) => process.apply_input(Switch::handle_ledger_disconnected),
+            (Payload::Event(event), None) => process.apply_input(|switch| switch.handle_ledger_event(event)),
             (payload, _) => panic!("host {source} cannot send {payload:?} to node {target}"),
         }
     }
 
-    fn dispatch_outputs(&mut self, node: NodeIndex, outputs: Vec<Output>, delay_us: u64) {
-        self.checker.iter_mut().for_each(|checker| checker.record_forward_events(node, &outputs));
+    /// An accepted connection replaces the one to the peer's other machine.
+    fn complete_handshake(&mut self, local: HostId, remote: HostId, peer: NodeId) {
+        let grant = self.get_presented_grant(remote, local).clone();
+        let incarnation = grant.body.incarnation;
+        let process = self.find_running_process(local).filter(|process| process.switch.get_grant().is_some());
+        let result =
+            process.map(|process| process.apply_input(move |switch| switch.handle_peer_connected(peer, &grant)));
+        let has_other_connection = self.get_attached_epoch(local, remote.to_sibling()).is_some();
+        match result {
+            Some(Ok(())) => {
+                if has_other_connection {
+                    self.close_connection(local, remote.to_sibling());
+                }
+                self.checker
+                    .iter_mut()
+                    .for_each(|checker| checker.record_handshake(local.node, remote.node, incarnation));
+                return;
+            }
+            Some(Err(ConnectError::Superseded(grant))) => {
+                self.coverage.increment(Situation::FencedHandshake);
+                self.send_payload(local, remote, Payload::Peer(PeerMessage::Superseded(grant)), 0);
+            }
+            Some(Err(error)) => panic!("host {local} refuses host {remote}: {error}"),
+            None => {}
+        }
+        self.close_connection(local, remote);
+        // The refused connection has displaced the notice that the previous one to the same machine is closed.
+        if let Some(process) = self.find_running_process(local).filter(|_| !has_other_connection) {
+            process.apply_input(move |switch| switch.handle_peer_disconnected(peer));
+        }
+    }
+
+    fn record_forward_events(&mut self, host: HostId, outputs: &[Output]) {
+        if host == self.get_primary(host.node) {
+            self.checker.iter_mut().for_each(|checker| checker.record_forward_events(host.node, outputs));
+        }
+    }
+
+    fn dispatch_outputs(&mut self, host: HostId, outputs: Vec<Output>, delay_us: u64) {
+        let node = host.node;
+        self.record_forward_events(host, &outputs);
         for output in outputs {
             if !matches!(output, Output::Message { .. } | Output::Ledger(_)) {
-                self.trace_event(format_args!("{node} reports {output:?}"));
+                self.trace_event(format_args!("{host} reports {output:?}"));
             }
             match output {
                 Output::Message { peer, mut message } => {
+                    let Some(target) = self.find_attached_host(host, self.node_indices[&peer]) else { continue };
+                    match message {
+                        PeerMessage::Reestablish(_) => self.hand_over_peer(target, node),
+                        PeerMessage::Abandoned { .. } => self.coverage.increment(Situation::Notice),
+                        _ => {}
+                    }
                     self.nodes[node as usize].codec.sign(&mut message);
-                    self.send_payload(node, self.node_indices[&peer], Payload::Peer(message), delay_us);
+                    self.send_payload(host, target, Payload::Peer(message), delay_us);
                 }
-                Output::Disconnect { peer, .. } => self.close_connection(node, self.node_indices[&peer]),
-                Output::Ledger(request) => self.send_payload(node, LEDGER, Payload::Request(request), delay_us),
+                Output::Disconnect { peer, .. } => {
+                    let target = self.find_attached_host(host, self.node_indices[&peer]);
+                    target.into_iter().for_each(|target| self.close_connection(host, target));
+                }
+                Output::Ledger(request) => {
+                    self.send_payload(host, self.get_primary(LEDGER), Payload::Request(request), delay_us)
+                }
                 Output::PaymentResolved(view) => {
                     self.checker.iter_mut().for_each(|checker| checker.record_action(node, view.payment_hash));
                     self.resolved_payments.push((self.now_ms(), node, *view));
@@ -274,8 +259,8 @@ impl World {
                 Output::Forward(event) if self.config.is_checked => {
                     self.refusals.extend(event.refusal.map(|refusal| (node, refusal)));
                 }
-                Output::Alert(alert) => {
-                    self.run_check(|checker, _| checker.check_alert(node, &alert));
+                Output::Alert(alert) if host == self.get_primary(node) => {
+                    self.run_check(|checker, world| checker.check_alert(world, node, &alert));
                     self.alerts.push((node, alert));
                 }
                 _ => {}

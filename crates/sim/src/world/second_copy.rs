@@ -1,98 +1,113 @@
-//! A second process that is started from a copy of a running node's disk.
+//! A second machine that runs a copy of a node's disk beside the original.
+//!
+//! The *primary* is the machine with the newest grant. Faults and commands that name a node go to it. The other one
+//! continues to serve every peer that accepts it, until it exits or is removed.
 
-use rand::Rng;
-use sablewire_proto::ledger::{ConnectionId, LedgerEvent, LedgerRequest, Ownership};
 use sablewire_scenario::{FaultAction, NodeIndex};
-use sablewire_store::Wal;
-use sablewire_switch::{DiskState, Output, Switch};
+use sablewire_switch::DiskState;
 
-use super::World;
-use crate::{LEDGER, SimulatedDisk};
+use super::{HostId, LEDGER, World};
+use crate::{SimulatedDisk, Situation};
 
-const CYCLE_INTERVAL_MS: u64 = 20;
 /// Exceeds the time that a connected node needs to acquire itself, or to answer a challenge.
 const MAX_ANSWER_MS: u64 = 1000;
 
-pub(super) struct SecondCopy {
-    pub connection_id: ConnectionId,
-    pub inbox: Vec<LedgerEvent>,
-    node: NodeIndex,
-    switch: Switch,
-    disk_contents: [Vec<u8>; 2],
-    start_ms: u64,
-    end_ms: u64,
-}
-
 impl World {
-    /// Runs a copy of `node` for at most `duration_ms`, unless one is running. Until the ledger answers, the copy must
-    /// do nothing but ask for the node. If the ledger gives it the node, because the first process is unreachable, that
-    /// process is killed, and the node continues from the copied disk.
-    pub fn start_second_copy(&mut self, node: NodeIndex, duration_ms: u64) {
-        if self.second_copy.is_some() || !self.ledger.host.is_reachable() {
-            return;
+    /// Starts a copy of `node` on another machine, unless one exists. After `duration_ms`, the machine that does not
+    /// have the node is removed.
+    pub fn start_second_copy(&mut self, node: NodeIndex, duration_ms: u64) -> Option<HostId> {
+        if self.find_secondary(node).is_some() {
+            return None;
         }
-        self.trace_event(format_args!("second copy of {node}"));
+        let (copy, contents, now_us) =
+            (self.get_primary(node).to_sibling(), self.get_disk(node).get_contents(), self.now_us);
+        self.trace_event(format_args!("second copy {copy} for {duration_ms} ms"));
         self.fault_count += 1;
-        let (disk_contents, time) =
-            (self.get_disk(node).get_contents(), self.nodes[node as usize].read_time(self.now_us));
-        let disk = SimulatedDisk::from_contents(disk_contents.clone());
-        let (_, stored) = Wal::open_storage(disk, self.config.wal, self.rng.random()).expect("the copy has no fault");
-        let mut switch = Switch::recover(
-            sablewire_switch::Environment { has_predecessor_ended: false, ..self.build_environment(node) },
-            time,
-            DiskState::Stale,
-            stored.snapshot.as_deref(),
-            &stored.records,
-        )
-        .expect("the copy loads");
-        let connection_id = ConnectionId(u64::MAX - self.fault_count);
-        self.ledger.service.open_connection(connection_id, self.plan.node_ids[node as usize]);
-        switch.handle_ledger_connected();
-        let (start_ms, end_ms) = (self.now_ms(), self.now_ms() + duration_ms);
-        self.second_copy = Some(Box::new(SecondCopy {
-            connection_id,
-            inbox: Vec::new(),
-            node,
-            switch,
-            disk_contents,
-            start_ms,
-            end_ms,
-        }));
-        self.run_second_copy(connection_id);
+        self.nodes[node as usize].copied_at_us = now_us;
+        self.checker.iter_mut().for_each(|checker| checker.record_second_copy(node));
+        let host = self.get_host_mut(copy);
+        (host.disk, host.disk_state) = (SimulatedDisk::from_contents(contents), DiskState::Stale);
+        (host.is_provisioned, host.has_predecessor_ended) = (true, false);
+        self.start_host(copy);
+        self.schedule_action(duration_ms, move |world| {
+            if let Some(host) = world.find_secondary(node).filter(|_| world.nodes[node as usize].copied_at_us == now_us)
+            {
+                world.remove_machine(host);
+            }
+        });
+        Some(copy)
     }
 
-    pub(super) fn promote_granted_copy(&mut self) {
-        let is_grant = |event: &LedgerEvent| matches!(event, LedgerEvent::Ownership(Ownership::Granted { .. }));
-        if let Some(copy) = self.second_copy.take_if(|copy| copy.inbox.iter().any(is_grant)) {
-            let could_answer = copy.start_ms >= MAX_ANSWER_MS
-                && self.now_ms() > copy.start_ms + MAX_ANSWER_MS
-                && self.is_stable_since(copy.node, LEDGER, copy.start_ms - MAX_ANSWER_MS);
-            assert!(!could_answer, "a second copy has displaced node {}, which is connected", copy.node);
-            self.ledger.service.close_connection(copy.connection_id);
-            self.get_host_mut(copy.node).backup = copy.disk_contents;
-            self.inject_fault(copy.node, FaultAction::StaleDisk, 0);
-        }
+    pub fn get_primary(&self, node: NodeIndex) -> HostId {
+        HostId { node, machine_index: if node == LEDGER { 0 } else { self.nodes[node as usize].primary_index } }
     }
 
-    fn run_second_copy(&mut self, connection_id: ConnectionId) {
-        let now_ms = self.now_ms();
-        let Some(copy) = self.second_copy.as_mut().filter(|copy| copy.connection_id == connection_id) else { return };
-        copy.switch.set_time(self.nodes[copy.node as usize].read_time(self.now_us));
-        copy.inbox.drain(..).for_each(|event| copy.switch.handle_ledger_event(event));
-        assert!(copy.switch.list_channel_peers().is_empty(), "a second copy must not connect to peers");
-        if copy.switch.get_exit_reason().is_some() || now_ms >= copy.end_ms || !self.ledger.host.is_reachable() {
-            self.stopped_copy_count += u64::from(copy.switch.get_exit_reason().is_some());
-            self.ledger.service.close_connection(connection_id);
-            self.second_copy = None;
+    pub fn find_secondary(&self, node: NodeIndex) -> Option<HostId> {
+        Some(self.get_primary(node).to_sibling()).filter(|host| node != LEDGER && self.get_host(*host).is_provisioned)
+    }
+
+    /// Returns whether the statements of `host` are the ones that can reach `peer`.
+    pub(crate) fn is_serving(&self, host: HostId, peer: NodeIndex) -> bool {
+        self.nodes[host.node as usize].secondary_peers.contains(&peer) != (host == self.get_primary(host.node))
+    }
+
+    /// Makes `host` the primary. Each peer stays with the other machine until it starts a session with this one.
+    pub(super) fn promote_machine(&mut self, host: HostId) {
+        let node = host.node;
+        let copied_at_ms = self.to_ms(self.nodes[node as usize].copied_at_us);
+        let could_answer = copied_at_ms >= MAX_ANSWER_MS + self.config.lease_ms
+            && self.is_stable_since(node, LEDGER, copied_at_ms - MAX_ANSWER_MS - self.config.lease_ms);
+        self.trace_event(format_args!("{host} has taken over"));
+        self.coverage.increment(Situation::Takeover);
+        let peers = self.list_neighbors(node).iter().copied().filter(|peer| *peer != LEDGER);
+        let secondary_peers = peers.filter(|peer| !self.is_serving(host, *peer)).collect();
+        let record = &mut self.nodes[node as usize];
+        (record.primary_index, record.secondary_peers) = (host.machine_index, secondary_peers);
+        self.run_check(|checker, _| checker.check_takeover(node, could_answer, copied_at_ms));
+    }
+
+    /// Records that `peer` starts a session with `host`, or that `host` is the only machine left.
+    pub(super) fn hand_over_peer(&mut self, host: HostId, peer: NodeIndex) {
+        if self.is_serving(host, peer) {
             return;
         }
-        for output in copy.switch.commit(false).outputs {
-            if let Output::Ledger(request) = output {
-                assert!(matches!(request, LedgerRequest::AcquireNode { .. }), "a second copy sent {request:?}");
-                self.ledger.service.handle_request(connection_id, request);
+        let secondary_peers = &mut self.nodes[host.node as usize].secondary_peers;
+        if !secondary_peers.remove(&peer) {
+            secondary_peers.insert(peer);
+        }
+        self.run_check(|checker, world| {
+            checker.record_handover(
+                host.node,
+                peer,
+                world.now_ms(),
+                world.get_machine(host).read_time(world.now_us).wall,
+            );
+            checker.check_durable_state(world, host, Some(peer))
+        });
+    }
+
+    /// Handles the exit of a process that the ledger has refused. An operator restarts it if no other machine is left.
+    pub(super) fn handle_refusal(&mut self, host: HostId) {
+        self.coverage.increment(Situation::RefusedProcess);
+        match self.find_secondary(host.node) {
+            None => self.inject_host_fault(host, FaultAction::Kill, 0),
+            Some(secondary) => {
+                if secondary != host {
+                    self.promote_machine(secondary);
+                }
+                self.remove_machine(host);
             }
         }
-        self.dispatch_ledger_events();
-        self.schedule_action(CYCLE_INTERVAL_MS, move |world| world.run_second_copy(connection_id));
+    }
+
+    fn remove_machine(&mut self, host: HostId) {
+        self.trace_event(format_args!("{host} is removed"));
+        self.kill_host(host, FaultAction::Kill);
+        self.get_host_mut(host).is_provisioned = false;
+        for peer in self.nodes[host.node as usize].secondary_peers.clone() {
+            self.hand_over_peer(host.to_sibling(), peer);
+        }
+        let now_ms = self.now_ms();
+        self.checker.iter_mut().for_each(|checker| checker.end_lost_period(host.node, now_ms));
     }
 }

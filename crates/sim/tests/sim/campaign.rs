@@ -1,4 +1,7 @@
-use sablewire_sim::campaign::{Coverage, run_schedule, run_schedules};
+use sablewire_sim::{
+    Coverage, Situation,
+    campaign::{run_schedule, run_schedules},
+};
 
 #[test]
 fn fault_schedules_violate_no_promise() {
@@ -7,15 +10,13 @@ fn fault_schedules_violate_no_promise() {
         assert_eq!(report.violation, None, "replay with `sablewire campaign --seed {} --trace`", report.seed);
         coverage += report.coverage;
     });
-    let counts = [
-        coverage.settled_payment_count,
-        coverage.expired_htlc_count,
-        coverage.registration_count,
-        coverage.close_count,
-    ];
+    let counts = [Situation::SettledPayment, Situation::ExpiredHtlc, Situation::Registration, Situation::Close]
+        .map(|situation| coverage.get_count(situation));
     assert!(counts.iter().all(|count| *count >= 100), "{coverage:?}");
-    let rare_counts = [coverage.late_settle_count, coverage.second_payer_count, coverage.stopped_copy_count];
+    let rare_counts = [Situation::LateSettle, Situation::SecondPayer, Situation::RefusedProcess]
+        .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");
+    coverage.list_counts().for_each(|(description, count)| assert!(count > 0, "no schedule has {description}"));
 }
 
 #[test]

@@ -201,7 +201,7 @@ fn repeated_payment_is_unknown_if_the_receiver_has_lost_data_too() {
         let mut world = start_line();
         let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
         world.run_for(1000);
-        [A, C].into_iter().for_each(|node| world.back_up_disk(node));
+        [A, C].into_iter().for_each(|node| _ = world.back_up_disk(node));
         pay_invoice(&mut world, &[A, B, C], &invoice, None);
         world.run_for(1000);
         [A, C].into_iter().for_each(|node| restore_disk(&mut world, node, restore, 0));
@@ -250,7 +250,7 @@ fn restored_receiver_does_not_release_an_htlc_that_it_has_registered() {
     for restore in list_restores() {
         for backup_step in 0..3 {
             let mut world = start_line();
-            world.schedule_action(backup_step * 100 + 50, |world| world.back_up_disk(B));
+            world.schedule_action(backup_step * 100 + 50, |world| _ = world.back_up_disk(B));
             drop_messages(&mut world, B, A);
             world.run_for(100);
             let invoice = create_invoice(&mut world, B, build_request(Settle, 1000));

@@ -255,7 +255,7 @@ fn late_settle_is_applied_once_across_restores_of_its_payer_and_payee() {
     for (nodes, restore) in combine_cases([[B, C], [C, B]], list_restores()) {
         let mut world = start_line();
         let [payment_hash] = start_late_settles(&mut world);
-        nodes.into_iter().for_each(|node| world.back_up_disk(node));
+        nodes.into_iter().for_each(|node| _ = world.back_up_disk(node));
         let submission_count = Rc::new(Cell::new(0));
         let counter = submission_count.clone();
         world.set_interceptor(move |_, envelope| {

@@ -1,3 +1,4 @@
+mod abandoned_writes;
 mod campaign;
 mod channel_upkeep;
 mod cheaters;

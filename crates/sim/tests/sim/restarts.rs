@@ -128,7 +128,7 @@ fn second_copy_stops_and_disturbs_no_payment() {
         assert_route_is_usable(&mut world, &[A, B, C]);
         world.run_for(500);
     }
-    assert_eq!(world.stopped_copy_count, 1);
+    assert_eq!(world.coverage.get_count(sablewire_sim::Situation::RefusedProcess), 1);
     // The refused copy is no evidence of a data loss at the next start.
     world.inject_fault(B, Kill, 0);
     assert_promises(&mut world);
@@ -143,7 +143,7 @@ fn copy_of_an_unreachable_node_takes_over_as_stale() {
     world.inject_fault(B, Pause, 5000);
     world.start_second_copy(B, 60_000);
     assert_promises(&mut world);
-    assert_eq!(world.stopped_copy_count, 0);
+    assert_eq!(world.coverage.get_count(sablewire_sim::Situation::RefusedProcess), 0);
     assert_eq!(get_invoice_status(&world, B, &open_invoice), InvoiceStatus::OutcomeUnknown);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
     assert_gain(&world, C, 1);

@@ -8,8 +8,7 @@ use sablewire_proto::{
     proof::{Htlc, SettledHtlc},
 };
 
-/// The settles that are kept although the payee has acknowledged them.
-const RETAINED_SETTLE_COUNT: usize = 512;
+use crate::config::RETAINED_SETTLE_COUNT;
 
 /// Each settle with the sequence of its proof, oldest first.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -17,12 +16,17 @@ pub(crate) struct SettleLog(VecDeque<(u64, SettledHtlc)>);
 
 impl SettleLog {
     pub fn append_settle(&mut self, sequence: u64, settle: SettledHtlc, acknowledged_sequence: u64) {
-        while self.0.len() >= MAX_PROOF_HTLC_COUNT
-            || (self.0.len() >= RETAINED_SETTLE_COUNT && self.0[0].0 <= acknowledged_sequence)
+        self.0.push_back((sequence, settle));
+        self.prune_settles(RETAINED_SETTLE_COUNT, acknowledged_sequence);
+    }
+
+    /// Drops the acknowledged settles before the last `retained_count`.
+    pub fn prune_settles(&mut self, retained_count: usize, acknowledged_sequence: u64) {
+        while self.0.len() > MAX_PROOF_HTLC_COUNT
+            || (self.0.len() > retained_count && self.0[0].0 <= acknowledged_sequence)
         {
             self.0.pop_front();
         }
-        self.0.push_back((sequence, settle));
     }
 
     pub fn truncate_after(&mut self, last_sequence: u64) {

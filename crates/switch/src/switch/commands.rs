@@ -10,6 +10,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     config::{SwitchConfig, validate_policy},
+    entropy::{Entropy, SecretGenerator},
     gate::{GateEvent, Load},
     ledger::Purpose,
     link::{Link, LinkPhase},
@@ -18,6 +19,11 @@ use crate::{
 impl Switch {
     pub fn set_load(&mut self, load: Load) {
         self.state.gate.set_load(load);
+    }
+
+    /// Replaces the source of secrets, as a simulator must after it has copied the switch's memory.
+    pub fn set_entropy(&mut self, entropy: Entropy) {
+        self.context.rng = SecretGenerator::new(entropy);
     }
 
     /// A draining node refuses new HTLCs and payments. A restart ends the drain.

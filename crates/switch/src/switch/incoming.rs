@@ -228,7 +228,10 @@ impl Switch {
             return false;
         };
         // The lost period may have released the HTLC. If the payee can claim, its own registration protects this node.
-        if self.state.recovery.is_channel_stale(key.scid) && !matches!(incoming.successor, Successor::Invoice { .. }) {
+        // An honest payer settles an invoice late. Only the leg of a swap is due whether or not its fulfill arrived.
+        if self.state.recovery.is_channel_stale(key.scid)
+            && !matches!(incoming.successor, Successor::Invoice { attempt_secret: None, .. })
+        {
             return false;
         }
         let (now, htlc) = (self.context.now(), HtlcRef::Incoming(key));

@@ -91,6 +91,7 @@ impl Link {
         let update = Update { delta, routing: take(&mut staged.routing), statements, tags: Vec::new() };
         self.send_update(context, circuits, &update);
         self.log_event(LinkEvent::UpdateSent { update, acknowledged_sequence: self.channel.acknowledged_sequence() });
+        self.settle_log.prune_settles(context.config.retained_settle_count, self.channel.acknowledged_sequence());
         self.await_acknowledgement(context);
         Some(removals)
     }

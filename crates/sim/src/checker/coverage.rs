@@ -1,0 +1,60 @@
+//! Counts the situations that only the final state of a run shows.
+
+use sablewire_api::PaymentStatus;
+use sablewire_proto::{ledger::ChannelStatus, lock::LockKind};
+
+use crate::{Coverage, Situation, World};
+
+/// The default expiry delta.
+const CLOSE_EXPIRY_TICKS: u64 = 40;
+
+impl World {
+    pub(crate) fn compute_coverage(&self) -> Coverage {
+        let (checker, ledger) =
+            (self.checker.as_ref().expect("WorldConfig::is_checked is set"), self.get_ledger_state());
+        let count_payments =
+            |status| self.resolved_payments.iter().filter(|(_, _, view)| view.status == status).count();
+        let switches = self.list_nodes().filter_map(|node| self.find_switch(node));
+        let reasons = self.resolved_payments.iter().filter_map(|(_, _, view)| view.failure_reason.as_deref());
+        let late_settles = self.plan.node_ids.iter().flat_map(|node_id| ledger.late_settles(*node_id));
+        let plain_forwards: Vec<_> = checker
+            .list_htlcs()
+            .filter(|(_, record)| record.htlc.lock.hash.kind() == LockKind::Plain && record.next_onion_id.is_some())
+            .map(|(direction, record)| (direction.payee, record.htlc.lock))
+            .collect();
+        let shared_locks = plain_forwards.iter().enumerate().filter(|&(index, (node, lock))| {
+            plain_forwards[..index].iter().any(|(other_node, other)| {
+                (other_node, other.hash) == (node, lock.hash)
+                    && other.expiry.0.abs_diff(lock.expiry.0) < CLOSE_EXPIRY_TICKS
+            })
+        });
+        let is_missed =
+            |status| matches!(status, ChannelStatus::Closed { has_submitted: [first, second], .. } if first != second);
+        let mut coverage = self.coverage;
+        coverage.add(Situation::Message, self.message_count);
+        coverage.add(Situation::Fault, self.fault_count);
+        coverage.add(Situation::ExpiredHtlc, switches.map(|switch| switch.totals().expired_htlc_count).sum());
+        for (situation, count) in [
+            (Situation::SettledPayment, count_payments(PaymentStatus::Settled)),
+            (Situation::FailedPayment, count_payments(PaymentStatus::Failed)),
+            (Situation::Registration, ledger.registrations().len()),
+            (Situation::Close, ledger.channels().filter(|channel| channel.status != ChannelStatus::Open).count()),
+            (
+                Situation::SecondPayer,
+                reasons.filter(|reason| ["invoice_already_paid", "invoice_payment_pending"].contains(reason)).count(),
+            ),
+            (Situation::SharedLock, shared_locks.count()),
+            (Situation::LateSettle, late_settles.clone().count()),
+            (Situation::Refund, late_settles.filter(|settle| settle.is_refund()).count()),
+            (Situation::Carrier, checker.used_carrier_locks.len()),
+            (Situation::MissedWindow, ledger.channels().filter(|channel| is_missed(channel.status)).count()),
+            (
+                Situation::StalePayout,
+                ledger.channels().filter_map(|channel| checker.find_stale_closer(channel)).count(),
+            ),
+        ] {
+            coverage.add(situation, count as u64);
+        }
+        coverage
+    }
+}

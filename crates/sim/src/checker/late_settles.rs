@@ -1,0 +1,118 @@
+//! The checks of what the ledger pays outside a payout: late settles, their carriers, and refunds.
+
+use sablewire_proto::{
+    Msat, Side,
+    ledger::{ChannelRecord, ChannelStatus, LateSettle},
+};
+use sablewire_scenario::NodeIndex;
+
+use super::{CheckResult, Checker, Direction, HtlcRecord, outcome::get_switch};
+use crate::World;
+
+fn list_late_settles<'a>(world: &'a World, direction: &Direction) -> impl Iterator<Item = &'a LateSettle> + use<'a> {
+    let (scid, payee) = (direction.scid, world.plan.node_ids[direction.payee as usize]);
+    world.get_ledger_state().late_settles(payee).iter().filter(move |settle| settle.scid == scid)
+}
+
+impl Checker {
+    /// Counts the HTLCs that the ledger paid after they had left their channel, each of which must have been unpaid. A
+    /// carrier must be paid exactly if it has funded one.
+    pub(super) fn record_late_settles(&mut self, world: &World) -> CheckResult {
+        let reliable_ids: Vec<_> =
+            self.directions.keys().copied().filter(|(scid, _)| self.is_reliable(*scid)).collect();
+        for id in reliable_ids {
+            let direction = self.get_direction_mut(id);
+            for settle in list_late_settles(world, direction) {
+                let record = direction
+                    .find_htlc_mut(settle.htlc.id)
+                    .filter(|record| record.htlc == settle.htlc.to_htlc() && !record.is_paid);
+                let is_unpaid = record.map(|record| record.is_paid = true).is_some();
+                ensure!(is_unpaid, "paid once", "{settle:?} pays an HTLC that is paid already or does not exist");
+            }
+            for HtlcRecord { htlc, is_paid, .. } in self.directions[&id].htlcs.iter().filter(|record| record.is_carrier)
+            {
+                let is_used = self.used_carrier_locks.contains(&htlc.lock.hash);
+                ensure!(
+                    *is_paid == is_used,
+                    "paid once",
+                    "carrier {htlc:?} has is_paid {is_paid} and is_used {is_used}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the side by whose stale evidence alone the ledger has paid out `channel`, if it has.
+    pub(super) fn find_stale_closer(&self, channel: &ChannelRecord) -> Option<Side> {
+        let ChannelStatus::Closed { has_submitted, .. } = channel.status else { return None };
+        let side = Side::BOTH.into_iter().find(|side| !has_submitted[side.opposite().index()])?;
+        let [outgoing, incoming] = [side, side.opposite()].map(|payer| &self.directions[&(channel.scid, payer)]);
+        let is_outdated = |direction: &Direction| {
+            direction
+                .submitted_evidence
+                .iter()
+                .map(|copy| copy.sequence())
+                .max()
+                .is_some_and(|sequence| sequence < direction.received_sequence)
+                || direction.submitted_evidence.iter().any(|copy| !direction.contains_header(&copy.proof.header.body))
+        };
+        (self.has_lost_data(outgoing.payer) && (is_outdated(outgoing) || is_outdated(incoming))).then_some(side)
+    }
+
+    /// Checks that the peer of the stale `closer` has returned what the payout gave it too much, and no more. Returns the
+    /// most that the peer has lost by missing the dispute window.
+    pub(super) fn check_refunds(
+        &self,
+        world: &World,
+        channel: &ChannelRecord,
+        closer: Side,
+    ) -> Result<Msat, crate::Violation> {
+        let ChannelStatus::Closed { payouts, .. } = channel.status else { return Ok(Msat::ZERO) };
+        let [outgoing, incoming] = [closer, closer.opposite()].map(|payer| &self.directions[&(channel.scid, payer)]);
+        let widen = |amount: Msat| i128::from(amount.0);
+        // A payer owes at least what its payee has stored, and at most what it has signed or could be made to pay.
+        let compute_debt = |direction: &Direction| {
+            let unpaid = direction.htlcs.iter().filter(|record| !record.is_paid);
+            let owed: Msat =
+                unpaid.filter(|record| record.is_registered_in_time(world)).map(|record| record.htlc.amount).sum();
+            let settled_late = list_late_settles(world, direction).filter(|settle| {
+                let record = direction.htlcs.get(settle.htlc.id.0 as usize);
+                !settle.is_refund()
+                    && record.is_none_or(|record| !record.is_paid && !record.is_registered_in_time(world))
+            });
+            let headers = direction.proofs.iter().map(|(header, _)| header);
+            let submitted = direction.submitted_evidence.iter().map(|copy| &copy.proof.header.body);
+            let signed = headers.chain(submitted).map(|header| header.transferred).max().unwrap_or_default();
+            let max_debt = signed + owed + settled_late.map(|settle| settle.htlc.amount).sum();
+            [direction.proofs[direction.received_sequence as usize].0.transferred, max_debt].map(widen)
+        };
+        let sum_late_settles =
+            |direction| widen(list_late_settles(world, direction).map(|settle| settle.htlc.amount).sum());
+        let ([min_sent, max_sent], [min_received, max_received]) = (compute_debt(outgoing), compute_debt(incoming));
+        let gain = widen(payouts[closer.index()]) - widen(channel.deposits[closer.index()])
+            + sum_late_settles(incoming)
+            - sum_late_settles(outgoing);
+        let (min_gain, max_gain) = (min_received - max_sent, max_received - min_sent);
+        let has_refund = list_late_settles(world, incoming).any(LateSettle::is_refund);
+        ensure!(
+            (gain >= min_gain || self.has_lost_data(incoming.payer)) && (gain <= max_gain || !has_refund),
+            "refund",
+            "node {} has gained {gain} msat on channel {}, expected {min_gain} to {max_gain}",
+            outgoing.payer,
+            channel.scid
+        );
+        Ok(Msat((gain - min_gain).try_into().unwrap_or(0)))
+    }
+
+    /// Checks that a node whose late settle waits for funds has a channel that cannot carry it.
+    pub(super) fn check_unfunded_settle(&self, world: &World, node: NodeIndex) -> CheckResult {
+        let switch = get_switch(world, node);
+        let amount = switch.get_info().pending_late_settle_msat;
+        let is_blocked = self.nodes[node as usize].outgoing_directions.iter().any(|id| {
+            let view = switch.find_channel(id.0).filter(|view| view.is_active && self.is_reliable(id.0));
+            view.is_none_or(|view| view.local_balance_msat < amount)
+        });
+        ensure!(is_blocked, "late settle without an account", "node {node} has not passed on {amount} msat");
+        Ok(())
+    }
+}

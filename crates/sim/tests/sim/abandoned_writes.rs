@@ -1,0 +1,80 @@
+//! Rollbacks to a disk whose writes the node has since abandoned or replaced. The campaign found each schedule.
+
+use sablewire_api::{HoldAction::Settle, HtlcState, InvoiceStatus, PaymentStatus};
+use sablewire_proto::{HtlcId, Tick};
+use sablewire_scenario::FaultAction::{Kill, PowerLoss};
+use sablewire_sim::LEDGER;
+use sablewire_switch::Alert;
+
+use crate::support::*;
+
+/// The ledger restarts too, so only a durable grant can tell B that another process has run since its backup.
+#[test]
+fn rolled_back_forwarder_withdraws_a_refusal_that_it_lost_in_a_power_loss() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 30_000));
+    world.partition_hosts(B, C, 30);
+    world.run_for(10);
+    world.back_up_unsynced_write(B);
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+
+    world.inject_fault(LEDGER, Kill, 100);
+    world.roll_back_disk(B, 0);
+    wait_until(&mut world, |world| world.find_switch(B).is_some());
+    assert_eq!(get_channel(&world, B, AB).incoming.release.body.htlc_ids, [HtlcId(0)]);
+    assert_eq!(get_channel(&world, A, AB).outgoing.release.body.htlc_ids, []);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    assert_gain(&world, C, 1);
+}
+
+/// B has dropped the HTLC that C released, and its own release has not reached A, so a registration would pay only B.
+#[test]
+fn stale_receiver_does_not_register_a_hold_that_it_had_cancelled() {
+    let mut world = start_network(&[[A, B], [B, C], [C, D]], |config| config.lease_ms = 500);
+    let invoice = send_held_payment(&mut world, &[A, B, C], 2000);
+    let lock = get_lock(&world, A, AB);
+    world.back_up_disk(C);
+    drop_messages(&mut world, B, A);
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Cancelled);
+    assert_route_is_usable(&mut world, &[C, D]);
+    world.inject_fault(B, PowerLoss, (lock.expiry.0 + 20) * TICK_MS);
+    reconnect_hosts(&mut world, A, B);
+
+    world.roll_back_disk(C, 0);
+    world.partition_hosts(C, D, 2500);
+    wait_until(&mut world, |world| {
+        world.find_switch(C).is_some_and(|switch| switch.list_htlcs().any(|view| view.state == HtlcState::Fulfilled))
+    });
+    assert_eq!(world.alerts, []);
+    wait_until(&mut world, |world| world.alerts.iter().any(|alert| matches!(alert, (C, Alert::StaleDisk { .. }))));
+    assert_eq!(find_registration_tick(&world, lock), None);
+    assert_promises(&mut world);
+    assert_eq!(find_registration_tick(&world, lock), None);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+}
+
+/// B has signed nothing since its backup, so the close cannot reveal the rollback.
+#[test]
+fn invoice_reopens_after_a_hidden_rollback_and_a_close() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    drop_messages(&mut world, B, A);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(20)));
+    world.run_for(20);
+    world.back_up_disk(B);
+    world.partition_hosts(B, LEDGER, 2000);
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Open);
+
+    world.roll_back_disk(B, 100);
+    reconnect_hosts(&mut world, A, B);
+    world.close_channel(A, AB, true);
+    wait_until(&mut world, |world| is_synced(world, B));
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Accepted);
+    assert_promises(&mut world);
+    assert!(world.alerts.iter().all(|(_, alert)| matches!(alert, Alert::ForceClose { .. })), "{:?}", world.alerts);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
+    assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "expired");
+}
