@@ -4,6 +4,7 @@ mod commands;
 mod deadline;
 mod failure;
 mod history_damage;
+mod init_process;
 mod launcher;
 mod node_connection;
 mod output;
@@ -33,6 +34,7 @@ fn ignore_file_size_signal() {
 // No async runtime exists here: each command builds the one that it needs, and a small node starts no thread.
 fn main() -> ExitCode {
     ignore_file_size_signal();
+    init_process::emulate_default_signal_actions();
     let binding = sablewire_testnet::bind_to_supervisor().map_err(Into::into);
     match binding.and_then(|()| CommandLine::parse().command.run()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -140,7 +140,7 @@ async fn node_proves_a_rollback_even_after_the_ledger_has_passed_its_height() {
 
 #[tokio::test]
 async fn complete_directory_starts_after_a_trusted_old_copy_unless_that_served_a_request() {
-    for has_served_request in [false, true] {
+    for (has_served_request, is_copied_back) in [(false, false), (false, true), (true, false)] {
         let mut fixture = Fixture::create().await;
         let (config, complete_directory) = (fixture.config.clone(), fixture.directory.path().join("complete"));
         simulate_reboot(&config);
@@ -162,7 +162,12 @@ async fn complete_directory_starts_after_a_trusted_old_copy_unless_that_served_a
         }
 
         fs::remove_dir_all(&config.data_directory).unwrap();
-        fs::rename(&complete_directory, &config.data_directory).unwrap();
+        if is_copied_back {
+            copy_directory(&complete_directory, &config.data_directory);
+            trust_disk(&config, false).unwrap();
+        } else {
+            fs::rename(&complete_directory, &config.data_directory).unwrap();
+        }
         if has_served_request {
             assert_start_refused(&config, "lacks confirmed blocks");
         } else {

@@ -11,6 +11,7 @@ mod experiments;
 mod fee_accounting;
 mod history_retention;
 mod http;
+mod init_process;
 mod invoice_rules;
 mod jamming_controls;
 mod late_settles;
