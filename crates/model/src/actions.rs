@@ -8,14 +8,14 @@ use crate::{
     node::Reestablish,
     rules::Rule,
     state::{
-        BackupPhase, Evidence, IncomingState, Link, LinkPhase, OutgoingState, PAYEE, PAYER, PayeeEnd, PayerEnd, Proof,
-        Release, Source, State, Status, Successor, Task,
+        Evidence, IncomingState, Link, LinkPhase, OutgoingState, PAYEE, PAYER, PayeeEnd, PayerEnd, Proof, Release,
+        Source, State, Status, Successor, Task,
     },
 };
 
 /// The `usize` is the index of a lock, a node or, unless stated, a hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Action {
+pub(crate) enum Action {
     AdvanceTick,
     /// Has the index of a lock.
     RegisterOpening(usize),
@@ -27,18 +27,27 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NodeStep {
-    RevealPreimage,
-    CancelInvoice,
+pub(crate) enum NodeStep {
+    RevealPreimage { endpoint: usize },
+    CancelInvoice { endpoint: usize },
     Crash,
     CrashBeforeWritingFulfill { hop: usize },
     TakeBackup,
-    RestoreBackup(Rollback),
+    RestoreBackup(Rollback, NextBackup),
     VerifyOtherChannel { is_loss_proven: bool },
 }
 
+/// What a restore keeps for the next one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ChannelStep {
+pub(crate) enum NextBackup {
+    None,
+    Same,
+    /// The disk that this restore replaces.
+    AbandonedFork,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ChannelStep {
     /// Two honest ends exchange their `Reestablish`.
     Reconnect,
     PayOut {
@@ -47,7 +56,7 @@ pub enum ChannelStep {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PayerStep {
+pub(crate) enum PayerStep {
     SendPayment,
     ReceiveReestablish(Evidence),
     ReceiveFulfill,
@@ -62,12 +71,18 @@ pub enum PayerStep {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PayeeStep {
+pub(crate) enum PayeeStep {
     ReceiveReestablish(Reestablish),
-    ReceiveAdd { is_admitted: bool },
-    ForwardDeferredAdd { is_admitted: bool },
+    ReceiveAdd {
+        is_admitted: bool,
+    },
+    ForwardDeferredAdd {
+        is_admitted: bool,
+    },
     ReceiveRemoval(Proof),
     ReceiveLateSettle,
+    /// The payer's `Abandoned`, and the heartbeat that follows it.
+    ReceiveNotice,
     QueryRegistry,
     SignRelease,
     Freeze,
@@ -87,8 +102,16 @@ use Fairness::{Guaranteed, Optional};
 impl Configuration {
     /// Calls `visit` with each enabled action.
     pub(crate) fn visit_actions(&self, state: &State, visit: &mut dyn FnMut(Fairness, Action)) {
-        if state.tick < self.last_tick {
+        if state.tick < self.last_tick
+            && (!self.is_swap_due(state) || self.find_guaranteed_successor(state, |_| true).is_none())
+        {
             visit(Guaranteed, Action::AdvanceTick);
+        }
+        self.visit_actions_within_tick(state, visit);
+    }
+
+    pub(crate) fn visit_actions_within_tick(&self, state: &State, visit: &mut dyn FnMut(Fairness, Action)) {
+        if state.tick < self.last_tick {
             for index in 0..=self.hops[self.hops.len() - 1].lock_index {
                 let has_claim = |hop: usize| {
                     let claims = &state.channels[hop].has_queued_claim;
@@ -98,7 +121,7 @@ impl Configuration {
                 // The cheater always knows the opening.
                 if !state.locks[index].is_registered && (self.cheater.is_some() || (0..self.hops.len()).any(has_claim))
                 {
-                    visit(Optional, Action::RegisterOpening(index));
+                    visit(if self.is_swap_due(state) { Guaranteed } else { Optional }, Action::RegisterOpening(index));
                 }
             }
         }
@@ -131,17 +154,34 @@ impl Configuration {
         }
     }
 
+    /// Returns whether only the incoming leg of a swap is unexpired. A swap is atomic only for a node that reaches its
+    /// peers and the ledger in that interval, so the tick waits for every guaranteed action, and for claims.
+    fn is_swap_due(&self, state: &State) -> bool {
+        self.swap_hop.is_some_and(|hop| state.tick + 1 == self.hops[hop].expiry)
+    }
+
+    fn visit_invoice_steps(&self, state: &State, endpoint: usize, mut visit: impl FnMut(Fairness, NodeStep)) {
+        let status = state.endpoints[endpoint].status;
+        let is_swap = self.swap_hop.is_some_and(|hop| self.hops[hop].invoice_index == endpoint);
+        let outgoing_status = state.endpoints[1].status;
+        if matches!(status, Status::Open | Status::Pending)
+            && (!is_swap || !state.is_payment_started[1] || outgoing_status == Status::Failed)
+        {
+            visit(Optional, NodeStep::CancelInvoice { endpoint });
+        }
+        if status == Status::Pending && (!is_swap || outgoing_status == Status::Settled) {
+            visit(if is_swap { Guaranteed } else { Optional }, NodeStep::RevealPreimage { endpoint });
+        }
+    }
+
     fn visit_node_steps(&self, state: &State, mut visit: impl FnMut(Fairness, usize, NodeStep)) {
-        let status = state.nodes[self.receiver].status;
-        if self.is_honest(self.receiver) && matches!(status, Status::Open | Status::Pending) {
-            visit(Optional, self.receiver, NodeStep::CancelInvoice);
-            if status == Status::Pending {
-                visit(Optional, self.receiver, NodeStep::RevealPreimage);
+        for (index, endpoint) in self.endpoints.iter().enumerate() {
+            if endpoint.is_invoice && self.is_honest(endpoint.node) {
+                self.visit_invoice_steps(state, index, |fairness, step| visit(fairness, endpoint.node, step));
             }
         }
         for &index in &self.crashing_nodes {
-            let mut hops = self.incoming_hops[index].iter().chain(&self.outgoing_hops[index]);
-            if hops.any(|&hop| !self.is_finished(state, hop)) {
+            if self.list_adjacent_hops(index).any(|hop| !self.is_finished(state, hop)) {
                 visit(Optional, index, NodeStep::Crash);
             }
             for &hop in &self.outgoing_hops[index] {
@@ -155,16 +195,20 @@ impl Configuration {
             }
         }
         let Some((index, rollback)) = self.rollback else { return };
-        match state.backup.phase {
-            BackupPhase::None => visit(Optional, index, NodeStep::TakeBackup),
-            BackupPhase::Taken => visit(Optional, index, NodeStep::RestoreBackup(rollback)),
-            BackupPhase::Restored if state.nodes[index].has_unverified_channel => {
-                visit(Guaranteed, index, NodeStep::VerifyOtherChannel { is_loss_proven: false });
-                if !state.nodes[index].has_lost_period {
-                    visit(Optional, index, NodeStep::VerifyOtherChannel { is_loss_proven: true });
-                }
+        if state.backup.is_taken {
+            visit(Optional, index, NodeStep::RestoreBackup(rollback, NextBackup::None));
+            if state.restore_count + 1 < self.max_restore_count {
+                visit(Optional, index, NodeStep::RestoreBackup(rollback, NextBackup::Same));
+                visit(Optional, index, NodeStep::RestoreBackup(rollback, NextBackup::AbandonedFork));
             }
-            BackupPhase::Restored => {}
+        } else if state.restore_count < self.max_restore_count && !self.has_unsynced_copy && !self.has_held_payments {
+            visit(Optional, index, NodeStep::TakeBackup);
+        }
+        if state.recovery.has_unverified_channel {
+            visit(Guaranteed, index, NodeStep::VerifyOtherChannel { is_loss_proven: false });
+            if state.recovery.is_rollback_hidden {
+                visit(Optional, index, NodeStep::VerifyOtherChannel { is_loss_proven: true });
+            }
         }
     }
 
@@ -174,7 +218,7 @@ impl Configuration {
             return;
         }
         if !channel.is_disputed() {
-            if !channel.is_connected && cheating_side.is_none() {
+            if !channel.has_connection() && cheating_side.is_none() {
                 visit(Guaranteed, ChannelStep::Reconnect);
             }
         } else if let Some(side) = cheating_side {
@@ -183,7 +227,10 @@ impl Configuration {
             }
         } else if channel.has_submitted[PAYER] && channel.has_submitted[PAYEE] {
             visit(Guaranteed, ChannelStep::PayOut { cheater_evidence: None });
-        } else if self.can_miss_dispute_window {
+        } else if self.can_miss_dispute_window
+            && (channel.has_submitted[PAYEE] || !self.can_roll_back(self.hops[hop].payer))
+        {
+            // A payee is safe from a stale payer only if it meets the window.
             visit(Optional, ChannelStep::PayOut { cheater_evidence: None });
         }
     }
@@ -191,11 +238,15 @@ impl Configuration {
     fn visit_payer_steps(&self, state: &State, hop: usize, mut visit: impl FnMut(Fairness, PayerStep)) {
         let PayerEnd { link, htlc, acknowledged_sequence, .. } = &state.payers[hop];
         let (channel, peer_link) = (&state.channels[hop], &state.payees[hop].link);
-        let Hop { payment_index, expiry, .. } = self.hops[hop];
-        if !state.is_payment_started[payment_index] && self.first_hops[payment_index] == hop {
+        let Hop { payment_index, expiry, is_first, .. } = self.hops[hop];
+        if is_first
+            && link.proof == Proof::Initial
+            && !state.is_payment_started[payment_index]
+            && !self.is_swap_leg_blocked(state, hop)
+        {
             visit(Optional, PayerStep::SendPayment);
         }
-        if channel.is_fulfill_in_flight {
+        if channel.is_fulfill_in_flight && !channel.is_with_other_process {
             let is_repeated = channel.is_connected && !channel.is_disputed();
             visit(if is_repeated { Guaranteed } else { Optional }, PayerStep::ReceiveFulfill);
         }
@@ -218,7 +269,7 @@ impl Configuration {
         }
         if let Some(fairness) = self.find_freeze_fairness(state, hop, link) {
             visit(fairness, PayerStep::Freeze);
-        } else if channel.is_closed && link.phase == LinkPhase::Frozen {
+        } else if channel.is_closed && link.phase == LinkPhase::Frozen && !self.is_booking_delayed(state, hop) {
             visit(Guaranteed, PayerStep::BookPayout);
         }
     }
@@ -250,6 +301,12 @@ impl Configuration {
         }
         if channel.has_late_settle && !has_received_late_settle {
             visit(Guaranteed, PayeeStep::ReceiveLateSettle);
+        }
+        if htlc.is_detached
+            && self.is_notice_sent(state, hop)
+            && (!channel.has_late_settle || *has_received_late_settle || !self.has_rule(Rule::NoticeAwaitsHeartbeat))
+        {
+            visit(if self.is_honest(self.hops[hop].payer) { Guaranteed } else { Optional }, PayeeStep::ReceiveNotice);
         }
         if let Some(fairness) = self.find_freeze_fairness(state, hop, link) {
             visit(fairness, PayeeStep::Freeze);
@@ -316,9 +373,35 @@ impl Configuration {
         }
     }
 
+    /// Returns whether `hop` is the outgoing leg of a swap whose incoming leg is not held.
+    fn is_swap_leg_blocked(&self, state: &State, hop: usize) -> bool {
+        self.is_outgoing_swap_leg(hop)
+            && (state.is_swap_cancelled || state.endpoints[self.hops[hop - 1].invoice_index].status != Status::Pending)
+    }
+
+    /// Returns whether the payer of `hop` has missed the dispute window, and its HTLC can still become owed.
+    fn is_booking_delayed(&self, state: &State, hop: usize) -> bool {
+        !state.channels[hop].has_submitted[PAYER]
+            && state.payers[hop].htlc.is_undecided()
+            && state.tick < self.hops[hop].expiry
+            && self.has_rule(Rule::MissedWindowAwaitsExpiry)
+    }
+
+    /// Returns whether the payer of `hop` answers `WatchDetached` with `Abandoned`.
+    fn is_notice_sent(&self, state: &State, hop: usize) -> bool {
+        let (payer, PayerEnd { link, htlc, .. }) = (self.hops[hop].payer, &state.payers[hop]);
+        let is_final = link.phase == LinkPhase::PaidOut || (link.is_active && !state.channels[hop].is_closed);
+        let has_lost_period = self.can_roll_back(payer) && state.recovery.has_lost_period;
+        !self.is_honest(payer)
+            || (!htlc.exists()
+                && self.has_rule(Rule::PayerSendsNotice)
+                && (is_final || !self.has_rule(Rule::NoticeAwaitsPayout))
+                && (!has_lost_period || !self.has_rule(Rule::StalePayerSendsNoNotice)))
+    }
+
     fn can_receive(&self, state: &State, hop: usize, link: &Link) -> bool {
         let channel = &state.channels[hop];
-        channel.is_connected && !channel.is_closed && (link.is_active || !self.has_rule(Rule::FreezeAtClose))
+        channel.has_connection() && !channel.is_closed && (link.is_active || !self.has_rule(Rule::FreezeAtClose))
     }
 
     /// Returns `None` if the end with `link` can neither start a force-close nor respond to one.
@@ -337,7 +420,7 @@ impl Configuration {
     pub(crate) fn is_finished(&self, state: &State, hop: usize) -> bool {
         let is_end_finished = |node_index, link: &Link, has_record: bool| {
             let is_removed = link.proof.sequence() == 2 || matches!(link.phase, LinkPhase::PaidOut);
-            let has_backup = self.can_roll_back(node_index) && matches!(state.backup.phase, BackupPhase::Taken);
+            let has_backup = self.can_roll_back(node_index) && (state.backup.is_taken || state.has_superseded_process);
             !self.is_honest(node_index) || (is_removed && !has_record && !has_backup)
         };
         let (payer, payee) = (&state.payers[hop], &state.payees[hop]);
@@ -351,7 +434,9 @@ impl Configuration {
         (outgoing.is_detached && outgoing.state == OutgoingState::Settling)
             || (outgoing.source == Source::Payment && self.lock_kind == LockKind::Plain)
             || (self.can_roll_back(self.hops[hop].payee)
-                && (state.backup.phase != BackupPhase::Restored || state.payees[hop].link.is_unverified)
+                && (state.restore_count < self.max_restore_count
+                    || state.has_superseded_process
+                    || state.payees[hop].link.is_unverified)
                 && !state.channels[hop].is_disputed())
     }
 }

@@ -1,16 +1,30 @@
-//! Runs `stateright` on one configuration.
+//! Runs `stateright` on a model, and compares the outcome with the expected one.
 
-use std::fmt;
+use std::{fmt, hash::Hash};
 
-use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model, Property};
+use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model};
 
-use crate::{actions::Action, configuration::Configuration, situations::Situation, state::State};
+/// A model with fixed bounds. `Display` gives its name.
+pub trait Check: fmt::Display {
+    /// Finds a shortest counterexample if `thread_count` is 1, and a short one otherwise.
+    fn search_breadth_first(&self, thread_count: usize) -> CheckResult;
 
-#[derive(Clone, Debug)]
-pub struct Check {
-    pub configuration: Configuration,
-    /// What some execution must reach.
-    pub situations: Vec<Situation>,
+    /// Usually finds a counterexample after fewer states, but a longer one.
+    fn search_depth_first(&self) -> CheckResult;
+}
+
+pub(crate) trait Specification:
+    Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + PartialEq>
+    + Clone
+    + fmt::Display
+    + Send
+    + Sync
+    + 'static
+{
+    /// Returns whether a rule is removed, so that a violation is expected.
+    fn is_mutant(&self) -> bool;
+
+    fn describe_action(&self, action: Self::Action) -> String;
 }
 
 #[derive(Debug)]
@@ -30,117 +44,39 @@ pub struct CheckResult {
     pub unreached_situations: Vec<&'static str>,
 }
 
-type Condition = fn(&Check, &State) -> bool;
+impl<M: Specification> Check for M {
+    fn search_breadth_first(&self, thread_count: usize) -> CheckResult {
+        collect_result(self, create_builder(self).threads(thread_count).spawn_bfs().join())
+    }
 
-/// A `Property` takes a function pointer, which cannot capture the index of a situation.
-const SITUATION_CONDITIONS: [Condition; 8] = [
-    is_reached::<0>,
-    is_reached::<1>,
-    is_reached::<2>,
-    is_reached::<3>,
-    is_reached::<4>,
-    is_reached::<5>,
-    is_reached::<6>,
-    is_reached::<7>,
-];
-
-fn is_reached<const INDEX: usize>(Check { configuration, situations }: &Check, state: &State) -> bool {
-    (0..configuration.hops.len()).any(|hop| (situations[INDEX].matches_hop)(configuration, state, hop))
+    fn search_depth_first(&self) -> CheckResult {
+        collect_result(self, create_builder(self).spawn_dfs().join())
+    }
 }
 
-impl Check {
-    pub fn new(configuration: Configuration, situations: &[Situation]) -> Self {
-        let limit = SITUATION_CONDITIONS.len();
-        assert!(
-            situations.len() <= limit,
-            "{configuration} has {} situations, and the limit is {limit}",
-            situations.len()
-        );
-        Self { configuration, situations: situations.to_vec() }
-    }
+fn create_builder<M: Specification>(model: &M) -> CheckerBuilder<M> {
+    model.clone().checker().finish_when(HasDiscoveries::AnyFailures)
+}
 
-    /// Finds a shortest counterexample if `thread_count` is 1, and a short one otherwise.
-    pub fn search_breadth_first(&self, thread_count: usize) -> CheckResult {
-        self.collect_result(self.create_builder().threads(thread_count).spawn_bfs().join())
-    }
-
-    /// Usually finds a counterexample after fewer states, but a longer one.
-    pub fn search_depth_first(&self) -> CheckResult {
-        self.collect_result(self.create_builder().spawn_dfs().join())
-    }
-
-    fn create_builder(&self) -> CheckerBuilder<Self> {
-        self.clone().checker().finish_when(HasDiscoveries::AnyFailures)
-    }
-
-    fn collect_result(&self, checker: impl Checker<Self>) -> CheckResult {
-        let mut discoveries = checker.discoveries();
-        let (mut violations, mut unreached_situations) = (Vec::new(), Vec::new());
-        for Property { name, expectation, .. } in self.properties() {
-            match (expectation, discoveries.remove(name)) {
-                (Expectation::Always, Some(path)) => {
-                    let actions = path.into_actions().into_iter();
-                    let trace = actions.map(|action| self.configuration.describe_action(action)).collect();
-                    violations.push(Violation { property: name, trace });
-                }
-                (Expectation::Sometimes, None) => unreached_situations.push(name),
-                _ => {}
+fn collect_result<M: Specification>(model: &M, checker: impl Checker<M>) -> CheckResult {
+    let mut discoveries = checker.discoveries();
+    let (mut violations, mut unreached_situations) = (Vec::new(), Vec::new());
+    for property in model.properties() {
+        match (property.expectation, discoveries.remove(property.name)) {
+            (Expectation::Always, Some(path)) => {
+                let trace = path.into_actions().into_iter().map(|action| model.describe_action(action)).collect();
+                violations.push(Violation { property: property.name, trace });
             }
+            (Expectation::Sometimes, None) => unreached_situations.push(property.name),
+            _ => {}
         }
-        let is_expected =
-            unreached_situations.is_empty() && violations.is_empty() == self.configuration.removed_rule.is_none();
-        CheckResult { is_expected, state_count: checker.unique_state_count(), violations, unreached_situations }
     }
-
-    fn holds_if_quiescent(&self, state: &State, condition: fn(&Configuration, &State) -> bool) -> bool {
-        let configuration = &self.configuration;
-        state.tick < configuration.last_tick || condition(configuration, state) || !configuration.is_quiescent(state)
-    }
-}
-
-impl Model for Check {
-    type State = State;
-    type Action = Action;
-
-    fn init_states(&self) -> Vec<State> {
-        vec![self.configuration.create_initial_state()]
-    }
-
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        self.configuration.visit_actions(state, &mut |_, action| actions.push(action));
-    }
-
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let next = self.configuration.apply_action(state, action);
-        if next == *state { None } else { Some(next) }
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![
-            Property::<Self>::always("no honest node loses funds", |check, state| {
-                check.holds_if_quiescent(state, Configuration::are_funds_safe)
-            }),
-            Property::<Self>::always("statuses are true", |check, state| {
-                check.holds_if_quiescent(state, Configuration::are_statuses_true)
-            }),
-            Property::<Self>::always("honest channels drain", |check, state| {
-                check.holds_if_quiescent(state, Configuration::are_channels_drained)
-            }),
-        ];
-        if self.configuration.cheater.is_none() {
-            properties.extend([
-                Property::<Self>::always("every hop or none", |check, state| {
-                    check.holds_if_quiescent(state, Configuration::is_every_hop_or_none_paid)
-                }),
-                Property::<Self>::always("one payer at most", |check, state| {
-                    check.holds_if_quiescent(state, Configuration::is_invoice_paid_once)
-                }),
-            ]);
-        }
-        let situations = self.situations.iter().zip(SITUATION_CONDITIONS);
-        properties.extend(situations.map(|(situation, condition)| Property::sometimes(situation.name, condition)));
-        properties
-    }
+    let is_expected = if model.is_mutant() {
+        !violations.is_empty()
+    } else {
+        violations.is_empty() && unreached_situations.is_empty()
+    };
+    CheckResult { is_expected, state_count: checker.unique_state_count(), violations, unreached_situations }
 }
 
 impl fmt::Display for CheckResult {

@@ -41,7 +41,7 @@ pub(crate) struct PaidRange {
 }
 
 impl Configuration {
-    /// Returns the payout and the late settle of `hop`. A channel that is still open is valued as if it closed now.
+    /// Returns the payout, the late settle and the refund of `hop`. A channel that is still open is valued as if it closed now.
     pub(crate) fn compute_paid_range(&self, state: &State, hop: usize) -> PaidRange {
         let channel = &state.channels[hop];
         let mut submissions = channel.submissions;
@@ -52,8 +52,11 @@ impl Configuration {
             submissions[PAYEE] = state.payees[hop].link.to_evidence();
         }
         let is_registered = state.is_registered_in_time(&self.hops[hop]);
-        let compute_paid =
-            |submissions| self.get_payout(submissions, is_registered) + u64::from(channel.has_late_settle);
+        let compute_paid = |submissions| {
+            self.get_payout(submissions, is_registered)
+                + u64::from(channel.has_late_settle)
+                + u64::from(channel.has_refund)
+        };
         let mut range = PaidRange { min: compute_paid(submissions), max: compute_paid(submissions) };
         if let Some(side) = self.find_cheating_side(hop)
             && !channel.is_closed

@@ -12,11 +12,11 @@ fn main() -> ExitCode {
     let mut checks = match suite.as_str() {
         "quick" => list_quick_checks(),
         "mutants" => list_mutants(),
-        "full" => [list_mutants(), list_quick_checks(), list_full_checks()].concat(),
+        "full" => [list_mutants(), list_quick_checks(), list_full_checks()].into_iter().flatten().collect(),
         "large" => list_large_checks(),
         _ => Vec::new(),
     };
-    checks.retain(|check| check.configuration.to_string().contains(&filter));
+    checks.retain(|check| check.to_string().contains(&filter));
     if checks.is_empty() {
         eprintln!("no configuration matches suite {suite:?} and filter {filter:?}\n{USAGE}");
         return ExitCode::FAILURE;
@@ -24,7 +24,7 @@ fn main() -> ExitCode {
     let (thread_count, mut failure_count) = (available_parallelism().map_or(1, NonZero::get), 0);
     for check in &checks {
         let result = check.search_breadth_first(thread_count);
-        println!("{} {}: {result}", if result.is_expected { "ok" } else { "FAILED" }, check.configuration);
+        println!("{} {check}: {result}", if result.is_expected { "ok" } else { "FAILED" });
         failure_count += usize::from(!result.is_expected);
     }
     println!("{failure_count} of {} checks failed", checks.len());

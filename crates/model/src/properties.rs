@@ -3,26 +3,25 @@
 use sablewire_proto::lock::LockKind;
 
 use crate::{
-    configuration::{Configuration, Hop},
+    configuration::{Configuration, Endpoint, Hop},
     ledger::PaidRange,
-    state::{BackupPhase, OutgoingState, Proof, Release, State, Status},
+    state::{OutgoingState, PAYER, Proof, Release, State, Status},
 };
 
 impl Configuration {
-    /// No honest node pays one HTLC twice, and no honest forwarder pays more than it receives.
+    /// No honest node pays one HTLC twice, or pays a forward or the leg of a swap whose incoming HTLC is unpaid.
     pub(crate) fn are_funds_safe(&self, state: &State) -> bool {
-        (0..self.hops.len()).all(|hop| {
-            let (payer, paid) = (self.hops[hop].payer, self.compute_paid_range(state, hop).max);
-            let (incoming_hops, outgoing_hops) = (&self.incoming_hops[payer], &self.outgoing_hops[payer]);
-            let is_funded = || self.sum_paid(state, incoming_hops).min >= self.sum_paid(state, outgoing_hops).max;
-            paid == 0 || !self.is_honest(payer) || (paid == 1 && (incoming_hops.is_empty() || is_funded()))
+        self.hops.iter().enumerate().all(|(hop, &Hop { payer, is_first, .. })| {
+            let paid = self.compute_paid_range(state, hop).max;
+            let has_source = !is_first || (self.is_outgoing_swap_leg(hop) && !self.is_swap_opening_lost(state, hop));
+            paid == 0 || !self.is_honest(payer) || (paid == 1 && (!has_source || self.is_paid(state, hop - 1)))
         })
     }
 
     /// Each forwarder passes on what it receives.
     pub(crate) fn is_every_hop_or_none_paid(&self, state: &State) -> bool {
         (0..self.hops.len()).all(|hop| {
-            self.hops[hop].payee == self.receiver
+            self.hops[hop].is_last
                 || self.is_paid(state, hop) == self.is_paid(state, hop + 1)
                 || self.is_second_payer_charged(state, hop)
                 || self.is_late_settle_lost(state, hop)
@@ -30,8 +29,8 @@ impl Configuration {
         })
     }
 
-    pub(crate) fn is_invoice_paid_once(&self, state: &State) -> bool {
-        self.sum_paid(state, &self.first_hops).max <= 1
+    pub(crate) fn are_invoices_paid_once(&self, state: &State) -> bool {
+        !self.is_invoice_paid_twice(state)
             || self.is_invoice_accepted_again(state)
             || (0..self.hops.len()).any(|hop| self.is_second_payer_charged(state, hop))
     }
@@ -39,38 +38,51 @@ impl Configuration {
     /// Every final status that an honest endpoint has ever reported is true. One with an intact disk also knows of
     /// every payment that it has made or received.
     pub(crate) fn are_statuses_true(&self, state: &State) -> bool {
-        let senders = self.first_hops.iter().map(|&hop| self.hops[hop].payer);
-        senders.chain([self.receiver]).filter(|&index| self.is_honest(index)).all(|index| {
-            let (history, is_receiver) = (&state.histories[index], index == self.receiver);
-            let paid =
-                self.sum_paid(state, &if is_receiver { &self.incoming_hops } else { &self.outgoing_hops }[index]);
-            // A cheater can pay a receiver that has not revealed the preimage, or pay without saying for what.
-            let may_be_donation = is_receiver
-                && self.cheater.is_some()
-                && (!history.has_revealed_preimage || !history.has_reported_failed);
-            // A cheater can also refuse a settle, which the sender then owes until the channel resumes or closes.
-            let is_settle_refused = self.outgoing_hops[index].iter().any(|&hop| {
-                self.find_cheating_side(hop).is_some() && state.payers[hop].htlc.state == OutgoingState::Settling
-            });
-            let is_settled_true =
-                !history.has_reported_settled || paid.min > 0 || is_settle_refused || self.is_settle_lost(state, index);
-            let is_failed_true = !history.has_reported_failed || paid.max == 0;
-            let is_payment_known = history.has_reported_settled || paid.max == 0 || self.has_rolled_back(state, index);
-            (is_settled_true && (may_be_donation || (is_failed_true && is_payment_known)))
-                || is_lost_period_contradicted(state, index)
-                || self.incoming_hops[index].iter().any(|&hop| self.is_released_htlc_claimed(state, hop))
-        })
+        self.endpoints.iter().enumerate().filter(|(_, endpoint)| self.is_honest(endpoint.node)).all(
+            |(index, endpoint)| {
+                let (Endpoint { node, is_invoice, hops }, history) = (endpoint, &state.histories[index]);
+                let paid = self.sum_paid(state, hops);
+                // A cheater can pay a receiver that has not revealed the preimage, pay without saying for what, or pay despite its notice.
+                let may_be_donation = *is_invoice
+                    && self.cheater.is_some()
+                    && (!history.has_revealed_preimage
+                        || !history.has_reported_failed
+                        || history.has_notice_of_cheater);
+                // A cheater can also refuse a settle, which the sender then owes until the channel resumes or closes.
+                let is_settle_refused = !is_invoice
+                    && self.find_cheating_side(hops[0]).is_some()
+                    && state.payers[hops[0]].htlc.state == OutgoingState::Settling;
+                let is_settled_true = !history.has_reported_settled
+                    || paid.min > 0
+                    || is_settle_refused
+                    || self.is_settle_lost(state, index);
+                let is_surplus = *is_invoice
+                    && paid.max == 1
+                    && hops
+                        .iter()
+                        .any(|&hop| state.payees[hop].has_booked_surplus && self.is_second_payer_charged(state, hop));
+                let is_failed_true = !history.has_reported_failed || paid.max == 0;
+                let is_payment_known =
+                    history.has_reported_settled || paid.max == 0 || self.has_rolled_back(state, *node);
+                (is_settled_true && (may_be_donation || is_surplus || (is_failed_true && is_payment_known)))
+                    || is_lost_period_contradicted(state, index)
+                    || (*is_invoice && hops.iter().any(|&hop| self.is_released_htlc_claimed(state, hop)))
+            },
+        )
     }
 
-    /// No HTLC stays in a channel of two honest nodes, which hold the same proof if it is open.
+    /// No HTLC stays in a channel of two honest nodes, which hold the same proof if it is open. Without a cheater and a
+    /// rollback, no detached record stays either.
     pub(crate) fn are_channels_drained(&self, state: &State) -> bool {
         (0..self.hops.len()).filter(|&hop| self.find_cheating_side(hop).is_none()).all(|hop| {
             let (payer, payee) = (&state.payers[hop], &state.payees[hop]);
-            let has_final_proof = payer.link.proof == payee.link.proof && payer.link.proof != Proof::Added;
+            let has_final_proof =
+                payer.link.proof.has_same_header(payee.link.proof) && payer.link.proof != Proof::Added;
             !payer.htlc.is_in_channel()
                 && !payee.htlc.is_in_channel()
                 && (state.channels[hop].is_closed || has_final_proof)
-                && state.nodes[self.hops[hop].payer].status != Status::Pending
+                && (!self.hops[hop].is_first || state.endpoints[self.hops[hop].payment_index].status != Status::Pending)
+                && (self.cheater.is_some() || state.restore_count > 0 || !(payer.htlc.exists() || payee.htlc.exists()))
         })
     }
 
@@ -92,34 +104,51 @@ impl Configuration {
             && (state.payees[hop].has_booked_surplus || self.has_rolled_back(state, self.hops[hop].payee))
     }
 
-    /// Exception: the sender `node_index` has lost its disk after reporting `settled`, and its peer has not
+    /// Exception: the sender of the endpoint `index` has lost its disk after reporting `settled`, and its peer has not
     /// registered. The registration of a plain lock can be another payment's.
-    pub(crate) fn is_settle_lost(&self, state: &State, node_index: usize) -> bool {
-        self.has_rolled_back(state, node_index)
-            && state.histories[node_index].has_reported_settled
-            && state.nodes[node_index].status != Status::Settled
-            && self.outgoing_hops[node_index].iter().any(|&hop| {
-                (self.lock_kind == LockKind::Plain || !state.is_registered_in_time(&self.hops[hop]))
-                    && !self.is_paid(state, hop)
-            })
+    pub(crate) fn is_settle_lost(&self, state: &State, index: usize) -> bool {
+        let Endpoint { node, is_invoice, hops } = &self.endpoints[index];
+        !is_invoice
+            && self.has_rolled_back(state, *node)
+            && state.histories[index].has_reported_settled
+            && (state.endpoints[index].status != Status::Settled || state.restore_count > 1)
+            && (self.lock_kind == LockKind::Plain || !state.is_registered_in_time(&self.hops[hops[0]]))
+            && !self.is_paid(state, hops[0])
     }
 
-    /// Exception: the payee of `hop` has lost its disk, and keeps a late settle. Either the lock is plain, or the lost
-    /// period has detached the outgoing HTLC from an open channel, after which no signed statement has it.
+    /// Exception: the payee of `hop` has lost its disk, and keeps a late settle. The lost period has detached the
+    /// outgoing HTLC from an open channel, after which no signed statement has it. Or the payer has missed the dispute
+    /// window, so that neither the payout nor a refund names the settle.
     pub(crate) fn is_late_settle_lost(&self, state: &State, hop: usize) -> bool {
-        let Hop { payee, .. } = self.hops[hop];
-        payee != self.receiver
-            && (self.lock_kind == LockKind::Plain || state.channels[hop + 1].is_detachment_lost)
+        let Hop { payee, is_last, .. } = self.hops[hop];
+        !is_last
+            && (state.channels[hop + 1].is_detachment_lost
+                || (state.channels[hop].is_closed
+                    && !state.channels[hop].has_submitted[PAYER]
+                    && state.payers[hop].link.proof == Proof::Settled))
             && self.has_rolled_back(state, payee)
             && state.is_expired(&self.hops[hop + 1])
             && self.is_paid(state, hop)
             && !self.is_paid(state, hop + 1)
     }
 
+    /// Exception: a restored node has paid `hop`, the outgoing leg of a swap, and a leg's channel is closed. No
+    /// `Reestablish` then returns the opening, or lets the node reveal it.
+    pub(crate) fn is_swap_opening_lost(&self, state: &State, hop: usize) -> bool {
+        self.is_outgoing_swap_leg(hop)
+            && self.has_rolled_back(state, self.hops[hop].payer)
+            && (state.channels[hop].is_closed
+                || (state.channels[hop - 1].is_closed
+                    && state.endpoints[self.hops[hop].payment_index].status == Status::Settled))
+            && !state.is_registered_in_time(&self.hops[hop - 1])
+            && self.is_paid(state, hop)
+            && !self.is_paid(state, hop - 1)
+    }
+
     /// Exception: before anything revealed its rollback, the receiver has claimed the payment of `hop`, which its lost
     /// period and the payee of `hop` have released.
     pub(crate) fn is_released_htlc_claimed(&self, state: &State, hop: usize) -> bool {
-        let history = &state.histories[self.receiver];
+        let history = &state.histories[self.hops[hop].invoice_index];
         history.has_acted_in_hidden_rollback
             && history.has_revealed_preimage
             && state.is_registered_in_time(&self.hops[hop])
@@ -128,15 +157,31 @@ impl Configuration {
 
     /// Exception: before anything revealed its rollback, the receiver has accepted a second payment of its invoice.
     pub(crate) fn is_invoice_accepted_again(&self, state: &State) -> bool {
-        state.histories[self.receiver].has_acted_in_hidden_rollback && self.sum_paid(state, &self.first_hops).min > 1
+        state.histories[self.hops[0].invoice_index].has_acted_in_hidden_rollback && self.is_invoice_paid_twice(state)
+    }
+
+    /// Sets `is_detachment_lost`, by comparing the restored node's proofs with those of its payees and the ledger.
+    pub(crate) fn record_lost_detachments(&self, state: &mut State) {
+        for &hop in &self.outgoing_hops[self.get_rollback_node()] {
+            let surviving_proofs = [state.payees[hop].link.proof, state.channels[hop].submissions[PAYER].proof];
+            let stored_proof = state.payers[hop].link.proof;
+            let is_removal_abandoned =
+                state.restore_count > 1 && stored_proof == Proof::Removed && !surviving_proofs.contains(&stored_proof);
+            state.channels[hop].is_detachment_lost |= is_removal_abandoned
+                || (surviving_proofs.contains(&Proof::Detached) && stored_proof != Proof::Detached);
+        }
     }
 
     pub(crate) fn is_paid(&self, state: &State, hop: usize) -> bool {
         self.compute_paid_range(state, hop).min > 0
     }
 
+    fn is_invoice_paid_twice(&self, state: &State) -> bool {
+        self.endpoints[self.hops[0].invoice_index].hops.len() > 1 && self.sum_paid(state, &self.first_hops).max > 1
+    }
+
     fn has_rolled_back(&self, state: &State, node_index: usize) -> bool {
-        self.can_roll_back(node_index) && state.backup.phase == BackupPhase::Restored
+        self.can_roll_back(node_index) && state.restore_count > 0
     }
 
     fn sum_paid(&self, state: &State, hops: &[usize]) -> PaidRange {
@@ -149,8 +194,8 @@ impl Configuration {
 
 /// Exception: before anything revealed its rollback, the node has contradicted a status of the lost period, or has
 /// cancelled an invoice whose preimage that period revealed.
-pub(crate) fn is_lost_period_contradicted(state: &State, node_index: usize) -> bool {
-    let history = &state.histories[node_index];
+pub(crate) fn is_lost_period_contradicted(state: &State, endpoint_index: usize) -> bool {
+    let history = &state.histories[endpoint_index];
     history.has_acted_in_hidden_rollback
         && history.has_reported_failed
         && (history.has_reported_settled || history.has_revealed_preimage)

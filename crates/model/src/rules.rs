@@ -3,7 +3,7 @@
 use sablewire_switch::resolver::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rule {
+pub(crate) enum Rule {
     // The absence of each of these changes a decision of the resolver.
     /// An incoming HTLC that is owed is booked, not failed.
     OwedIncomingIsBooked,
@@ -57,7 +57,7 @@ pub enum Rule {
     GapMustPayExposedHtlcs,
     /// A retransmitted add is not refused before its outgoing channel is verified.
     RetransmittedAddWaits,
-    /// An outgoing orphan is paid if an incoming HTLC with its lock was.
+    /// An outgoing orphan is paid if its incoming HTLC was.
     OrphanSettleIsPassedOn,
     /// A restored open invoice becomes `outcome_unknown`.
     RestoredInvoiceIsDoubted,
@@ -75,6 +75,44 @@ pub enum Rule {
     ForeignClaimDelaysOutgoing,
     /// An invoice accepts no HTLC while it is accepted or settled.
     InvoiceAcceptsOneHtlc,
+    /// A peer that has seen a grant refuses the handshake of an older one.
+    PeerRefusesOlderGrant,
+    /// A node reads its peers' grants from the ledger before its first session.
+    RestartedPeerReadsGrants,
+    /// The ledger takes no claim from a superseded process.
+    LedgerRefusesSupersededProcess,
+    /// A disk that has missed a grant is stale before any handshake.
+    MissedGrantIsStale,
+    /// A stale disk sends no stored release, and decides each failed incoming HTLC again.
+    StaleDiskWithdrawsReleases,
+    /// That includes one whose successor had failed, since another fork may have paid that successor.
+    FailedForwardIsDecidedAgain,
+    /// A stale payer forgets a detached HTLC if the paid proof supersedes the update that detached it.
+    PayoutSupersedesDetachment,
+    /// A stale payer's own proof, which it may have abandoned, counts only if the payee submits none.
+    StaleProofIsOnlyFallback,
+    /// Orphans are paired by the circuit tag, not by their lock and expiries.
+    OrphanIsPairedByTag,
+    /// The evidence of a close has the circuit tags.
+    EvidenceListsTags,
+    /// After a loss, an incoming HTLC with a plain lock and no known successor is held until its expiry.
+    PossibleSwapLegIsHeld,
+    /// A payee returns the openings of the plain locks that a restored payer has settled.
+    ReestablishListsReceivedSettles,
+    /// A payer that missed the dispute window refunds the settles of HTLCs that the paid proof does not have.
+    OverpaidNodeRefunds,
+    /// It pays by a late settle its owed HTLCs that the paid proof does not have.
+    MissedOwedHtlcIsPaid,
+    /// It books the payout only once each HTLC of its own proof is released, owed or expired.
+    MissedWindowAwaitsExpiry,
+    /// A payer tells its payee when a detached HTLC can no longer be paid.
+    PayerSendsNotice,
+    /// It sends no notice for a closed channel before it has booked the payout.
+    NoticeAwaitsPayout,
+    /// It sends none for an HTLC from before its own loss.
+    StalePayerSendsNoNotice,
+    /// A payee applies a notice only after it has read the ledger's late settles.
+    NoticeAwaitsHeartbeat,
 }
 
 impl Rule {

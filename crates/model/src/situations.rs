@@ -1,9 +1,9 @@
 //! What a check must reach. This guards against a model that satisfies the properties because it does too little.
 
 use crate::{
-    configuration::Configuration,
+    configuration::{Configuration, Hop},
     properties::is_lost_period_contradicted,
-    state::{IncomingState, Proof, RegistryProgress, Release, Source, State, Status, Successor, Task},
+    state::{IncomingState, PAYEE, Proof, RegistryProgress, Release, Source, State, Status, Successor, Task},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -98,18 +98,18 @@ pub(crate) const LISTED_SETTLE: Situation = Situation {
 pub(crate) const OUTCOME_UNKNOWN: Situation = Situation {
     name: "an endpoint reports outcome_unknown",
     matches_hop: |configuration, state, _| {
-        (0..=configuration.receiver).any(|index| state.nodes[index].status == Status::OutcomeUnknown)
+        (0..configuration.endpoints.len()).any(|index| state.endpoints[index].status == Status::OutcomeUnknown)
     },
 };
 
 pub(crate) const ONE_OF_TWO_PAYMENTS: Situation = Situation {
     name: "one payment settles, and the receiver refuses the other",
     matches_hop: |configuration, state, hop| {
-        let sender = configuration.hops[configuration.first_hops[configuration.hops[hop].payment_index]].payer;
-        configuration.hops[hop].payee == configuration.receiver
+        let Hop { is_last, payment_index, invoice_index, .. } = configuration.hops[hop];
+        is_last
             && state.payees[hop].link.release == Release::Named
-            && state.nodes[sender].status == Status::Failed
-            && state.nodes[configuration.receiver].status == Status::Settled
+            && state.endpoints[payment_index].status == Status::Failed
+            && state.endpoints[invoice_index].status == Status::Settled
     },
 };
 
@@ -120,6 +120,77 @@ pub(crate) const SHARED_LOCK_WAIT: Situation = Situation {
         (outgoing.source, outgoing.registry, outgoing.task)
             == (Source::Payment, RegistryProgress::Owed, Task::AwaitStallTimeout)
     },
+};
+
+pub(crate) const SPLIT_PEERS: Situation = Situation {
+    name: "a superseded process serves one peer, and the owner another",
+    matches_hop: |_, state, hop| {
+        hop > 0
+            && state.channels[hop - 1].has_connection()
+            && state.payees[hop - 1].htlc.is_orphan()
+            && state.channels[hop].is_with_other_process
+            && state.payees[hop].htlc.exists()
+    },
+};
+
+pub(crate) const SUPERSEDED_SETTLE: Situation = Situation {
+    name: "a superseded process reports settled, and the owner does not",
+    matches_hop: |configuration, state, _| {
+        let index = configuration.node_endpoints[configuration.get_rollback_node()][0];
+        state.other_process.endpoints[0].status == Status::Settled && state.endpoints[index].status != Status::Settled
+    },
+};
+
+pub(crate) const ABANDONED_RELEASE: Situation = Situation {
+    name: "a backup holds the release of an HTLC that the other fork has forwarded",
+    matches_hop: |_, state, hop| {
+        let backup = &state.backup.image;
+        (backup.payees[0].link.release, backup.payers[0].link.proof) == (Release::Named, Proof::Initial)
+            && state.payers[hop].htlc.source == Source::Forward
+    },
+};
+
+pub(crate) const SECOND_RESTORE: Situation = Situation {
+    name: "an HTLC is pending after the second restore",
+    matches_hop: |_, state, hop| state.restore_count == 2 && state.payers[hop].htlc.is_undecided(),
+};
+
+pub(crate) const AMBIGUOUS_ORPHANS: Situation = Situation {
+    name: "of two outgoing HTLCs with one lock, a restored node pays one and keeps the other as an orphan",
+    matches_hop: |configuration, state, hop| {
+        let Hop { payer, lock_index, .. } = configuration.hops[hop];
+        state.payers[hop].htlc.task == Task::Settle
+            && !state.locks[lock_index].is_registered
+            && configuration.outgoing_hops[payer]
+                .iter()
+                .any(|&other| state.payers[other].htlc.source == Source::Unknown)
+    },
+};
+
+pub(crate) const RECOVERED_SWAP_LEG: Situation = Situation {
+    name: "a restored node claims a swap's leg with an opening that its peer returned",
+    matches_hop: |configuration, state, hop| {
+        configuration.swap_hop == Some(hop)
+            && !state.locks[0].is_registered
+            && state.payees[hop].htlc.is_orphan()
+            && state.payers[hop + 1].link.proof == Proof::Settled
+            && state.channels[hop].has_queued_claim[PAYEE]
+    },
+};
+
+pub(crate) const NOTICE: Situation = Situation {
+    name: "a notice reopens an invoice whose preimage was revealed",
+    matches_hop: |configuration, state, hop| {
+        let Hop { is_last, invoice_index, .. } = configuration.hops[hop];
+        is_last
+            && (state.payees[hop].link.proof, state.payees[hop].link.release) == (Proof::Detached, Release::Empty)
+            && state.endpoints[invoice_index].status == Status::Open
+    },
+};
+
+pub(crate) const REFUND: Situation = Situation {
+    name: "a payer refunds a settle that the close of a stale payee omitted",
+    matches_hop: |_, state, hop| state.channels[hop].has_refund,
 };
 
 pub(crate) const SECOND_PAYER_EXCEPTION: Situation = Situation {
@@ -134,7 +205,7 @@ pub(crate) const SECOND_PAYER_EXCEPTION: Situation = Situation {
 pub(crate) const LOST_SETTLE_EXCEPTION: Situation = Situation {
     name: "exception: a sender loses a reported settle with its disk",
     matches_hop: |configuration, state, hop| {
-        configuration.is_settle_lost(state, configuration.hops[hop].payer) && configuration.is_quiescent(state)
+        configuration.is_settle_lost(state, configuration.hops[hop].payment_index) && configuration.is_quiescent(state)
     },
 };
 
@@ -148,7 +219,7 @@ pub(crate) const LOST_LATE_SETTLE_EXCEPTION: Situation = Situation {
 pub(crate) const CONTRADICTION_EXCEPTION: Situation = Situation {
     name: "exception: a hidden rollback contradicts a reported status",
     matches_hop: |configuration, state, _| {
-        (0..=configuration.receiver).any(|index| is_lost_period_contradicted(state, index))
+        (0..configuration.endpoints.len()).any(|index| is_lost_period_contradicted(state, index))
     },
 };
 
@@ -164,4 +235,11 @@ pub(crate) const RELEASED_CLAIM_EXCEPTION: Situation = Situation {
 pub(crate) const SECOND_ACCEPTANCE_EXCEPTION: Situation = Situation {
     name: "exception: a hidden rollback makes a receiver accept a second payment",
     matches_hop: |configuration, state, _| configuration.is_invoice_accepted_again(state),
+};
+
+pub(crate) const LOST_SWAP_OPENING_EXCEPTION: Situation = Situation {
+    name: "exception: a restored swap with a closed channel pays only its outgoing leg",
+    matches_hop: |configuration, state, hop| {
+        configuration.is_swap_opening_lost(state, hop) && configuration.is_quiescent(state)
+    },
 };

@@ -11,13 +11,14 @@ use crate::{array::define_array, configuration::Hop};
 
 define_array!(FlagPair, bool, [0, 1]);
 define_array!(Submissions, Evidence, [0, 1]);
-define_array!(BackupPayers, PayerEnd, [0, 1]);
-define_array!(BackupPayees, PayeeEnd, [0, 1]);
+define_array!(PayerPair, PayerEnd, [0, 1]);
+define_array!(PayeePair, PayeeEnd, [0, 1]);
+define_array!(EndpointPair, EndpointState, [0, 1]);
 define_array!(Locks, Lock, [0, 1]);
 define_array!(Payers, PayerEnd, [0, 1, 2, 3]);
 define_array!(Payees, PayeeEnd, [0, 1, 2, 3]);
 define_array!(Channels, Channel, [0, 1, 2, 3]);
-define_array!(Nodes, NodeState, [0, 1, 2, 3]);
+define_array!(Endpoints, EndpointState, [0, 1, 2, 3]);
 define_array!(Histories, History, [0, 1, 2, 3]);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
@@ -106,11 +107,21 @@ pub(crate) enum Successor {
     Deferred,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
+#[repr(u8)]
+pub(crate) enum ReleaseDelay {
+    #[default]
+    None,
+    SwapLeg,
+    UntilSuccessorExpiry,
+}
+
 #[derive(Clone, Copy, Debug, Default, NoUninit)]
 #[repr(C)]
 pub(crate) struct IncomingHtlc {
     pub state: IncomingState,
     pub successor: Successor,
+    pub release_delay: ReleaseDelay,
     pub is_detached: bool,
     pub registry: RegistryProgress,
     pub is_query_due: bool,
@@ -159,6 +170,8 @@ pub(crate) struct OutgoingHtlc {
     pub is_detached: bool,
     pub is_fulfilled: bool,
     pub is_added_since_start: bool,
+    /// The HTLC is an orphan from a payout that does not have its circuit tag.
+    pub is_tag_missing: bool,
     pub registry: RegistryProgress,
     pub task: Task,
 }
@@ -198,10 +211,10 @@ pub(crate) enum Status {
     OutcomeUnknown,
 }
 
-/// What a node knows besides its channels. A sender has one payment, and the receiver one invoice.
+/// The record of a payment or an invoice.
 #[derive(Clone, Copy, Debug, Default, NoUninit)]
 #[repr(C)]
-pub(crate) struct NodeState {
+pub(crate) struct EndpointState {
     pub status: Status,
     pub accepted_hop: u8,
     /// The payment or the invoice precedes the last start.
@@ -210,9 +223,19 @@ pub(crate) struct NodeState {
     pub is_restored: bool,
     /// The status has become `Failed` since the last start, and is withdrawn if the disk turns out to be stale.
     pub is_failure_presumed: bool,
+}
+
+/// The state, besides its channels and endpoints, of the node that can roll back.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct Recovery {
     pub has_lost_period: bool,
+    /// The disk was rolled back, and nothing has revealed that yet.
+    pub is_rollback_hidden: bool,
     /// A channel that is on no route is unverified.
     pub has_unverified_channel: bool,
+    /// The ledger has granted the node to another process, so this one has no lease.
+    pub is_superseded: bool,
 }
 
 /// The connection of a channel, and the ledger's record of it.
@@ -222,16 +245,24 @@ pub(crate) struct Channel {
     /// Each end can receive the other's proofs and releases.
     pub is_connected: bool,
     pub is_fulfill_in_flight: bool,
+    /// The connection, if any, is that of `State::other_process`.
+    pub is_with_other_process: bool,
+    /// The peer of a node with two processes knows the newer grant.
+    pub is_fenced: bool,
     /// Indexed by `PAYER` and `PAYEE`, like `submissions`.
     pub has_submitted: FlagPair,
     pub submissions: Submissions,
+    /// The payer has submitted its proof from a stale disk.
+    pub has_stale_proof: bool,
     /// For each end, whether its claim may be on its way into a block.
     pub has_queued_claim: FlagPair,
     /// The same for a claim of the lost period.
     pub has_foreign_claim: bool,
     pub is_closed: bool,
     pub has_late_settle: bool,
-    /// A lost period has sent or submitted the proof that detaches the HTLC. Only the properties read it.
+    pub has_refund: bool,
+    /// A lost period has sent or submitted the proof that detaches the HTLC, or an abandoned fork has signed its removal.
+    /// Only the properties read it.
     pub is_detachment_lost: bool,
 }
 
@@ -245,34 +276,34 @@ pub(crate) struct Lock {
     pub registration_tick: u8,
 }
 
-/// What a node has done, whatever its disk says. Only the properties read it.
+/// What an endpoint has done, whatever its disk says. Only the properties read it.
 #[derive(Clone, Copy, Debug, Default, NoUninit)]
 #[repr(C)]
 pub(crate) struct History {
     pub has_reported_settled: bool,
     pub has_reported_failed: bool,
     pub has_revealed_preimage: bool,
+    pub has_notice_of_cheater: bool,
     /// The node has accepted, fulfilled, settled or failed a payment after a rollback that nothing had revealed yet.
     pub has_acted_in_hidden_rollback: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit)]
-#[repr(u8)]
-pub(crate) enum BackupPhase {
-    #[default]
-    None,
-    Taken,
-    Restored,
+/// A disk or a process of the node that can roll back. The pairs are in the order of that node's hops and endpoints.
+#[derive(Clone, Copy, Debug, Default, NoUninit)]
+#[repr(C)]
+pub(crate) struct NodeImage {
+    pub recovery: Recovery,
+    pub endpoints: EndpointPair,
+    pub payers: PayerPair,
+    pub payees: PayeePair,
 }
 
-/// The disk of the node that can roll back. The ends are indexed by payment.
 #[derive(Clone, Copy, Debug, Default, NoUninit)]
 #[repr(C)]
 pub(crate) struct Backup {
-    pub phase: BackupPhase,
-    pub node: NodeState,
-    pub payers: BackupPayers,
-    pub payees: BackupPayees,
+    pub is_taken: bool,
+    pub has_missed_grant: bool,
+    pub image: NodeImage,
 }
 
 #[derive(Clone, Copy, Debug, Default, NoUninit)]
@@ -284,9 +315,16 @@ pub struct State {
     pub(crate) payers: Payers,
     pub(crate) payees: Payees,
     pub(crate) channels: Channels,
-    pub(crate) nodes: Nodes,
+    pub(crate) endpoints: Endpoints,
     pub(crate) histories: Histories,
+    /// The application of a swap has cancelled its incoming leg. It does not lose that decision with the node's disk.
+    pub(crate) is_swap_cancelled: bool,
+    pub(crate) recovery: Recovery,
     pub(crate) backup: Backup,
+    pub(crate) restore_count: u8,
+    pub(crate) has_superseded_process: bool,
+    /// The superseded process, or the owner while the superseded one takes a step.
+    pub(crate) other_process: NodeImage,
 }
 
 impl Proof {
@@ -296,6 +334,10 @@ impl Proof {
             Self::Added => 1,
             Self::Settled | Self::Removed | Self::Detached => 2,
         }
+    }
+
+    pub(crate) fn has_same_header(self, other: Self) -> bool {
+        self.sequence() == other.sequence() && (self == Self::Settled) == (other == Self::Settled)
     }
 }
 
@@ -348,6 +390,10 @@ impl OutgoingHtlc {
 impl Channel {
     pub fn is_disputed(&self) -> bool {
         self.has_submitted[PAYER] || self.has_submitted[PAYEE]
+    }
+
+    pub fn has_connection(&self) -> bool {
+        self.is_connected && !self.is_with_other_process
     }
 }
 

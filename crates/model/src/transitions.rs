@@ -1,11 +1,13 @@
 //! The initial state, and the state that follows an action.
 
+use std::mem::take;
+
 use crate::{
-    actions::{Action, ChannelStep, Fairness, NodeStep, PayeeStep, PayerStep},
+    actions::{Action, ChannelStep, NodeStep, PayeeStep, PayerStep},
     configuration::{Configuration, Hop},
     node::{Node, Reestablish},
     rules::Rule,
-    state::{IncomingState, Proof, RegistryProgress, Release, Source, State},
+    state::{IncomingState, PAYEE, PAYER, Proof, RegistryProgress, Release, ReleaseDelay, Source, State},
 };
 
 impl Configuration {
@@ -14,6 +16,15 @@ impl Configuration {
         for hop in 0..self.hops.len() {
             state.channels[hop].is_connected = true;
             (state.payers[hop].link.is_active, state.payees[hop].link.is_active) = (true, true);
+        }
+        if self.has_held_payments {
+            state = self.apply_action(&state, Action::Node(self.get_rollback_node(), NodeStep::TakeBackup));
+            for &hop in &self.first_hops {
+                state = self.apply_action(&state, Action::Payer(hop, PayerStep::SendPayment));
+            }
+            for hop in 0..self.hops.len() {
+                state = self.apply_action(&state, Action::Payee(hop, PayeeStep::ReceiveAdd { is_admitted: true }));
+            }
         }
         state
     }
@@ -39,6 +50,13 @@ impl Configuration {
                 if let Some((side, evidence)) = self.find_cheating_side(hop).zip(cheater_evidence) {
                     next.channels[hop].submissions[side] = evidence;
                 }
+                let channel = &mut next.channels[hop];
+                if take(&mut channel.has_stale_proof)
+                    && channel.has_submitted[PAYEE]
+                    && self.has_rule(Rule::StaleProofIsOnlyFallback)
+                {
+                    channel.submissions[PAYER].proof = Proof::Initial;
+                }
                 if self.is_payout_delayed(&next, hop) {
                     return *state;
                 }
@@ -51,14 +69,7 @@ impl Configuration {
 
     /// Returns whether no guaranteed action changes `state`.
     pub(crate) fn is_quiescent(&self, state: &State) -> bool {
-        let mut is_quiescent = state.tick == self.last_tick;
-        if is_quiescent {
-            self.visit_actions(state, &mut |fairness, action| {
-                is_quiescent =
-                    is_quiescent && (fairness == Fairness::Optional || self.apply_action(state, action) == *state);
-            });
-        }
-        is_quiescent
+        state.tick == self.last_tick && self.find_guaranteed_successor(state, |_| true).is_none()
     }
 
     fn run_node(&self, state: &mut State, index: usize, handle_input: impl FnOnce(&mut Node)) {
@@ -74,7 +85,11 @@ impl Configuration {
             acknowledged_sequence: state.payers[hop].acknowledged_sequence,
             has_recent_settles: self.has_rule(Rule::ReestablishListsSettles),
         };
-        (state.channels[hop].is_connected, state.channels[hop].is_fulfill_in_flight) = (true, false);
+        let channel = &mut state.channels[hop];
+        channel.is_fenced |= channel.is_with_other_process
+            && !state.recovery.is_superseded
+            && self.has_rule(Rule::PeerRefusesOlderGrant);
+        (channel.is_connected, channel.is_with_other_process, channel.is_fulfill_in_flight) = (true, false, false);
         self.run_node(state, payer, |node| node.reestablish_outgoing(hop, payee_evidence));
         self.run_node(state, payee, |node| node.reestablish_incoming(hop, message));
     }
@@ -93,17 +108,21 @@ impl Configuration {
             }
             let (payer, payee, channel) = (&mut state.payers[hop], &mut state.payees[hop], &mut state.channels[hop]);
             let outgoing = &mut payer.htlc;
-            channel.is_fulfill_in_flight &= matches!(payer.link.proof, Proof::Added)
-                && (outgoing.is_undecided() || matches!(outgoing.source, Source::Unknown));
+            channel.is_fulfill_in_flight &=
+                channel.is_with_other_process || (matches!(payer.link.proof, Proof::Added) && outgoing.is_undecided());
             channel.is_connected &= !payer.link.is_frozen() || !payee.link.is_frozen();
-            outgoing.is_fulfilled &= !matches!(outgoing.source, Source::None);
+            outgoing.is_fulfilled &= matches!(outgoing.source, Source::Forward | Source::Payment);
             outgoing.is_added_since_start &= matches!(outgoing.source, Source::Forward) && !outgoing.is_fulfilled;
+            if payee.htlc.is_detached || payee.htlc.has_opening() {
+                payee.htlc.release_delay = ReleaseDelay::None;
+            }
             if payee.htlc.is_detached || matches!(payee.htlc.state, IncomingState::Paid | IncomingState::Lapsed) {
                 payee.htlc.registry = RegistryProgress::Idle;
             }
         }
-        state.histories[self.receiver].has_revealed_preimage &=
-            self.cheater.is_some() || self.can_roll_back(self.receiver);
+        for (index, endpoint) in self.endpoints.iter().enumerate() {
+            state.histories[index].has_revealed_preimage &= self.cheater.is_some() || self.can_roll_back(endpoint.node);
+        }
         // Each HTLC has then either expired already or never will.
         if is_every_lock_registered {
             state.tick = self.last_tick;
@@ -113,15 +132,15 @@ impl Configuration {
 
 fn apply_node_step(node: &mut Node, step: NodeStep) {
     match step {
-        NodeStep::RevealPreimage => node.reveal_preimage(),
-        NodeStep::CancelInvoice => node.cancel_invoice(),
+        NodeStep::RevealPreimage { endpoint } => node.reveal_preimage(endpoint),
+        NodeStep::CancelInvoice { endpoint } => node.cancel_invoice(endpoint),
         NodeStep::Crash => node.restart_process(false),
         NodeStep::CrashBeforeWritingFulfill { hop } => {
             node.forget_fulfill(hop);
             node.restart_process(false);
         }
         NodeStep::TakeBackup => node.take_backup(),
-        NodeStep::RestoreBackup(rollback) => node.restore_backup(rollback),
+        NodeStep::RestoreBackup(rollback, next_backup) => node.restore_backup(rollback, next_backup),
         NodeStep::VerifyOtherChannel { is_loss_proven } => node.verify_other_channel(is_loss_proven),
     }
 }
@@ -158,6 +177,12 @@ fn apply_payee_step(node: &mut Node, hop: usize, step: PayeeStep) {
             // A cheater submits its late settle in this step.
             node.state.channels[hop].has_late_settle = true;
             node.receive_late_settle(hop);
+        }
+        PayeeStep::ReceiveNotice => {
+            let Hop { payer, invoice_index, is_last, .. } = node.configuration.hops[hop];
+            node.state.histories[invoice_index].has_notice_of_cheater |=
+                is_last && !node.configuration.is_honest(payer);
+            node.delete_incoming(hop);
         }
         PayeeStep::QueryRegistry => node.query_incoming(hop),
         PayeeStep::SignRelease => node.state.payees[hop].link.release = Release::Named,

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::{
     rules::Rule,
-    state::{Channel, Link, LinkPhase, OutgoingState, PAYEE, PAYER, PayerEnd, Proof, Release, Task},
+    state::{Channel, Evidence, Link, LinkPhase, OutgoingState, PAYEE, PAYER, PayerEnd, Proof, Release, Source, Task},
 };
 
 /// Ends the session and submits the evidence of `link`, unless the ledger has it already or has paid out without it.
@@ -33,18 +33,40 @@ impl Node<'_> {
             htlc.task = Task::Settle;
             self.sign_updates(hop);
         }
-        freeze_link(&mut self.state.payers[hop].link, &mut self.state.channels[hop], PAYER);
+        let (link, channel) = (&mut self.state.payers[hop].link, &mut self.state.channels[hop]);
+        let had_submitted = channel.has_submitted[PAYER];
+        freeze_link(link, channel, PAYER);
+        channel.has_stale_proof |=
+            !had_submitted && link.is_stale && channel.submissions[PAYER].proof != Proof::Initial;
     }
 
     /// Restates `plan_payout` and `book_payout` for the payer.
     pub fn book_outgoing_payout(&mut self, hop: usize) {
         let (proof, is_paid) = self.configuration.find_paid_proof(self.state, hop);
-        let link = self.state.payers[hop].link;
-        if self.state.channels[hop].submissions[PAYEE].proof.sequence() > link.proof.sequence() {
+        let (link, payee_evidence) = (self.state.payers[hop].link, self.state.channels[hop].submissions[PAYEE]);
+        if payee_evidence.proof.sequence() > link.proof.sequence() {
             self.record_data_loss(link);
         }
         if self.state.payers[hop].link.is_stale {
+            if link.proof == Proof::Detached
+                && !proof.has_same_header(link.proof)
+                && self.has_rule(Rule::PayoutSupersedesDetachment)
+            {
+                self.state.payers[hop].htlc.is_detached = false;
+            }
             self.adopt_outgoing_htlc(hop, proof);
+            let has_tag = payee_evidence.proof == Proof::Added && self.has_rule(Rule::EvidenceListsTags);
+            let outgoing = &mut self.state.payers[hop].htlc;
+            outgoing.is_tag_missing = outgoing.source == Source::Unknown && link.proof == Proof::Initial && !has_tag;
+        } else if proof == Proof::Initial {
+            self.state.channels[hop].has_refund |=
+                link.proof == Proof::Settled && self.has_rule(Rule::OverpaidNodeRefunds);
+            if link.to_evidence() == (Evidence { proof: Proof::Added, release: Release::Empty })
+                && self.is_owed(hop)
+                && self.has_rule(Rule::MissedOwedHtlcIsPaid)
+            {
+                self.settle_outgoing(hop);
+            }
         }
         if proof == Proof::Added && link.proof == Proof::Settled && self.has_rule(Rule::MissedSettleIsRepeated) {
             self.adopt_outgoing_htlc(hop, proof);

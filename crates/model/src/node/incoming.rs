@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use sablewire_proto::Tick;
+use sablewire_proto::{Tick, lock::LockKind};
 use sablewire_switch::resolver::{Answer, Circuit, Decision, Downstream, View};
 
 use super::{Node, get_answer, get_sync_state};
@@ -21,7 +21,7 @@ impl Node<'_> {
             IncomingState::None | IncomingState::Paid | IncomingState::Lapsed => return,
             IncomingState::Failed => return self.cancel_expired_hold(hop),
             IncomingState::Fulfilled => Downstream::Fulfilled,
-            IncomingState::Rejected => Downstream::HiddenUntil(Tick(0)),
+            IncomingState::Rejected => Downstream::HiddenUntil(self.find_release_tick(hop)),
             IncomingState::Pending => self.describe_downstream(hop),
         };
         let circuit = Circuit {
@@ -39,7 +39,8 @@ impl Node<'_> {
             }
             (Decision::Fail, _) => self.expire_incoming(hop),
             (Decision::Ask(_), _) => {
-                if incoming.state == IncomingState::Fulfilled && (!link.is_stale || circuit.is_endpoint) {
+                let may_be_swap_leg = circuit.is_endpoint && self.configuration.lock_kind == LockKind::Plain;
+                if incoming.state == IncomingState::Fulfilled && (!link.is_stale || may_be_swap_leg) {
                     self.claim_htlc(hop, PAYEE);
                 }
                 self.state.payees[hop].htlc.is_query_due = true;
@@ -61,11 +62,14 @@ impl Node<'_> {
             return;
         }
         self.state.payees[hop].htlc.state = IncomingState::Paid;
+        let invoice_index = self.get_invoice_index(hop);
         match incoming.successor {
             _ if self.has_successor(hop) => self.settle_outgoing(hop + 1),
             Successor::Prepaid => {}
-            Successor::Invoice if !matches!(self.get_status(), Status::Settled | Status::Failed) => {
-                self.set_status(Status::Settled)
+            Successor::Invoice
+                if !matches!(self.state.endpoints[invoice_index].status, Status::Settled | Status::Failed) =>
+            {
+                self.set_status(invoice_index, Status::Settled)
             }
             Successor::Unknown | Successor::Deferred => self.credit_orphan(hop),
             _ => self.state.payees[hop].has_booked_surplus = true,
@@ -80,7 +84,7 @@ impl Node<'_> {
         }
     }
 
-    pub(super) fn delete_incoming(&mut self, hop: usize) {
+    pub fn delete_incoming(&mut self, hop: usize) {
         if self.state.payees[hop].link.is_stale {
             self.doubt_restored_hold(hop);
         }
@@ -89,7 +93,10 @@ impl Node<'_> {
         if has_successor {
             self.state.payers[hop + 1].htlc.source = Source::None;
         } else if is_hold {
-            self.set_status(if incoming.has_opening() { Status::Open } else { Status::Failed });
+            self.set_status(
+                self.get_invoice_index(hop),
+                if incoming.has_opening() { Status::Open } else { Status::Failed },
+            );
         }
     }
 
@@ -103,10 +110,10 @@ impl Node<'_> {
     }
 
     fn is_payer_connected(&self, hop: usize) -> bool {
-        self.state.payees[hop].link.is_active && self.state.channels[hop].is_connected
+        self.state.payees[hop].link.is_active && self.state.channels[hop].has_connection()
     }
 
-    fn has_successor(&self, hop: usize) -> bool {
+    pub(super) fn has_successor(&self, hop: usize) -> bool {
         self.state.payees[hop].htlc.successor == Successor::Forward
             && self.state.payers[hop + 1].htlc.source == Source::Forward
     }
@@ -123,7 +130,9 @@ impl Node<'_> {
             Successor::Forward | Successor::None => Downstream::Failed,
             Successor::Prepaid => Downstream::HiddenUntil(Tick(0)),
             Successor::Invoice => Downstream::HiddenUntil(self.get_expiry(hop)),
-            Successor::Unknown | Successor::Deferred => Downstream::HiddenUntil(self.find_last_claim_tick(hop)),
+            Successor::Unknown | Successor::Deferred => {
+                Downstream::HiddenUntil(self.find_last_claim_tick(hop).max(self.find_release_tick(hop)))
+            }
         }
     }
 
@@ -132,7 +141,7 @@ impl Node<'_> {
         match incoming.successor {
             _ if incoming.state == IncomingState::Paid => false,
             Successor::Forward => self.has_successor(hop) && self.may_be_relayed(hop + 1),
-            Successor::Invoice => incoming.has_opening() || self.is_restored(),
+            Successor::Invoice => incoming.has_opening() || self.is_invoice_restored(hop),
             Successor::Prepaid => true,
             Successor::None | Successor::Unknown | Successor::Deferred => false,
         }

@@ -4,9 +4,11 @@
 
 mod close;
 mod incoming;
+mod orphans;
 mod outgoing;
 mod peer;
 mod rebuild;
+mod restart;
 mod wallet;
 
 pub use peer::Reestablish;
@@ -16,7 +18,7 @@ use sablewire_switch::resolver::{Answer, Circuit, Decision, SyncState, resolve};
 use crate::{
     configuration::Configuration,
     rules::Rule,
-    state::{Link, RegistryProgress, Source, State},
+    state::{Link, Recovery, RegistryProgress, Source, State},
 };
 
 pub(crate) struct Node<'a> {
@@ -89,6 +91,18 @@ impl<'a> Node<'a> {
         &self.configuration.outgoing_hops[self.index]
     }
 
+    fn endpoints(&self) -> &'a [usize] {
+        &self.configuration.node_endpoints[self.index]
+    }
+
+    fn can_roll_back(&self) -> bool {
+        self.configuration.can_roll_back(self.index)
+    }
+
+    fn get_recovery(&self) -> Recovery {
+        if self.can_roll_back() { self.state.recovery } else { Recovery::default() }
+    }
+
     fn has_rule(&self, rule: Rule) -> bool {
         self.configuration.has_rule(rule)
     }
@@ -122,7 +136,7 @@ impl<'a> Node<'a> {
 
     /// Returns whether the answer for `hop` has `has_foreign_submission` and no timely registration.
     fn is_answer_provisional(&self, hop: usize) -> bool {
-        self.configuration.can_roll_back(self.index)
+        self.can_roll_back()
             && (0..self.configuration.hops.len()).any(|other| self.state.channels[other].has_foreign_claim)
             && !self.is_owed(hop)
     }
@@ -149,6 +163,8 @@ impl<'a> Node<'a> {
 
     /// Submits a claim. It reaches a block at any later tick before its deadline, or never, which includes its delay.
     fn claim_htlc(&mut self, hop: usize, side: usize) {
-        self.state.channels[hop].has_queued_claim[side] = self.configuration.is_claim_timely(self.state, hop);
+        if !self.get_recovery().is_superseded || !self.has_rule(Rule::LedgerRefusesSupersededProcess) {
+            self.state.channels[hop].has_queued_claim[side] = self.configuration.is_claim_timely(self.state, hop);
+        }
     }
 }

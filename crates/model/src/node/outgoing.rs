@@ -40,7 +40,11 @@ impl Node<'_> {
     /// Adds the HTLC of `hop`. Returns false if its channel is unusable.
     pub(super) fn offer_htlc(&mut self, hop: usize, source: Source) -> bool {
         let PayerEnd { link, htlc, .. } = &mut self.state.payers[hop];
-        let is_usable = link.is_active && !self.state.channels[hop].is_closed;
+        // Two processes that no peer fences can both forward one add, and a hop has only one HTLC.
+        let is_repeated = self.state.has_superseded_process
+            && self.configuration.removed_rule.is_some()
+            && link.proof != Proof::Initial;
+        let is_usable = link.is_active && !self.state.channels[hop].is_closed && !is_repeated;
         if is_usable {
             assert_eq!(link.proof, Proof::Initial, "hop {hop} is offered twice");
             link.proof = Proof::Added;
@@ -81,13 +85,16 @@ impl Node<'_> {
 
     pub(super) fn fulfill_outgoing(&mut self, hop: usize) {
         let outgoing = self.state.payers[hop].htlc;
-        if outgoing.is_undecided() || outgoing.source == Source::Unknown {
-            self.state.payers[hop].htlc.is_fulfilled = true;
+        if !outgoing.is_undecided() {
+            return;
         }
+        self.state.payers[hop].htlc.is_fulfilled = true;
         match outgoing.source {
-            _ if !outgoing.is_undecided() => {}
             Source::Forward if self.has_rule(Rule::SettleFollowsUpstream) => self.fulfill_incoming(hop - 1),
-            Source::Payment if self.is_restored() && self.has_rule(Rule::RestoredPaymentAwaitsRegistration) => {
+            Source::Payment
+                if self.state.endpoints[self.get_payment_index(hop)].is_restored
+                    && self.has_rule(Rule::RestoredPaymentAwaitsRegistration) =>
+            {
                 self.claim_htlc(hop, PAYER)
             }
             Source::Forward | Source::Payment => self.settle_outgoing(hop),
@@ -107,7 +114,7 @@ impl Node<'_> {
                 self.state.payees[hop - 1].htlc.successor = Successor::Prepaid;
                 self.fulfill_incoming(hop - 1);
             }
-            Source::Payment => self.set_status(Status::Settled),
+            Source::Payment => self.set_status(self.get_payment_index(hop), Status::Settled),
             Source::Unknown | Source::None => {}
         }
     }
@@ -126,7 +133,7 @@ impl Node<'_> {
         outgoing.state = OutgoingState::Failed;
         if outgoing.source == Source::Payment {
             outgoing.source = Source::None;
-            self.fail_attempt();
+            self.fail_attempt(hop);
         }
     }
 

@@ -18,8 +18,12 @@ impl Node<'_> {
     /// Handles the `Reestablish` of the payee of `hop`, which shows `evidence`.
     pub fn reestablish_outgoing(&mut self, hop: usize, evidence: Evidence) {
         let link = self.state.payers[hop].link;
-        if evidence.proof.sequence() > link.proof.sequence() {
+        let is_forked =
+            evidence.proof.sequence() == link.proof.sequence() && !evidence.proof.has_same_header(link.proof);
+        if evidence.proof.sequence() > link.proof.sequence() || is_forked {
             self.record_data_loss(link);
+            // The adopted proof supersedes the update that detached the HTLC.
+            self.state.payers[hop].htlc.is_detached = false;
             self.adopt_outgoing_htlc(hop, evidence.proof);
             self.state.payers[hop].link.proof = evidence.proof;
         }
@@ -28,6 +32,9 @@ impl Node<'_> {
         *is_onion_erased |= link.is_stale && link.proof != Proof::Initial && *acknowledged_sequence == 0;
         (link.is_active, link.is_unverified, link.is_stale) = (true, false, false);
         self.handle_release(hop, evidence.release);
+        if evidence.proof == Proof::Settled && self.has_rule(Rule::ReestablishListsReceivedSettles) {
+            self.register_lost_payments(hop);
+        }
     }
 
     /// Handles the `Reestablish` of the payer of `hop`. Refusing it ends the connection.
@@ -52,7 +59,7 @@ impl Node<'_> {
         match (self.state.payers[hop].is_onion_erased, is_new) {
             (_, false) if !can_wait => incoming.state = IncomingState::Failed,
             (true, true) => incoming.state = IncomingState::Failed,
-            (false, _) if self.index == self.configuration.receiver => self.receive_htlc(hop, is_admitted),
+            (false, _) if self.configuration.hops[hop].is_last => self.receive_htlc(hop, is_admitted),
             (false, true) => self.forward_htlc(hop, is_admitted),
             (false, false) if !link.is_stale => incoming.successor = Successor::Deferred,
             (_, false) => incoming.successor = Successor::Unknown,

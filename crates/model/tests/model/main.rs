@@ -5,7 +5,7 @@ use sablewire_model::{list_mutants, list_quick_checks};
 fn properties_hold_and_situations_are_reached() {
     for check in list_quick_checks() {
         let result = check.search_breadth_first(1);
-        assert!(result.is_expected, "{}: {result}", check.configuration);
+        assert!(result.is_expected, "{check}: {result}");
     }
 }
 
@@ -13,6 +13,6 @@ fn properties_hold_and_situations_are_reached() {
 fn removing_any_rule_violates_a_property() {
     for check in list_mutants() {
         let result = check.search_depth_first();
-        assert!(!result.violations.is_empty(), "{}: {result} and no violation", check.configuration);
+        assert!(!result.violations.is_empty(), "{check}: {result} and no violation");
     }
 }
