@@ -20,6 +20,7 @@ mod limits;
 mod metrics;
 mod network;
 mod operator_errors;
+mod ownership;
 mod partition;
 mod payment_flow;
 mod payments;

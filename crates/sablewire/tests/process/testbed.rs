@@ -22,7 +22,7 @@ const LEDGER_PORT: u16 = 9730;
 
 /// A ledger, and the directory that holds its files and those of the nodes.
 pub struct Testbed {
-    _ledger: Process,
+    pub ledger: Process,
     pub directory: TempDir,
 }
 
@@ -60,7 +60,7 @@ impl Testbed {
         });
         fs::write(path.join("ledger.toml"), ledger_config).unwrap();
         let ledger = Process::spawn(create_command(path, &["ledger"]), path.join("ledger.log"));
-        (Self { _ledger: ledger, directory }, nodes)
+        (Self { ledger, directory }, nodes)
     }
 
     /// Returns running nodes, with a channel from each to the next.

@@ -1,0 +1,113 @@
+//! Both legs of a swap are paid, although a node loses its data between their settles.
+
+use serde_json::json;
+
+use super::support::*;
+use crate::{network::*, testbed::*};
+
+const PREIMAGE: &str = "1111111111111111111111111111111111111111111111111111111111111111";
+/// The SHA-256 hash of `PREIMAGE`.
+const PAYMENT_HASH: &str = "02d449a31fbb267c8f352e9968a79e3e5fc95c1bbeaa502fd6454ebde5a4bedc";
+const EXPIRY_TICKS: u64 = 400;
+/// Less than the default expiry delta.
+const EXPIRY_DIFFERENCE_TICKS: u64 = 10;
+
+fn create_swap_invoice(node: &Node) -> TestInvoice {
+    let hold = json!({"duration_ms": 1000, "action": "wait"});
+    node.create_invoice_with(json!({"amount_msat": AMOUNT_MSAT, "payment_hash": PAYMENT_HASH, "hold": hold}))
+}
+
+fn reveal_preimage(node: &Node) {
+    node.post(&format!("/v1/invoices/{PAYMENT_HASH}/settle"), json!({"preimage": PREIMAGE}));
+}
+
+/// A swap through one forwarder. The responder has paid the initiator, and holds the initiator's payment.
+struct HalfSettledSwap {
+    initiator: Node,
+    forwarder: Node,
+    responder: Node,
+    responder_invoice: TestInvoice,
+    responder_cost_msat: u64,
+    initial_funds: [u64; 3],
+    testbed: Testbed,
+}
+
+impl HalfSettledSwap {
+    /// The backups of the forwarder and the responder precede both payments. The latter has the open invoice.
+    fn start() -> Self {
+        let (testbed, nodes) = Testbed::create_chain(["initiator", "forwarder", "responder"]);
+        let initial_funds = nodes.each_ref().map(|node| testbed.get_total_funds(node));
+        let [initiator, forwarder, responder] = nodes;
+        let [initiator_invoice, responder_invoice] = [&initiator, &responder].map(create_swap_invoice);
+        forwarder.create_backup();
+        responder.create_backup();
+
+        let expiry_tick = testbed.get_tick() + EXPIRY_TICKS;
+        initiator.start_payment(&responder_invoice, json!({"expiry_tick": expiry_tick + EXPIRY_DIFFERENCE_TICKS}));
+        responder.wait_for_invoice_status(&responder_invoice, "accepted");
+        responder.start_payment(&initiator_invoice, json!({"expiry_tick": expiry_tick}));
+        initiator.wait_for_invoice_status(&initiator_invoice, "accepted");
+        reveal_preimage(&initiator);
+        let responder_cost_msat = get_payment_cost(&responder.wait_for_payment(&initiator_invoice));
+        initiator.wait_for_invoice_status(&initiator_invoice, "settled");
+        Self { initiator, forwarder, responder, responder_invoice, responder_cost_msat, initial_funds, testbed }
+    }
+
+    fn assert_both_legs_are_paid(&self) {
+        let initiator_cost_msat = get_payment_cost(&self.initiator.wait_for_payment(&self.responder_invoice));
+        let fees = [initiator_cost_msat - AMOUNT_MSAT, self.responder_cost_msat - AMOUNT_MSAT];
+        let [initiator_msat, forwarder_msat, responder_msat] = self.initial_funds;
+        wait_for_funds(
+            &self.testbed,
+            [&self.initiator, &self.forwarder, &self.responder],
+            [initiator_msat - fees[0], forwarder_msat + fees[0] + fees[1], responder_msat - fees[1]],
+        );
+    }
+}
+
+fn assert_swap_survives_the_forwarder(lose_data: fn(&mut Node)) {
+    let mut swap = HalfSettledSwap::start();
+    lose_data(&mut swap.forwarder);
+    swap.forwarder.restart();
+    swap.forwarder.wait_for_channels(2);
+    swap.responder.wait_for_channels(1);
+    reveal_preimage(&swap.responder);
+    swap.responder.wait_for_invoice_status(&swap.responder_invoice, "settled");
+    swap.assert_both_legs_are_paid();
+}
+
+fn assert_responder_claims_its_leg(lose_data: fn(&mut Node)) {
+    let mut swap = HalfSettledSwap::start();
+    lose_data(&mut swap.responder);
+    swap.responder.restart();
+    swap.assert_both_legs_are_paid();
+}
+
+#[test]
+fn both_legs_are_paid_after_the_forwarder_lost_its_disk() {
+    assert_swap_survives_the_forwarder(Node::delete_data);
+}
+
+#[test]
+fn both_legs_are_paid_after_the_forwarder_was_restored() {
+    assert_swap_survives_the_forwarder(Node::restore_backup);
+}
+
+#[test]
+fn responder_claims_its_leg_after_it_lost_its_disk() {
+    assert_responder_claims_its_leg(Node::delete_data);
+}
+
+#[test]
+fn responder_claims_its_leg_after_it_was_restored() {
+    assert_responder_claims_its_leg(Node::restore_backup);
+}
+
+#[test]
+fn restored_responder_claims_its_leg_from_a_restarted_peer() {
+    let mut swap = HalfSettledSwap::start();
+    swap.responder.restore_backup();
+    swap.forwarder.restart();
+    swap.responder.restart();
+    swap.assert_both_legs_are_paid();
+}
