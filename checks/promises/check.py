@@ -5,12 +5,22 @@ from pathlib import Path
 
 from accounting_checks import check_atomicity, check_balances, check_capacity, check_upfront_fees
 from admission_checks import check_channel_limits, check_jamming_resistance
+from availability_checks import check_ledger_outages, check_restart_times, count_availability_events
 from close_checks import check_channel_states, check_force_close, check_payouts
 from coverage_counts import count_events
 from durability_checks import check_disk_recovery, check_durability, check_idempotency, check_ledger
 from event_checks import check_events
+from fencing_checks import check_exits, check_fencing
 from history_checks import check_forward_history, check_income_reports
 from outage_checks import check_delivery, check_final_results, check_funds, check_income, count_outage_events
+from ownership_checks import (
+    check_intact_nodes,
+    check_phase_funds,
+    check_resolution,
+    check_swaps,
+    check_true_results,
+    count_ownership_events,
+)
 from record import Record
 from restore_checks import check_restores
 from timeout_checks import check_acknowledged_payments, check_free_timeouts
@@ -45,7 +55,25 @@ OUTAGE_CHECKS: dict[str, Check] = {
     "channel_states": check_channel_states,
     "ledger": check_ledger,
 }
-SUITES = {"faults": CheckSuite(FAULT_CHECKS, count_events), "outages": CheckSuite(OUTAGE_CHECKS, count_outage_events)}
+OWNERSHIP_CHECKS: dict[str, Check] = {
+    "capacity": check_capacity,
+    "fencing": check_fencing,
+    "exits": check_exits,
+    "true_results": check_true_results,
+    "resolution": check_resolution,
+    "swaps": check_swaps,
+    "funds": check_phase_funds,
+    "intact_nodes": check_intact_nodes,
+    "channel_states": check_channel_states,
+    "ledger": check_ledger,
+}
+AVAILABILITY_CHECKS: dict[str, Check] = {"restart_times": check_restart_times, "ledger_outages": check_ledger_outages}
+SUITES = {
+    "faults": CheckSuite(FAULT_CHECKS, count_events),
+    "outages": CheckSuite(OUTAGE_CHECKS, count_outage_events),
+    "ownership": CheckSuite(OWNERSHIP_CHECKS, count_ownership_events),
+    "availability": CheckSuite(AVAILABILITY_CHECKS, count_availability_events),
+}
 
 
 def main() -> int:

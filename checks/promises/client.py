@@ -32,6 +32,7 @@ class Client:
         self.closed_channels: set[frozenset[str]] = set()  # Includes those that are still closing.
         self.departed_nodes: set[str] = set()  # They never start again.
         self.is_stopping = threading.Event()
+        self.samplers: list[threading.Thread] = []  # They end once `is_stopping` is set.
         self._tokens: dict[str, str] = {}
 
     def get_remaining_nodes(self) -> list[str]:
@@ -45,17 +46,26 @@ class Client:
                 raise TimeoutError(f"timeout of {TIMEOUT_SECONDS} s while waiting for {description}")
         return result
 
+    def poll_condition(self, is_met: Callable[[], bool], timeout_seconds: float) -> None:
+        """Like `wait_until`, but a timeout is left to the checks of the record."""
+        deadline = time.monotonic() + timeout_seconds
+        while not is_met() and time.monotonic() < deadline:
+            time.sleep(0.25)
+
+    def wait_for_tick(self, tick: int) -> None:
+        self.wait_until(lambda: self.ledger_tick >= tick, f"tick {tick}")
+
     def get_headers(self, node: str) -> dict[str, str]:
         if not self._tokens.get(node):
-            self._tokens[node] = (self.network.directory / node / "data/admin.token").read_text().strip()
+            self._tokens[node] = (self.network.get_directory(node) / "data/admin.token").read_text().strip()
         return {"Authorization": f"Bearer {self._tokens[node]}"}
 
     def send_request(
         self, node: str, path: str, body: JsonObject | None = None, checkpoint: str | None = None
     ) -> Response:
-        """Send one POST of `body`, or one GET if `body` is None."""
-        start_time = self.recorder.get_time()
-        connection = http.client.HTTPConnection(*self.network.get_api_address(node), timeout=TIMEOUT_SECONDS)
+        """Send one POST of `body`, or one GET if `body` is None. `node` is an alias or a machine's name."""
+        start_time, machine = self.recorder.get_time(), self.network.machines[node]
+        connection = http.client.HTTPConnection(*self.network.get_api_address(machine.name), timeout=TIMEOUT_SECONDS)
         try:
             method, payload = ("GET", None) if body is None else ("POST", json.dumps(body))
             connection.request(method, path, payload, self.get_headers(node))
@@ -68,7 +78,8 @@ class Client:
         self.recorder.write_entry(
             "request",
             start_time=start_time,
-            node=node,
+            node=machine.node,
+            machine=machine.name,
             path=path,
             body=body,
             status=response.status,

@@ -65,7 +65,7 @@ def copy_disks(client: Client, daemons: Sequence[str]) -> None:
     for daemon in daemons:
         fault = Fault("kill", daemon)
         start_fault(client, fault)
-        shutil.copytree(network.directory / daemon / "data", network.directory / daemon / "stale-data")
+        shutil.copytree(network.get_directory(daemon) / "data", network.get_directory(daemon) / "stale-data")
         end_fault(client, fault)
 
 
@@ -96,13 +96,13 @@ def start_fault(client: Client, fault: Fault) -> None:
         network.stop_daemon(fault.daemon)
     else:
         network.kill_daemon(fault.daemon)
-        data_directory = network.directory / fault.daemon / "data"
+        data_directory = network.get_directory(fault.daemon) / "data"
         if fault.action != "kill":
             shutil.rmtree(data_directory)
         if fault.action == "stale_disk":
             shutil.copytree(data_directory.with_name("stale-data"), data_directory)
         if fault.action == "restored_disk":
-            network.run_command("restore", f"{fault.daemon}.backup", "-c", f"{fault.daemon}/node.toml")
+            network.run_node_command(fault.daemon, "restore", f"{fault.daemon}.backup")
 
 
 def end_fault(client: Client, fault: Fault) -> None:

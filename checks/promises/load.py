@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 
 from client import Client
+from ownership_payments import PAYMENT_RUNNERS
 from payments import run_payment
 
 MAX_CLIENT_COUNT = 200
@@ -30,7 +31,8 @@ def generate_load(
             next_time += generator.expovariate(payments_per_second)
             sender, receiver = generator.choice(pairs)
             payment_class = generator.choice(classes)
-            futures.append(executor.submit(run_payment, client, payment_class, sender, receiver, generator.random()))
+            runner = PAYMENT_RUNNERS.get(payment_class, run_payment)
+            futures.append(executor.submit(runner, client, payment_class, sender, receiver, generator.random()))
 
     with ThreadPoolExecutor(MAX_CLIENT_COUNT) as executor:
         scheduler = executor.submit(submit_payments)

@@ -3,23 +3,28 @@
 import itertools
 import json
 import os
+import shutil
 import socket
 import subprocess
+from dataclasses import dataclass
 from pathlib import Path
 
 import topology
-from relay import Address, Relay
+from links import Address, LinkTable
+from relay import Relay
 from topology import LEDGER, NODES
 
 COMMAND_TIMEOUT_SECONDS = 30
 MAX_REPLICA_COUNT = 5
+MAX_MACHINE_COUNT = 2 * len(NODES)
 # These ports are below the ephemeral range, so no outgoing connection takes one while its daemon is down.
 FIRST_LEDGER_PORT = 21000
 FIRST_REPLICATION_PORT = FIRST_LEDGER_PORT + MAX_REPLICA_COUNT
 FIRST_RELAY_PORT = FIRST_REPLICATION_PORT + MAX_REPLICA_COUNT
 FIRST_PEER_PORT = FIRST_RELAY_PORT + MAX_REPLICA_COUNT
-FIRST_API_PORT = FIRST_PEER_PORT + len(NODES)
-PORT_COUNT = FIRST_API_PORT + len(NODES) - FIRST_LEDGER_PORT
+FIRST_PEER_RELAY_PORT = FIRST_PEER_PORT + MAX_MACHINE_COUNT
+FIRST_API_PORT = FIRST_PEER_RELAY_PORT + MAX_MACHINE_COUNT
+PORT_COUNT = FIRST_API_PORT + MAX_MACHINE_COUNT - FIRST_LEDGER_PORT
 # Each network of one process has its own ports, because a relay listens until the process exits.
 PORT_OFFSETS = itertools.count(0, PORT_COUNT)
 # The kernel kills each child when the thread that started it exits, also after a SIGKILL of this process.
@@ -30,13 +35,38 @@ def format_settings(settings: dict[str, object]) -> str:
     return "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
 
 
+@dataclass(frozen=True)
+class Machine:
+    """A directory of `node`, with its own ports. A copy also has its own witness directory."""
+
+    node: str
+    index: int
+    directory: Path
+
+    @property
+    def name(self) -> str:
+        return f"{self.node}.{self.index}"
+
+    @property
+    def is_copy(self) -> bool:
+        return self.index >= len(NODES)
+
+
 class Network:
-    def __init__(self, binary: Path, directory: Path, replica_count: int) -> None:
+    def __init__(self, binary: Path, directory: Path, replica_count: int, has_peer_relays: bool) -> None:
         self.binary = binary  # For the next command or start.
         self.directory = directory
         self.replicas = [f"{LEDGER}{index}" for index in range(replica_count)]
         self.node_ids: dict[str, str] = {}
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # By machine name, and by alias for the machine to which clients send a node's requests.
+        self.machines: dict[str, Machine] = {}
+        self.second_machines: dict[str, Machine] = {}  # By alias, while a node has two processes.
+        self.retired_machines: set[str] = set()  # They never start again.
+        self.links = LinkTable()
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}  # A second process has the name of its machine.
+        self._has_peer_relays = has_peer_relays
+        self._machine_indexes = iter(range(MAX_MACHINE_COUNT))
+        self._node_settings: dict[str, dict[str, object]] = {}
         self._log_offsets: dict[str, int] = {}  # The size of each log at the last start.
         self._port_offset = next(PORT_OFFSETS)
         process_id = os.getpid()
@@ -44,9 +74,12 @@ class Network:
         for port in range(FIRST_LEDGER_PORT, FIRST_LEDGER_PORT + PORT_COUNT):
             socket.create_server(self._get_address(port)).close()  # Raises if another process owns the port.
         self.relays = [
-            Relay(self._get_address(FIRST_RELAY_PORT + index), self._get_address(FIRST_LEDGER_PORT + index))
+            self._start_relay(FIRST_RELAY_PORT + index, FIRST_LEDGER_PORT + index, LEDGER)
             for index in range(replica_count)
         ]
+
+    def _start_relay(self, listen_port: int, target_port: int, target_name: str) -> Relay:
+        return Relay(self._get_address(listen_port), self._get_address(target_port), target_name, self.links)
 
     def _get_address(self, port: int) -> Address:
         return self._host, port + self._port_offset
@@ -57,8 +90,42 @@ class Network:
     def get_replica_addresses(self, first_port: int = FIRST_LEDGER_PORT) -> list[str]:
         return [self._format_address(first_port + index) for index in range(len(self.replicas))]
 
-    def get_api_address(self, node: str) -> Address:
-        return self._get_address(FIRST_API_PORT + NODES.index(node))
+    def get_api_address(self, name: str) -> Address:
+        return self._get_address(FIRST_API_PORT + self.machines[name].index)
+
+    def get_directory(self, name: str) -> Path:
+        """Return the directory that contains `data`, for a replica, a node or a machine."""
+        return self.machines[name].directory if name in self.machines else self.directory / name
+
+    def run_node_command(self, node: str, *arguments: str) -> str:
+        return self.run_command(*arguments, "-c", str(self.get_directory(node) / "node.toml"))
+
+    def _add_machine(self, node: str, directory: Path) -> Machine:
+        machine = Machine(node, next(self._machine_indexes), directory)
+        self.machines[machine.name] = machine
+        peer_port, relay_port = FIRST_PEER_PORT + machine.index, FIRST_PEER_RELAY_PORT + machine.index
+        settings = {
+            **self._node_settings[node],
+            "listen_address": self._format_address(peer_port),
+            "api.listen_address": self._format_address(FIRST_API_PORT + machine.index),
+        }
+        if self._has_peer_relays:
+            self._start_relay(relay_port, peer_port, machine.name)
+            settings["announced_address"] = self._format_address(relay_port)
+        (directory / "node.toml").write_text(format_settings(settings))
+        return machine
+
+    def copy_machine(self, node: str) -> Machine:
+        """Copy the directory of `node`, which must not be writing."""
+        directory = self.directory / f"{node}-copy-{len(set(self.machines.values()))}"
+        shutil.copytree(self.get_directory(node), directory, ignore=shutil.ignore_patterns("witness"))
+        return self._add_machine(node, directory)
+
+    def swap_machines(self, node: str) -> None:
+        """Direct the clients of `node` to its second process, and make the first one the second."""
+        first, second = self.machines[node], self.second_machines[node]
+        self.machines[node], self.second_machines[node] = second, first
+        self.processes[first.name], self.processes[node] = self.processes[node], self.processes.pop(second.name)
 
     def run_command(self, *arguments: str, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> str:
         """Run the binary in `self.directory` and return its stdout."""
@@ -71,31 +138,30 @@ class Network:
             timeout=timeout_seconds,
         ).stdout
 
-    def write_configuration(self, policy: str, dispute_window_ticks: int) -> None:
+    def write_configuration(self, policy: str, dispute_window_ticks: int, node_settings: dict[str, object]) -> None:
         self.directory.mkdir()
         (self.directory / "ledger.toml").touch()  # For queries, which need only the default `key_file`.
         accounts_text = ""
         network_id = self.run_command("ledger", "id").strip()
-        for index, node in enumerate(NODES):
+        for node in NODES:
             output = self.run_command("init", node, "--alias", node, "--network-id", network_id, "--json")
             node_id = self.node_ids[node] = json.loads(output)["node_id"]
             accounts_text += f'[[accounts]]\nnode_id = "{node_id}"\nbalance_msat = {topology.GENESIS_BALANCE_MSAT}\n'
-            settings = {
+            self._node_settings[node] = {
                 "alias": node,
-                "listen_address": self._format_address(FIRST_PEER_PORT + index),
                 "ledger.network_id": network_id,
                 "ledger.addresses": self.get_replica_addresses(FIRST_RELAY_PORT),
-                "api.listen_address": self._format_address(FIRST_API_PORT + index),
                 "switch.default_policy.base_fee_msat": topology.BASE_FEE_MSAT.get(node, 1000),
                 "switch.default_policy.fee_rate_ppm": topology.FEE_RATE_PPM,
                 "switch.default_policy.cltv_expiry_delta": topology.EXPIRY_DELTA_TICKS,
                 "switch.default_policy.max_in_flight_msat": topology.MAX_IN_FLIGHT_MSAT,
                 "switch.admission.policy": "upfront-only" if node in ("mallory", "sink") else policy,
                 "testing.enable_fault_injection": True,
+                **node_settings,
             }
-            (self.directory / node / "node.toml").write_text(format_settings(settings))
+            self.machines[node] = self._add_machine(node, self.directory / node)
         for index, replica in enumerate(self.replicas):
-            settings = {
+            settings: dict[str, object] = {
                 "listen_address": self.get_replica_addresses()[index],
                 "data_directory": f"{replica}/data",
                 "parameters.tick_ms": topology.TICK_MS,
@@ -109,13 +175,22 @@ class Network:
             (self.directory / f"{replica}.toml").write_text(format_settings(settings) + accounts_text)
 
     def start_daemon(self, name: str) -> None:
-        """Start the replica or the node `name`. Call this only from the main thread."""
-        arguments = ["node", "-c", f"{name}/node.toml"] if name in NODES else ["ledger", "-c", f"{name}.toml"]
-        with (self.directory / f"{name}.log").open("ab") as log_file:
+        """Start the replica, the node or the machine `name`. Call this only from the main thread."""
+        machine, directory, environment = self.machines.get(name), self.get_directory(name), dict(os.environ)
+        arguments = ["node", "-c", f"{directory}/node.toml"] if machine else ["ledger", "-c", f"{name}.toml"]
+        if machine and machine.is_copy:
+            environment["SABLEWIRE_WITNESS_DIRECTORY"] = str(directory / "witness")
+        with (self.directory / f"{directory.name}.log").open("ab") as log_file:
             self._log_offsets[name] = log_file.tell()
             self.processes[name] = subprocess.Popen(
-                [*COMMAND_PREFIX, self.binary, *arguments], cwd=self.directory, stdout=log_file, stderr=log_file
+                [*COMMAND_PREFIX, self.binary, *arguments],
+                cwd=self.directory,
+                env=environment,
+                stdout=log_file,
+                stderr=log_file,
             )
+        if machine:
+            self.links.processes[machine.name] = self.processes[name]
 
     def have_replicas_joined(self) -> bool:
         logs = ((self.directory / f"{name}.log").read_bytes()[self._log_offsets[name] :] for name in self.replicas)
@@ -124,7 +199,7 @@ class Network:
     def stop_daemon(self, name: str) -> None:
         """Stop a node with `sablewire stop`, or a replica with SIGTERM, and require the exit status 0."""
         if name in NODES:
-            self.run_command("stop", "-c", f"{name}/node.toml")
+            self.run_node_command(name, "stop")
         else:
             self.processes[name].terminate()
         if exit_status := self.processes[name].wait(COMMAND_TIMEOUT_SECONDS):

@@ -30,16 +30,23 @@ def sample_forwards(client: Client, node: str) -> None:
 def follow_events(client: Client, node: str) -> None:
     """Record the event stream, and resume it from the last cursor after each `EVENTS_PER_CONNECTION` lines."""
     path = "/v1/events"
-    while not client.is_stopping.wait(0.2):
-        connection = http.client.HTTPConnection(*client.network.get_api_address(node), timeout=TIMEOUT_SECONDS)
+    while not client.is_stopping.wait(0.2) and node not in client.network.retired_machines:
+        machine = client.network.machines[node]
+        connection = http.client.HTTPConnection(*client.network.get_api_address(machine.name), timeout=TIMEOUT_SECONDS)
         with closing(connection), suppress(OSError, http.client.HTTPException):
             connection.request("GET", path, headers=client.get_headers(node))
             response = connection.getresponse()
             for line in islice(response, EVENTS_PER_CONNECTION):
                 if response.status == 200 and line.endswith(b"\n"):
                     event = json.loads(line)
-                    client.recorder.write_entry("event", node=node, **event)
+                    client.recorder.write_entry("event", node=machine.node, machine=machine.name, **event)
                     path = f"/v1/events?cursor={event['cursor']}"
+
+
+def wait_for_info(client: Client, name: str, field_name: str, expected: object) -> None:
+    client.wait_until(
+        lambda: client.fetch_json(name, "/v1/getinfo")[field_name] == expected, f"{field_name} = {expected} at {name}"
+    )
 
 
 def is_network_idle(client: Client) -> bool:
@@ -53,12 +60,16 @@ def is_network_idle(client: Client) -> bool:
     return True
 
 
-def record_checkpoint(client: Client, name: str) -> None:
+def wait_for_idle_network(client: Client, name: str) -> None:
     try:
         client.wait_until(partial(is_network_idle, client), f"an idle network at checkpoint {name}")
     finally:
         for node in client.get_remaining_nodes():
             client.send_request(node, "/v1/htlcs")
+
+
+def record_checkpoint(client: Client, name: str) -> None:
+    wait_for_idle_network(client, name)
     for node in client.get_remaining_nodes():
         for resource in ("getinfo", "channels", "fees"):
             client.fetch_json(node, f"/v1/{resource}", checkpoint=name)
@@ -70,5 +81,5 @@ def record_checkpoint(client: Client, name: str) -> None:
 
 def record_exports(client: Client) -> None:
     for hub in HUBS:
-        text = client.network.run_command("export", "-c", f"{hub}/node.toml")
+        text = client.network.run_node_command(hub, "export")
         client.recorder.write_entry("export", node=hub, text=text)

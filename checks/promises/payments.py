@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
-from client import Client
+from client import Client, Response
 from recorder import JsonObject
 from topology import HUBS, LONG_EXPIRY_TICKS, NODES, Hop, compute_hops, find_route
 
@@ -18,6 +18,11 @@ MANUAL_HOLD: JsonObject = {"hold": {"duration_ms": 60_000, "action": "wait"}}
 AMOUNTS_MSAT = itertools.count(1_000_000, 10_007)
 # A whole route then expires within the longest outage of the phase `shared_invoices`.
 SHARED_EXPIRY_TICKS = 40
+
+
+def is_pending(response: Response) -> bool:
+    is_known = response.status == 200 and response.body["failure_reason"] != "outcome_unknown"
+    return is_known and response.body["status"] == "pending"
 
 
 @dataclass(frozen=True)
@@ -68,7 +73,7 @@ class Payment:
         if invoice.status != 200 or invoice.body["status"] != "open":
             return True
         payment = self.client.retry_request(self.sender, f"/v1/payments/{self.request['idempotency_key']}")
-        return payment.status != 200 or payment.body["status"] != "pending"
+        return not is_pending(payment)
 
     def wait_for_acceptance(self) -> None:
         self.client.wait_until(self.is_accepted_or_resolved, f"the acceptance of {self.invoice_path}")

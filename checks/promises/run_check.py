@@ -1,22 +1,47 @@
 """Record local networks under load, jams and faults, then check the records against each promise."""
 
 import argparse
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 
+from availability_phases import AVAILABILITY_PHASES, LONG_DISPUTE_WINDOW_TICKS, run_availability_phases
 from check import SUITES
 from outage_phases import SHORT_DISPUTE_WINDOW_TICKS, run_outage_phases
+from ownership_phases import MAX_STALL_TICKS, OWNERSHIP_PHASES, run_ownership_phases
 from phases import run_phases
 from record import Record
 from runner import parse_binary, parse_output_directory, record_run
 from topology import DISPUTE_WINDOW_TICKS
 
-SCENARIOS = {"faults": (run_phases, DISPUTE_WINDOW_TICKS), "outages": (run_outage_phases, SHORT_DISPUTE_WINDOW_TICKS)}
+
+@dataclass(frozen=True)
+class Scenario:
+    run_phases: Callable[..., None]
+    dispute_window_ticks: int = DISPUTE_WINDOW_TICKS
+    selectable_phases: tuple[str, ...] = ()
+    has_peer_relays: bool = False
+    node_settings: dict[str, object] = field(default_factory=dict)
+
+
+SCENARIOS = {
+    "faults": Scenario(run_phases),
+    "outages": Scenario(run_outage_phases, SHORT_DISPUTE_WINDOW_TICKS),
+    "ownership": Scenario(
+        run_ownership_phases,
+        selectable_phases=tuple(OWNERSHIP_PHASES),
+        has_peer_relays=True,
+        node_settings={"switch.max_stall_ticks": MAX_STALL_TICKS},
+    ),
+    "availability": Scenario(run_availability_phases, LONG_DISPUTE_WINDOW_TICKS, tuple(AVAILABILITY_PHASES)),
+}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=parse_binary, required=True, help="the sablewire executable")
     parser.add_argument("--scenario", choices=SCENARIOS, help="(default: each in turn)")
+    parser.add_argument("--phase", action="append", default=[], help="only these phases of --scenario (repeatable)")
     parser.add_argument("--seed", type=int, default=1, help="selects the payments and faults (default: 1)")
     parser.add_argument("--duration", type=float, default=20, help="seconds of load under faults (default: 20)")
     parser.add_argument("--output-directory", type=parse_output_directory, required=True, help="new or empty")
@@ -25,20 +50,26 @@ def main() -> int:
     arguments = parser.parse_args()
     if not 0 < arguments.duration <= 3600:
         parser.error(f"--duration {arguments.duration} is outside 0 to 3600")
+    selectable_phases = SCENARIOS[arguments.scenario].selectable_phases if arguments.scenario else ()
+    for phase in set(arguments.phase) - set(selectable_phases):
+        parser.error(f"--phase {phase} is not among those of --scenario {arguments.scenario}: {selectable_phases}")
     exit_status = 0
-    for scenario in [arguments.scenario] if arguments.scenario else SCENARIOS:
-        run_scenario, dispute_window_ticks = SCENARIOS[scenario]
+    for name in [arguments.scenario] if arguments.scenario else SCENARIOS:
+        scenario = SCENARIOS[name]
+        options = {"phase_names": arguments.phase} if arguments.phase else {}
         record_file = record_run(
             arguments.binary,
             arguments.output_directory,
-            partial(run_scenario, seed=arguments.seed, duration_seconds=arguments.duration),
-            scenario=scenario,
+            partial(scenario.run_phases, seed=arguments.seed, duration_seconds=arguments.duration, **options),
+            scenario=name,
             seed=arguments.seed,
             replica_count=arguments.ledger_replicas,
             policy=arguments.policy,
-            dispute_window_ticks=dispute_window_ticks,
+            dispute_window_ticks=scenario.dispute_window_ticks,
+            has_peer_relays=scenario.has_peer_relays,
+            node_settings=scenario.node_settings,
         )
-        exit_status |= SUITES[scenario].check_record(Record(record_file))
+        exit_status |= SUITES[name].check_record(Record(record_file))
     return exit_status
 
 

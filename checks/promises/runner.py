@@ -27,7 +27,8 @@ def parse_output_directory(text: str) -> Path:
 
 
 def run_with_samplers(client: Client, run_phases: Callable[[Client], None]) -> None:
-    samplers = [threading.Thread(target=sample_channels, args=(client, node)) for node in NODES]
+    samplers = client.samplers
+    samplers += [threading.Thread(target=sample_channels, args=(client, node)) for node in NODES]
     samplers += [
         threading.Thread(target=sample_forwards if node in HUBS else follow_events, args=(client, node))
         for node in NODES
@@ -61,14 +62,16 @@ def record_run(
     replica_count: int,
     policy: str = "headroom",
     dispute_window_ticks: int = DISPUTE_WINDOW_TICKS,
+    has_peer_relays: bool = False,
+    node_settings: dict[str, object] | None = None,
 ) -> Path:
     """Run `run_phases` on a new network in `output_directory / scenario`, and return the path of the record."""
     print(f"scenario {scenario}, seed {seed}", flush=True)
     directory = output_directory / scenario
     directory.mkdir(parents=True)
-    network = Network(binary, directory / "network", replica_count)
+    network = Network(binary, directory / "network", replica_count, has_peer_relays)
     try:
-        network.write_configuration(policy, dispute_window_ticks)
+        network.write_configuration(policy, dispute_window_ticks, node_settings or {})
     except subprocess.CalledProcessError as error:
         raise SystemExit(f"{error} {error.stderr}") from error
     record_file = directory / "record.jsonl"

@@ -9,7 +9,9 @@ from unittest.mock import patch
 from admission_checks import get_probes, get_victims
 from check import SUITES
 from event_checks import find_required_events, split_at_gaps
+from fencing_checks import list_fenced_samples
 from outage_checks import Reports
+from ownership_history import History
 from record import Record
 from recorder import JsonObject
 from topology import MAX_IN_FLIGHT_MSAT, SLOT_COUNT
@@ -207,6 +209,73 @@ def generate_outage_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("coverage", "registrations", [status], "registration_count", 0)
 
 
+def generate_fencing_mutations(record: Record) -> Iterator[Mutation]:
+    takeover = next(entry for entry in record.entries["second_process"] if entry["is_takeover"])
+    refusal = next(entry for entry in record.entries["second_process"] if not entry["is_takeover"])
+    for entry in (takeover, refusal):
+        samples = [sample["response"] for sample in list_fenced_samples(record, entry, "/v1/getinfo")]
+        channel = list_fenced_samples(record, entry, "/v1/channels")[-1]["response"][0]
+        yield build_increment("fencing", "received adds", samples[-1]["totals"], "incoming_add_count")
+        yield Mutation("fencing", "is active", [channel], "is_active", True)
+    yield Mutation("exits", "exit status", [takeover], "superseded_exit_status", None)
+    yield Mutation("exits", "exit status", [refusal], "owner_exit_status", 2)
+
+
+def generate_ownership_mutations(record: Record) -> Iterator[Mutation]:
+    history = History(record)
+    phases = {phase.name: phase for phase in history.phases}
+    phase = phases["late_settles"]
+    late_intent = next(intent for intent in phase.intents if intent["payment_class"] == "late")
+    payment, invoice = phase.get_payment(late_intent), phase.get_invoice(late_intent)
+    yield from generate_fencing_mutations(record)
+    yield build_increment("capacity", "do not sum", record.channel_samples[-1]["response"][0], "in_flight_msat")
+    yield Mutation("true_results", "reported cancelled", [invoice], "status", "cancelled")
+    yield Mutation("true_results", "preimage", [payment], "preimage", "00" * 32)
+    yield Mutation("resolution", "is paid, but its invoice is open", [invoice], "status", "open")
+    yield Mutation("resolution", "still pending", [payment], "status", "pending")
+    info = phase.checkpoint.node_info["hub3"]
+    yield build_increment("resolution", "pending_late_settle_msat", info, "pending_late_settle_msat")
+    first_invoice = phases["start"].get_invoice(record.intents[0])
+    yield Mutation("intact_nodes", "outcome_unknown", [first_invoice], "status", "outcome_unknown")
+    yield Mutation("intact_nodes", "outcome_unknown", [payment], "failure_reason", "outcome_unknown")
+    yield Mutation("intact_nodes", "has_lost_data", [info], "has_lost_data", True)
+    yield Mutation("intact_nodes", "is_stale", [info], "is_stale", True)
+    yield build_increment("funds", "gain of carol", phase.accounts["carol"], "balance_msat")
+    yield Mutation("channel_states", "expected open", [phase.checkpoint.channels["dave", "hub3"]], "state", "closed")
+    yield Mutation("ledger", "tick decreased", [phase.checkpoint.ledger_status], "tick", 0)
+
+    phase = phases["force_closes"]
+    lapsed_intent = next(intent for intent in phase.intents if intent["payment_class"] == "lapsed")
+    yield Mutation("resolution", "still accepted", [phase.get_invoice(lapsed_intent)], "status", "accepted")
+    yield Mutation("resolution", "expected failed", [phase.get_payment(lapsed_intent)], "status", "settled")
+    yield Mutation("true_results", "reported settled", [phase.get_invoice(lapsed_intent)], "status", "settled")
+
+    phase = phases["sender_takeover"]
+    superseded = record.filter_by_interval(phase.name, record.entries["second_process"])[0]["superseded"]
+    views = (item for intent in filter(history.is_paid, phase.intents) for item in history.get_payment_views(intent))
+    view = next(view for entry, view in views if entry["machine"] == superseded and view["status"] == "pending")
+    channel = phase.checkpoint.channels["alice", "hub1"]
+    yield Mutation("true_results", f"{superseded} reported failed", [view], "status", "failed")
+    yield build_increment("funds", "sum of all gains", channel, "local_balance_msat")
+    yield Mutation("funds", "gain of alice", [channel], "local_balance_msat", channel["local_balance_msat"] - 10**6)
+
+    legs = [history.intents[key] for swap in record.entries["swap"] for key in swap["keys"]]
+    leg = next(filter(history.is_paid, legs))
+    leg_views = [view for _, view in history.get_payment_views(leg) + history.get_invoice_views(leg)]
+    yield Mutation("swaps", "only one leg", leg_views, "status", "failed")
+    yield Mutation("coverage", "peer link cuts", record.entries["cut"], "ends", ["alice.0", "ledger"])
+
+
+def generate_availability_mutations(record: Record) -> Iterator[Mutation]:
+    intent = record.filter_by_interval("ledger_kill", record.intents)[-1]
+    payment = record.checkpoints["ledger_outages"].get_payment(intent)
+    stops = [entry for entry in record.entries["restart"] if entry["action"] == "stop"]
+    yield Mutation("restart_times", "after stop", stops, "duration_ms", 3000)
+    yield Mutation("ledger_outages", "is failed", [payment], "status", "failed")
+    yield Mutation("ledger_outages", "took", [payment], "resolved_at_ms", payment["created_at_ms"] + 10_000)
+    yield Mutation("coverage", "restarts after stop", stops, "action", "kill")
+
+
 def is_mutation_detected(record: Record, mutation: Mutation, known_violations: set[str]) -> bool:
     for target in mutation.targets:
         patch.dict(target, {mutation.field_name: mutation.value}).start()
@@ -225,9 +294,13 @@ def main() -> int:
         parser.error("the run of record_file did not complete")
     checks = SUITES[record.scenario].get_all_checks()
     known_violations = {violation for find_violations in checks.values() for violation in find_violations(record)}
-    mutations = list(
-        {"faults": generate_fault_mutations, "outages": generate_outage_mutations}[record.scenario](record)
-    )
+    generate_mutations = {
+        "faults": generate_fault_mutations,
+        "outages": generate_outage_mutations,
+        "ownership": generate_ownership_mutations,
+        "availability": generate_availability_mutations,
+    }[record.scenario]
+    mutations = list(generate_mutations(record))
     assert {mutation.check_name for mutation in mutations} == set(checks), "every check needs a mutation"
     missed_count = 0
     for mutation in mutations:

@@ -10,25 +10,25 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 from record import Record
 from runner import parse_binary, parse_output_directory, record_run
 from upgrade_checks import UPGRADE_SUITE, OldFieldFilter
-from upgrade_phases import STOP_ACTIONS, run_upgrade_phases
+from upgrade_phases import SCENARIOS, run_upgrade_phases
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old-binary", type=parse_binary, required=True, help="the released sablewire executable")
     parser.add_argument("--new-binary", type=parse_binary, required=True, help="the executable that replaces it")
-    parser.add_argument("--scenario", choices=STOP_ACTIONS, help="how the old processes end (default: each in turn)")
+    parser.add_argument("--scenario", choices=SCENARIOS, help="(default: each in turn)")
     parser.add_argument("--seed", type=int, default=1, help="selects the payments and the orders (default: 1)")
     parser.add_argument("--output-directory", type=parse_output_directory, required=True, help="new or empty")
     parser.add_argument("--ledger-replicas", type=int, choices=(1, 3, 5), default=1, help="(default: 1)")
     arguments = parser.parse_args()
     exit_status = 0
-    for stop_action in [arguments.scenario] if arguments.scenario else STOP_ACTIONS:
+    for name in [arguments.scenario] if arguments.scenario else SCENARIOS:
         record_file = record_run(
             arguments.old_binary,
             arguments.output_directory,
-            partial(run_upgrade_phases, seed=arguments.seed, new_binary=arguments.new_binary, stop_action=stop_action),
-            scenario=stop_action,
+            partial(run_upgrade_phases, seed=arguments.seed, new_binary=arguments.new_binary, scenario=SCENARIOS[name]),
+            scenario=name,
             seed=arguments.seed,
             replica_count=arguments.ledger_replicas,
         )

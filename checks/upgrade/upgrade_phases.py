@@ -2,20 +2,33 @@
 
 import random
 import time
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from client import Client
 from close_phases import close_channels, start_close
-from faults import Fault, end_fault, start_fault
+from faults import Fault, end_fault, inject_faults, start_fault
 from load import HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, generate_load
-from observer import is_network_idle, record_checkpoint, record_exports
+from observer import is_network_idle, record_checkpoint, record_exports, wait_for_info
 from payments import prepare_payment, start_accepted_hold
 from phases import open_channels
 from recovery_phases import RESTORED_NODES, run_restore_phase
 from topology import ATTACK_PAIRS, HONEST_PAIRS, LONG_EXPIRY_TICKS, NODES
 
-STOP_ACTIONS = ("stop", "kill")
+
+@dataclass(frozen=True)
+class Scenario:
+    stop_action: str
+    # Applied under the new binary, while the holds of the old one are pending.
+    faults: tuple[Fault, ...] = ()
+
+
+SCENARIOS = {
+    "stop": Scenario("stop"),
+    "kill": Scenario("kill"),
+    "disk_loss": Scenario("kill", (Fault("empty_disk", "hub2"),)),
+}
 CLOSING_CHANNEL = ("sink", "hub3")
 # Holds cross every channel, and the closing one in both directions.
 HOLD_PAIRS = (("alice", "carol"), ("dave", "bob"), ("mallory", "sink"), ("sink", "mallory"))
@@ -56,7 +69,7 @@ def replace_binary(client: Client, generator: random.Random, new_binary: Path, s
     record_state(client, "new_state")
 
 
-def run_upgrade_under_load(client: Client, generator: random.Random, new_binary: Path, stop_action: str) -> None:
+def run_upgrade_under_load(client: Client, generator: random.Random, new_binary: Path, scenario: Scenario) -> None:
     unpaid_payments = [prepare_payment(client, "routed", *pair, {}) for pair in HONEST_PAIRS]
     settled_holds = [start_accepted_hold(client, "held", *pair) for pair in HOLD_PAIRS]
     cancelled_holds = [start_accepted_hold(client, "cancelled", *pair) for pair in HOLD_PAIRS]
@@ -70,7 +83,10 @@ def run_upgrade_under_load(client: Client, generator: random.Random, new_binary:
         client.wait_until(lambda: client.fetch_ledger_status()["transaction_counts"]["force_close"], "the force-close")
         registered_hold.settle_invoice()
         time.sleep(1)
-        replace_binary(client, generator, new_binary, stop_action)
+        replace_binary(client, generator, new_binary, scenario.stop_action)
+        for fault in scenario.faults:
+            wait_for_info(client, fault.daemon, "unconfirmed_channel_count", 0)
+            inject_faults(client, [fault])
         for payment in (*settled_holds, registered_hold):
             payment.settle_invoice()
         for payment in cancelled_holds:
@@ -87,7 +103,7 @@ def run_upgrade_under_load(client: Client, generator: random.Random, new_binary:
         payment.start_payment()
 
 
-def run_upgrade_phases(client: Client, seed: int, new_binary: Path, stop_action: str) -> None:
+def run_upgrade_phases(client: Client, seed: int, new_binary: Path, scenario: Scenario) -> None:
     generator = random.Random(seed)
     open_channels(client)
     with client.recorder.record_interval("history"):
@@ -95,7 +111,7 @@ def run_upgrade_phases(client: Client, seed: int, new_binary: Path, stop_action:
     record_checkpoint(client, "history")
     old_keys = [payment["idempotency_key"] for payment in client.fetch_list("bob", "payments")]
     with client.recorder.record_interval("upgrade"):
-        run_upgrade_under_load(client, generator, new_binary, stop_action)
+        run_upgrade_under_load(client, generator, new_binary, scenario)
     for key in old_keys:
         client.fetch_json("bob", "/v1/payments", client.payment_requests[key])
     record_checkpoint(client, "backups")
