@@ -1,4 +1,4 @@
-//! Backup files: a snapshot of the switch and the forward history up to the same moment. They do not contain the seed.
+//! Backup files: a snapshot of the switch, its result files, and the forward history up to the same moment. They do not contain the seed.
 
 use std::{
     fs::{self, File},
@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::ChannelState;
+use sablewire_archive::Segment;
 use sablewire_proto::{
     Msat, NodeId, Timestamp,
     crypto::{Keyring, Keys, Seed},
@@ -24,11 +25,14 @@ use crate::{
     environment::create_environment,
     frame::{encode_frame, read_frame},
     history::{self, DeletedPrefix, HistoryPart, HistoryPosition, HistoryVerifier, get_history_directory},
+    results::{BackupDirectory, ResultDirectory, write_result_files},
     token,
 };
 
 /// Ends with the format version.
-const MAGIC: [u8; 19] = *b"sablewire backup 1\n";
+const MAGIC: [u8; 19] = *b"sablewire backup 2\n";
+/// This format has no result files.
+const FORMAT_1_MAGIC: [u8; 19] = *b"sablewire backup 1\n";
 
 /// The first frame.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,6 +68,7 @@ pub struct BackupSummary {
     pub local_balance_msat: Msat,
     pub pending_htlc_count: usize,
     pub history_segment_count: usize,
+    pub result_file_count: usize,
     /// The defects that the history had when the backup was made. They do not prevent a restore.
     #[serde(skip)]
     pub history_warnings: Vec<String>,
@@ -71,7 +76,7 @@ pub struct BackupSummary {
 
 /// Passes the file to `write_chunk`, one history segment at a time. Returns a description of each defect of the history.
 pub(crate) fn write_backup(
-    state: NodeState,
+    (state, result_segments): (NodeState, Vec<Arc<Segment>>),
     history_directory: &Path,
     history_end: Option<HistoryPosition>,
     next_forward_index: u64,
@@ -81,6 +86,8 @@ pub(crate) fn write_backup(
     let state_frame = encode_frame(&state);
     drop(state);
     write_chunk(state_frame)?;
+    let result_warnings = write_result_files(&result_segments, write_chunk)?;
+    drop(result_segments);
     let token_generation = token::read_generation(&files::get_parent_directory(history_directory)?);
     write_chunk(encode_frame(&Entry::TokenGeneration(token_generation)))?;
     let mut verifier = HistoryVerifier::default();
@@ -93,7 +100,7 @@ pub(crate) fn write_backup(
         }))
     })?;
     write_chunk(encode_frame(&Entry::End))?;
-    Ok(verifier.describe_defects(next_forward_index))
+    Ok([result_warnings, verifier.describe_defects(next_forward_index)].concat())
 }
 
 /// Checks that the file is complete and undamaged, that it is this node's, and that its state loads.
@@ -145,9 +152,11 @@ fn read_backup(
     output_directory: Option<&Path>,
 ) -> anyhow::Result<BackupSummary> {
     let mut reader = BufReader::new(File::open(path)?);
-    if BorshDeserialize::deserialize_reader(&mut reader).ok() != Some(MAGIC) {
-        bail!("the file is not a Sablewire backup of format version 1");
-    }
+    let has_result_files = match BorshDeserialize::deserialize_reader(&mut reader) {
+        Ok(MAGIC) => true,
+        Ok(FORMAT_1_MAGIC) => false,
+        _ => bail!("the file is not a Sablewire backup of format version 1 or 2"),
+    };
     let NodeState { node_id, network_id, created_at, snapshot } = read_frame(&mut reader)?;
     let keyring = Arc::new(Keys::from_seed(seed));
     ensure!(
@@ -156,10 +165,14 @@ fn read_backup(
         keyring.node_id()
     );
     ensure!(network_id == config.ledger.network_id, "it belongs to network {network_id}, not to ledger.network_id");
-    let environment = create_environment(config, keyring, None);
+    let mut environment = create_environment(config, keyring, None);
+    if has_result_files {
+        environment.result_directory = Arc::new(BackupDirectory::read_files(&mut reader)?);
+    }
     let switch = Switch::recover(environment, created_at.into(), DiskState::Current, Some(&snapshot), [[]; 0])?;
     if let Some(directory) = output_directory {
         let (mut wal, _) = SharedWal::open(directory, None, None, WalOptions::default())?;
+        BackupDirectory::restore_files(&switch, &ResultDirectory::new(directory))?;
         wal.write_snapshot(&snapshot)?;
         wal.witness.mark_stale(StaleReason::Restored)?;
         files::create_private_directory(&get_history_directory(directory))?;
@@ -185,6 +198,8 @@ fn read_backup(
     }
     ensure!(reader.fill_buf()?.is_empty(), "data follows the last frame");
 
+    let result_warnings =
+        switch.list_result_segments().filter_map(|segment| segment.scan_for_damage().map(String::from));
     let info = switch.get_info();
     let channels = switch.list_channels().filter(|channel| channel.state != ChannelState::Closed);
     Ok(BackupSummary {
@@ -194,6 +209,7 @@ fn read_backup(
         local_balance_msat: channels.map(|channel| channel.local_balance_msat).sum(),
         pending_htlc_count: info.pending_htlc_count,
         history_segment_count,
-        history_warnings: verifier.describe_defects(switch.next_forward_index()),
+        result_file_count: switch.list_result_segments().count(),
+        history_warnings: result_warnings.chain(verifier.describe_defects(switch.next_forward_index())).collect(),
     })
 }

@@ -208,6 +208,9 @@ impl NodeConfig {
             ("switch.heartbeat_interval_ms", switch.heartbeat_interval_ms, 1..=MAX_DURATION_MS),
             ("switch.max_stall_ticks", switch.get_detach_ticks(), 1..=MAX_COUNT),
             ("switch.history_limit", switch.history_limit as u64, 1..=MAX_COUNT),
+            ("switch.result_batch_size", switch.result_batch_size as u64, 1..=4096),
+            ("switch.max_paid_results_mib", switch.max_paid_results_mib.into(), 1..=MAX_COUNT),
+            ("switch.max_unpaid_results_mib", switch.max_unpaid_results_mib.into(), 1..=MAX_COUNT),
             ("history.max_size_mib", self.history.max_size_mib.into(), 1..=MAX_COUNT),
             ("history.max_age_days", self.history.max_age_days.into(), 1..=MAX_COUNT),
         ] {

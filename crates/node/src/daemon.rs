@@ -37,6 +37,7 @@ use crate::{
     limits::*,
     logger::Logger,
     reload::Reloader,
+    results::{ResultDirectory, ResultWriter},
     seed::read_seed_file,
     termination::TerminationSignals,
     tls::ServerIdentity,
@@ -45,8 +46,9 @@ use crate::{
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
 const CHANNELS_PER_WORKER: usize = 100;
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
-/// For the history files and for the host names of peers and the ledger. The threads start on demand and exit when idle.
-const MAX_BLOCKING_THREAD_COUNT: usize = MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_COUNT + 2 * MAX_LOOKUP_COUNT;
+/// For the history and result files and for the host names of peers and the ledger. The threads start on demand and exit when idle.
+const MAX_BLOCKING_THREAD_COUNT: usize =
+    MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_COUNT + 2 * MAX_LOOKUP_COUNT + Switch::MAX_ARCHIVE_JOB_COUNT;
 
 /// A node whose input files have been read and validated.
 pub struct Daemon {
@@ -115,6 +117,7 @@ impl Daemon {
         let (input_sender, inputs) = mpsc::channel(MAX_INPUT_COUNT);
         let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
         let handle = DriverHandle { calls: call_sender };
+        let results = ResultWriter { directory: ResultDirectory::new(&config.data_directory), driver: handle.clone() };
         let api =
             Arc::new(Api::new(&config, keyring.clone(), Credentials::issue(&config, &seed, tls)?, handle.clone()));
         workers.spawn(terminations.stop_on_signal(handle.clone()));
@@ -135,7 +138,7 @@ impl Daemon {
             is_isolated: false.into(),
         });
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
-        let driver = Box::new(Driver::new(switch, wal, history, clock, Arc::clone(&network), ledger, pacer));
+        let driver = Box::new(Driver::new(switch, (wal, history, results), clock, Arc::clone(&network), ledger, pacer));
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
         workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
@@ -194,6 +197,9 @@ fn recover_state(
         return recover_state(config, environment, time);
     }
     history.apply_retention()?;
+    ResultDirectory::new(&config.data_directory)
+        .reconcile_files(&switch, disk_state == DiskState::Current, time.wall)
+        .context("cannot remove unused result files")?;
     Ok((switch, wal, history))
 }
 

@@ -6,7 +6,7 @@ use sablewire_proto::crypto::Keyring;
 use sablewire_routing::Graph;
 use sablewire_switch::{Entropy, Environment, config::Identity};
 
-use crate::config::NodeConfig;
+use crate::{config::NodeConfig, results::ResultDirectory};
 
 pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Option<Graph>) -> Environment {
     Environment {
@@ -18,6 +18,7 @@ pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph:
         config: config.switch.clone(),
         keyring,
         graph: Arc::new(graph.unwrap_or_default()),
+        result_directory: Arc::new(ResultDirectory::new(&config.data_directory)),
         entropy: Entropy::System,
         has_predecessor_ended: false,
     }

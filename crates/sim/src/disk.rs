@@ -1,8 +1,15 @@
-//! An in-memory disk for the real WAL, with power loss, crash points and exhaustion.
+//! An in-memory disk for the real WAL and result archives, with power loss, crash points and exhaustion.
 
-use std::{cell::RefCell, io, rc::Rc};
+use std::{
+    cell::RefCell,
+    io,
+    ops::{Deref, DerefMut},
+    rc::Rc,
+    sync::Arc,
+};
 
 use rand::Rng;
+use sablewire_archive::MemoryDirectory;
 use sablewire_store::{SECTOR_SIZE, Segment, Storage};
 
 #[derive(Clone)]
@@ -19,6 +26,7 @@ struct DiskState {
     unsynced_writes: [Vec<UnsyncedWrite>; 2],
     boundaries_until_crash: Option<u64>,
     is_full: bool,
+    has_result_write_fault: bool,
 }
 
 impl DiskState {
@@ -29,17 +37,62 @@ impl DiskState {
     }
 }
 
+/// A copy of a disk. It dereferences to the two files of the WAL.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    wal: [Vec<u8>; 2],
+    results: MemoryDirectory,
+}
+
+impl From<[Vec<u8>; 2]> for DiskImage {
+    fn from(wal: [Vec<u8>; 2]) -> Self {
+        Self { wal, results: MemoryDirectory::default() }
+    }
+}
+
+impl Deref for DiskImage {
+    type Target = [Vec<u8>; 2];
+
+    fn deref(&self) -> &Self::Target {
+        &self.wal
+    }
+}
+
+impl DerefMut for DiskImage {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.wal
+    }
+}
+
 /// A handle to a simulated disk. Clones share the disk.
 #[derive(Clone, Default)]
-pub struct SimulatedDisk(Rc<RefCell<DiskState>>);
+pub struct SimulatedDisk(Rc<RefCell<DiskState>>, Arc<MemoryDirectory>);
 
 impl SimulatedDisk {
-    pub fn from_contents(contents: [Vec<u8>; 2]) -> Self {
-        Self(Rc::new(RefCell::new(DiskState { contents, ..DiskState::default() })))
+    pub fn from_contents(image: impl Into<DiskImage>) -> Self {
+        let DiskImage { wal: contents, results } = image.into();
+        Self(Rc::new(RefCell::new(DiskState { contents, ..DiskState::default() })), Arc::new(results))
     }
 
-    pub fn get_contents(&self) -> [Vec<u8>; 2] {
-        self.0.borrow().contents.clone()
+    pub fn get_contents(&self) -> DiskImage {
+        DiskImage { wal: self.0.borrow().contents.clone(), results: MemoryDirectory::clone(&self.1) }
+    }
+
+    pub fn result_directory(&self) -> Arc<MemoryDirectory> {
+        self.1.clone()
+    }
+
+    pub(crate) fn replace_result_directory(&mut self, directory: Arc<MemoryDirectory>) {
+        self.1 = directory;
+    }
+
+    /// Like [`Self::set_full`], for the result files only.
+    pub fn set_result_write_fault(&self, has_fault: bool) {
+        self.0.borrow_mut().has_result_write_fault = has_fault;
+    }
+
+    pub(crate) fn refuses_result_writes(&self) -> bool {
+        self.0.borrow().is_full || self.0.borrow().has_result_write_fault
     }
 
     /// Fails the operation at the write boundary after the next `boundary_count` ones. A durable write has three

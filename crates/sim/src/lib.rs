@@ -14,7 +14,7 @@ mod world;
 
 pub use checker::Violation;
 pub use coverage::{Coverage, Situation};
-pub use disk::SimulatedDisk;
+pub use disk::{DiskImage, SimulatedDisk};
 pub use keyring::HashKeyring;
 pub use scenario::{play_scenario, simulate_scenario};
 pub use world::{Envelope, HostId, LEDGER, Payload, World, WorldConfig};

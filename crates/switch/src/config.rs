@@ -45,11 +45,17 @@ pub struct SwitchConfig {
     pub heartbeat_interval_ms: u64,
     /// Own payments avoid channels with a higher `upfront_fee_ppm`, whose node would gain from failing them.
     pub max_upfront_fee_ppm: u32,
-    /// The invoices, and the payments, that are kept. Beyond it the oldest finished ones are dropped.
+    /// No invoice is created while more than twice this many are open.
     pub history_limit: usize,
     /// The acknowledged settles that a channel keeps for its payee, at most 512. Only the simulator lowers it.
     #[serde(skip)]
     pub retained_settle_count: usize,
+    /// The finished invoices or payments of one kind that accumulate in memory before they move to the disk.
+    pub result_batch_size: usize,
+    /// The disk space for settled payments and unknown outcomes. Invoices have as much again.
+    pub max_paid_results_mib: u32,
+    /// The disk space for failed payments. Cancelled invoices have as much again.
+    pub max_unpaid_results_mib: u32,
     /// The policy of a new channel.
     pub default_policy: ChannelPolicy,
     /// The channels that others may open to this node.
@@ -70,6 +76,9 @@ impl Default for SwitchConfig {
             max_upfront_fee_ppm: 100_000,
             history_limit: 250_000,
             retained_settle_count: RETAINED_SETTLE_COUNT,
+            result_batch_size: 256,
+            max_paid_results_mib: 4096,
+            max_unpaid_results_mib: 256,
             default_policy: ChannelPolicy::default(),
             channel_rules: ChannelRules::default(),
             admission: AdmissionConfig::default(),

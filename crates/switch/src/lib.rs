@@ -4,7 +4,8 @@
 //! 2. Dispatch [`Switch::take_immediate_outputs`], which depend on no unsaved state.
 //! 3. Call [`Switch::commit`], make its record durable, and only then dispatch its outputs.
 //!    Stop instead if [`Switch::get_exit_reason`] has one.
-//! 4. Start the next cycle on new input, or at [`Switch::poll_timeout`].
+//! 4. Run each [`Switch::start_archive_job`] in the background, and report its outcome in a later cycle.
+//! 5. Start the next cycle on new input, or at [`Switch::poll_timeout`].
 //!
 //! The result of a command or a view may reflect unsaved state. Reveal it only after a commit with `is_forced`.
 //!
@@ -41,4 +42,4 @@ pub use gate::Load;
 pub use outbox::{Alert, Output};
 pub use recovery::DiskState;
 pub use storage::{RecoveryError, STORAGE_VERSION};
-pub use switch::{Commit, ConnectError, Environment, ExitReason, Switch};
+pub use switch::{ArchiveId, Commit, ConnectError, Environment, ExitReason, Switch};

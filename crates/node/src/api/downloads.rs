@@ -99,6 +99,7 @@ impl Api {
                 created_at: driver.wall_time,
                 snapshot: driver.switch.encode_snapshot(),
             };
+            let state = (state, driver.switch.list_result_segments().cloned().collect());
             (download, state, driver.history.get_end_position(), driver.switch.next_forward_index())
         });
         let (download, state, history_end, end_index) = call.await?;

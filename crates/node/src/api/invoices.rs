@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Api, ApiResult,
+    payments::build_not_found_error,
     request::{reject_argument, validate_page_limit},
     response::collect_page,
 };
@@ -55,14 +56,22 @@ impl Api {
     }
 
     pub(super) async fn get_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
-        let invoice = self.driver.call(move |driver| Ok(driver.switch.find_invoice(&payment_hash))).await?;
-        invoice.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("no invoice has payment_hash {payment_hash}")))
+        let call = self.driver.call(move |driver| {
+            driver.switch.find_invoice(&payment_hash).ok_or_else(|| {
+                build_not_found_error(
+                    format!("no invoice has payment_hash {payment_hash}"),
+                    driver.switch.list_invoice_damage(),
+                )
+            })
+        });
+        call.await
     }
 
     pub(super) async fn list_invoices(&self, query: PageQuery) -> ApiResult<Page<InvoiceView>> {
         validate_page_limit(query.limit)?;
         let call = self.driver.call(move |driver| {
-            Ok(collect_page(driver.switch.list_invoices(query.start_index), query.limit, |view| view.index))
+            let page = collect_page(driver.switch.list_invoices(query.start_index), query.limit, |view| view.index);
+            Ok(Page { warnings: driver.switch.list_invoice_damage(), ..page })
         });
         call.await
     }

@@ -43,6 +43,12 @@ fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
     serde_path_to_error::deserialize::<_, PaymentOptions>(fields).err().map(reject_argument)
 }
 
+/// `damage` describes the unreadable files that may hold the item.
+pub(super) fn build_not_found_error(message: String, damage: Vec<String>) -> ApiError {
+    let suffix = damage.first().map(|damage| format!(", but results are missing: {damage}"));
+    ApiError::new(ErrorCode::NotFound, message + &suffix.unwrap_or_default())
+}
+
 impl Api {
     pub(super) async fn send_payment(&self, body: &[u8], query: WaitQuery) -> ApiResult<PaymentView> {
         let request = parse_json(body).map_err(|error| find_invalid_option(body).unwrap_or(error))?;
@@ -70,9 +76,10 @@ impl Api {
     pub(super) async fn get_payment(&self, idempotency_key: String, query: WaitQuery) -> ApiResult<PaymentView> {
         let call = self.driver.call(move |driver| match driver.switch.find_payment(&idempotency_key) {
             Some(payment) => Ok(PaymentReply::new(driver, payment, query.wait.unwrap_or(false))),
-            None => {
-                Err(ApiError::new(ErrorCode::NotFound, format!("no payment has idempotency_key {idempotency_key:?}")))
-            }
+            None => Err(build_not_found_error(
+                format!("no payment has idempotency_key {idempotency_key:?}"),
+                driver.switch.list_payment_damage(),
+            )),
         });
         call.await?.into_payment().await
     }
@@ -80,7 +87,8 @@ impl Api {
     pub(super) async fn list_payments(&self, query: PageQuery) -> ApiResult<Page<PaymentView>> {
         validate_page_limit(query.limit)?;
         let call = self.driver.call(move |driver| {
-            Ok(collect_page(driver.switch.list_payments(query.start_index), query.limit, |view| view.index))
+            let page = collect_page(driver.switch.list_payments(query.start_index), query.limit, |view| view.index);
+            Ok(Page { warnings: driver.switch.list_payment_damage(), ..page })
         });
         call.await
     }

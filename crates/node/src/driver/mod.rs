@@ -35,6 +35,7 @@ use crate::{
     history::HistoryWriter,
     input::Input,
     limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
+    results::ResultWriter,
 };
 
 pub struct Driver {
@@ -45,6 +46,7 @@ pub struct Driver {
     pub wall_time: Timestamp,
     pub is_stopping: bool,
     wal: SharedWal,
+    results: ResultWriter,
     clock: Clock,
     network: Arc<Network>,
     peers: PeerTable,
@@ -67,8 +69,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         switch: Switch,
-        wal: SharedWal,
-        history: HistoryWriter,
+        (wal, history, results): (SharedWal, HistoryWriter, ResultWriter),
         clock: Clock,
         network: Arc<Network>,
         ledger: LedgerClient,
@@ -81,6 +82,7 @@ impl Driver {
             wall_time: clock.read_time().wall,
             is_stopping: false,
             wal,
+            results,
             clock,
             network,
             peers: PeerTable::new(),
@@ -195,7 +197,8 @@ impl Driver {
             }
             self.wal.append(&record).context("cannot append to the WAL")?;
             // Encoded before the dispatch, which can change the switch by dropping a connection.
-            snapshot = self.wal.should_snapshot().then(|| self.switch.encode_snapshot());
+            snapshot = (self.wal.should_snapshot() || self.switch.is_snapshot_due())
+                .then(|| (self.switch.encode_snapshot(), self.switch.take_obsolete_result_files()));
         }
         self.dispatch_outputs(commit.outputs);
         self.receipts.send_receipts();
@@ -206,11 +209,13 @@ impl Driver {
         for reply in mem::take(&mut self.replies) {
             reply(self)?;
         }
-        if let Some(snapshot) = snapshot {
+        self.results.start_jobs(&mut self.switch);
+        if let Some((snapshot, obsolete_files)) = snapshot {
             task::yield_now().await;
             // The snapshot replaces the records from which a restart would restore these events.
             self.history.sync().context("cannot sync the forward history")?;
             self.wal.write_snapshot(&snapshot).context("cannot write a snapshot")?;
+            self.results.delete_files(obsolete_files);
         }
         Ok(())
     }

@@ -152,6 +152,7 @@ fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
     config.switch.final_expiry_ticks = choose_value(rng, &[15, 40, 120]);
     config.switch.retained_settle_count = choose_value(rng, &[1, 3, 512, 512]);
     config.switch.min_final_expiry_ms = 0;
+    config.switch.result_batch_size = 1;
     config.switch.settle_delay_ms = choose_value(rng, &[0, 100, 400]);
     config
 }

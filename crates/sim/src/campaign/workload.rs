@@ -120,6 +120,8 @@ fn start_payment(
         amount_msat: Msat(rng.random_range(100_000..1_000_000)),
         hold: Some(Hold { duration_ms, action }),
         payment_hash: is_swap.then(|| swap_preimage.compute_hash()),
+        // One invoice in five expires within the schedule.
+        expiry_ms: Some(u64::from(swap_preimage.0[0])).filter(|index| index % 5 == 1).map(|index| index * 100),
         ..InvoiceRequest::default()
     };
     let route = path[1..].iter().map(|node| world.plan.node_ids[*node as usize]).collect();

@@ -5,14 +5,14 @@ use sablewire_scenario::{FaultAction, NodeIndex};
 use sablewire_switch::DiskState;
 
 use super::{HostId, World, process::ProcessImage};
-use crate::{SimulatedDisk, Situation};
+use crate::{DiskImage, SimulatedDisk, Situation};
 
 /// The longest that a resumed process believes the connections of its snapshot to be open.
 const MAX_RESET_DELAY_MS: u64 = 300;
 
 #[derive(Clone, Default)]
 struct Backup {
-    contents: [Vec<u8>; 2],
+    contents: DiskImage,
     disk_state: DiskState,
     time_ms: u64,
     /// The indices of the backups from which this one descends, and its own.

@@ -8,6 +8,7 @@ mod network;
 mod node;
 mod process;
 mod queue;
+mod results;
 mod second_copy;
 
 use std::sync::Arc;

@@ -100,8 +100,10 @@ impl World {
         let (result, immediate_outputs) = (command(process), process.apply_input(Switch::take_immediate_outputs));
         self.dispatch_outputs(host, immediate_outputs, 0);
 
+        let is_disk_full = self.get_host(host).disk.refuses_result_writes();
         let process = self.find_running_process(host)?;
-        let commit = process.apply_input(move |switch| switch.commit(is_forced));
+        let commit =
+            process.apply_storage_input(move |switch, results| results.commit_cycle(switch, is_forced, is_disk_full));
         let Process { switch, wal, clock, busy_until_us, has_grant, .. } = process;
         if let Some(reason) = switch.get_exit_reason() {
             match commit.record.map_or(Ok(()), |record| wal.append(&record)) {
@@ -116,8 +118,13 @@ impl World {
         if let Some(record) = commit.record {
             *busy_until_us = now_us + delay_us;
             let write_result = wal.append(&record).and_then(|()| {
-                if wal.should_snapshot() { wal.write_snapshot(&switch.encode_snapshot()) } else { Ok(()) }
+                (wal.should_snapshot() || switch.is_snapshot_due())
+                    .then(|| wal.write_snapshot(&switch.encode_snapshot()))
+                    .transpose()
             });
+            if let Ok(Some(())) = write_result {
+                process.apply_storage_input(|switch, results| results.delete_obsolete_files(switch));
+            }
             if let Err(error) = write_result {
                 // A snapshot may have become durable, after which a restart would not repeat these events.
                 self.record_forward_events(host, &commit.outputs);

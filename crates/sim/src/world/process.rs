@@ -3,12 +3,13 @@
 use std::{rc::Rc, sync::Arc};
 
 use rand::Rng;
+use sablewire_archive::MemoryDirectory;
 use sablewire_proto::Timestamp;
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
 use sablewire_switch::{Entropy, Environment, Switch, Time, config::Identity};
 
-use super::{Host, HostId, US_PER_MS, World};
+use super::{Host, HostId, US_PER_MS, World, results::ResultWriter};
 use crate::SimulatedDisk;
 
 const INITIAL_TIME_MS: u64 = 1_800_000_000_000;
@@ -35,14 +36,16 @@ pub(super) struct Process {
     /// The time that the monotonic clock has missed while the process was in a snapshot.
     missed_ms: u64,
     input_log: Option<InputLog>,
+    results: ResultWriter,
 }
 
-type Input = Rc<dyn Fn(&mut Switch)>;
+type Input = Rc<dyn Fn(&mut Switch, &mut ResultWriter)>;
 
-/// A switch is deterministic, so the same calls reproduce its memory.
+/// A switch is deterministic, so the same calls reproduce its memory and its result files.
 #[derive(Clone)]
 struct InputLog {
-    recover_switch: Rc<dyn Fn() -> Switch>,
+    recover_switch: Rc<dyn Fn(&ResultWriter) -> Switch>,
+    initial_results: MemoryDirectory,
     inputs: Vec<Input>,
 }
 
@@ -89,11 +92,19 @@ impl Machine {
 impl Process {
     /// Every call that changes the switch goes through this method or [`Self::discard_input_log`].
     pub fn apply_input<R>(&mut self, input: impl FnOnce(&mut Switch) -> R + Clone + 'static) -> R {
+        self.apply_storage_input(move |switch, _| input(switch))
+    }
+
+    /// Like [`Self::apply_input`], for a call that changes the result files too.
+    pub fn apply_storage_input<R>(
+        &mut self,
+        input: impl FnOnce(&mut Switch, &mut ResultWriter) -> R + Clone + 'static,
+    ) -> R {
         if let Some(log) = &mut self.input_log {
             let input = input.clone();
-            log.inputs.push(Rc::new(move |switch| _ = input.clone()(switch)));
+            log.inputs.push(Rc::new(move |switch, results| _ = input.clone()(switch, results)));
         }
-        input(&mut self.switch)
+        input(&mut self.switch, &mut self.results)
     }
 
     /// Returns the switch for a call that cannot be repeated. Later backups of this process have no memory.
@@ -140,17 +151,23 @@ impl World {
         let (wal, stored) = Wal::open_storage(self.get_host(host).disk.clone(), self.config.wal, self.rng.random())?;
         let (environment, machine) = (self.build_environment(host), self.get_machine(host));
         let (time, disk_state, clock) = (machine.read_time(self.now_us), machine.host.disk_state, machine.clock);
-        let recover_switch = move || {
-            Switch::recover(environment.clone(), time, disk_state, stored.snapshot.as_deref(), &stored.records)
+        let recover_switch = move |results: &ResultWriter| {
+            let environment = Environment { result_directory: results.directory.clone(), ..environment.clone() };
+            Switch::recover(environment, time, disk_state, stored.snapshot.as_deref(), &stored.records)
                 .unwrap_or_else(|error| panic!("node {host} cannot load its stored state: {error}"))
         };
-        let switch = recover_switch();
+        let results = ResultWriter::new(machine.host.disk.result_directory());
+        let switch = recover_switch(&results);
         let is_logged = self.config.snapshot_nodes.contains(&host.node);
-        let input_log = is_logged.then(|| InputLog { recover_switch: Rc::new(recover_switch), inputs: Vec::new() });
+        let input_log = is_logged.then(|| InputLog {
+            recover_switch: Rc::new(recover_switch),
+            initial_results: MemoryDirectory::clone(&results.directory),
+            inputs: Vec::new(),
+        });
         let (busy_until_us, wake_at_us, has_grant, missed_ms) = Default::default();
         self.install_process(
             host,
-            Process { switch, wal, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log },
+            Process { switch, wal, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log, results },
         );
         Ok(())
     }
@@ -160,9 +177,11 @@ impl World {
         let ProcessImage { mut input_log, mut clock, missed_ms, time_us } = image;
         // The daemon reads the operating system's generator, which a snapshot does not repeat.
         let entropy = Entropy::Seed(self.rng.random());
-        input_log.inputs.push(Rc::new(move |switch| switch.set_entropy(entropy)));
-        let mut switch = (input_log.recover_switch)();
-        input_log.inputs.iter().for_each(|input| input(&mut switch));
+        input_log.inputs.push(Rc::new(move |switch, _| switch.set_entropy(entropy)));
+        let mut results = ResultWriter::new(Arc::new(input_log.initial_results.clone()));
+        let mut switch = (input_log.recover_switch)(&results);
+        input_log.inputs.iter().for_each(|input| input(&mut switch, &mut results));
+        self.get_host_mut(host).disk.replace_result_directory(results.directory.clone());
         let (wal, _) = Wal::open_storage(self.get_host(host).disk.clone(), self.config.wal, self.rng.random())
             .expect("a restored disk has no injected fault");
         let gap_ms = clock.to_local_time(self.now_us + delay_ms * US_PER_MS).ms_since(clock.to_local_time(time_us));
@@ -171,7 +190,7 @@ impl World {
         let (busy_until_us, wake_at_us, has_grant) = Default::default();
         self.install_process(
             host,
-            Process { switch, wal, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log },
+            Process { switch, wal, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log, results },
         );
     }
 
@@ -199,6 +218,7 @@ impl World {
             config,
             keyring: Arc::new(self.get_keyring(host.node)),
             graph: self.graph.clone(),
+            result_directory: self.get_host(host).disk.result_directory(),
             entropy: Entropy::Seed(self.rng.random()),
             has_predecessor_ended: self.get_host(host).has_predecessor_ended,
         }

@@ -2,7 +2,6 @@
 
 use sablewire_admission::PolicyKind;
 use sablewire_api::{
-    CommandError,
     HoldAction::{Fail, Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
@@ -80,7 +79,9 @@ fn clock_step_changes_no_reputation_and_no_timer() {
 #[test]
 fn clock_step_deletes_no_open_invoice_and_no_record_of_a_paid_one() {
     for step_ms in STEPS_MS {
-        let mut world = start_network(&[[A, B]], |config| config.switch.history_limit = 4);
+        let mut world = start_network(&[[A, B]], |config| {
+            (config.switch.result_batch_size, config.switch.max_paid_results_mib) = (1, 0)
+        });
         let [open_invoice, paid_invoice] = [(); 2].map(|()| create_invoice(&mut world, B, build_request(Settle, 0)));
         pay_with_retries(&mut world, A, &paid_invoice).unwrap();
         world.run_for(500);
@@ -89,10 +90,9 @@ fn clock_step_deletes_no_open_invoice_and_no_record_of_a_paid_one() {
             assert_route_is_usable(&mut world, &[A, B]);
             world.run_for(200);
         }
-        assert_eq!(world.find_switch(A).unwrap().find_payment_by_hash(&paid_invoice.payment_hash), None);
-        assert_eq!(world.find_switch(B).unwrap().find_invoice(&paid_invoice.payment_hash), None);
         step_all_clocks(&mut world, -step_ms);
-        assert!(matches!(pay_with_retries(&mut world, A, &paid_invoice), Err(CommandError::Conflict(_))));
+        assert_eq!(pay_with_retries(&mut world, A, &paid_invoice).unwrap().status, PaymentStatus::Settled);
+        assert_eq!(get_invoice_status(&world, B, &paid_invoice), InvoiceStatus::Settled);
         pay_with_retries(&mut world, A, &open_invoice).unwrap();
         assert_promises(&mut world);
         assert_eq!(get_invoice_status(&world, B, &open_invoice), InvoiceStatus::Settled);

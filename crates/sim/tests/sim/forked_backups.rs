@@ -253,9 +253,9 @@ fn delivered_release_supersedes_a_forked_backup() {
 
     world.inject_fault(B, StaleDisk, 0);
     let mut disk = world.get_disk(B).clone();
-    for (segment, content) in [Segment::Even, Segment::Odd].into_iter().zip(common_contents) {
+    for (segment, content) in [Segment::Even, Segment::Odd].into_iter().zip(common_contents.iter()) {
         disk.truncate_segment(segment, 0).unwrap();
-        disk.write_at(segment, 0, &content).unwrap();
+        disk.write_at(segment, 0, content).unwrap();
     }
     reconnect_hosts(&mut world, A, B);
     world.run_for(1000);

@@ -21,6 +21,7 @@ mod reports;
 mod restarts;
 mod restored_forwards;
 mod restored_results;
+mod results;
 mod routing;
 mod scenario;
 mod support;

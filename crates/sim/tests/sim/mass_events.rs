@@ -50,7 +50,7 @@ fn node_has_at_most_64_unanswered_registry_queries() {
     world.run_for(100);
     // Each channel needs its own query.
     let outputs = world.execute_command(HUB, |switch| {
-        let now = switch.list_payments(0).next_back().unwrap().created_at_ms;
+        let now = switch.list_payments(0).last().unwrap().created_at_ms;
         switch.set_time(now.add_ms((EXPIRY.0 + 10) * TICK_MS).into());
         switch.commit(true).outputs
     });

@@ -315,7 +315,7 @@ fn measure_snapshot(world: &mut World) -> usize {
 #[test]
 fn storage_levels_off_under_steady_load() {
     let mut world = start_network(&[[A, B], [B, C]], |config| {
-        (config.wal.min_log_bytes, config.wal.min_record_count, config.switch.history_limit) = (32 << 10, 1, 16);
+        (config.wal.min_log_bytes, config.wal.min_record_count, config.switch.result_batch_size) = (32 << 10, 1, 16);
     });
     // B keeps the last 512 settles of a channel.
     for _ in 0..512 {

@@ -2,9 +2,12 @@
 
 mod record;
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use rand::Rng;
 pub(crate) use record::{InvoiceRecord, InvoiceState};
 use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
+use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, MAX_HOLD_TICKS, Msat, PaymentHash, PaymentSecret, Preimage,
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
@@ -18,22 +21,35 @@ use crate::{
     context::Context,
     history::History,
     outbox::Output,
-    waits::Task,
+    waits::{Deadline, Task},
 };
 
 const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
+/// A later expiry is awaited in several steps.
+const MAX_EXPIRY_DELAY_MS: u64 = 30 * 86_400_000;
 
-#[derive(Default)]
 pub(crate) struct InvoiceRegistry {
     history: History<InvoiceRecord>,
+    /// The invoices without a final state.
+    open_count: usize,
+    /// Those of them that have expired, and wait for the ledger to be cancelled.
+    expired_indices: BTreeSet<u64>,
 }
 
 impl InvoiceRegistry {
+    pub fn new(result_directory: &Arc<dyn Directory>) -> Self {
+        Self { history: History::new(result_directory), open_count: 0, expired_indices: BTreeSet::new() }
+    }
+
     pub fn history(&self) -> &History<InvoiceRecord> {
         &self.history
     }
 
-    pub fn find_record(&self, payment_hash: &PaymentHash) -> Result<&InvoiceRecord, CommandError> {
+    pub fn history_mut(&mut self) -> &mut History<InvoiceRecord> {
+        &mut self.history
+    }
+
+    pub fn find_record(&self, payment_hash: &PaymentHash) -> Result<InvoiceRecord, CommandError> {
         let record = self.history.find_by_hash(payment_hash);
         record.ok_or_else(|| CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
     }
@@ -55,20 +71,12 @@ impl InvoiceRegistry {
                 return Err((index, CommandError::Conflict(format!("an invoice with payment_hash {hash} exists"))));
             }
         }
-        let (limit, mut views) = (context.config.history_limit, Vec::with_capacity(requests.len()));
-        for request in requests {
-            self.history.evict(limit, |record| match record.state {
-                InvoiceState::Open => record.invoice.expires_at_ms <= context.clock.retention_time(),
-                InvoiceState::Accepted(_) => false,
-                InvoiceState::Settled | InvoiceState::Cancelled | InvoiceState::OutcomeUnknown => true,
-            });
-            if views.is_empty() && self.history.len() / 2 > limit {
-                let message = format!("open invoices exceed twice the history_limit of {limit}");
-                return Err((0, CommandError::Unavailable(message)));
-            }
-            views.push(self.insert_invoice(context, request));
+        let limit = context.config.history_limit;
+        if (self.open_count - self.expired_indices.len()) / 2 > limit {
+            let message = format!("open invoices exceed twice the history_limit of {limit}");
+            return Err((0, CommandError::Unavailable(message)));
         }
-        Ok(views)
+        Ok(requests.into_iter().map(|request| self.insert_invoice(context, request)).collect())
     }
 
     /// Returns the invoice that `htlc` pays in full, with the lock that it asks for or a plain one.
@@ -77,7 +85,7 @@ impl InvoiceRegistry {
         htlc: &Htlc,
         payment_hash: &PaymentHash,
         payment_secret: PaymentSecret,
-    ) -> Option<&InvoiceRecord> {
+    ) -> Option<InvoiceRecord> {
         self.history.find_by_hash(payment_hash).filter(|record| {
             record.invoice.payment_secret == payment_secret
                 && htlc.amount >= record.invoice.amount_msat
@@ -85,16 +93,16 @@ impl InvoiceRegistry {
         })
     }
 
-    /// Starts the hold of the invoice `index` for the matching HTLC `key`.
+    /// Starts the hold of the invoice `record` for the matching HTLC `key`.
     pub fn accept_htlc(
         &mut self,
         context: &mut Context,
-        index: u64,
+        record: &InvoiceRecord,
         key: HtlcKey,
         htlc: &Htlc,
     ) -> Result<(), FailureCode> {
         let (now, remaining_ticks) = (context.clock.wall_time(), htlc.lock.expiry.ticks_since(context.tick()));
-        let record = self.history.get(index).expect("the invoice was matched");
+        let index = record.index;
         match record.state {
             InvoiceState::Open if now < record.invoice.expires_at_ms && remaining_ticks >= MIN_EXPIRY_TICKS => {}
             InvoiceState::Open | InvoiceState::Cancelled => return Err(FailureCode::PaymentRejected),
@@ -102,7 +110,7 @@ impl InvoiceRegistry {
             InvoiceState::Settled => return Err(FailureCode::InvoiceAlreadyPaid),
             InvoiceState::OutcomeUnknown => return Err(FailureCode::InvoiceOutcomeUnknown),
         }
-        let record = self.history.get_mut(index).expect("the invoice was matched");
+        let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
         record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(remaining_ticks - MIN_EXPIRY_TICKS))));
         context.schedule_after(Task::Invoice { index }, record.invoice.hold_ms);
@@ -112,6 +120,7 @@ impl InvoiceRegistry {
 
     /// Records a payment of the invoice `index`. Returns false if the invoice cannot take it.
     pub fn settle_invoice(&mut self, context: &mut Context, index: u64) -> bool {
+        self.history.load_entry(index);
         let state = self.history.get(index).map(|record| record.state);
         let is_payable = match state {
             None | Some(InvoiceState::Settled) => false,
@@ -125,12 +134,28 @@ impl InvoiceRegistry {
         is_payable
     }
 
+    /// Cancels the open invoice `index` once it has expired and this process has the lease, without which another copy
+    /// of the node may have been paid.
+    pub fn expire_invoice(&mut self, context: &mut Context, index: u64) {
+        let record = self.history.get(index).expect("an open invoice is in memory");
+        if record.invoice.expires_at_ms > context.clock.wall_time() {
+            schedule_expiry(context, record);
+        } else if context.has_lease() {
+            self.set_state(context, index, InvoiceState::Cancelled);
+        } else {
+            self.expired_indices.insert(index);
+            context.waits.wake(Task::Heartbeat);
+            context.waits.schedule(Task::Invoice { index }, Deadline::Tick(context.tick().saturating_add(1)));
+        }
+    }
+
     pub fn is_accepted_for(&self, index: u64, key: HtlcKey) -> bool {
         self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
     }
 
     /// Records that a registration has settled the invoice `index`, which a release of a lost period would void.
     pub fn mark_presumed(&mut self, index: u64) {
+        self.history.load_entry(index);
         self.history.get_mut(index).into_iter().for_each(|record| record.is_presumed = true);
     }
 
@@ -146,7 +171,7 @@ impl InvoiceRegistry {
     /// Disables the invoices that were open at the start, which a lost period may have settled or cancelled.
     pub fn doubt_stored_invoices(&mut self, context: &mut Context) {
         let mut indices = self.confirm_results();
-        let stored = self.history.iter_from(0).take_while(|record| record.index < self.history.first_new_index());
+        let stored = self.history.list_live().take_while(|record| record.index < self.history.first_new_index());
         indices.extend(stored.filter(|record| record.state == InvoiceState::Open).map(|record| record.index));
         indices.into_iter().for_each(|index| self.set_state(context, index, InvoiceState::OutcomeUnknown));
     }
@@ -154,7 +179,8 @@ impl InvoiceRegistry {
     /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `amount`.
     pub fn doubt_paid_invoice(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
         let record = self.history.find_by_hash(&preimage.compute_hash());
-        if let Some(record @ &InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) = record
+        if let Some(ref record @ InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) =
+            record
             && amount >= record.invoice.amount_msat
             && index < self.history.first_new_index()
         {
@@ -164,12 +190,16 @@ impl InvoiceRegistry {
 
     pub fn set_state(&mut self, context: &mut Context, index: u64, state: InvoiceState) {
         let may_be_paid = !context.is_disk_verified && index < self.history.first_new_index();
+        self.history.load_entry(index);
         let Some(record) = self.history.get_mut(index) else { return };
         record.is_presumed = may_be_paid && state == InvoiceState::Cancelled;
-        let is_final = !matches!(state, InvoiceState::Open | InvoiceState::Accepted(_));
+        let is_final = state.is_final();
+        self.expired_indices.remove(&index);
+        self.open_count = self.open_count + usize::from(record.state.is_final()) - usize::from(is_final);
         (record.state, record.resolved_at) = (state, is_final.then(|| context.clock.wall_time()));
         if state == InvoiceState::Open {
             (record.accepted_at, record.deadline) = (None, None);
+            schedule_expiry(context, record);
         }
         let update = Output::InvoiceUpdated(Box::new(record.to_view()));
         // An application that decides the hold waits for this event.
@@ -191,14 +221,17 @@ impl InvoiceRegistry {
         self.history.drain_changes()
     }
 
-    /// Continues the holds after a start. The downtime counts towards them.
+    /// Continues the holds and the expiries after a start. The downtime counts towards them.
     pub fn resume_holds(&mut self, context: &mut Context) {
         self.history.finish_recovery();
-        for record in self.history.iter_from(0) {
+        for record in self.history.list_live().filter(|record| !record.state.is_final()) {
+            self.open_count += 1;
             if let (InvoiceState::Accepted(_), Some(accepted_at)) = (record.state, record.accepted_at) {
                 let remaining_ms =
                     record.invoice.hold_ms.saturating_sub(context.clock.wall_time().ms_since(accepted_at));
                 context.schedule_after(Task::Invoice { index: record.index }, remaining_ms);
+            } else if record.state == InvoiceState::Open {
+                schedule_expiry(context, record);
             }
         }
     }
@@ -234,9 +267,19 @@ impl InvoiceRegistry {
             deadline: None,
         };
         let view = record.to_view();
+        schedule_expiry(context, &record);
+        self.open_count += 1;
         self.history.insert(record);
         view
     }
+}
+
+/// A forward step of the wall clock does not shorten the wait, and prolongs it by at most the invoice's lifetime.
+fn schedule_expiry(context: &mut Context, record: &InvoiceRecord) {
+    let Invoice { created_at_ms, expires_at_ms, .. } = record.invoice;
+    let start = context.clock.retention_time().max(created_at_ms).min(context.clock.wall_time());
+    context
+        .schedule_after(Task::Invoice { index: record.index }, expires_at_ms.ms_since(start).min(MAX_EXPIRY_DELAY_MS));
 }
 
 fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<(), String> {

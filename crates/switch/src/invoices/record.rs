@@ -2,9 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
+use sablewire_archive::TimeBounds;
 use sablewire_proto::{PaymentHash, Preimage, Tick, Timestamp, invoice::Invoice, lock::LockKind};
 
-use crate::{circuit::HtlcKey, history::HistoryEntry};
+use crate::{
+    circuit::HtlcKey,
+    history::{HistoryEntry, ResultClass},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum InvoiceState {
@@ -13,6 +17,12 @@ pub(crate) enum InvoiceState {
     Settled,
     Cancelled,
     OutcomeUnknown,
+}
+
+impl InvoiceState {
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Open | Self::Accepted(_))
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -53,11 +63,27 @@ impl InvoiceRecord {
 }
 
 impl HistoryEntry for InvoiceRecord {
+    const NAME: &str = "invoices";
+    const IS_REVISABLE: bool = true;
+
     fn index(&self) -> u64 {
         self.index
     }
 
     fn payment_hash(&self) -> PaymentHash {
         self.invoice.payment_hash
+    }
+
+    fn idempotency_key(&self) -> Option<&str> {
+        None
+    }
+
+    fn classify_result(&self) -> Option<ResultClass> {
+        let class = if self.state == InvoiceState::Cancelled { ResultClass::Unpaid } else { ResultClass::Paid };
+        (self.state.is_final() && !self.is_presumed).then_some(class)
+    }
+
+    fn get_times(&self) -> TimeBounds {
+        TimeBounds { created_at_ms: self.invoice.created_at_ms.0, expires_at_ms: self.invoice.expires_at_ms.0 }
     }
 }

@@ -8,10 +8,12 @@ mod send_window;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem::take,
+    sync::Arc,
 };
 
 pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
+use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Timestamp,
     invoice::Invoice,
@@ -25,8 +27,14 @@ use self::{
     send_window::SendWindow,
 };
 use crate::{
-    circuit::Offer, clock::NodeTime, context::Context, history::History, link::LinkTable, outbox::Output,
-    recovery::LostPeriod, waits::Task,
+    circuit::Offer,
+    clock::NodeTime,
+    context::Context,
+    history::{History, Key, ResultClass},
+    link::LinkTable,
+    outbox::Output,
+    recovery::LostPeriod,
+    waits::Task,
 };
 
 /// How long a payment waits for the ledger's graph changes.
@@ -39,11 +47,9 @@ const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
 /// The expiry time and the hash of a paid invoice.
 pub(crate) type PaidInvoice = (Timestamp, PaymentHash);
 
-#[derive(Default)]
 pub(crate) struct OutboundPayments {
     history: History<PaymentRecord>,
-    indices_by_key: foldhash::HashMap<String, u64>,
-    /// Paid invoices that have left `history` and have not expired.
+    /// Unexpired, paid invoices whose payments a release without archives has dropped.
     paid_invoices: BTreeSet<PaidInvoice>,
     active_count: usize,
     /// Payments that wait for a newer graph.
@@ -56,6 +62,24 @@ pub(crate) struct OutboundPayments {
 }
 
 impl OutboundPayments {
+    pub fn new(result_directory: &Arc<dyn Directory>) -> Self {
+        let (paid_invoices, active_count, waiting_indices, delay_deadlines, withheld_failures, window) =
+            Default::default();
+        Self {
+            history: History::new(result_directory),
+            paid_invoices,
+            active_count,
+            waiting_indices,
+            delay_deadlines,
+            withheld_failures,
+            window,
+        }
+    }
+
+    pub fn history_mut(&mut self) -> &mut History<PaymentRecord> {
+        &mut self.history
+    }
+
     pub fn history(&self) -> &History<PaymentRecord> {
         &self.history
     }
@@ -68,8 +92,8 @@ impl OutboundPayments {
         self.active_count
     }
 
-    pub fn find_by_key(&self, idempotency_key: &str) -> Option<&PaymentRecord> {
-        self.history.get(*self.indices_by_key.get(idempotency_key)?)
+    pub fn find_by_key(&self, idempotency_key: &str) -> Option<PaymentRecord> {
+        self.history.find_newest(Key::Idempotency(idempotency_key), &ResultClass::ALL)
     }
 
     /// Returns the payment that an equal request has started.
@@ -77,11 +101,12 @@ impl OutboundPayments {
         &self,
         invoice: &Invoice,
         key: Option<&str>,
-    ) -> Result<Option<&PaymentRecord>, CommandError> {
+        now: Timestamp,
+    ) -> Result<Option<PaymentRecord>, CommandError> {
         let payment_hash = invoice.payment_hash;
         let same_hash = self
             .history
-            .find_by_hash(&payment_hash)
+            .find_newest(Key::Hash(payment_hash), &[ResultClass::Paid])
             .filter(|record| !matches!(record.state, PaymentState::Failed { .. }));
         let conflict = match (key.and_then(|key| self.find_by_key(key)), same_hash) {
             (Some(record), _) if record.is_for_invoice(invoice) => return Ok(Some(record)),
@@ -97,6 +122,10 @@ impl OutboundPayments {
             (None, None) if self.paid_invoices.contains(&(invoice.expires_at_ms, payment_hash)) => {
                 format!("invoice {payment_hash} is already paid")
             }
+            (None, None) if self.may_lack_result(invoice, key.is_some(), now) => {
+                let cause = self.history.list_damage().next().unwrap_or("results of its age are no longer retained");
+                format!("invoice {payment_hash} may have an earlier payment: {cause}")
+            }
             (None, None) => return Ok(None),
         };
         Err(CommandError::Conflict(conflict))
@@ -109,13 +138,12 @@ impl OutboundPayments {
         invoice: Invoice,
         mut options: PaymentOptions,
     ) -> PaymentView {
-        self.evict_payments(context);
         let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
         let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| format!("{payment_hash}-{index}"));
         let active = ActivePayment::new(invoice, options);
         let record = PaymentRecord {
             index,
-            idempotency_key: idempotency_key.clone(),
+            idempotency_key,
             payment_hash,
             receiver: Some(active.invoice.receiver),
             amount: active.invoice.amount_msat,
@@ -130,7 +158,6 @@ impl OutboundPayments {
         };
         let view = record.to_view();
         self.history.insert(record);
-        self.indices_by_key.insert(idempotency_key, index);
         self.active_count += 1;
         self.take_step(context, lost_period, index, Step::Attempt);
         view
@@ -308,14 +335,24 @@ impl OutboundPayments {
         self.paid_invoices.insert(invoice);
     }
 
+    /// Records the payments that a release without archives has dropped as a gap. Call it directly after loading.
+    pub fn migrate_dropped_payments(&mut self, now: Timestamp) {
+        if self.history.has_unrecorded_gap() {
+            self.history.add_gap(now);
+        }
+        while let Some(&(expiry, _)) = self.paid_invoices.first().filter(|(expiry, _)| *expiry <= now) {
+            self.history.add_gap(expiry);
+            self.paid_invoices.pop_first();
+        }
+    }
+
     pub fn drain_changes(&mut self) -> impl Iterator<Item = &PaymentRecord> {
         self.history.drain_changes()
     }
 
     pub fn resume_payments(&mut self) {
         self.history.finish_recovery();
-        for record in self.history.iter_from(0) {
-            self.indices_by_key.insert(record.idempotency_key.clone(), record.index);
+        for record in self.history.list_live() {
             self.active_count += usize::from(record.active().is_some());
             self.waiting_indices
                 .extend(record.active().filter(|active| active.attempt.is_none()).map(|_| record.index));
@@ -370,18 +407,14 @@ impl OutboundPayments {
         }
     }
 
-    fn evict_payments(&mut self, context: &Context) {
-        for record in self.history.evict(context.config.history_limit, |record| record.active().is_none()) {
-            if self.indices_by_key.get(&record.idempotency_key) == Some(&record.index) {
-                self.indices_by_key.remove(&record.idempotency_key);
-            }
-            if !matches!(record.state, PaymentState::Failed { .. }) {
-                self.paid_invoices.insert((record.invoice_expiry, record.payment_hash));
-            }
-        }
-        while self.paid_invoices.first().is_some_and(|(expiry, _)| *expiry <= context.clock.retention_time()) {
-            self.paid_invoices.pop_first();
-        }
+    /// Returns whether a payment of `invoice` can be among the dropped or unreadable ones. A failed payment matters only
+    /// to a request that `has_key`.
+    fn may_lack_result(&self, invoice: &Invoice, has_key: bool, now: Timestamp) -> bool {
+        let classes = ResultClass::ALL.into_iter().filter(|class| has_key || *class == ResultClass::Paid);
+        classes.flat_map(|class| self.history.get_archive(class).list_gaps()).any(|gap| {
+            let may_predate_gap = invoice.created_at_ms <= Timestamp(gap.created_at_ms).add_ms(MAX_CLOCK_SKEW_MS);
+            invoice.expires_at_ms.0 <= gap.expires_at_ms && (may_predate_gap || invoice.expires_at_ms <= now)
+        })
     }
 }
 

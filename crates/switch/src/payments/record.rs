@@ -3,11 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Headroom;
 use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
+use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp, invoice::Invoice, lock::LockKind, onion::HopSecret,
 };
 
-use crate::history::HistoryEntry;
+use crate::history::{HistoryEntry, ResultClass};
 
 const DEFAULT_ATTEMPT_COUNT: u32 = 8;
 const DEFAULT_BASE_FEE_LIMIT: Msat = Msat(50_000);
@@ -156,11 +157,27 @@ impl PaymentRecord {
 }
 
 impl HistoryEntry for PaymentRecord {
+    const NAME: &str = "payments";
+    const IS_REVISABLE: bool = false;
+
     fn index(&self) -> u64 {
         self.index
     }
 
     fn payment_hash(&self) -> PaymentHash {
         self.payment_hash
+    }
+
+    fn idempotency_key(&self) -> Option<&str> {
+        Some(&self.idempotency_key)
+    }
+
+    fn classify_result(&self) -> Option<ResultClass> {
+        let class = if let PaymentState::Failed { .. } = self.state { ResultClass::Unpaid } else { ResultClass::Paid };
+        (self.active().is_none() && !self.is_presumed).then_some(class)
+    }
+
+    fn get_times(&self) -> TimeBounds {
+        TimeBounds { created_at_ms: self.created_at.0, expires_at_ms: self.invoice_expiry.0 }
     }
 }

@@ -12,6 +12,7 @@ use crate::{
     circuit::{Fingerprint, HtlcKey, IncomingHtlc, OutgoingHtlc},
     clock::NodeTime,
     gate::GateEvent,
+    history::HistoryManifest,
     invoices::InvoiceRecord,
     ledger::OwnershipRecord,
     link::{LinkEvent, LinkInfo},
@@ -68,4 +69,6 @@ pub(crate) enum Entry<'a> {
     Ownership(Cow<'a, OwnershipRecord>),
     /// The last entry of a process to which this channel has shown a rollback of its memory.
     Rollback(Scid),
+    ArchivedInvoices(Box<HistoryManifest>),
+    ArchivedPayments(Box<HistoryManifest>),
 }

@@ -1,9 +1,10 @@
 //! The components that have durable state: how their changes become records, and records their state.
 
-use std::{borrow::Cow::Borrowed, io, mem::take};
+use std::{borrow::Cow::Borrowed, io, mem::take, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::Totals;
+use sablewire_archive::Directory;
 use sablewire_proto::{NodeId, Scid, encode};
 
 use super::{
@@ -52,16 +53,17 @@ impl State {
     /// Replays the newest snapshot, if there is one, and the records after it. Also returns the node's stored time.
     pub fn load(
         context: &mut Context,
+        result_directory: &Arc<dyn Directory>,
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(Self, Option<NodeTime>), RecoveryError> {
-        let (links, circuits, invoices, payments, books, recovery, saved_totals) = Default::default();
+        let (links, circuits, books, recovery, saved_totals) = Default::default();
         let gate = Gate::new(context.config.admission.clone());
         let mut state = Self {
             links,
             circuits,
-            invoices,
-            payments,
+            invoices: InvoiceRegistry::new(result_directory),
+            payments: OutboundPayments::new(result_directory),
             gate,
             books,
             recovery,
@@ -83,6 +85,7 @@ impl State {
         }
         records.into_iter().try_for_each(|record| decoder.decode_record(record.as_ref(), &mut apply))?;
         decoder.select_version(STORAGE_VERSION, &mut apply)?;
+        state.payments.migrate_dropped_payments(context.clock.wall_time());
         state.write_changes(|_| ());
         format2::assign_tags(context, &mut state);
         Ok((state, stored_time))
@@ -109,6 +112,11 @@ impl State {
         });
         self.are_settings_changed |= self.settings != settings;
         self.settings = settings;
+    }
+
+    /// Causes a record, which a snapshot must follow, even if nothing changes.
+    pub fn request_record(&mut self) {
+        self.are_settings_changed = true;
     }
 
     pub fn has_changes(&self) -> bool {
@@ -160,8 +168,10 @@ impl State {
             link.list_snapshot_events().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
             circuits.list_htlcs(link.scid()).for_each(|htlc| write(build_htlc_entry(circuits, htlc)));
         }
-        invoices.history().iter_from(0).for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
-        payments.history().iter_from(0).for_each(|payment| write(Entry::Payment(Borrowed(payment))));
+        write(Entry::ArchivedInvoices(Box::new(invoices.history().build_manifest())));
+        write(Entry::ArchivedPayments(Box::new(payments.history().build_manifest())));
+        invoices.history().list_live().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
+        payments.history().list_live().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
         write(Entry::Ownership(Borrowed(self.ownership.record())));
         write(Entry::Recovery(Borrowed(recovery.record())));
@@ -219,6 +229,8 @@ impl State {
                 self.invoices.restore_invoice(record.into_owned());
             }
             Entry::Payment(record) => self.payments.restore_payment(record.into_owned()),
+            Entry::ArchivedInvoices(manifest) => self.invoices.history_mut().load_manifest(*manifest),
+            Entry::ArchivedPayments(manifest) => self.payments.history_mut().load_manifest(*manifest),
             Entry::PaidInvoice(invoice) => self.payments.restore_paid_invoice(invoice),
             Entry::GateEvent(event) => self.gate.replay_event(&event),
             Entry::Reputation(reputation) => {

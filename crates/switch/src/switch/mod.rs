@@ -19,6 +19,7 @@ mod ownership;
 mod payout;
 mod peer;
 mod rebuild;
+mod results;
 mod views;
 mod wallet;
 
@@ -27,6 +28,8 @@ use std::{collections::BTreeMap, sync::Arc};
 pub use commit::Commit;
 pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
+pub use results::ArchiveId;
+use sablewire_archive::Directory;
 use sablewire_proto::{InstanceId, Scid, Timestamp, crypto::Keyring};
 use sablewire_routing::{Graph, Router};
 
@@ -55,6 +58,8 @@ pub struct Environment {
     pub keyring: Arc<dyn Keyring>,
     /// The initial graph, which may be empty. The ledger supplies what is newer.
     pub graph: Arc<Graph>,
+    /// Holds the finished invoices and payments.
+    pub result_directory: Arc<dyn Directory>,
     pub entropy: Entropy,
     /// The last process that wrote this disk has provably ended, so the ledger need not wait for its lease.
     pub has_predecessor_ended: bool,
@@ -89,7 +94,8 @@ impl Switch {
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<Self, RecoveryError> {
-        let Environment { identity, config, keyring, graph, entropy, has_predecessor_ended } = environment;
+        let Environment { identity, config, keyring, graph, result_directory, entropy, has_predecessor_ended } =
+            environment;
         let mut context = Context {
             node_id: keyring.node_id(),
             tag_keys: TagKeys::new(&keyring.circuit_key()),
@@ -104,7 +110,7 @@ impl Switch {
             config,
             keyring,
         };
-        let (mut state, stored_time) = State::load(&mut context, snapshot, records)?;
+        let (mut state, stored_time) = State::load(&mut context, &result_directory, snapshot, records)?;
         context.clock = Clock::new(time, stored_time);
         state.apply_settings(&context, state.tick_ms());
         // The memory may have been copied from a process that still runs.

@@ -13,10 +13,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     circuit::{IncomingState, OutgoingState, Placement, Source, Successor},
-    history::HistoryEntry,
-    invoices::InvoiceRecord,
     link::{Link, LinkPhase},
-    payments::PaymentRecord,
 };
 
 impl Switch {
@@ -34,7 +31,8 @@ impl Switch {
             is_draining: state.gate.is_draining(),
             is_stale: state.recovery.is_stale(),
             witness_warning: None,
-            has_lost_data: state.recovery.record().has_lost_data,
+            has_lost_data: state.recovery.record().has_lost_data
+                || self.list_result_segments().any(|segment| segment.get_damage().is_some()),
             channel_count: links.clone().filter(|link| link.info().phase != LinkPhase::PaidOut).count(),
             active_channel_count: links.clone().filter(|link| self.is_reported_active(link)).count(),
             unconfirmed_channel_count: links.filter(|link| !self.is_balance_confirmed(link)).count(),
@@ -100,26 +98,36 @@ impl Switch {
     }
 
     pub fn find_invoice(&self, payment_hash: &PaymentHash) -> Option<InvoiceView> {
-        self.state.invoices.history().find_by_hash(payment_hash).map(InvoiceRecord::to_view)
+        self.state.invoices.history().find_by_hash(payment_hash).map(|record| record.to_view())
     }
 
     /// Returns the retained invoices from `start_index` on, oldest first.
-    pub fn list_invoices(&self, start_index: u64) -> impl DoubleEndedIterator<Item = InvoiceView> {
-        self.state.invoices.history().iter_from(start_index).map(InvoiceRecord::to_view)
+    pub fn list_invoices(&self, start_index: u64) -> impl Iterator<Item = InvoiceView> {
+        self.state.invoices.history().list_from(start_index).map(|record| record.to_view())
     }
 
     pub fn find_payment(&self, idempotency_key: &str) -> Option<PaymentView> {
-        self.state.payments.find_by_key(idempotency_key).map(PaymentRecord::to_view)
+        self.state.payments.find_by_key(idempotency_key).map(|record| record.to_view())
     }
 
     /// Returns the newest payment of a hash.
     pub fn find_payment_by_hash(&self, payment_hash: &PaymentHash) -> Option<PaymentView> {
-        self.state.payments.history().find_by_hash(payment_hash).map(PaymentRecord::to_view)
+        self.state.payments.history().find_by_hash(payment_hash).map(|record| record.to_view())
     }
 
     /// Returns the retained payments from `start_index` on, oldest first.
-    pub fn list_payments(&self, start_index: u64) -> impl DoubleEndedIterator<Item = PaymentView> {
-        self.state.payments.history().iter_from(start_index).map(PaymentRecord::to_view)
+    pub fn list_payments(&self, start_index: u64) -> impl Iterator<Item = PaymentView> {
+        self.state.payments.history().list_from(start_index).map(|record| record.to_view())
+    }
+
+    /// Describes each file of invoices that a read has found damaged or missing.
+    pub fn list_invoice_damage(&self) -> Vec<String> {
+        self.state.invoices.history().list_damage().map(String::from).collect()
+    }
+
+    /// Describes each file of payments that a read has found damaged or missing.
+    pub fn list_payment_damage(&self) -> Vec<String> {
+        self.state.payments.history().list_damage().map(String::from).collect()
     }
 
     pub fn list_htlcs(&self) -> impl Iterator<Item = HtlcView> {
@@ -139,7 +147,7 @@ impl Switch {
                 Successor::Forward(key) => (Some(key.scid), None),
                 Successor::Prepaid { scid, .. } => (Some(scid), None),
                 Successor::Invoice { index, .. } => {
-                    (None, self.state.invoices.history().get(index).map(HistoryEntry::payment_hash))
+                    (None, self.state.invoices.history().find_by_index(index).map(|record| record.invoice.payment_hash))
                 }
                 Successor::None | Successor::Unknown { .. } | Successor::Carrier => (None, None),
             };
@@ -155,7 +163,7 @@ impl Switch {
             let (linked_scid, payment_hash) = match outgoing.source {
                 Source::Forward(key) => (Some(key.scid), None),
                 Source::Payment { index } => {
-                    (None, self.state.payments.history().get(index).map(HistoryEntry::payment_hash))
+                    (None, self.state.payments.history().find_by_index(index).map(|record| record.payment_hash))
                 }
                 Source::None | Source::Unknown => (None, None),
             };

@@ -106,7 +106,11 @@ impl Switch {
     /// `resolved_at_ms` is `None`, an [`crate::Output::PaymentResolved`] with the same index follows.
     pub fn send_payment(&mut self, invoice: Invoice, options: PaymentOptions) -> Result<PaymentView, CommandError> {
         let state = &mut self.state;
-        if let Some(record) = state.payments.find_earlier_payment(&invoice, options.idempotency_key.as_deref())? {
+        if let Some(record) = state.payments.find_earlier_payment(
+            &invoice,
+            options.idempotency_key.as_deref(),
+            self.context.clock.wall_time(),
+        )? {
             return Ok(record.to_view());
         }
         validate_request(&invoice, &options).map_err(CommandError::InvalidArgument)?;
@@ -176,16 +180,19 @@ impl Switch {
         let is_retransmitted = !state.recovery.is_verified(key.scid);
         let Some(record) = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret).filter(|_| is_intact) else {
             let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
-            let may_be_lost = is_missing && state.recovery.lost_period() != LostPeriod::default();
+            let may_be_lost = is_missing
+                && (state.recovery.lost_period() != LostPeriod::default()
+                    || state.invoices.history().list_damage().next().is_some());
             let code = if may_be_lost { FailureCode::InvoiceOutcomeUnknown } else { FailureCode::PaymentRejected };
             return self.reject_incoming(key, code, is_retransmitted && is_missing);
         };
         let index = record.index;
-        let may_be_claimed =
-            is_retransmitted && matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown);
+        let may_be_claimed = is_retransmitted
+            && (matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown)
+                || state.invoices.is_presumed_cancelled(index));
         let result = limit_check
             .map_err(|error| error.failure_code())
-            .and_then(|()| state.invoices.accept_htlc(context, index, key, &htlc));
+            .and_then(|()| state.invoices.accept_htlc(context, &record, key, &htlc));
         if result.is_ok() || may_be_claimed {
             state
                 .circuits
@@ -206,6 +213,7 @@ impl Switch {
                 }
             }
             (InvoiceState::Accepted(key), HoldAction::Fail, _) => self.reject_hold(key),
+            (InvoiceState::Open, ..) => self.state.invoices.expire_invoice(&mut self.context, index),
             _ => {}
         }
     }

@@ -1,0 +1,188 @@
+//! Finished payments and invoices: their final statuses, their files, and the loss of those files.
+
+use std::{fs, path::PathBuf, thread};
+
+use sablewire_node::Scope;
+use serde_json::{Value, json};
+
+use crate::{network::*, testbed::*};
+
+fn build_request(invoice: &TestInvoice) -> Value {
+    json!({"invoice": invoice.text, "idempotency_key": invoice.payment_hash})
+}
+
+fn send_admin_request(node: &Node, method: &str, path: &str, body: &str) -> (u16, String) {
+    node.send_request(&node.read_token(Scope::Admin), method, path, body)
+}
+
+fn list_all_items(node: &Node, path: &str, page_limit: usize) -> Vec<Value> {
+    let (mut items, mut next_index) = (Vec::new(), Some(0));
+    while let Some(start_index) = next_index {
+        let page = node.get(&format!("{path}?start_index={start_index}&limit={page_limit}"));
+        items.extend_from_slice(page["items"].as_array().unwrap());
+        next_index = page["next_index"].as_u64();
+    }
+    items
+}
+
+fn get_result_directory(node: &Node) -> PathBuf {
+    node.config.data_directory.join("results")
+}
+
+fn list_result_files(node: &Node) -> Vec<PathBuf> {
+    fs::read_dir(get_result_directory(node)).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Returns a sender and a receiver, and their invoices with the settled payments. Most of these are in result files.
+fn start_with_archived_payments() -> (Testbed, [Node; 2], Vec<(TestInvoice, Value)>) {
+    let (testbed, mut nodes) = Testbed::create(["sender", "receiver"]);
+    nodes.iter_mut().for_each(|node| node.set_config_value("switch.result_batch_size", 3));
+    testbed.start_chain(&mut nodes);
+    let pay_new_invoice = |_| {
+        let invoice = nodes[1].create_invoice();
+        let payment = nodes[0].post("/v1/payments", build_request(&invoice));
+        nodes[1].wait_for_invoice_status(&invoice, "settled");
+        (invoice, payment)
+    };
+    let payments = (0..20).map(pay_new_invoice).collect();
+    wait_until("results are archived", || nodes.iter().all(|node| list_result_files(node).len() >= 2));
+    (testbed, nodes, payments)
+}
+
+/// Fills the WAL with open invoices, so that a snapshot replaces the records of the archived results.
+fn cause_snapshot(node: &Node) {
+    for _ in 0..300 {
+        node.post("/v1/invoices/batch", json!({"requests": vec![json!({"amount_msat": 1}); 6], "omit_text": true}));
+    }
+}
+
+#[test]
+fn failed_probes_do_not_displace_a_settled_result() {
+    let (testbed, mut nodes) = Testbed::create(["sender", "receiver"]);
+    nodes[0].set_config_value("switch.history_limit", 1000);
+    testbed.start_chain(&mut nodes);
+    let [sender, receiver] = &mut nodes;
+    let create_invoice =
+        |expiry_ms: u64| receiver.create_invoice_with(json!({"amount_msat": 1000, "expiry_ms": expiry_ms}));
+    let (probed_invoices, invoice) = ([1; 10].map(create_invoice), create_invoice(5000));
+    let payment = sender.pay_invoice(&invoice);
+    assert_status(&payment, "settled");
+    testbed.wait_for_tick(testbed.get_tick() + 5000 / TICK_MS + 1);
+    let send_probe = |invoice: &TestInvoice| sender.post("/v1/payments", json!({"invoice": invoice.text}));
+    thread::scope(|scope| {
+        for invoice in &probed_invoices {
+            scope.spawn(move || (0..110).for_each(|_| assert_status(&send_probe(invoice), "failed")));
+        }
+    });
+
+    for _ in 0..2 {
+        assert_eq!(sender.post("/v1/payments", build_request(&invoice)), payment);
+        let items = list_all_items(sender, "/v1/payments", 97);
+        assert!(items.len() > 1100 && items.iter().enumerate().all(|(index, item)| item["index"] == index));
+        sender.restart();
+    }
+}
+
+#[test]
+fn unpaid_invoice_is_cancelled_at_its_expiry() {
+    let (_testbed, [mut receiver]) = Testbed::create_chain(["receiver"]);
+    let [early, late, unexpired] = [200, 3000, u64::MAX]
+        .map(|expiry_ms| receiver.create_invoice_with(json!({"amount_msat": 1, "expiry_ms": expiry_ms})));
+    let view = receiver.wait_for_invoice_status(&early, "cancelled");
+    assert!(get_integer(&view, "/resolved_at_ms") >= get_integer(&view, "/expires_at_ms"), "{view}");
+    receiver.restart();
+    receiver.wait_for_invoice_status(&late, "cancelled");
+    assert_eq!(receiver.get_invoice(&early), view);
+    assert_status(&receiver.get_invoice(&unexpired), "open");
+}
+
+#[test]
+fn expired_invoices_do_not_count_as_open() {
+    let (testbed, mut nodes) = Testbed::create(["receiver"]);
+    nodes[0].set_config_value("switch.history_limit", 400);
+    testbed.start_chain(&mut nodes);
+    let [receiver] = &mut nodes;
+    let requests = vec![json!({"amount_msat": 1, "expiry_ms": 500}); 1000];
+    receiver.post("/v1/invoices/batch", json!({"requests": requests, "omit_text": true}));
+    testbed.wait_for_tick(testbed.get_tick() + 1000 / TICK_MS);
+    receiver.restart();
+    receiver.create_invoice();
+}
+
+#[test]
+fn backup_carries_the_archived_results() {
+    let (_testbed, mut nodes, payments) = start_with_archived_payments();
+    let open_invoice = nodes[1].create_invoice();
+    for (node, path) in nodes.iter_mut().zip(["/v1/payments", "/v1/invoices"]) {
+        let expected_items = list_all_items(node, path, 7);
+        node.create_backup();
+        let file_count = get_integer(&node.run_json_command(&["verifybackup", "node.backup"]), "/result_file_count");
+        node.restore_backup();
+        assert!(file_count > 0 && list_result_files(node).len() as u64 == file_count);
+
+        let mut content = fs::read(node.directory.join("node.backup")).unwrap();
+        let file_content = fs::read(&list_result_files(node)[0]).unwrap();
+        let offset = content.windows(file_content.len()).position(|window| window == file_content).unwrap() + 100;
+        fs::write(node.directory.join("truncated.backup"), &content[..offset]).unwrap();
+        assert_command_fails(&node.directory, &["verifybackup", "truncated.backup"], 2, "cannot read result file");
+        content[offset] ^= 1;
+        fs::write(node.directory.join("damaged.backup"), content).unwrap();
+        assert_command_fails(
+            &node.directory,
+            &["verifybackup", "damaged.backup"],
+            2,
+            "checksum mismatch in result file",
+        );
+
+        node.restart();
+        node.wait_for_channels(1);
+        assert_eq!(list_all_items(node, path, 7)[..payments.len()], expected_items[..payments.len()]);
+    }
+    for (invoice, payment) in &payments {
+        assert_eq!(nodes[0].post("/v1/payments", build_request(invoice)), *payment);
+        assert_status(&nodes[1].get_invoice(invoice), "settled");
+    }
+    assert_status(&nodes[1].get_invoice(&open_invoice), "outcome_unknown");
+}
+
+#[test]
+fn lost_result_files_are_named_and_cause_no_second_payment() {
+    let (_testbed, [mut sender, receiver], payments) = start_with_archived_payments();
+    let (invoice, payment) = &payments[0];
+    cause_snapshot(&sender);
+    sender.stop_process();
+    let intact_directory = sender.directory.join("intact-results");
+    copy_directory(&get_result_directory(&sender), &intact_directory);
+    let paths = list_result_files(&sender);
+    for case_name in ["deleted", "truncated", "changed"] {
+        for path in &paths {
+            let mut content = fs::read(path).unwrap();
+            content[30] ^= 1;
+            match case_name {
+                "deleted" => fs::remove_file(path).unwrap(),
+                "truncated" => fs::write(path, &content[..20]).unwrap(),
+                _ => fs::write(path, content).unwrap(),
+            }
+        }
+        sender.restart();
+        sender.wait_for_channels(1);
+        for request in [build_request(invoice), json!({"invoice": invoice.text})] {
+            let (status, body) = send_admin_request(&sender, "POST", "/v1/payments", &request.to_string());
+            assert!(status == 409 && body.contains("payments-paid."), "{case_name}: {status} {body}");
+        }
+        let (status, body) = send_admin_request(&sender, "GET", &format!("/v1/payments/{}", invoice.payment_hash), "");
+        assert!(status == 404 && body.contains("payments-paid."), "{case_name}: {status} {body}");
+        assert!(sender.get("/v1/payments")["warnings"][0].as_str().unwrap().contains("payments-paid."));
+        assert_eq!(sender.get("/v1/getinfo")["has_lost_data"], true);
+        assert_command_fails(&sender.directory, &["backup", case_name], 3, "payments-paid.");
+        assert_command_fails(&sender.directory, &["verifybackup", case_name], 2, "payments-paid.");
+        if case_name == "deleted" {
+            assert_status(&sender.pay_invoice(&receiver.create_invoice()), "settled");
+        }
+        sender.stop_process();
+        copy_directory(&intact_directory, &get_result_directory(&sender));
+    }
+    sender.restart();
+    assert_eq!(sender.post("/v1/payments", build_request(invoice)), *payment);
+    assert_eq!(sender.get_total("sent_msat"), (payments.len() as u64 + 1) * AMOUNT_MSAT);
+}

@@ -1,0 +1,39 @@
+//! Runs the archive jobs of a process, each from the end of one cycle until the commit of the next.
+
+use std::sync::Arc;
+
+use sablewire_archive::{Job, MemoryDirectory};
+use sablewire_switch::{ArchiveId, Commit, Switch};
+
+pub(super) struct ResultWriter {
+    pub directory: Arc<MemoryDirectory>,
+    jobs: Vec<(ArchiveId, Job)>,
+}
+
+impl ResultWriter {
+    pub fn new(directory: Arc<MemoryDirectory>) -> Self {
+        Self { directory, jobs: Vec::new() }
+    }
+
+    pub fn commit_cycle(&mut self, switch: &mut Switch, is_forced: bool, is_disk_full: bool) -> Commit {
+        for (id, job) in self.jobs.drain(..) {
+            self.directory.set_full(is_disk_full);
+            switch.finish_archive_job(id, job.run());
+        }
+        let commit = switch.commit(is_forced);
+        self.jobs.extend(std::iter::from_fn(|| switch.start_archive_job()));
+        commit
+    }
+
+    pub fn delete_obsolete_files(&self, switch: &mut Switch) {
+        switch.take_obsolete_result_files().iter().for_each(|name| self.directory.delete_file(name));
+    }
+}
+
+impl Drop for ResultWriter {
+    /// The end of the process leaves the file of each running job incomplete.
+    fn drop(&mut self) {
+        self.directory.set_full(true);
+        self.jobs.drain(..).for_each(|(_, job)| _ = job.run());
+    }
+}

@@ -1,0 +1,69 @@
+//! Hands the writes of the result archives to the driver.
+
+use std::sync::Arc;
+
+use sablewire_archive::{Archive, Job, JobOutcome, Segment};
+
+use super::Switch;
+use crate::history::ResultClass;
+
+/// A snapshot that frees less waits until the WAL needs one.
+const MIN_RECLAIMABLE_BYTES: u64 = 32 << 20;
+/// The approximate size of an invoice or a payment in a snapshot.
+const ENTRY_BYTES: u64 = 256;
+
+/// The archive that a job belongs to.
+#[derive(Clone, Copy)]
+pub struct ArchiveId {
+    is_for_invoices: bool,
+    class: ResultClass,
+}
+
+impl Switch {
+    /// The most archive jobs that run at once.
+    pub const MAX_ARCHIVE_JOB_COUNT: usize = 4 * Archive::MAX_JOB_COUNT;
+
+    /// Returns the next write of finished invoices or payments. No output waits for it, so run it on another thread.
+    pub fn start_archive_job(&mut self) -> Option<(ArchiveId, Job)> {
+        let Self { context, state, .. } = self;
+        if let Some((class, job)) = state.invoices.history_mut().start_job(context) {
+            return Some((ArchiveId { is_for_invoices: true, class }, job));
+        }
+        let (class, job) = state.payments.history_mut().start_job(context)?;
+        Some((ArchiveId { is_for_invoices: false, class }, job))
+    }
+
+    /// The work of a failed job is offered again.
+    pub fn finish_archive_job(&mut self, id: ArchiveId, outcome: JobOutcome) {
+        if id.is_for_invoices {
+            self.state.invoices.history_mut().finish_job(id.class, outcome);
+        } else {
+            self.state.payments.history_mut().finish_job(id.class, outcome);
+        }
+        if self.is_snapshot_due() {
+            self.state.request_record();
+        }
+    }
+
+    /// Whether a snapshot would free far more space than it takes, because of what has been archived or merged.
+    pub fn is_snapshot_due(&self) -> bool {
+        let live_count = self.state.invoices.history().live_count() + self.state.payments.history().live_count();
+        let reclaimable_bytes: u64 = self.list_archives().map(Archive::reclaimable_bytes).sum();
+        reclaimable_bytes >= MIN_RECLAIMABLE_BYTES.max(16 * ENTRY_BYTES * live_count as u64)
+    }
+
+    /// Returns the files to delete once a snapshot that is encoded now, or later, is durable in the WAL.
+    pub fn take_obsolete_result_files(&mut self) -> Vec<String> {
+        let invoice_files = self.state.invoices.history_mut().take_obsolete_files();
+        invoice_files.chain(self.state.payments.history_mut().take_obsolete_files()).collect()
+    }
+
+    /// Returns the segments that a snapshot encoded now refers to.
+    pub fn list_result_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.list_archives().flat_map(Archive::segments)
+    }
+
+    fn list_archives(&self) -> impl Iterator<Item = &Archive> {
+        self.state.invoices.history().list_archives().chain(self.state.payments.history().list_archives())
+    }
+}
