@@ -220,9 +220,9 @@ impl Direction {
 
     /// Returns the submitted evidence, without the proofs of a stale payer if its payee has submitted current ones.
     pub fn list_valued_evidence(&self) -> Vec<DirectionEvidence> {
-        let is_payer_ignored = self.submitters.contains(&(self.payer, true))
-            && self.submitters.contains(&(self.payee, false))
-            && !self.submitters.contains(&(self.payee, true));
+        let find_staleness =
+            |node| self.submitters.iter().find(|(author, _)| *author == node).map(|(_, is_stale)| *is_stale);
+        let is_payer_ignored = [self.payer, self.payee].map(find_staleness) == [Some(true), Some(false)];
         let mut copies = self.submitted_evidence.clone();
         for (copy, _) in
             copies.iter_mut().zip(&self.submitters).filter(|(_, (node, _))| is_payer_ignored && *node == self.payer)

@@ -1,9 +1,9 @@
-//! Rollbacks to a disk whose writes the node has since abandoned or replaced. The campaign found each schedule.
+//! Rollbacks to a disk whose writes the node has since abandoned or replaced.
 
 use sablewire_api::{HoldAction::Settle, HtlcState, InvoiceStatus, PaymentStatus};
 use sablewire_proto::{HtlcId, Tick};
-use sablewire_scenario::FaultAction::{Kill, PowerLoss};
-use sablewire_sim::LEDGER;
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill, PowerLoss};
+use sablewire_sim::{LEDGER, Situation};
 use sablewire_switch::Alert;
 
 use crate::support::*;
@@ -35,6 +35,7 @@ fn stale_receiver_does_not_register_a_hold_that_it_had_cancelled() {
     let mut world = start_network(&[[A, B], [B, C], [C, D]], |config| config.lease_ms = 500);
     let invoice = send_held_payment(&mut world, &[A, B, C], 2000);
     let lock = get_lock(&world, A, AB);
+    wait_for_acknowledgement(&mut world, B, BC);
     world.back_up_disk(C);
     drop_messages(&mut world, B, A);
     cancel_invoice(&mut world, C, invoice.payment_hash);
@@ -77,4 +78,39 @@ fn invoice_reopens_after_a_hidden_rollback_and_a_close() {
     assert!(world.alerts.iter().all(|(_, alert)| matches!(alert, Alert::ForceClose { .. })), "{:?}", world.alerts);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
     assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "expired");
+}
+
+#[test]
+fn earlier_data_loss_does_not_make_a_new_invoice_unknown() {
+    let mut world = start_line();
+    assert_route_is_usable(&mut world, &[B, A]);
+    world.inject_fault(B, EmptyDisk, 0);
+    assert_promises(&mut world);
+    assert!(world.find_switch(B).unwrap().find_channel(AB).unwrap().was_rebuilt);
+
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    drop_messages(&mut world, B, A);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    world.run_for(20);
+    world.inject_fault(B, Kill, 20_000);
+    reconnect_hosts(&mut world, A, B);
+    world.close_channel(A, AB, true);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
+}
+
+/// B has signed nothing since its snapshot, so only A's list of settles shows the payment.
+#[test]
+fn invoice_that_was_paid_after_a_memory_snapshot_does_not_stay_open() {
+    let mut world = start_network(&[[A, B]], |config| config.snapshot_nodes = vec![B]);
+    let view =
+        world.execute_logged_command(world.get_primary(B), |switch| switch.create_invoice(build_request(Settle, 0)));
+    let (invoice, index) = (view.unwrap().unwrap().invoice, world.back_up_disk(B));
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+    world.resume_from_backup(B, index, 0);
+    assert_eq!(world.coverage.get_count(Situation::MemorySnapshot), 1);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
 }

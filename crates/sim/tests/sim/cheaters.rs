@@ -145,6 +145,8 @@ fn each_cheat_is_observable_and_costs_honest_nodes_nothing() {
             Cheat::RegisterAtLastTick => world.resolved_payments.iter().any(|(time_ms, sender, view)| {
                 (*sender, view.status) == (A, PaymentStatus::Settled) && *time_ms > 200 * TICK_MS
             }),
+            // Its false shutdowns can close the channels cooperatively first.
+            Cheat::DropAndRepeatMessages => !is_open(&world, AB) && !is_open(&world, BC),
             _ => observations.contains("ForceClose"),
         };
         assert!(is_observed, "{cheat:?}: {observations}");

@@ -15,7 +15,11 @@ const HOUR_MS: i64 = 3_600_000;
 const STEPS_MS: [i64; 2] = [2 * HOUR_MS, 30 * 24 * HOUR_MS];
 
 fn step_all_clocks(world: &mut World, step_ms: i64) {
-    world.list_nodes().for_each(|node| world.step_wall_clock(node, step_ms));
+    for node in world.list_nodes() {
+        world.step_wall_clock(node, step_ms);
+        // A forward step causes this request, and runs can be compared only if they have the same messages.
+        world.execute_command(node, |switch| switch.request_heartbeat());
+    }
 }
 
 #[test]

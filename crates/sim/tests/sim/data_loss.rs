@@ -78,7 +78,8 @@ fn orphans_of_one_plain_lock_cost_the_forwarder_nothing() {
     let statuses = [A, E].map(|sender| get_status(&world, sender, payment_hash));
     assert_eq!(statuses, [PaymentStatus::Settled; 2]);
     assert!(compute_gain(&world, B) > 0);
-    assert_gain(&world, C, 0);
+    assert_gain(&world, C, 1);
+    assert_eq!(get_totals(&world, C).surplus_msat + get_totals(&world, C).received_msat, AMOUNT);
     assert_gain(&world, D, 1);
 }
 

@@ -101,7 +101,7 @@ fn unmatched_settles_of_a_channel_are_bounded() {
     let mut channel = get_channel(&world, A, AB);
     // B treats every update up to the shown sequence as retransmitted, and defers its adds while C is down.
     let mut shown_channel = channel.clone();
-    for _ in 0..4 * MAX_PROOF_HTLC_COUNT.div_ceil(MAX_UPDATE_ADD_COUNT) {
+    for _ in 0..6 * MAX_PROOF_HTLC_COUNT.div_ceil(MAX_UPDATE_ADD_COUNT) {
         shown_channel.apply_outgoing_update(forge_removal(&world, A, &shown_channel, RemovalKind::Released));
     }
     forge_reestablish(&mut world, shown_channel);
@@ -109,7 +109,7 @@ fn unmatched_settles_of_a_channel_are_bounded() {
     world.inject_fault(B, Kill, 0);
     world.run_for(1000);
 
-    let snapshot_sizes = [(); 2].map(|()| {
+    let snapshot_sizes = [(); 3].map(|()| {
         for _ in 0..2 * MAX_PROOF_HTLC_COUNT.div_ceil(MAX_UPDATE_ADD_COUNT) {
             let update = if channel.outgoing.proof.htlcs.is_empty() {
                 forge_adds(&world, &channel, SWAP_PREIMAGE.compute_hash(), MAX_UPDATE_ADD_COUNT)
@@ -124,7 +124,7 @@ fn unmatched_settles_of_a_channel_are_bounded() {
         world.execute_command(B, |_| ());
         world.find_switch(B).unwrap().encode_snapshot().len()
     });
-    assert_eq!(snapshot_sizes[0], snapshot_sizes[1]);
+    assert_eq!(snapshot_sizes[1], snapshot_sizes[2]);
 }
 
 /// A shows B, which is intact and restarts, an add that B has supposedly acknowledged on the channel `scid`.

@@ -220,7 +220,8 @@ fn stale_final_proof_that_settles_more_than_a_later_one_is_paid() {
     world.close_channel(B, AB, true);
     assert_promises(&mut world);
     assert_eq!(world.get_ledger_state().registrations().len(), 0);
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT);
+    assert_eq!(get_balance(&world, B, AB), DEPOSIT);
+    assert_late_settles(&world, B, 1);
     assert_gain(&world, B, 1);
 }
 

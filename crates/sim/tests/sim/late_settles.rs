@@ -8,6 +8,7 @@ use sablewire_api::{
 };
 use sablewire_proto::{
     Msat, PaymentHash, Scid,
+    graph::ChannelPolicy,
     invoice::Invoice,
     ledger::{LedgerRequest, Operation},
     wire::PeerMessage,
@@ -235,6 +236,10 @@ fn unfunded_late_settle_is_retried_across_a_restart_until_it_is_funded() {
     let invoice = kill_route_after_fulfill(&mut world, [10_000; 2]);
     // B detaches its outgoing HTLC before A returns with the settle.
     world.inject_fault(A, Kill, 15_000);
+    // The channel cannot take a carrier either.
+    world.run_for(11_000);
+    let policy = ChannelPolicy { max_in_flight_msat: AMOUNT - Msat(1), ..ChannelPolicy::default() };
+    world.execute_command(B, |switch| switch.set_channel_policy(BC, policy)).unwrap().unwrap();
     for _ in 0..2 {
         world.run_for(20_000);
         assert!(matches!(std::mem::take(&mut world.alerts)[..], [(B, Alert::TransactionRejected { .. })]));

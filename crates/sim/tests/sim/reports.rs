@@ -125,10 +125,11 @@ fn payout_is_split_into_the_unseen_settles_and_upfront_fees() {
         get_header(&world, A, AB).transferred - get_channel(&world, B, AB).incoming.proof.header.body.transferred;
     assert_eq!(unseen_amount, Msat(3 * AMOUNT.0) + get_totals(&world, A).upfront_fee_paid_msat);
     world.close_channel(A, AB, true);
+    reconnect_hosts(&mut world, A, B);
     assert_promises(&mut world);
 
     let statuses = invoices.map(|invoice| get_invoice_status(&world, B, &invoice));
-    assert_eq!(statuses, [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Accepted]);
+    assert_eq!(statuses, [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Open]);
     let (totals, upfront_fee) = (get_totals(&world, B), get_totals(&world, A).upfront_fee_paid_msat);
     assert!(upfront_fee > Msat::ZERO);
     assert_eq!((totals.upfront_fee_earned_msat, get_income(&world, B)), (upfront_fee, Msat::ZERO));

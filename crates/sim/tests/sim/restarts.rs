@@ -143,7 +143,7 @@ fn copy_of_an_unreachable_node_takes_over_as_stale() {
     world.inject_fault(B, Pause, 5000);
     world.start_second_copy(B, 60_000);
     assert_promises(&mut world);
-    assert_eq!(world.coverage.get_count(sablewire_sim::Situation::RefusedProcess), 0);
+    assert_eq!(world.coverage.get_count(sablewire_sim::Situation::RefusedProcess), 1);
     assert_eq!(get_invoice_status(&world, B, &open_invoice), InvoiceStatus::OutcomeUnknown);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
     assert_gain(&world, C, 1);

@@ -1,5 +1,6 @@
 use sablewire_admission::AdmissionConfig;
 use sablewire_audit::audit_records;
+use sablewire_proto::ledger::DEFAULT_LEASE_MS;
 use sablewire_scenario::{Fault, FaultAction::*, FaultTarget, Outcome, Payment, Phase, PhaseName};
 use sablewire_sim::simulate_scenario;
 
@@ -8,12 +9,13 @@ use crate::support::*;
 #[test]
 fn scenario_passes_the_audit_under_each_fault_and_repeats_exactly() {
     let mut scenario = build_scenario(&[[A, B], [B, C], [C, 3]]);
-    scenario.phases = vec![Phase { name: PhaseName::Baseline, duration_ms: 4000 }];
+    scenario.phases = vec![Phase { name: PhaseName::Baseline, duration_ms: 4000 + DEFAULT_LEASE_MS }];
     for row_index in 0..60 {
         let (sender, receiver) = if row_index % 2 == 0 { (A, 3) } else { (3, A) };
         let outcome = [Outcome::Settle, Outcome::Settle, Outcome::Settle, Outcome::Fail, Outcome::Timeout]
             [row_index as usize % 5];
-        let (time_ms, hold_ms) = (row_index * 60, row_index % 3 * 200);
+        // A process that cannot prove its predecessor's end waits for the lease.
+        let (time_ms, hold_ms) = (row_index * 60 + row_index / 45 * DEFAULT_LEASE_MS, row_index % 3 * 200);
         scenario.payments.push(Payment {
             time_ms,
             sender,

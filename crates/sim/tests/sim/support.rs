@@ -26,6 +26,8 @@ use sablewire_sim::{Envelope, LEDGER, Payload, World, WorldConfig, campaign::che
 pub const TICK_MS: u64 = 50;
 /// Exceeds the longest delay of a reconnection.
 pub const RECONNECT_TIMEOUT_MS: u64 = 210;
+/// Short enough that a restored node need not wait for its predecessor beyond a reconnection.
+const LEASE_MS: u64 = 20;
 pub const AMOUNT: Msat = Msat(1_000_000);
 pub const DEPOSIT: Msat = Msat(1_000_000_000);
 /// The route A-B-C of [`start_line`].
@@ -71,6 +73,7 @@ pub fn start_network(channel_ends: &[[NodeIndex; 2]], configure: impl FnOnce(&mu
     let mut config = WorldConfig::new(TICK_MS, AdmissionConfig::default());
     (config.is_checked, config.switch.admission.policy) = (true, PolicyKind::UpfrontOnly);
     config.is_traced = std::env::var_os("SABLEWIRE_SIM_TRACE").is_some();
+    config.lease_ms = LEASE_MS;
     configure(&mut config);
     World::new(&build_scenario(channel_ends), config).unwrap()
 }
@@ -135,7 +138,17 @@ pub fn pay_with_retries(world: &mut World, sender: NodeIndex, invoice: &Invoice)
 }
 
 pub fn cancel_invoice(world: &mut World, receiver: NodeIndex, payment_hash: PaymentHash) {
-    world.execute_command(receiver, |switch| switch.cancel_invoice(&payment_hash)).unwrap().unwrap();
+    let cancel =
+        |world: &mut World| world.execute_command(receiver, |switch| switch.cancel_invoice(&payment_hash)).unwrap();
+    // The refused command renews the lease.
+    match cancel(world) {
+        Err(CommandError::Unavailable(_)) => {
+            world.run_for(5);
+            cancel(world)
+        }
+        result => result,
+    }
+    .unwrap();
 }
 
 pub fn count_results(world: &World, status: PaymentStatus) -> usize {

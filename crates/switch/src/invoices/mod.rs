@@ -182,7 +182,6 @@ impl InvoiceRegistry {
         if let Some(ref record @ InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) =
             record
             && amount >= record.invoice.amount_msat
-            && index < self.history.first_new_index()
         {
             self.set_state(context, index, InvoiceState::OutcomeUnknown);
         }

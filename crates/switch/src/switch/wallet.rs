@@ -232,7 +232,7 @@ impl Switch {
         };
         let invoices = &self.state.invoices;
         let has_skipped_updates =
-            self.state.links.get(key.scid).info().was_rebuilt && index < invoices.history().first_new_index();
+            self.state.links.get(key.scid).is_rebuilt_since_start() && index < invoices.history().first_new_index();
         if (has_skipped_updates || self.is_invoice_restored(index))
             && (invoices.is_accepted_for(index, key) || invoices.is_presumed_cancelled(index))
         {

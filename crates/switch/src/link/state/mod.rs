@@ -116,6 +116,7 @@ pub(crate) struct Link {
     /// When the last two updates with adds were signed, the older first.
     add_times: [NodeTime; 2],
     committed: CommittedProof,
+    is_rebuilt_since_start: bool,
     is_info_changed: bool,
     unsaved_events: Vec<LinkEvent>,
 }
@@ -137,6 +138,7 @@ impl Link {
             staged: Staged::default(),
             add_times: Default::default(),
             committed: CommittedProof::default(),
+            is_rebuilt_since_start: false,
             is_info_changed: true,
             unsaved_events: Vec::new(),
         }
@@ -233,7 +235,11 @@ impl Link {
     }
 
     pub fn mark_rebuilt(&mut self) {
-        self.info_mut().was_rebuilt = true;
+        (self.info_mut().was_rebuilt, self.is_rebuilt_since_start) = (true, true);
+    }
+
+    pub fn is_rebuilt_since_start(&self) -> bool {
+        self.is_rebuilt_since_start
     }
 
     pub fn replace_channel(&mut self, channel: Channel) {
