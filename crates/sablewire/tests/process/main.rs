@@ -27,6 +27,7 @@ mod payments;
 mod recovery;
 mod reload;
 mod restarts;
+mod results;
 mod scenarios;
 mod second_copies;
 mod stale_data;

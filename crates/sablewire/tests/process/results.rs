@@ -186,3 +186,35 @@ fn lost_result_files_are_named_and_cause_no_second_payment() {
     assert_eq!(sender.post("/v1/payments", build_request(invoice)), *payment);
     assert_eq!(sender.get_total("sent_msat"), (payments.len() as u64 + 1) * AMOUNT_MSAT);
 }
+
+/// Release 0.2.0 has paid five invoices with `history_limit = 2`, and dropped two payments. The first invoice has expired.
+#[test]
+fn payment_that_format_2_has_dropped_gives_a_conflict() {
+    let directory = tempfile::tempdir().unwrap();
+    copy_directory(
+        &PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/dropped-payments"),
+        directory.path(),
+    );
+    let mut sender = Node::load(directory.path().into());
+    let host = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)].into();
+    sender.edit_config(|config| {
+        config.listen_address.set_ip(host);
+        config.api.listen_address.set_ip(host);
+        (config.ledger.addresses, config.switch.result_batch_size) = (vec![format!("{host}:9730")], 1);
+    });
+    for _ in 0..2 {
+        sender.run_command(&["restore", "node.backup"]);
+        sender.restart();
+        wait_until("the payments are archived", || !list_result_files(&sender).is_empty());
+        for (index, line) in fs::read_to_string(directory.path().join("invoices.txt")).unwrap().lines().enumerate() {
+            let (key, invoice) = line.split_once(' ').unwrap();
+            let request = json!({"invoice": invoice, "idempotency_key": key}).to_string();
+            let (status, body) = send_admin_request(&sender, "POST", "/v1/payments?wait=false", &request);
+            let (expected_status, expected_text) = if index < 2 { (409, "conflict") } else { (200, "settled") };
+            assert!(status == expected_status && body.contains(expected_text), "index {index}: {status} {body}");
+        }
+        fs::remove_file(directory.path().join("node.backup")).unwrap();
+        sender.create_backup();
+        sender.delete_data();
+    }
+}

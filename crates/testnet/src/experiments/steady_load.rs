@@ -12,7 +12,8 @@ use super::{Experiment, ExperimentResult, Measurement};
 use crate::network::{directory::NetworkDirectory, usage::measure_disk_bytes};
 
 /// Retention limits that a run of minutes reaches. The defaults take days.
-const RETENTION_SETTINGS: [&str; 2] = ["switch.history_limit=1000", "history.max_size_mib=1"];
+const RETENTION_SETTINGS: [&str; 3] =
+    ["switch.max_paid_results_mib=1", "switch.max_unpaid_results_mib=1", "history.max_size_mib=1"];
 /// Less than one payment hash, so that keeping any record of each payment exceeds it.
 const MAX_GROWTH_BYTES_PER_PAYMENT: f64 = 31.0;
 /// Retention deletes whole files and never the open one, which holds well under this share of the limit.

@@ -102,7 +102,9 @@ pub fn provision_network(
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment =
                 if config.batch_interval_ms > 0 { size.nice_increment } else { 0 };
-            local_node.drops_invoices = size.row_count > config.switch.history_limit;
+            // A MiB holds over 2,048 invoices, and a fault can cause a second invoice for a row.
+            let limit_mib = config.switch.max_paid_results_mib.min(config.switch.max_unpaid_results_mib);
+            local_node.drops_invoices = size.row_count > 1024 * limit_mib as usize;
             local = Some(Arc::new(local_node));
         }
         nodes.push(Node { host_index: location.host_index, availability: Default::default(), local });
@@ -175,7 +177,7 @@ impl Provisioner<'_> {
         config.api.listen_address = location.internal.listen_address;
         config.history.max_size_mib = size.history_size_mib;
         config.switch.admission.policy = self.plan.node_policies[node as usize];
-        // The audit reads every invoice after the drain, and a fault can cause a second invoice for a row.
+        // Every invoice can be open at once, and a fault can cause a second invoice for a row.
         config.switch.history_limit = config.switch.history_limit.max(2 * size.row_count);
         config.testing.enable_fault_injection = true;
         let config =

@@ -7,7 +7,7 @@ use std::{
 };
 
 use sablewire_audit::{ResourceSample, Samples};
-use sablewire_node::get_history_directory;
+use sablewire_node::{get_history_directory, get_result_directory};
 use sablewire_proto::Scid;
 use sablewire_scenario::{NodeIndex, Scenario};
 use tokio::{task::JoinSet, time::timeout};
@@ -105,7 +105,10 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
         sample.node_memory_bytes = Some(sizes.iter().sum());
         sample.max_node_memory_bytes = sizes.into_iter().max();
         sample.disk_bytes = Some(measure_disk_bytes(&network.directory.path));
-        let measure_history = |daemon: &Daemon| measure_disk_bytes(&get_history_directory(&daemon.data_directory));
+        let measure_history = |daemon: &Daemon| {
+            measure_disk_bytes(&get_history_directory(&daemon.data_directory))
+                + measure_disk_bytes(&get_result_directory(&daemon.data_directory))
+        };
         sample.history_bytes = Some(list_nodes().map(measure_history).sum());
     }
     sample
