@@ -252,6 +252,6 @@ pub struct ResourceSample {
     pub max_node_memory_bytes: Option<u64>,
     /// The size of all data directories, if it was measured.
     pub disk_bytes: Option<u64>,
-    /// The forward histories' part of `disk_bytes`.
+    /// The part of `disk_bytes` for past forwards, payments and invoices.
     pub history_bytes: Option<u64>,
 }
