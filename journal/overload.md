@@ -86,3 +86,22 @@ Goodput did not improve, and at 21,000 a second it was lower in three of the fou
 Nine later runs of the experiment kept 69 to 96% of their peak, and only two 90%, so we suspected the change. Six more pairs, side by
 side, gave 84 to 100% before it (mean 90) and 73 to 100% after it (mean 88). The peak was lower in all six, by 1 to 15%. We accept
 that for promise 2.
+
+## Queues and long paths
+
+The window compared each payment with one least latency per hop for all routes. In the simulator, an idle sender with one receiver behind a
+round trip of 600 ms refused 225 of 360 payments, and one that paid swaps of 2 s refused 121 of 180. Both now refuse none.
+
+| option | verdict |
+| --- | --- |
+| A least latency for each route | Not built. Among 5,000 nodes a route rarely repeats, and a hold still looks like a queue |
+| Each node reports its own input queue | Not built. The backlog is in sockets and in the scheduler, where the first design also missed it |
+| Each payer measures its own link, net of the payee's response time, and the fulfill sums the excess | Chosen. A node has few links and samples them often. It works like QUIC's `ack_delay` |
+
+The controller is unchanged. A real queue on one route must not stop the others, so the fulfill also locates it. The first version applied the
+window to all routes once three channels had queues, but one slow node, or one connection with parallel channels, is enough for that. It now
+takes three hops with no common node. A path that lengthens within a session looks like a queue until its least round trip has aged, at 4 ms
+a second; the minimum window of 16 for local queues covers an idle sender meanwhile.
+
+A node can lie about its delay, and so shrink the window of a sender that routes most payments through it. It could do that before by
+delaying them.
