@@ -114,6 +114,29 @@ fn standing_queue_limits_only_the_payments_that_cross_it() {
 }
 
 #[test]
+fn queues_at_every_channel_of_one_forwarder_do_not_limit_another_peer() {
+    let mut world = start_default_network(&[[A, B], [B, C], [B, D], [B, E], [A, 5]]);
+    [C, D, E].into_iter().for_each(|receiver| replace_link(&mut world, [B, receiver], 0, Some(16)));
+    for index in 0..200 {
+        start_payment(&mut world, [A, if index % 10 == 0 { 5 } else { C + index % 3 }]);
+        world.run_for(100);
+    }
+    let (failures, fast_peer) = (collect_failures(&mut world, 200), world.plan.node_ids[5]);
+    assert!(!failures.is_empty() && failures.iter().all(|view| view.receiver != Some(fast_peer)));
+}
+
+#[test]
+fn sender_routes_around_a_queue() {
+    let mut world = start_network_with_two_routes();
+    replace_link(&mut world, [B, C], 0, Some(64));
+    for _ in 0..400 {
+        start_payment(&mut world, [A, D]);
+        world.run_for(50);
+    }
+    assert_all_settle(&mut world, 400);
+}
+
+#[test]
 fn payment_directly_after_a_start_waits_for_the_ledger_and_the_peer() {
     for (has_route, ledger_outage_ms) in combine_cases([false, true], [0, 3000]) {
         let mut world = start_default_network(&[[A, B], [B, C]]);

@@ -162,7 +162,7 @@ pub(crate) struct OutgoingHtlc {
     pub is_added_since_start: bool,
     /// What the fulfill has shown.
     #[borsh(skip)]
-    pub queue: RouteQueue,
+    pub queue: Option<RouteQueue>,
     #[borsh(skip)]
     pub registry: RegistryProgress,
 }
@@ -233,7 +233,7 @@ impl OutgoingHtlc {
             grant,
             added_at,
             fulfilled_at: None,
-            queue: RouteQueue::default(),
+            queue: None,
             tag: CircuitTag::EMPTY,
             registry: RegistryProgress::Idle,
         }

@@ -41,16 +41,17 @@ impl RoundTripEstimator {
     }
 
     /// Returns the queue of the route from this link on, for an HTLC that was added at `added_at` and is fulfilled `now`.
-    pub fn record_fulfill(&mut self, now: NodeTime, added_at: NodeTime, timing: RouteTiming) -> RouteQueue {
+    /// Returns `None` if its age includes a reconnection.
+    pub fn record_fulfill(&mut self, now: NodeTime, added_at: NodeTime, timing: RouteTiming) -> Option<RouteQueue> {
         let round_trip_ms =
-            now.ms_since(added_at).checked_sub(timing.response_ms.into()).filter(|_| added_at >= self.session_start);
-        let link_delay_ms = round_trip_ms.map_or(0, |round_trip_ms| self.record_sample(now, round_trip_ms));
+            now.ms_since(added_at).checked_sub(timing.response_ms.into()).filter(|_| added_at >= self.session_start)?;
+        let link_delay_ms = self.record_sample(now, round_trip_ms);
         let (link_delay_ms, downstream) = (link_delay_ms.try_into().unwrap_or(u16::MAX), timing.queue);
         let is_downstream = downstream.delay_ms > link_delay_ms.max(MIN_LOCATED_DELAY_MS);
-        RouteQueue {
+        Some(RouteQueue {
             delay_ms: downstream.delay_ms.saturating_add(link_delay_ms),
             hop_index: if is_downstream { downstream.hop_index.saturating_add(1) } else { 0 },
-        }
+        })
     }
 
     /// Returns the excess of `round_trip_ms` over the least round trip.
@@ -71,21 +72,21 @@ mod tests {
     #[test]
     fn record_fulfill_excludes_the_path_and_the_response_time() {
         for (case_name, added_at, now, response_ms, downstream_delay_ms, expected) in [
-            ("long path", 2000, 2600, 0, 0, (0, 0)),
-            ("held by the receiver", 2000, 7600, 5000, 0, (0, 0)),
-            ("queue on this link", 1100, 2200, 0, 0, (498, 0)),
-            ("queue downstream", 2000, 3100, 500, 500, (500, 3)),
-            ("short queue downstream", 2000, 2650, 50, 50, (50, 0)),
-            ("added in an earlier session", 0, 2000, 0, 0, (0, 0)),
-            ("response time exceeds the age", 2000, 2600, 601, 0, (0, 0)),
-            ("path has become longer", 200_000, 201_100, 0, 0, (0, 0)),
+            ("long path", 2000, 2600, 0, 0, Some((0, 0))),
+            ("held by the receiver", 2000, 7600, 5000, 0, Some((0, 0))),
+            ("queue on this link", 1100, 2200, 0, 0, Some((498, 0))),
+            ("queue downstream", 2000, 3100, 500, 500, Some((500, 3))),
+            ("short queue downstream", 2000, 2650, 50, 50, Some((50, 0))),
+            ("added in an earlier session", 0, 2000, 0, 0, None),
+            ("response time exceeds the age", 2000, 2600, 601, 0, None),
+            ("path has become longer", 200_000, 201_100, 0, 0, Some((0, 0))),
         ] {
             let mut estimator = RoundTripEstimator::new(NodeTime(1000));
             estimator.record_ping(NodeTime(1000));
             estimator.record_ack(NodeTime(1600));
             let timing = RouteTiming { response_ms, queue: RouteQueue { delay_ms: downstream_delay_ms, hop_index: 2 } };
             let queue = estimator.record_fulfill(NodeTime(now), NodeTime(added_at), timing);
-            assert_eq!((queue.delay_ms, queue.hop_index), expected, "{case_name}");
+            assert_eq!(queue.map(|queue| (queue.delay_ms, queue.hop_index)), expected, "{case_name}");
         }
     }
 }

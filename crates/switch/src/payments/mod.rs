@@ -189,8 +189,11 @@ impl OutboundPayments {
             active.plan_route(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee), can_delay)
         };
         let result = result.and_then(|route| {
-            let scids = route.hops.iter().map(|hop| hop.scid);
-            if is_windowed && !self.window.admit_payment(context.now(), index, is_endorsed, scids) {
+            let hops = route
+                .hops
+                .iter()
+                .scan(context.node_id, |payer, hop| Some([std::mem::replace(payer, hop.payee), hop.payee]));
+            if is_windowed && !self.window.admit_payment(context.now(), index, is_endorsed, hops) {
                 return Err(Step::Fail(FailureCode::NodeOverloaded.as_str()));
             }
             self.get_active_mut(index).expect("the route was just planned").build_attempt(context, route)
@@ -259,13 +262,23 @@ impl OutboundPayments {
         index: u64,
         router: &mut Router,
         preimage: Preimage,
-        queue: RouteQueue,
+        queue: Option<RouteQueue>,
     ) -> Option<(Msat, Msat)> {
         let record = self.history.get(index)?;
         let attempt = record.active()?.attempt.as_ref().expect("a payment with an outgoing HTLC has an attempt");
-        if record.attempt_count == 1 && record.active()?.is_windowed() {
-            let (scid, _) = attempt.hops[usize::from(queue.hop_index).min(attempt.hops.len() - 1)];
-            self.window.record_queue_delay(context.now(), queue.delay_ms, scid);
+        if let Some(queue) = queue
+            && record.attempt_count == 1
+            && record.active()?.is_windowed()
+        {
+            let hop_index = usize::from(queue.hop_index).min(attempt.hops.len() - 1);
+            let payer = attempt.hops[..hop_index].last().map_or(context.node_id, |(_, node_id)| *node_id);
+            let (_, payee) = attempt.hops[hop_index];
+            // In a general overload, a longer route would only add to it.
+            if self.window.record_queue_delay(context.now(), queue.delay_ms, [payer, payee])
+                && !self.window.has_widespread_queues()
+            {
+                router.penalize_pair(Timestamp(context.now().0), &payer, &payee);
+            }
         }
         let (amount, success_fee) = (record.amount, attempt.success_fee);
         router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);

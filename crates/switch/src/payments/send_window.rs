@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use sablewire_proto::Scid;
+use sablewire_proto::NodeId;
 
 use crate::clock::NodeTime;
 
@@ -16,12 +16,17 @@ const SHRINK_INTERVAL_MS: u64 = 500;
 /// An older payment is held or stalled, and uses no capacity.
 const MAX_COUNTED_AGE_MS: u64 = 4000;
 const MIN_WINDOW: usize = 2;
-/// With queues at this many channels the window applies to every route, because most routes are never measured twice.
+const MAX_QUEUED_HOP_COUNT: usize = 16;
+/// With queues at this many hops that share no node, the window applies to every route, because most routes are never
+/// measured twice.
 const WIDESPREAD_QUEUE_COUNT: usize = 3;
-/// With fewer queues it applies to the routes through them, and only to a sender with enough payments to be their cause.
+/// Otherwise it applies to the routes through them, and only to a sender with enough payments to be their cause.
 const MIN_LOCAL_WINDOW: f32 = 16.0;
 /// The weight of one payment in the share of slow payments.
 const SAMPLE_WEIGHT: f32 = 0.125;
+
+/// A payer and its payee. Their channels share one connection, and so its queue.
+pub(crate) type Hop = [NodeId; 2];
 
 #[derive(Default)]
 pub(crate) struct SendWindow {
@@ -29,8 +34,8 @@ pub(crate) struct SendWindow {
     in_flight: BTreeMap<u64, NodeTime>,
     /// The limit and the time of its last reduction. It lapses after `MAX_COUNTED_AGE_MS`.
     limit: Option<(f32, NodeTime)>,
-    /// The channels that slow payments have last reported, the newest first.
-    queued_channels: Vec<(Scid, NodeTime)>,
+    /// The hops that slow payments have last reported, the newest first.
+    queued_hops: Vec<(Hop, NodeTime)>,
     slow_share: f32,
     slow_since: Option<NodeTime>,
 }
@@ -42,16 +47,16 @@ impl SendWindow {
         now: NodeTime,
         payment_index: u64,
         is_endorsed: bool,
-        mut route: impl Iterator<Item = Scid>,
+        mut route: impl Iterator<Item = Hop>,
     ) -> bool {
         while self.in_flight.first_key_value().is_some_and(|(_, start)| now.ms_since(*start) > MAX_COUNTED_AGE_MS) {
             self.in_flight.pop_first();
         }
         self.limit.take_if(|(_, reduced_at)| now.ms_since(*reduced_at) > MAX_COUNTED_AGE_MS);
-        self.queued_channels.retain(|(_, reported_at)| now.ms_since(*reported_at) <= MAX_COUNTED_AGE_MS);
-        let is_queued = |scid| self.queued_channels.iter().any(|(queued_scid, _)| *queued_scid == scid);
+        self.queued_hops.retain(|(_, reported_at)| now.ms_since(*reported_at) <= MAX_COUNTED_AGE_MS);
+        let is_queued = |hop| self.queued_hops.iter().any(|(queued_hop, _)| *queued_hop == hop);
         let limit = match self.limit {
-            Some((limit, _)) if self.queued_channels.len() == WIDESPREAD_QUEUE_COUNT => limit,
+            Some((limit, _)) if self.has_widespread_queues() => limit,
             Some((limit, _)) if route.any(is_queued) => limit.max(MIN_LOCAL_WINDOW),
             _ => f32::INFINITY,
         };
@@ -67,13 +72,19 @@ impl SendWindow {
         self.in_flight.remove(&payment_index);
     }
 
-    /// Adjusts the window to a payment that has waited `delay_ms` in queues, mostly at the channel `scid`.
-    pub fn record_queue_delay(&mut self, now: NodeTime, delay_ms: u16, scid: Scid) {
+    /// Returns whether no single slow node, and no two slow hops, explain the recent queues.
+    pub fn has_widespread_queues(&self) -> bool {
+        let is_shared = |node| self.queued_hops.iter().all(|(hop, _)| hop.contains(node));
+        self.queued_hops.len() >= WIDESPREAD_QUEUE_COUNT && !self.queued_hops[0].0.iter().any(is_shared)
+    }
+
+    /// Adjusts the window to a payment that has waited `delay_ms` in queues, mostly at `hop`. Returns whether it was slow.
+    pub fn record_queue_delay(&mut self, now: NodeTime, delay_ms: u16, hop: Hop) -> bool {
         let is_slow = delay_ms > QUEUE_DELAY_TARGET_MS;
         if is_slow {
-            self.queued_channels.retain(|(queued_scid, _)| *queued_scid != scid);
-            self.queued_channels.truncate(WIDESPREAD_QUEUE_COUNT - 1);
-            self.queued_channels.insert(0, (scid, now));
+            self.queued_hops.retain(|(queued_hop, _)| *queued_hop != hop);
+            self.queued_hops.truncate(MAX_QUEUED_HOP_COUNT - 1);
+            self.queued_hops.insert(0, (hop, now));
         }
         self.slow_share += SAMPLE_WEIGHT * (f32::from(is_slow) - self.slow_share);
         if self.slow_share < 0.25 {
@@ -87,6 +98,7 @@ impl SendWindow {
         } else if let (false, Some((limit, _))) = (is_slow, &mut self.limit) {
             *limit += if self.slow_since.is_some() { 0.25 } else { 1.0 };
         }
+        is_slow
     }
 }
 
@@ -94,38 +106,53 @@ impl SendWindow {
 mod tests {
     use super::*;
 
-    fn admit_payment(window: &mut SendWindow, time_ms: u64, index: u64, is_endorsed: bool, scid: u64) -> bool {
-        window.admit_payment(NodeTime(time_ms), index, is_endorsed, [Scid(scid)].into_iter())
+    const QUEUED_HOP: [u8; 2] = [0, 1];
+
+    fn build_hop(nodes: [u8; 2]) -> Hop {
+        nodes.map(|node| NodeId([node; 32]))
     }
 
-    /// Returns a window with 40 payments in flight that has seen slow ones at `times_ms`, on the scids below `scid_count`.
-    fn build_window(times_ms: impl Iterator<Item = u64>, scid_count: u64) -> SendWindow {
+    fn admit_payment(window: &mut SendWindow, time_ms: u64, index: u64, is_endorsed: bool, hop: [u8; 2]) -> bool {
+        window.admit_payment(NodeTime(time_ms), index, is_endorsed, [build_hop(hop)].into_iter())
+    }
+
+    /// Returns a window with 40 payments in flight that has seen slow ones at `times_ms`, on `hops` in turn.
+    fn build_window(times_ms: impl Iterator<Item = u64>, hops: &[[u8; 2]]) -> SendWindow {
         let mut window = SendWindow::default();
-        assert!((0..40).all(|index| admit_payment(&mut window, 0, index, true, 0)));
-        times_ms.for_each(|time_ms| window.record_queue_delay(NodeTime(time_ms), 1000, Scid(time_ms % scid_count)));
+        assert!((0..40).all(|index| admit_payment(&mut window, 0, index, true, QUEUED_HOP)));
+        for (time_ms, hop) in times_ms.zip(hops.iter().cycle()) {
+            assert!(window.record_queue_delay(NodeTime(time_ms), 1000, build_hop(*hop)));
+        }
         window
     }
 
     #[test]
     fn the_end_of_a_stall_limits_nothing() {
-        assert!(admit_payment(&mut build_window(1000..1100, 3), 1100, 40, false, 0));
+        assert!(admit_payment(&mut build_window(1000..1100, &[QUEUED_HOP]), 1100, 40, false, QUEUED_HOP));
     }
 
     #[test]
     fn a_standing_queue_limits_unendorsed_payments_first() {
-        let mut window = build_window(1000..1600, 1);
-        assert!(!admit_payment(&mut window, 1600, 40, true, 0));
+        let mut window = build_window(1000..1600, &[QUEUED_HOP]);
+        assert!(!admit_payment(&mut window, 1600, 40, true, QUEUED_HOP));
         (0..20).for_each(|index| window.finish_payment(index));
-        assert!(!admit_payment(&mut window, 1600, 41, false, 0));
-        assert!(admit_payment(&mut window, 1600, 42, true, 0));
-        assert!((43..200).all(|index| admit_payment(&mut window, 6000, index, false, 0)), "the limit has lapsed");
+        assert!(!admit_payment(&mut window, 1600, 41, false, QUEUED_HOP));
+        assert!(admit_payment(&mut window, 1600, 42, true, QUEUED_HOP));
+        assert!(
+            (43..200).all(|index| admit_payment(&mut window, 6000, index, false, QUEUED_HOP)),
+            "the limit has lapsed"
+        );
     }
 
     #[test]
     fn only_widespread_queues_limit_other_routes() {
-        for (scid_count, expected) in [(1, true), (2, true), (3, false)] {
-            let is_admitted = admit_payment(&mut build_window(1000..1600, scid_count), 1600, 40, true, 9);
-            assert_eq!(is_admitted, expected, "scid_count {scid_count}");
+        for (hops, expected) in [
+            (&[[0, 1], [2, 3]][..], true),
+            (&[[0, 1], [1, 2], [1, 3], [4, 1]], true),
+            (&[[0, 1], [1, 2], [2, 3]], false),
+        ] {
+            let is_admitted = admit_payment(&mut build_window(1000..1600, hops), 1600, 40, true, [8, 9]);
+            assert_eq!(is_admitted, expected, "hops {hops:?}");
         }
     }
 }

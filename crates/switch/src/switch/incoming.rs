@@ -183,7 +183,7 @@ impl Switch {
             (self.context.clock.wall_time().ms_since(incoming.received_at), RouteQueue::default())
         } else {
             let (_, outgoing) = self.state.circuits.find_successor(key, incoming)?;
-            (self.context.now().ms_since(outgoing.added_at), outgoing.queue)
+            (self.context.now().ms_since(outgoing.added_at), outgoing.queue?)
         };
         Some(RouteTiming { response_ms: response_ms.try_into().ok()?, queue })
     }

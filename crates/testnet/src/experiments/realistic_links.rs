@@ -67,11 +67,11 @@ impl Experiment {
         Ok(measurement)
     }
 
-    /// The default rate is a quarter of the mission's. The quick jam keeps its share of the traffic.
+    /// The default rate is a sixteenth of the mission's. The quick jam keeps its share of the traffic.
     fn build_realistic_scenario(&self) -> ExperimentResult<Scenario> {
         let duration_ms = self.duration_ms.unwrap_or(160_000);
         let mut scenario = self.build_scenario(Preset::Mission, DEFAULT_NODE_COUNT, |parameters| {
-            parameters.honest_rate = self.rate.unwrap_or(parameters.honest_rate / 4.0);
+            parameters.honest_rate = self.rate.unwrap_or(parameters.honest_rate / 16.0);
             parameters.quick_jam_rate = parameters.honest_rate / 2.0 / parameters.target_count as f64;
             (parameters.tick_ms, parameters.outage_count, parameters.recovery_ms) = (TICK_MS, 0, 0);
             (parameters.warmup_ms, parameters.baseline_ms) = (duration_ms / 4, duration_ms / 8);

@@ -214,7 +214,7 @@ impl Link {
     }
 
     /// Returns the queue of the route from this link on, for an HTLC from `added_at` that is fulfilled with `timing`.
-    pub fn measure_queue(&mut self, now: NodeTime, added_at: NodeTime, timing: RouteTiming) -> RouteQueue {
+    pub fn measure_queue(&mut self, now: NodeTime, added_at: NodeTime, timing: RouteTiming) -> Option<RouteQueue> {
         self.round_trip.record_fulfill(now, added_at, timing)
     }
 
