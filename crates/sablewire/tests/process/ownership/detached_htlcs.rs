@@ -109,16 +109,20 @@ impl Route {
         invoice
     }
 
-    /// Returns the bytes that the receiver downloads from the ledger between a restart and its first heartbeat.
+    /// Returns the bytes that the receiver downloads from the ledger between a restart and its first heartbeat. It takes
+    /// the least of three restarts, because a sample can include later heartbeats and the end of the previous connection.
     fn measure_receiver_download(&mut self) -> usize {
-        self.receiver.stop_process();
-        let initial_bytes = self.receiver_proxy.get_downloaded_bytes();
-        self.receiver.restart();
-        self.receiver.wait_until_synced();
-        let downloaded_bytes = self.receiver_proxy.get_downloaded_bytes() - initial_bytes;
+        let samples = [(); 3].map(|()| {
+            self.receiver.stop_process();
+            let initial_bytes = self.receiver_proxy.get_downloaded_bytes();
+            self.receiver.restart();
+            self.receiver.wait_until_synced();
+            self.receiver_proxy.get_downloaded_bytes() - initial_bytes
+        });
+        println!("bytes of each reconnection: {samples:?}");
         self.receiver.wait_for_channels(1);
         self.forwarder.wait_for_channels(2);
-        downloaded_bytes
+        samples.into_iter().min().unwrap()
     }
 }
 
