@@ -59,10 +59,10 @@ The model of grants, tags, refunds and notices was written from the design while
 
 | option | outcome |
 | --- | --- |
-| A second set of transitions for the superseded process | Not built. Its state is swapped into the owner's arrays for one step instead, so both run the same code. A-B-C then has about 150,000 states, against 48,000 with one restore |
+| A second set of transitions for the superseded process | Not built. Its state is swapped into the owner's arrays for one step instead, so both run the same code. A-B-C then has about 140,000 states, against 48,000 with one restore |
 | Grants and leases inside the model of payments | Not built. Four starts alone have 680,000 states, which would multiply the others. The lease also protects a repeated request, and a hop has one HTLC |
-| Two independent backups | Not built. One slot, which a restore may refill with the disk that it replaces, gives about 570,000 states. It omits a backup from the middle of the abandoned fork |
-| Four hops around one restored node, unbounded | Not run on 2 cores. With held payments and eager peers the loop has about 170,000 states and the shared hash 330,000 |
+| Two independent backups | Not built. One slot, which a restore may refill with the disk that it replaces, gives about 540,000 states. It omits a backup from the middle of the abandoned fork |
+| Four hops around one restored node, unbounded | Not run on 2 cores. With held payments and eager peers the loop has about 150,000 states and the shared hash 380,000 |
 
 The counterexamples, each against the design or its first implementation:
 
@@ -71,14 +71,15 @@ The counterexamples, each against the design or its first implementation:
 | A forwarder lost funds. It closed with a stale disk, and its peer missed the window and booked the payout before the HTLC's expiry. The receiver then registered | 16 | `MissedWindowAwaitsExpiry` |
 | A swap lost a leg. The peer's list of openings arrived before the leg's channel was rebuilt, or that channel was closing | 14 | Register the opening at once, without matching it to an HTLC |
 | A sender was charged for a cancelled invoice. The listed opening of another payment was applied to an orphan that no tag named yet | 14 | Use only openings whose tag shows an own payment |
-| A swap lost a leg if the backup already had its outgoing payment, and its incoming channel was closing | | Register known payments too |
+| A swap lost a leg if the backup already had its outgoing payment, and its incoming channel was closing | 15 | Register known payments too |
 | A forwarder lost funds. One fork failed the incoming HTLC after its successor's expiry, and the other registered and paid | 22 | `FailedForwardIsDecidedAgain` |
 | An HTLC was paid twice. One fork detached it, and the other settled it in a channel that was then closed | 21 | `PayoutSupersedesDetachment` |
 | An HTLC was paid twice, or a cancelled invoice was paid. A stale node submitted a settle that the other fork had replaced | 18, 24 | `StaleProofIsOnlyFallback` |
 | An unsynced copy reported a `cancelled` or a `settled` that the original had lost and contradicted | 10, 12 | Outside the model: the results of a stale disk's last record are in doubt |
 
 The last four have one cause. The design withdrew a backup's releases, but a backup holds abandoned decisions, proofs and results as well.
-An abandoned unpaid removal, and a swap with a closed channel, became limits.
+An abandoned unpaid removal, and a swap with a closed channel, became limits. Ignoring a stale payer's proof widened another: a second
+payer of a plain lock that reported `settled` for an add that never arrived keeps the amount after a restore (17 steps).
 
 Wrong guesses:
 
@@ -96,3 +97,5 @@ A state consists of single bytes, and is hashed and compared as one slice. Payou
 about 65,000 states per CPU second, against 25,000 for the first model, and an optimized one about 200,000. The gains were not
 measured separately. The tests search depth first for mutants: the two lost-funds traces then take about half and three quarters
 of the states of a breadth-first search.
+
+With 68 mutants the test profile optimizes this crate. Its tests take 5.7 CPU seconds, measured once on a loaded machine.

@@ -88,8 +88,8 @@ fn group_by_node<T>(items: &[T], get_node: fn(&T) -> usize) -> [Vec<usize>; MAX_
 }
 
 impl Configuration {
-    /// Returns a configuration without faults. `routes` has the node names of each payment, such as `"ACD+BCD"`. Payments
-    /// to one node pay one invoice.
+    /// Returns a configuration without faults. `routes` has the node names of each payment, such as `"ACD+BCD"`.
+    /// Payments to one node pay one invoice.
     pub fn new(routes: &'static str) -> Self {
         let paths: Vec<Vec<_>> = routes.split('+').map(|route| route.chars().map(parse_node_name).collect()).collect();
         let (mut hops, mut first_hops) = (Vec::new(), Vec::new());

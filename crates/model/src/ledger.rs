@@ -41,7 +41,8 @@ pub(crate) struct PaidRange {
 }
 
 impl Configuration {
-    /// Returns the payout, the late settle and the refund of `hop`. A channel that is still open is valued as if it closed now.
+    /// Returns the payout, the late settle and the refund of `hop`. A channel that is still open is valued as if it
+    /// closed now.
     pub(crate) fn compute_paid_range(&self, state: &State, hop: usize) -> PaidRange {
         let channel = &state.channels[hop];
         let mut submissions = channel.submissions;

@@ -1,4 +1,5 @@
-//! An exhaustive model check of payments, node ownership and carriers. docs/model-check.md states its scope and results.
+//! An exhaustive model check of payments, node ownership and carriers. docs/model-check.md states its scope and
+//! results.
 //!
 //! Decisions about HTLCs come from the switch's own `resolve`, and payouts from the ledger's own `compute_payouts`.
 //! `node` restates the code around the resolver, under the names of the functions that it restates.

@@ -1,7 +1,7 @@
 //! The model of grants and leases: several processes of one node, two disks, the ledger and one peer.
 //!
-//! It checks what the model of payments assumes: that a superseded process has no lease, and that a disk which has missed
-//! a grant is stale. A client sends one payment request to any of the processes, any number of times.
+//! It checks what the model of payments assumes: that a superseded process has no lease, and that a disk which has
+//! missed a grant is stale. A client sends one payment request to any of the processes, any number of times.
 
 use std::fmt;
 

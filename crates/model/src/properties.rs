@@ -42,7 +42,8 @@ impl Configuration {
             |(index, endpoint)| {
                 let (Endpoint { node, is_invoice, hops }, history) = (endpoint, &state.histories[index]);
                 let paid = self.sum_paid(state, hops);
-                // A cheater can pay a receiver that has not revealed the preimage, pay without saying for what, or pay despite its notice.
+                // A cheater can pay a receiver that has not revealed the preimage, pay without saying for what, or pay
+                // despite its notice.
                 let may_be_donation = *is_invoice
                     && self.cheater.is_some()
                     && (!history.has_revealed_preimage
@@ -108,10 +109,13 @@ impl Configuration {
     /// registered. The registration of a plain lock can be another payment's.
     pub(crate) fn is_settle_lost(&self, state: &State, index: usize) -> bool {
         let Endpoint { node, is_invoice, hops } = &self.endpoints[index];
+        // A backup that has the settle cannot make it if another fork has removed the HTLC, or the payee never got the
+        // add.
+        let can_keep_status = state.restore_count > 1 || state.payees[hops[0]].link.proof == Proof::Initial;
         !is_invoice
             && self.has_rolled_back(state, *node)
             && state.histories[index].has_reported_settled
-            && (state.endpoints[index].status != Status::Settled || state.restore_count > 1)
+            && (state.endpoints[index].status != Status::Settled || can_keep_status)
             && (self.lock_kind == LockKind::Plain || !state.is_registered_in_time(&self.hops[hops[0]]))
             && !self.is_paid(state, hops[0])
     }

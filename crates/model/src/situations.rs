@@ -150,6 +150,15 @@ pub(crate) const ABANDONED_RELEASE: Situation = Situation {
     },
 };
 
+pub(crate) const ABANDONED_REFUSAL: Situation = Situation {
+    name: "a backup holds the refusal of an HTLC that the other fork has forwarded",
+    matches_hop: |_, state, hop| {
+        let stored = &state.backup.image.payees[0].htlc;
+        (stored.state, stored.successor) == (IncomingState::Failed, Successor::None)
+            && state.payers[hop].htlc.source == Source::Forward
+    },
+};
+
 pub(crate) const SECOND_RESTORE: Situation = Situation {
     name: "an HTLC is pending after the second restore",
     matches_hop: |_, state, hop| state.restore_count == 2 && state.payers[hop].htlc.is_undecided(),

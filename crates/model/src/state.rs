@@ -1,7 +1,7 @@
 //! The state space. The records have the names of those in `sablewire_switch::circuit`.
 //!
-//! Every field is one byte, so a state is hashed and compared as a slice. Doing that field by field dominates the search
-//! in an unoptimized build. For the same reason an enum has a variant `None` in place of an `Option`.
+//! Every field is one byte, so a state is hashed and compared as a slice. Doing that field by field dominates the
+//! search in an unoptimized build. For the same reason an enum has a variant `None` in place of an `Option`.
 
 use std::hash::{Hash, Hasher};
 
@@ -261,8 +261,8 @@ pub(crate) struct Channel {
     pub is_closed: bool,
     pub has_late_settle: bool,
     pub has_refund: bool,
-    /// A lost period has sent or submitted the proof that detaches the HTLC, or an abandoned fork has signed its removal.
-    /// Only the properties read it.
+    /// A lost period has sent or submitted the proof that detaches the HTLC, or an abandoned fork has signed its
+    /// removal. Only the properties read it.
     pub is_detachment_lost: bool,
 }
 

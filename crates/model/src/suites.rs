@@ -284,7 +284,7 @@ pub fn list_full_checks() -> Vec<Box<dyn Check>> {
             route("AB").with_rollback('B', Known).with_two_restores().with_closes(1),
             &[PAYMENT, SECOND_RESTORE],
         ),
-        check_payments(route("ABC").with_rollback('B', Known).with_unsynced_copy(), &[PAYMENT, ABANDONED_RELEASE]),
+        check_payments(route("ABC").with_rollback('B', Known).with_unsynced_copy(), &[PAYMENT, ABANDONED_REFUSAL]),
         check_payments(
             route("ABC").with_rollback('B', Known).with_closes(1).with_missed_dispute_windows().with_held_payments(),
             &[PAYMENT, REFUND, LOST_LATE_SETTLE_EXCEPTION],
