@@ -39,12 +39,19 @@ use crate::{
 /// A message with the time at which the driver queued it.
 pub type QueuedMessage = (Instant, PeerMessage);
 
+#[derive(Default)]
+pub struct PeerAccess {
+    /// `None` while this process must not serve peers.
+    pub grant: Option<Signed<NodeGrant>>,
+    /// The nodes that may connect, in order.
+    pub peers: Vec<NodeId>,
+}
+
 /// What the driver shares with the connection tasks.
 pub struct Network {
     pub transport: Transport,
     pub codec: MessageCodec,
-    /// `None` while this process must not serve peers.
-    pub grant: Mutex<Option<Signed<NodeGrant>>>,
+    pub access: Mutex<PeerAccess>,
     pub inputs: mpsc::Sender<Input>,
     /// The bytes of peer messages that are being verified or await the driver. It bounds the duration of a cycle.
     pub input_budget: Arc<Semaphore>,
@@ -84,9 +91,12 @@ impl Network {
 
     async fn offer_connection(&self, mut connection: Connection) -> anyhow::Result<()> {
         connection.writer.set_delivery_timeout(DELIVERY_TIMEOUT)?;
-        let own_grant =
-            self.grant.lock().unwrap().clone().context("the ledger has not granted the node to this process")?;
         let Connection { remote_id, reader, writer } = &mut connection;
+        let own_grant = {
+            let access = self.access.lock().unwrap();
+            let grant = access.grant.clone().filter(|_| access.peers.binary_search(remote_id).is_ok());
+            grant.context("the remote node has no channel, or this process has no grant")?
+        };
         reader.set_max_message_bytes(size_of::<Signed<NodeGrant>>());
         let exchange = async {
             writer.send_value(&own_grant).await?;
@@ -206,7 +216,7 @@ mod tests {
         let network = Network {
             transport,
             codec: MessageCodec::new(keyring, node_id),
-            grant: Mutex::default(),
+            access: Mutex::default(),
             inputs,
             input_budget,
             workers: runtime::Handle::current(),

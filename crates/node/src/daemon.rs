@@ -127,7 +127,7 @@ impl Daemon {
         let network = Arc::new(Network {
             transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
             codec: switch.codec(),
-            grant: Default::default(),
+            access: Default::default(),
             inputs: input_sender,
             input_budget: Arc::new(Semaphore::new(
                 MIN_INPUT_BUDGET_BYTES + worker_count * INPUT_BUDGET_BYTES_PER_WORKER,

@@ -34,9 +34,9 @@ impl Api {
         let call = self.driver.call(move |driver| {
             // A former peer's limits can still be removed.
             if !driver.switch.peer_limits().contains_key(&node_id)
-                && !driver.switch.list_channel_peers().contains_key(&node_id)
+                && driver.switch.list_channel_peers().get(&node_id) != Some(&true)
             {
-                let message = format!("node_id {node_id} has no channel with this node");
+                let message = format!("node_id {node_id} has no open channel with this node");
                 return Err(ApiError::new(ErrorCode::NotFound, message));
             }
             driver.switch.set_peer_limits(node_id, limits);

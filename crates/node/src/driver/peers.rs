@@ -12,7 +12,7 @@ use tokio::task::AbortHandle;
 
 use super::Driver;
 use crate::{
-    connection::QueuedMessage,
+    connection::{PeerAccess, QueuedMessage},
     input::{Candidate, Generation},
     outbox::ConnectionHandle,
 };
@@ -108,8 +108,9 @@ impl PeerTable {
 
 impl Driver {
     pub(super) fn update_peer_table(&mut self) {
-        *self.network.grant.lock().unwrap() = self.switch.get_grant().cloned();
         let channel_peers = self.switch.list_channel_peers();
+        *self.network.access.lock().unwrap() =
+            PeerAccess { grant: self.switch.get_grant().cloned(), peers: channel_peers.keys().copied().collect() };
         let former_peers =
             self.peers.peers.iter().filter(|(node_id, peer)| channel_peers.get(node_id) < Some(&peer.is_needed));
         for node_id in former_peers.map(|(node_id, _)| *node_id).collect::<Vec<_>>() {

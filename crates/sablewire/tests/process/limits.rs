@@ -7,22 +7,37 @@ use std::{
     time::Instant,
 };
 
+use sablewire_ledger::read_keys;
 use sablewire_node::{Scope, limits::*, seed::read_seed_file};
-use sablewire_proto::{crypto::Keys, wire::MAX_MESSAGE_BYTES};
+use sablewire_proto::{
+    InstanceId,
+    crypto::{Keyring, Keys},
+    ledger::NodeGrant,
+    proof::Signed,
+    wire::MAX_MESSAGE_BYTES,
+};
 use sablewire_transport::{Connection, MIN_EVICTION_AGE, Transport, TransportError};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::network::*;
 
-async fn connect_as_peer(keys: Keys, node: &Node) -> Result<Connection, TransportError> {
+async fn complete_handshake(keys: Keys, node: &Node) -> Result<Connection, TransportError> {
     let mut transport = Transport::new(Arc::new(keys), node.config.ledger.network_id, MAX_MESSAGE_BYTES);
     transport.handshake_timeout = TIMEOUT;
-    let mut connection = transport.connect(node.config.listen_address, node.node_id).await?;
-    if transport.keyring.node_id() < node.node_id {
-        let generation: [u64; 2] = rand::random();
-        connection.writer.send_value(&generation).await?;
+    transport.connect(node.config.listen_address, node.node_id).await
+}
+
+/// Connects to bob as the first incarnation of the node of `keys`.
+async fn connect_as_peer(keys: Keys, network: &Network) -> Result<Connection, TransportError> {
+    let ledger_keys = read_keys(&network.directory.path().join("ledger.key")).unwrap();
+    let grant = NodeGrant { node_id: keys.node_id(), instance_id: InstanceId(0), incarnation: 1, base_incarnation: 1 };
+    let mut connection = complete_handshake(keys, &network.bob).await?;
+    connection.writer.enqueue_value(&Signed::new(grant, &ledger_keys, &ledger_keys.node_id()));
+    if grant.node_id < network.bob.node_id {
+        connection.writer.enqueue_value(&rand::random::<[u64; 2]>());
     }
+    connection.writer.flush().await?;
     Ok(connection)
 }
 
@@ -48,12 +63,13 @@ async fn malformed_peer_message_drops_only_its_connection() {
     let log_length = read_log(&network).len();
     for message in [vec![0xff; 40], vec![1; 40], vec![0; MAX_MESSAGE_BYTES + 1]] {
         let keys = Keys::from_seed(&read_seed_file(&network.alice.config.seed_file).unwrap());
-        let mut connection = connect_as_peer(keys, &network.bob).await.unwrap();
+        let mut connection = connect_as_peer(keys, &network).await.unwrap();
+        connection.reader.receive_value::<Signed<NodeGrant>>().await.unwrap();
         connection.reader.receive().await.expect("bob adopts the connection");
         let _ = connection.writer.send(&message).await;
         wait_for_close(connection).await;
     }
-    let unknown_peer = connect_as_peer(Keys::from_seed(&[7; 32]), &network.bob).await.unwrap();
+    let unknown_peer = connect_as_peer(Keys::from_seed(&[7; 32]), &network).await.unwrap();
     assert_eq!(wait_for_close(unknown_peer).await, 0, "a node without a channel gets no message");
 
     network.alice.restart();
@@ -68,7 +84,8 @@ async fn new_peer_connection_replaces_the_previous_one() {
     network.alice.process = None;
     let seed = read_seed_file(&network.alice.config.seed_file).unwrap();
     let connect_as_alice = async || {
-        let mut connection = connect_as_peer(Keys::from_seed(&seed), &network.bob).await.unwrap();
+        let mut connection = connect_as_peer(Keys::from_seed(&seed), &network).await.unwrap();
+        connection.reader.receive_value::<Signed<NodeGrant>>().await.unwrap();
         connection.reader.receive().await.expect("bob adopts the connection");
         connection
     };
@@ -87,7 +104,7 @@ async fn idle_connections_do_not_exclude_peers_or_api_clients() {
     let bob = &network.bob;
     let started_at = Instant::now();
     let handshakes = open_idle_connections(bob.config.listen_address, MAX_INBOUND_HANDSHAKE_COUNT);
-    connect_as_peer(Keys::from_seed(&[7; 32]), bob).await.unwrap();
+    complete_handshake(Keys::from_seed(&[7; 32]), bob).await.unwrap();
     assert!(started_at.elapsed() >= MIN_EVICTION_AGE);
     assert_closed(&handshakes[0]);
     handshakes[1].set_nonblocking(true).unwrap();
