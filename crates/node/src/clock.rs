@@ -39,6 +39,11 @@ impl Clock {
         Time { monotonic, wall }
     }
 
+    /// Returns whether the timer expires no later than `deadline`.
+    pub fn is_armed_before(&self, deadline: Timestamp) -> bool {
+        self.deadline.is_some_and(|armed| armed <= deadline)
+    }
+
     pub fn set_deadline(&mut self, deadline: Timestamp) -> io::Result<()> {
         if self.deadline.replace(deadline) != Some(deadline) {
             let delay = Duration::from_millis(deadline.ms_since(self.read_time().monotonic).min(MAX_TIMER_DELAY_MS));

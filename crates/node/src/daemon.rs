@@ -31,12 +31,13 @@ use crate::{
     clock::Clock,
     config::NodeConfig,
     connection::Network,
-    driver::{Driver, DriverHandle, Pacer, ResumeTime},
+    driver::{DataFiles, Driver, DriverHandle, Pacer, ResumeTime, Storage},
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
     logger::Logger,
     reload::Reloader,
+    replay_files::ReplayDirectory,
     results::{ResultDirectory, ResultWriter},
     seed::read_seed_file,
     termination::TerminationSignals,
@@ -97,7 +98,7 @@ impl Daemon {
         let environment = create_environment(&config, keyring.clone(), graph);
         // At the first start only the graph file knows the node's channels.
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
-        let (switch, wal, history) = recover_state(&config, environment, clock.read_time())
+        let (switch, files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
 
         let info = switch.get_info();
@@ -117,7 +118,7 @@ impl Daemon {
         let (input_sender, inputs) = mpsc::channel(MAX_INPUT_COUNT);
         let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
         let handle = DriverHandle { calls: call_sender };
-        let results = ResultWriter { directory: ResultDirectory::new(&config.data_directory), driver: handle.clone() };
+        let results = ResultWriter { driver: handle.clone() };
         let api =
             Arc::new(Api::new(&config, keyring.clone(), Credentials::issue(&config, &seed, tls)?, handle.clone()));
         workers.spawn(terminations.stop_on_signal(handle.clone()));
@@ -138,7 +139,15 @@ impl Daemon {
             is_isolated: false.into(),
         });
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
-        let driver = Box::new(Driver::new(switch, (wal, history, results), clock, Arc::clone(&network), ledger, pacer));
+        let driver = Box::new(Driver::new(
+            switch,
+            Storage::new(files, worker_count > 0)?,
+            results,
+            clock,
+            Arc::clone(&network),
+            ledger,
+            pacer,
+        ));
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
         workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
@@ -159,11 +168,7 @@ impl Daemon {
     }
 }
 
-fn recover_state(
-    config: &NodeConfig,
-    environment: Environment,
-    time: Time,
-) -> anyhow::Result<(Switch, SharedWal, HistoryWriter)> {
+fn recover_state(config: &NodeConfig, environment: Environment, time: Time) -> anyhow::Result<(Switch, DataFiles)> {
     let (mut wal, recovered) = SharedWal::open(
         &config.data_directory,
         config.shared_log_directory.as_deref(),
@@ -181,8 +186,10 @@ fn recover_state(
         Verdict::Stale(_) => DiskState::Stale,
     };
     let environment = Environment { has_predecessor_ended: wal.witness.has_predecessor_ended(), ..environment };
-    let switch =
+    let replay = ReplayDirectory::new(&config.data_directory);
+    let mut switch =
         Switch::recover(environment.clone(), time, disk_state, recovered.snapshot.as_deref(), recovered.records)?;
+    replay.read_batches()?.try_for_each(|batch| switch.restore_replay_batch(&batch))?;
 
     let directory = get_history_directory(&config.data_directory);
     let history = HistoryWriter::open(&directory, config.history)?;
@@ -200,7 +207,7 @@ fn recover_state(
     ResultDirectory::new(&config.data_directory)
         .reconcile_files(&switch, disk_state == DiskState::Current, time.wall)
         .context("cannot remove unused result files")?;
-    Ok((switch, wal, history))
+    Ok((switch, DataFiles { wal, history, results: ResultDirectory::new(&config.data_directory), replay }))
 }
 
 fn choose_worker_count(channel_count: usize) -> usize {

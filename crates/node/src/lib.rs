@@ -23,6 +23,7 @@ pub mod limits;
 mod logger;
 mod outbox;
 mod reload;
+mod replay_files;
 mod results;
 pub mod seed;
 mod termination;

@@ -2,7 +2,6 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use sablewire_api::{ApiError, ErrorCode};
 use sablewire_proto::crypto::Seed;
 use serde_json::Value;
 use tokio::signal::unix::Signal;
@@ -94,7 +93,8 @@ impl Reloader {
         warn_about_policy(&config);
         let call = self.driver.call(move |driver| {
             driver.switch.set_config(config.switch);
-            driver.history.set_config(config.history).map_err(|error| ApiError::new(ErrorCode::Internal, error))
+            driver.set_history_config(config.history);
+            Ok(())
         });
         call.await?;
         if !keys.is_empty() {

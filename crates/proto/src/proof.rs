@@ -141,7 +141,19 @@ impl Signable for CloseAgreement {
 }
 
 pub fn hash_htlcs(htlcs: &[Htlc]) -> [u8; 32] {
-    blake3::hash(&encode(&htlcs)).into()
+    // The Borsh encoding of `htlcs`. It needs one capacity check for each HTLC instead of four.
+    let mut bytes = Vec::with_capacity(size_of::<u32>() + size_of_val(htlcs));
+    bytes.extend((htlcs.len() as u32).to_le_bytes());
+    for Htlc { id, amount, lock } in htlcs {
+        let mut entry = [0; size_of::<Htlc>()];
+        entry[..8].copy_from_slice(&id.0.to_le_bytes());
+        entry[8..16].copy_from_slice(&amount.0.to_le_bytes());
+        entry[16..48].copy_from_slice(&lock.hash.0);
+        entry[48..].copy_from_slice(&lock.expiry.0.to_le_bytes());
+        bytes.extend_from_slice(&entry);
+    }
+    debug_assert_eq!(bytes, encode(&htlcs));
+    blake3::hash(&bytes).into()
 }
 
 impl SettledHtlc {

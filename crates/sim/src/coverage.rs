@@ -38,6 +38,7 @@ define_situations! {
     MissedWindow => "missed dispute windows",
     StalePayout => "payouts by stale evidence alone",
     Refund => "refunds",
+    CrashWithCommitsInFlight => "crashes with several commits in flight",
     DataLoss => "lost disks",
     RepeatedDataLoss => "second or later losses of one node",
     UnsyncedBackupRestore => "restores of a write that the original lost",

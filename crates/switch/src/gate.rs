@@ -1,9 +1,6 @@
 //! Decides whether an HTLC may enter or leave: the hard limits, the forwarding terms and the admission policy.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem::take,
-};
+use std::{collections::BTreeMap, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{
@@ -16,6 +13,7 @@ use crate::{
     circuit::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
     context::Context,
     link::{Link, LinkTable},
+    replay::{ReplayFilter, ReplayTag},
 };
 
 /// The fulfilled HTLCs that an incoming channel may leave unsettled.
@@ -36,8 +34,12 @@ pub enum Load {
     Saturated,
 }
 
-/// An onion's outgoing expiry, after which a replay is refused anyway, and its replay tag.
+/// The stored form of a [`ReplayTag`].
 pub(crate) type ReplayKey = (Tick, [u8; 16]);
+
+fn shorten_key((expiry, tag): ReplayKey) -> ReplayTag {
+    (expiry, u128::from_le_bytes(tag) as u64)
+}
 
 /// A change that the same code applies when it happens and when it is replayed.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,7 +61,7 @@ pub(crate) struct GateInput<'a> {
 pub(crate) struct Gate {
     admission: Admission,
     peer_limits: BTreeMap<NodeId, PeerLimits>,
-    forwarded_onions: BTreeSet<ReplayKey>,
+    pub forwarded_onions: ReplayFilter,
     load: Load,
     is_draining: bool,
     unsaved_events: Vec<GateEvent>,
@@ -70,7 +72,7 @@ impl Gate {
         Self {
             admission: Admission::new(config, Reputation::default()),
             peer_limits: BTreeMap::new(),
-            forwarded_onions: BTreeSet::new(),
+            forwarded_onions: ReplayFilter::default(),
             load: Load::Normal,
             is_draining: false,
             unsaved_events: Vec::new(),
@@ -110,10 +112,6 @@ impl Gate {
         self.admission.occupy(grant);
     }
 
-    pub fn prune_onions(&mut self, tick: Tick) {
-        self.forwarded_onions = self.forwarded_onions.split_off(&(tick, [0; 16]));
-    }
-
     /// Checks the limits of the channel `scid`, which already counts the new HTLC.
     pub fn check_incoming_limits(&self, input: GateInput, scid: Scid) -> Result<(), ForwardError> {
         let (link, Counters { incoming, unsettled, overdue, .. }) =
@@ -146,7 +144,7 @@ impl Gate {
         offer: &Offer,
     ) -> Result<ReplayKey, ForwardError> {
         let replay_key = (offer.lock.expiry, incoming.secret.ok_or(ForwardError::InvalidOnion)?.compute_replay_tag());
-        if self.forwarded_onions.contains(&replay_key) {
+        if self.forwarded_onions.contains(shorten_key(replay_key)) {
             return Err(ForwardError::OnionReplayed);
         }
         self.check_incoming_limits(input, scid)?;
@@ -201,10 +199,9 @@ impl Gate {
         self.apply_event(event);
     }
 
-    /// Returns events that recreate the state, apart from the scores.
+    /// Returns events that recreate the state, apart from the scores and the replay tags.
     pub fn list_snapshot_events(&self) -> impl Iterator<Item = GateEvent> {
-        let limits = self.peer_limits.iter().map(|(peer, limits)| GateEvent::PeerLimitsSet(*peer, *limits));
-        limits.chain(self.forwarded_onions.iter().copied().map(GateEvent::OnionForwarded))
+        self.peer_limits.iter().map(|(peer, limits)| GateEvent::PeerLimitsSet(*peer, *limits))
     }
 
     pub fn has_changes(&self) -> bool {
@@ -217,7 +214,7 @@ impl Gate {
 
     fn apply_event(&mut self, event: &GateEvent) {
         match event {
-            GateEvent::OnionForwarded(replay_key) => _ = self.forwarded_onions.insert(*replay_key),
+            GateEvent::OnionForwarded(replay_key) => self.forwarded_onions.insert_tag(shorten_key(*replay_key), false),
             GateEvent::SlotFreed(grant, resolution) => self.admission.resolve(grant, resolution),
             GateEvent::SettlementObserved(grant, settlement) => self.admission.record_settlement(grant, settlement),
             GateEvent::PeerLimitsSet(peer, limits) if *limits == PeerLimits::default() => {

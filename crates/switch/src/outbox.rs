@@ -1,6 +1,6 @@
-//! What a switch asks of its driver, ordered around the durable write of a cycle.
+//! What a switch asks of its driver, and the commit queue that holds each output until its record is durable.
 
-use std::mem::take;
+use std::collections::VecDeque;
 
 use sablewire_api::{ForwardEvent, InvoiceView, PaymentView};
 use sablewire_proto::{
@@ -8,6 +8,9 @@ use sablewire_proto::{
     ledger::{CloseReason, LedgerRequest, Receipt},
     wire::PeerMessage,
 };
+
+/// An empty queue frees the capacity that a larger burst has left.
+const MAX_RETAINED_OUTPUT_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {
@@ -55,43 +58,61 @@ pub enum Alert {
     TransactionRejected { transaction: String, reason: String },
 }
 
+/// The number of a WAL record in the life of a node's disk. It starts at 1, and continues across snapshots and restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sequence(pub u64);
+
 #[derive(Default)]
 pub(crate) struct Outbox {
-    immediate: Vec<Output>,
-    after_commit: Vec<Output>,
+    immediate: VecDeque<Output>,
+    /// Each with the record that it awaits, in ascending order.
+    queued: VecDeque<(Sequence, Output)>,
+    last_sequence: Sequence,
+    durable_sequence: Sequence,
     is_commit_required: bool,
 }
 
 impl Outbox {
-    pub fn push_immediate(&mut self, output: Output) {
-        self.immediate.push(output);
+    /// Continues after the stored records, whose replayed notifications are then due.
+    pub fn resume_after(&mut self, sequence: Sequence) {
+        (self.last_sequence, self.durable_sequence) = (sequence, sequence);
+        self.queued.iter_mut().for_each(|(awaited, _)| *awaited = sequence);
     }
 
-    /// Emits `output` in this cycle, after every change so far is durable.
+    /// The sequence of the record that will hold the unsaved changes.
+    pub fn next_sequence(&self) -> Sequence {
+        Sequence(self.last_sequence.0 + 1)
+    }
+
+    pub fn is_durable(&self, sequence: Sequence) -> bool {
+        sequence <= self.durable_sequence
+    }
+
+    /// Emits `output` at once. It overtakes the outputs that await a record.
+    pub fn push_immediate(&mut self, output: Output) {
+        self.immediate.push_back(output);
+    }
+
+    /// Emits `output` after every change so far is durable.
     pub fn push_durable(&mut self, output: Output) {
         self.is_commit_required = true;
-        self.after_commit.push(output);
+        self.push_notification(output);
     }
 
-    /// Emits `output` after the next record, without causing one in this cycle.
+    /// As `push_durable`, without causing a record in this cycle.
     pub fn push_notification(&mut self, output: Output) {
-        self.after_commit.push(output);
+        self.queued.push_back((self.next_sequence(), output));
     }
 
     /// Drops what was meant for a connection to `disconnected_peer` that no longer exists.
     pub fn discard_peer_outputs(&mut self, disconnected_peer: &NodeId) {
-        for outputs in [&mut self.immediate, &mut self.after_commit] {
-            outputs.retain(|output| match output {
-                Output::Message { peer, .. } | Output::Disconnect { peer, .. } => peer != disconnected_peer,
-                _ => true,
-            });
-        }
+        self.discard_outputs(|output| {
+            matches!(output, Output::Message { peer, .. } | Output::Disconnect { peer, .. } if peer == disconnected_peer)
+        });
     }
 
     pub fn discard_ledger_requests(&mut self) {
-        for outputs in [&mut self.immediate, &mut self.after_commit] {
-            outputs.retain(|output| !matches!(output, Output::Ledger(_)));
-        }
+        self.discard_outputs(|output| matches!(output, Output::Ledger(_)));
     }
 
     pub fn require_commit(&mut self) {
@@ -102,12 +123,66 @@ impl Outbox {
         self.is_commit_required
     }
 
-    pub fn take_immediate(&mut self) -> Vec<Output> {
-        take(&mut self.immediate)
+    /// Ends a commit that leaves no unsaved change, and returns the sequence of the newest record.
+    pub fn end_commit(&mut self, has_record: bool) -> Sequence {
+        self.is_commit_required = false;
+        if has_record {
+            self.last_sequence = self.next_sequence();
+        }
+        let newest = self.queued.iter_mut().rev().take_while(|(awaited, _)| *awaited > self.last_sequence);
+        newest.for_each(|(awaited, _)| *awaited = self.last_sequence);
+        self.last_sequence
     }
 
-    pub fn take_committed(&mut self) -> Vec<Output> {
-        self.is_commit_required = false;
-        take(&mut self.after_commit)
+    pub fn set_durable_sequence(&mut self, sequence: Sequence) {
+        assert!(sequence <= self.last_sequence, "{sequence:?} is durable before it was committed");
+        self.durable_sequence = self.durable_sequence.max(sequence);
+    }
+
+    pub fn pop_output(&mut self) -> Option<Output> {
+        if let Some(output) = self.immediate.pop_front() {
+            return Some(output);
+        }
+        match self.queued.front() {
+            Some((awaited, _)) if self.is_durable(*awaited) => self.queued.pop_front().map(|(_, output)| output),
+            Some(_) => None,
+            None => {
+                self.immediate.shrink_to(MAX_RETAINED_OUTPUT_COUNT);
+                self.queued.shrink_to(MAX_RETAINED_OUTPUT_COUNT);
+                None
+            }
+        }
+    }
+
+    fn discard_outputs(&mut self, is_discarded: impl Fn(&Output) -> bool) {
+        self.immediate.retain(|output| !is_discarded(output));
+        self.queued.retain(|(_, output)| !is_discarded(output));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_message(index: u8) -> Output {
+        Output::Message { peer: NodeId([index; 32]), message: PeerMessage::Shutdown { scid: Scid(1) } }
+    }
+
+    #[test]
+    fn output_waits_for_its_own_record_and_every_earlier_one() {
+        let mut outbox = Outbox::default();
+        outbox.resume_after(Sequence(10));
+        for (index, has_record, expected) in [(1, true, 11), (2, false, 11), (3, true, 12), (4, true, 13)] {
+            outbox.push_durable(create_message(index));
+            assert_eq!(outbox.end_commit(has_record), Sequence(expected));
+        }
+        outbox.push_notification(create_message(5));
+        outbox.push_immediate(create_message(6));
+        outbox.discard_peer_outputs(&NodeId([3; 32]));
+        for (sequence, expected) in [(10, &[6][..]), (11, &[1, 2]), (12, &[]), (13, &[4])] {
+            outbox.set_durable_sequence(Sequence(sequence));
+            let outputs = Vec::from_iter(std::iter::from_fn(|| outbox.pop_output()));
+            assert_eq!(outputs, Vec::from_iter(expected.iter().copied().map(create_message)), "sequence {sequence}");
+        }
     }
 }

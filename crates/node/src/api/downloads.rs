@@ -76,7 +76,7 @@ impl Api {
     pub(super) async fn export_forwards(&self, request: Request) -> ApiResult<Response> {
         let query: ForwardQuery = parse_query(&request)?;
         let download = self.reserve_download(accepts_trailers(&request))?;
-        let end_index = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
+        let (end_index, _) = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
         let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, reader));
         let (notices, reader) = self.run_history_query(end_index, open_reader).await?;
         let mut response = self.start_download(download, "text/csv; charset=utf-8", move |_, write_chunk| {
@@ -100,9 +100,9 @@ impl Api {
                 snapshot: driver.switch.encode_snapshot(),
             };
             let state = (state, driver.switch.list_result_segments().cloned().collect());
-            (download, state, driver.history.get_end_position(), driver.switch.next_forward_index())
+            (download, state, driver.switch.next_forward_index())
         });
-        let (download, state, history_end, end_index) = call.await?;
+        let ((download, state, end_index), history_end) = call.await?;
         Ok(self.start_download(download, "application/octet-stream", move |directory, write_chunk| {
             write_backup(state, directory, history_end?, end_index, write_chunk)
         }))

@@ -23,7 +23,7 @@ impl Api {
         let call = self.driver.read_committed_state(|driver| {
             (driver.switch.get_info().has_lost_data, driver.switch.next_forward_index())
         });
-        let (has_lost_data, end_index) = call.await?;
+        let ((has_lost_data, end_index), _) = call.await?;
         let report = self.run_history_query(end_index, move |reader| reader.compute_fee_report(range)).await?;
         Ok(FeeReport { is_complete: report.is_complete && !has_lost_data, ..report })
     }
@@ -39,7 +39,7 @@ impl Api {
         &self,
         query: impl Fn(HistoryReader) -> io::Result<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let end_index = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
+        let (end_index, _) = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
         self.run_history_query(end_index, query).await
     }
 

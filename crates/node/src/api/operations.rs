@@ -8,12 +8,12 @@ use super::{Api, ApiResult};
 
 /// Lets the response to a stop request reach its socket.
 const STOP_DELAY: Duration = Duration::from_millis(200);
+use crate::driver::DriverHandle;
 
 impl Api {
     pub(super) async fn get_info(&self) -> ApiResult<NodeInfo> {
-        self.driver
-            .call(|driver| Ok(NodeInfo { witness_warning: driver.check_witness(), ..driver.switch.get_info() }))
-            .await
+        let (info, warning) = self.driver.call(|driver| Ok((driver.switch.get_info(), driver.check_witness()))).await?;
+        Ok(NodeInfo { witness_warning: DriverHandle::receive_reply(warning).await?, ..info })
     }
 
     pub(super) async fn set_draining(&self, request: DrainRequest) -> ApiResult<NodeInfo> {

@@ -1,13 +1,15 @@
 //! How API tasks run code on the driver.
 
-use anyhow::Context;
+use std::io;
+
 use sablewire_api::{ApiError, ErrorCode};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Driver;
+use crate::history::HistoryPosition;
 
 pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
-/// Runs after a forced commit. An error stops the node.
+/// Runs once a forced commit is durable. An error stops the node.
 pub type Reply = Box<dyn FnOnce(&mut Driver) -> anyhow::Result<()> + Send>;
 
 #[derive(Clone)]
@@ -41,18 +43,23 @@ impl DriverHandle {
         receiver
     }
 
-    /// Runs `function` when the switch has no unsaved change and the history files hold every forward.
+    /// Runs `function` when the switch has no unsaved change. Returns its result, and the end of the history, once that
+    /// state is durable and the history files hold every forward of it.
     pub async fn read_committed_state<T: Send + 'static>(
         &self,
         function: impl FnOnce(&Driver) -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
+    ) -> Result<(T, io::Result<Option<HistoryPosition>>), ApiError> {
         let (sender, receiver) = oneshot::channel();
-        let reply: Reply = Box::new(move |driver| {
-            driver.history.flush().context("cannot write the forward history")?;
-            let _ = sender.send(function(driver));
-            Ok(())
+        let reader: Call = Box::new(move |driver| {
+            let result = function(driver);
+            driver.replies.push(Box::new(move |driver| {
+                driver.storage.submit_history_job(move |history| {
+                    let _ = sender.send((result, history.get_end_position()));
+                    Ok(())
+                })
+            }));
         });
-        let _ = self.calls.send(Box::new(move |driver| driver.replies.push(reply))).await;
+        let _ = self.calls.send(Box::new(move |driver| driver.readers.push(reader))).await;
         Self::receive_reply(receiver).await
     }
 

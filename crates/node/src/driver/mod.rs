@@ -1,16 +1,18 @@
-//! The task that owns the switch and the disk. Each cycle handles all queued input and makes one durable write.
+//! The task that owns the switch and the disk. Each cycle handles all queued input and submits one WAL record.
 
+mod commit;
 mod handle;
 mod load;
 mod outputs;
 mod pacing;
 mod peers;
 mod receipts;
+mod storage;
 mod views;
+mod worker;
 
-use std::{mem, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc};
 
-use anyhow::Context;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
@@ -18,8 +20,8 @@ pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::{ChannelState, PaymentView};
 use sablewire_ledger::{ClientEvent, LedgerClient};
 use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
-use sablewire_store::SharedWal;
-use sablewire_switch::{ExitReason, Switch};
+use sablewire_switch::{ExitReason, Sequence, Switch};
+pub use storage::{DataFiles, Storage};
 use tokio::{
     sync::{mpsc, oneshot},
     task,
@@ -30,9 +32,9 @@ use self::{handle::Reply, load::LoadEstimator, peers::PeerTable, receipts::Recei
 use crate::{
     alerts::AttackDetector,
     clock::Clock,
+    config::HistoryConfig,
     connection::Network,
     events::EventPublisher,
-    history::HistoryWriter,
     input::Input,
     limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
     results::ResultWriter,
@@ -40,12 +42,13 @@ use crate::{
 
 pub struct Driver {
     pub switch: Switch,
-    pub history: HistoryWriter,
     /// The monotonic time of this cycle.
     now: Timestamp,
     pub wall_time: Timestamp,
     pub is_stopping: bool,
-    wal: SharedWal,
+    storage: Storage,
+    /// The outputs of the records through this one have been dispatched.
+    dispatched_sequence: Sequence,
     results: ResultWriter,
     clock: Clock,
     network: Arc<Network>,
@@ -59,8 +62,11 @@ pub struct Driver {
     published_states: HashMap<Scid, ChannelState>,
     /// The ledger has sent channel or graph changes in this cycle.
     has_topology_changed: bool,
-    /// API responses that await this cycle's commit.
+    /// API responses that await the next commit.
     replies: Vec<Reply>,
+    committed_replies: VecDeque<(Sequence, Reply)>,
+    /// Calls that need a switch without unsaved changes.
+    readers: Vec<Call>,
     /// By payment index.
     payment_waiters: HashMap<u64, Vec<oneshot::Sender<PaymentView>>>,
     pub receipts: ReceiptWaiters,
@@ -69,7 +75,8 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         switch: Switch,
-        (wal, history, results): (SharedWal, HistoryWriter, ResultWriter),
+        storage: Storage,
+        results: ResultWriter,
         clock: Clock,
         network: Arc<Network>,
         ledger: LedgerClient,
@@ -77,11 +84,13 @@ impl Driver {
     ) -> Self {
         Self {
             switch,
-            history,
             now: clock.read_time().monotonic,
             wall_time: clock.read_time().wall,
             is_stopping: false,
-            wal,
+            storage,
+            dispatched_sequence: Sequence::default(),
+            committed_replies: VecDeque::new(),
+            readers: Vec::new(),
             results,
             clock,
             network,
@@ -106,8 +115,9 @@ impl Driver {
         mut calls: mpsc::Receiver<Call>,
     ) -> anyhow::Result<()> {
         // The first commit stores what the switch has concluded from the verdict.
-        self.replies.push(Box::new(|driver| Ok(driver.wal.witness.acknowledge_verdict()?)));
-        let (mut first_input, mut first_call) = (None, None);
+        self.replies
+            .push(Box::new(|driver| driver.storage.wal.submit_job(|wal| Ok(wal.witness.acknowledge_verdict()?))));
+        let (mut first_input, mut first_call, mut deferred_count) = (None, None, 0);
         loop {
             let mut batch: Vec<_> = first_input.take().into_iter().collect();
             // Deadlines depend on the ledger's answers, so they do not wait for a backlog of peer messages.
@@ -119,14 +129,36 @@ impl Driver {
             }
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(MAX_INPUT_COUNT));
             let ready_calls = first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok()));
+            // Each heartbeat or reconnection does this, which is often enough.
+            if matches!(batch.first(), Some(Input::Ledger(_))) {
+                self.storage.wal.submit_job(|wal| {
+                    wal.witness.poll_warning().inspect(|warning| tracing::warn!("{warning}"));
+                    Ok(())
+                })?;
+            }
+            let input_count = batch.len();
             self.handle_batch(batch, ready_calls.take(MAX_CALL_COUNT));
-            self.commit_batch().await?;
-            if self.is_stopping {
-                self.wal.close().context("cannot close the WAL")?;
-                return self.history.sync().context("cannot sync the forward history");
+            loop {
+                if let Some(reason) = self.commit_batch().await? {
+                    tracing::warn!("{reason}");
+                    return self.storage.wal.finish_jobs().and(Err(reason.into()));
+                }
+                if self.is_stopping && self.replies.is_empty() && self.committed_replies.is_empty() {
+                    return self.storage.close();
+                }
+                // Input must not accumulate without bound while the disk is stalled.
+                deferred_count = if self.is_log_full() { deferred_count + input_count.max(1) } else { 0 };
+                if !self.is_stopping && deferred_count < MAX_INPUT_COUNT {
+                    break;
+                }
+                self.storage.wait_for_progress().await;
             }
 
             if let Some(deadline) = self.switch.poll_timeout().into_iter().chain(self.peers.get_next_dial_time()).min()
+                // The timeouts run in the next commit, for which the log wakes the driver.
+                && !self.is_log_full()
+                // A node that batches runs a cycle anyway, so an early expiry costs it less than the system call.
+                && !(self.pacer.is_active() && self.clock.is_armed_before(deadline))
             {
                 self.clock.set_deadline(deadline)?;
             }
@@ -140,6 +172,7 @@ impl Driver {
                 event = self.ledger.receive_event(), if !self.network.is_isolated() => {
                     first_input = Some(Input::Ledger(Box::new(event)));
                 }
+                () = self.storage.wait_for_progress() => {}
                 Some(input) = inputs.recv() => first_input = Some(input),
                 Some(call) = calls.recv() => first_call = Some(call),
                 result = self.clock.wait_for_deadline() => result?,
@@ -172,52 +205,24 @@ impl Driver {
             self.publish_channel_changes();
         }
         self.start_due_dials();
-        if let Some(warning) = self.wal.witness.poll_warning() {
-            tracing::warn!("{warning}");
-        }
     }
 
-    pub fn check_witness(&mut self) -> Option<String> {
-        self.wal.witness.check_counter()
+    /// Returns a receiver of what is wrong with the witness.
+    pub fn check_witness(&mut self) -> oneshot::Receiver<Option<String>> {
+        let (sender, receiver) = oneshot::channel();
+        self.replies.push(Box::new(|driver| {
+            driver.storage.wal.submit_job(|wal| {
+                let _ = sender.send(wal.witness.check_counter());
+                Ok(())
+            })
+        }));
+        receiver
     }
 
-    async fn commit_batch(&mut self) -> anyhow::Result<()> {
-        let has_immediate_outputs = self.dispatch_immediate_outputs();
-        let commit = self.switch.commit(!self.replies.is_empty());
-        if let Some(reason) = self.switch.get_exit_reason() {
-            commit.record.map(|record| self.wal.append(&record)).transpose().context("cannot append to the WAL")?;
-            tracing::warn!("{reason}");
-            return Err(reason.into());
-        }
-        let mut snapshot = None;
-        if let Some(record) = commit.record {
-            if has_immediate_outputs && !self.pacer.is_active() {
-                // Connection tasks on this thread relay the fulfills before the write blocks it.
-                task::yield_now().await;
-            }
-            self.wal.append(&record).context("cannot append to the WAL")?;
-            // Encoded before the dispatch, which can change the switch by dropping a connection.
-            snapshot = (self.wal.should_snapshot() || self.switch.is_snapshot_due())
-                .then(|| (self.switch.encode_snapshot(), self.switch.take_obsolete_result_files()));
-        }
-        self.dispatch_outputs(commit.outputs);
-        self.receipts.send_receipts();
-        for incident in self.detector.check_slots(&self.switch, self.wall_time) {
-            self.publish_incident(&incident);
-        }
-        self.history.flush_if_full().context("cannot write the forward history")?;
-        for reply in mem::take(&mut self.replies) {
-            reply(self)?;
-        }
-        self.results.start_jobs(&mut self.switch);
-        if let Some((snapshot, obsolete_files)) = snapshot {
-            task::yield_now().await;
-            // The snapshot replaces the records from which a restart would restore these events.
-            self.history.sync().context("cannot sync the forward history")?;
-            self.wal.write_snapshot(&snapshot).context("cannot write a snapshot")?;
-            self.results.delete_files(obsolete_files);
-        }
-        Ok(())
+    pub fn set_history_config(&mut self, config: HistoryConfig) {
+        self.replies.push(Box::new(move |driver| {
+            driver.storage.submit_history_job(move |history| Ok(history.set_config(config)?))
+        }));
     }
 
     fn handle_input(&mut self, input: Input) {

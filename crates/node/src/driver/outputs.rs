@@ -12,17 +12,10 @@ use crate::{alerts::Incident, events::EventBuffer};
 
 impl Driver {
     /// Returns whether there were any.
-    pub(super) fn dispatch_immediate_outputs(&mut self) -> bool {
-        let outputs = self.switch.take_immediate_outputs();
-        let has_outputs = !outputs.is_empty();
-        self.dispatch_outputs(outputs);
-        has_outputs
-    }
-
-    pub(super) fn dispatch_outputs(&mut self, outputs: Vec<Output>) {
-        let queued_at = Instant::now();
-
-        for output in outputs {
+    pub(super) fn dispatch_outputs(&mut self) -> bool {
+        let mut dispatch_time = None;
+        while let Some(output) = self.switch.poll_output() {
+            let queued_at = *dispatch_time.get_or_insert_with(Instant::now);
             match output {
                 Output::Message { .. } | Output::Disconnect { .. } | Output::Ledger(_)
                     if self.network.is_isolated() => {}
@@ -41,7 +34,7 @@ impl Driver {
                     if let Some(incident) = self.detector.record_event(&event) {
                         self.publish_incident(&incident);
                     }
-                    self.history.append(*event);
+                    self.storage.append_event(*event);
                 }
                 Output::Alert(alert) => {
                     tracing::warn!("{alert}");
@@ -49,6 +42,7 @@ impl Driver {
                 }
             }
         }
+        dispatch_time.is_some()
     }
 
     pub(super) fn publish_incident(&mut self, incident: &Incident) {

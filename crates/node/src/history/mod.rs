@@ -30,4 +30,4 @@ pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list
 pub(crate) use summary::get_known_outgoing_scid;
 pub(crate) use transfer::{HistoryPart, HistoryVerifier, read_parts};
 pub use truncation::truncate_history;
-pub use writer::HistoryWriter;
+pub use writer::{FRAME_EVENT_COUNT, HistoryWriter};

@@ -12,7 +12,6 @@ use crate::driver::DriverHandle;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct ResultWriter {
-    pub directory: ResultDirectory,
     pub driver: DriverHandle,
 }
 
@@ -31,13 +30,15 @@ impl ResultWriter {
             });
         }
     }
+}
 
+impl ResultDirectory {
     /// The next start deletes what this leaves.
-    pub fn delete_files(&self, names: Vec<String>) {
+    pub fn delete_files_in_background(&self, names: Vec<String>) {
         if names.is_empty() {
             return;
         }
-        let directory = self.directory.clone();
+        let directory = self.clone();
         task::spawn_blocking(move || {
             for name in names {
                 let _ = directory

@@ -138,6 +138,7 @@ fn generate_config(rng: &mut ChaCha8Rng) -> WorldConfig {
         },
         max_latency_us: choose_value(rng, &[400, 10_000, 80_000]),
         write_latency_us: choose_value(rng, &[300, 20_000]),
+        is_pipelined: rng.random(),
         lease_ms: choose_value(rng, &[500, 500, 1500, 5000]),
         is_checked: true,
         ..WorldConfig::new(TICK_MS, AdmissionConfig::default())

@@ -57,6 +57,7 @@ impl World {
         if host == HostId::LEDGER {
             self.ledger.wal = None;
         } else {
+            self.count_lost_commits(host);
             self.get_machine_mut(host).process = None;
         }
     }

@@ -33,6 +33,8 @@ impl fmt::Display for HostId {
 #[derive(Default)]
 pub(super) struct Host {
     pub disk: SimulatedDisk,
+    /// The batches of replay tags, which the daemon keeps in files of their own.
+    pub replay_batches: Vec<Vec<u8>>,
     pub inbox: Vec<Envelope>,
     /// What the next start finds out about the disk.
     pub disk_state: DiskState,

@@ -4,6 +4,7 @@ mod backup;
 mod faults;
 mod host;
 mod ledger;
+mod log;
 mod network;
 mod node;
 mod process;
@@ -53,8 +54,9 @@ pub struct WorldConfig {
     pub snapshot_nodes: Vec<NodeIndex>,
     /// A message takes between a quarter of this and all of it.
     pub max_latency_us: u64,
-    /// Inputs that arrive during a write form the next batch.
     pub write_latency_us: u64,
+    /// A node handles the inputs that arrive during a write at once. Otherwise they form its next batch.
+    pub is_pipelined: bool,
     /// Verifies the promises after every step.
     pub is_checked: bool,
     /// Prints every message and fault to standard error.
@@ -83,6 +85,7 @@ impl WorldConfig {
             snapshot_nodes: Vec::new(),
             max_latency_us: 400,
             write_latency_us: 300,
+            is_pipelined: false,
             is_checked: false,
             is_traced: false,
         }

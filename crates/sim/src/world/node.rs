@@ -1,10 +1,10 @@
-//! Drives a switch through the same cycle as the daemon: inputs, immediate outputs, a durable record, other outputs.
+//! Drives a switch through the same cycle as the daemon: inputs, a commit, and the outputs of durable records.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use sablewire_proto::{NodeId, wire::PeerMessage};
 use sablewire_scenario::{FaultAction, NodeIndex};
-use sablewire_switch::{ConnectError, DiskState, ExitReason, MessageCodec, Output, Switch};
+use sablewire_switch::{ConnectError, ExitReason, MessageCodec, Output, Switch};
 
 use super::{
     Envelope, Event, HostId, LEDGER, Payload, World,
@@ -80,7 +80,7 @@ impl World {
         }
     }
 
-    fn find_running_process(&mut self, host: HostId) -> Option<&mut Process> {
+    pub(super) fn find_running_process(&mut self, host: HostId) -> Option<&mut Process> {
         let machine = self.get_machine_mut(host);
         machine.process.as_deref_mut().filter(|_| machine.host.is_running())
     }
@@ -97,14 +97,22 @@ impl World {
         }
         self.get_host_mut(host).inbox = inbox;
         let process = self.find_running_process(host)?;
-        let (result, immediate_outputs) = (command(process), process.apply_input(Switch::take_immediate_outputs));
-        self.dispatch_outputs(host, immediate_outputs, 0);
+        let (result, outputs) = (command(process), process.take_outputs());
+        // The operator's command returns only once it is durable.
+        let has_write_ended = process.pending.write.as_ref().is_some_and(|write| write.end_us <= now_us || is_forced);
+        self.dispatch_outputs(host, outputs, 0);
+        if has_write_ended {
+            self.finish_write(host, 0)?;
+        }
 
         let is_disk_full = self.get_host(host).disk.refuses_result_writes();
         let process = self.find_running_process(host)?;
+        let is_log_idle = process.pending.write.is_none();
+        // The checker reads the durable state from the switch, so a write leaves no change unsaved.
+        let is_complete = is_forced || (is_log_idle && !process.pending.unwritten_records.is_empty());
         let commit =
-            process.apply_storage_input(move |switch, results| results.commit_cycle(switch, is_forced, is_disk_full));
-        let Process { switch, wal, clock, busy_until_us, has_grant, .. } = process;
+            process.apply_storage_input(move |switch, results| results.commit_cycle(switch, is_complete, is_disk_full));
+        let Process { switch, wal, pending, clock, has_grant, .. } = process;
         if let Some(reason) = switch.get_exit_reason() {
             match commit.record.map_or(Ok(()), |record| wal.append(&record)) {
                 Ok(()) => self.handle_exit(host, reason),
@@ -113,36 +121,25 @@ impl World {
             return None;
         }
         let is_grant_new = !std::mem::replace(has_grant, switch.get_grant().is_some()) && *has_grant;
-        let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time));
-        let delay_us = if commit.record.is_some() { write_latency_us } else { 0 };
-        if let Some(record) = commit.record {
-            *busy_until_us = now_us + delay_us;
-            let write_result = wal.append(&record).and_then(|()| {
-                (wal.should_snapshot() || switch.is_snapshot_due())
-                    .then(|| wal.write_snapshot(&switch.encode_snapshot()))
-                    .transpose()
-            });
-            if let Ok(Some(())) = write_result {
-                process.apply_storage_input(|switch, results| results.delete_obsolete_files(switch));
-            }
-            if let Err(error) = write_result {
-                // A snapshot may have become durable, after which a restart would not repeat these events.
-                self.record_forward_events(host, &commit.outputs);
-                self.handle_store_error(host, &error);
-                return None;
-            }
-            self.get_host_mut(host).disk_state = DiskState::Current;
-            self.run_check(|checker, world| {
-                checker.update_digest(now_us, &record);
-                checker.check_durable_state(world, host, None)
-            });
+        let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time).max(now_us + write_latency_us));
+        pending.unwritten_records.extend(commit.record);
+        let is_writing = is_log_idle && !pending.unwritten_records.is_empty();
+        if is_writing {
+            self.start_write(host, commit.sequence)?;
         }
         if is_grant_new {
             self.handle_grant(host);
         }
-        self.dispatch_outputs(host, commit.outputs, delay_us);
-        if let Some(timeout_us) = timeout_us {
-            self.schedule_wake(host, timeout_us.max(now_us + write_latency_us));
+        if is_writing && (is_forced || !self.config.is_pipelined) {
+            self.find_running_process(host)?.busy_until_us = now_us + write_latency_us;
+            self.finish_write(host, write_latency_us)?;
+        } else {
+            let outputs = self.find_running_process(host)?.take_outputs();
+            self.dispatch_outputs(host, outputs, 0);
+        }
+        let write = self.get_machine(host).process.as_ref().and_then(|process| process.pending.write.as_ref());
+        if let Some(wake_us) = write.map(|write| write.end_us).into_iter().chain(timeout_us).min() {
+            self.schedule_wake(host, wake_us);
         }
         Some(result)
     }
@@ -225,13 +222,13 @@ impl World {
         }
     }
 
-    fn record_forward_events(&mut self, host: HostId, outputs: &[Output]) {
+    pub(super) fn record_forward_events(&mut self, host: HostId, outputs: &[Output]) {
         if host == self.get_primary(host.node) {
             self.checker.iter_mut().for_each(|checker| checker.record_forward_events(host.node, outputs));
         }
     }
 
-    fn dispatch_outputs(&mut self, host: HostId, outputs: Vec<Output>, delay_us: u64) {
+    pub(super) fn dispatch_outputs(&mut self, host: HostId, outputs: Vec<Output>, delay_us: u64) {
         let node = host.node;
         self.record_forward_events(host, &outputs);
         for output in outputs {

@@ -7,9 +7,9 @@ use sablewire_archive::MemoryDirectory;
 use sablewire_proto::Timestamp;
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
-use sablewire_switch::{Entropy, Environment, Switch, Time, config::Identity};
+use sablewire_switch::{Entropy, Environment, Output, Switch, Time, config::Identity};
 
-use super::{Host, HostId, US_PER_MS, World, results::ResultWriter};
+use super::{Host, HostId, US_PER_MS, World, log::PendingWrites, results::ResultWriter};
 use crate::SimulatedDisk;
 
 const INITIAL_TIME_MS: u64 = 1_800_000_000_000;
@@ -28,6 +28,7 @@ pub(super) struct Machine {
 pub(super) struct Process {
     pub switch: Switch,
     pub wal: Wal<SimulatedDisk>,
+    pub pending: PendingWrites,
     pub clock: Clock,
     pub busy_until_us: u64,
     pub wake_at_us: Option<u64>,
@@ -52,6 +53,7 @@ struct InputLog {
 #[derive(Clone)]
 pub(super) struct ProcessImage {
     input_log: InputLog,
+    pending: PendingWrites,
     clock: Clock,
     missed_ms: u64,
     time_us: u64,
@@ -113,8 +115,18 @@ impl Process {
         &mut self.switch
     }
 
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.apply_input(|switch| std::iter::from_fn(|| switch.poll_output()).collect())
+    }
+
     pub fn capture_image(&self, time_us: u64) -> Option<ProcessImage> {
-        Some(ProcessImage { input_log: self.input_log.clone()?, clock: self.clock, missed_ms: self.missed_ms, time_us })
+        Some(ProcessImage {
+            input_log: self.input_log.clone()?,
+            pending: self.pending.clone(),
+            clock: self.clock,
+            missed_ms: self.missed_ms,
+            time_us,
+        })
     }
 }
 
@@ -149,12 +161,16 @@ impl World {
             return Ok(());
         }
         let (wal, stored) = Wal::open_storage(self.get_host(host).disk.clone(), self.config.wal, self.rng.random())?;
+        let replay_batches = self.get_host(host).replay_batches.clone();
         let (environment, machine) = (self.build_environment(host), self.get_machine(host));
         let (time, disk_state, clock) = (machine.read_time(self.now_us), machine.host.disk_state, machine.clock);
         let recover_switch = move |results: &ResultWriter| {
             let environment = Environment { result_directory: results.directory.clone(), ..environment.clone() };
-            Switch::recover(environment, time, disk_state, stored.snapshot.as_deref(), &stored.records)
-                .unwrap_or_else(|error| panic!("node {host} cannot load its stored state: {error}"))
+            let mut switch =
+                Switch::recover(environment, time, disk_state, stored.snapshot.as_deref(), &stored.records)
+                    .unwrap_or_else(|error| panic!("node {host} cannot load its stored state: {error}"));
+            replay_batches.iter().for_each(|batch| switch.restore_replay_batch(batch).expect("the batch is intact"));
+            switch
         };
         let results = ResultWriter::new(machine.host.disk.result_directory());
         let switch = recover_switch(&results);
@@ -164,17 +180,28 @@ impl World {
             initial_results: MemoryDirectory::clone(&results.directory),
             inputs: Vec::new(),
         });
-        let (busy_until_us, wake_at_us, has_grant, missed_ms) = Default::default();
+        let (pending, busy_until_us, wake_at_us, has_grant, missed_ms) = Default::default();
         self.install_process(
             host,
-            Process { switch, wal, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log, results },
+            Process {
+                switch,
+                wal,
+                pending,
+                clock,
+                busy_until_us,
+                wake_at_us,
+                has_grant,
+                missed_ms,
+                input_log,
+                results,
+            },
         );
         Ok(())
     }
 
     /// Rebuilds the process of `image`, whose monotonic clock continues in `delay_ms` from its value in the snapshot.
     pub(super) fn resume_process(&mut self, host: HostId, image: ProcessImage, delay_ms: u64) {
-        let ProcessImage { mut input_log, mut clock, missed_ms, time_us } = image;
+        let ProcessImage { mut input_log, pending, mut clock, missed_ms, time_us } = image;
         // The daemon reads the operating system's generator, which a snapshot does not repeat.
         let entropy = Entropy::Seed(self.rng.random());
         input_log.inputs.push(Rc::new(move |switch, _| switch.set_entropy(entropy)));
@@ -190,7 +217,18 @@ impl World {
         let (busy_until_us, wake_at_us, has_grant) = Default::default();
         self.install_process(
             host,
-            Process { switch, wal, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log, results },
+            Process {
+                switch,
+                wal,
+                pending,
+                clock,
+                busy_until_us,
+                wake_at_us,
+                has_grant,
+                missed_ms,
+                input_log,
+                results,
+            },
         );
     }
 

@@ -24,10 +24,6 @@ impl ResultWriter {
         self.jobs.extend(std::iter::from_fn(|| switch.start_archive_job()));
         commit
     }
-
-    pub fn delete_obsolete_files(&self, switch: &mut Switch) {
-        switch.take_obsolete_result_files().iter().for_each(|name| self.directory.delete_file(name));
-    }
 }
 
 impl Drop for ResultWriter {

@@ -52,7 +52,7 @@ fn node_has_at_most_64_unanswered_registry_queries() {
     let outputs = world.execute_command(HUB, |switch| {
         let now = switch.list_payments(0).last().unwrap().created_at_ms;
         switch.set_time(now.add_ms((EXPIRY.0 + 10) * TICK_MS).into());
-        switch.commit(true).outputs
+        commit_and_take_outputs(switch)
     });
     let is_query = |output: &Output| matches!(output, Output::Ledger(LedgerRequest::QueryRegistry { .. }));
     assert_eq!(outputs.unwrap().into_iter().filter(is_query).count(), 64);

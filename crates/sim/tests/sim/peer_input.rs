@@ -32,7 +32,7 @@ fn deliver_batch(mut world: World, messages: impl IntoIterator<Item = PeerMessag
         for message in messages {
             switch.handle_peer_message(switch.codec().verify(peer, message).unwrap());
         }
-        switch.commit(true).outputs
+        commit_and_take_outputs(switch)
     });
     outputs.unwrap()
 }

@@ -392,3 +392,10 @@ pub fn assert_result(world: &World, sender: NodeIndex, payment_hash: PaymentHash
     let view = world.find_switch(sender).unwrap().find_payment_by_hash(&payment_hash).unwrap();
     assert_eq!((view.status, view.failure_reason.as_deref()), (status, Some(reason)));
 }
+
+/// Ends a cycle as if its record were durable at once. The disk never gets that record.
+pub fn commit_and_take_outputs(switch: &mut sablewire_switch::Switch) -> Vec<sablewire_switch::Output> {
+    let sequence = switch.commit(true).sequence;
+    switch.set_durable_sequence(sequence);
+    std::iter::from_fn(|| switch.poll_output()).collect()
+}

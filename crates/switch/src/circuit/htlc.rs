@@ -13,7 +13,7 @@ use sablewire_proto::{
     wire::{AddRouting, RouteQueue},
 };
 
-use crate::clock::NodeTime;
+use crate::{clock::NodeTime, outbox::Sequence};
 
 /// The least ticks from now to an expiry, which leave the payee time to register.
 pub(crate) const MIN_EXPIRY_TICKS: u64 = 3;
@@ -118,6 +118,9 @@ pub(crate) struct IncomingHtlc {
     /// Kept for the payer.
     pub tag: CircuitTag,
     pub release_delay: ReleaseDelay,
+    /// The record that holds the add. A fulfill acknowledges it, and so must not precede it.
+    #[borsh(skip)]
+    pub add_sequence: Sequence,
     #[borsh(skip)]
     pub registry: RegistryProgress,
 }
@@ -187,6 +190,7 @@ impl IncomingHtlc {
             is_endorsed: false,
             tag: CircuitTag::EMPTY,
             release_delay: ReleaseDelay::None,
+            add_sequence: Sequence::default(),
             registry: RegistryProgress::Idle,
         }
     }

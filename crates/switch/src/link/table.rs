@@ -15,6 +15,7 @@ use crate::{
     circuit::{HtlcKey, Offer},
     clock::NodeTime,
     context::Context,
+    outbox::Sequence,
     waits::Task,
 };
 
@@ -169,9 +170,13 @@ impl LinkTable {
     }
 
     /// Passes each link's changed `LinkInfo` and its unsaved events to `write`.
-    pub fn drain_changes(&mut self, mut write: impl FnMut(Scid, Option<&LinkInfo>, Vec<LinkEvent>)) {
+    pub fn drain_changes(
+        &mut self,
+        sequence: Sequence,
+        mut write: impl FnMut(Scid, Option<&LinkInfo>, Vec<LinkEvent>),
+    ) {
         for scid in take(&mut self.touched) {
-            let (info, events) = self.links.get_mut(&scid).expect("links are never removed").take_changes();
+            let (info, events) = self.links.get_mut(&scid).expect("links are never removed").take_changes(sequence);
             write(scid, info, events);
         }
     }

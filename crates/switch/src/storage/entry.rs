@@ -18,6 +18,7 @@ use crate::{
     link::{LinkEvent, LinkInfo},
     payments::{PaidInvoice, PaymentRecord},
     recovery::RecoveryRecord,
+    replay::ReplayTag,
 };
 
 /// The format that this release writes. It reads every earlier one.
@@ -71,4 +72,5 @@ pub(crate) enum Entry<'a> {
     Rollback(Scid),
     ArchivedInvoices(Box<HistoryManifest>),
     ArchivedPayments(Box<HistoryManifest>),
+    ReplayTags(Cow<'a, [ReplayTag]>),
 }

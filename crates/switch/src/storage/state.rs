@@ -5,7 +5,7 @@ use std::{borrow::Cow::Borrowed, io, mem::take, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::Totals;
 use sablewire_archive::Directory;
-use sablewire_proto::{NodeId, Scid, encode};
+use sablewire_proto::{NodeId, Scid, Tick, encode};
 
 use super::{
     entry::{Entry, RecoveryError, STORAGE_VERSION, Settings},
@@ -20,11 +20,12 @@ use crate::{
     invoices::InvoiceRegistry,
     ledger::NodeOwnership,
     link::LinkTable,
+    outbox::Sequence,
     payments::OutboundPayments,
     recovery::Recovery,
 };
 
-/// The typical size of a record, reserved to avoid reallocation.
+/// Reserved for a record, beyond the length of the previous one, to avoid reallocation.
 const RECORD_CAPACITY_BYTES: usize = 4096;
 
 pub(crate) struct State {
@@ -39,6 +40,7 @@ pub(crate) struct State {
     settings: Option<Settings>,
     are_settings_changed: bool,
     saved_totals: Totals,
+    last_record_bytes: usize,
 }
 
 fn append_entry(buffer: &mut Vec<u8>, entry: Entry) {
@@ -71,6 +73,7 @@ impl State {
             settings: None,
             are_settings_changed: false,
             saved_totals,
+            last_record_bytes: 0,
         };
         let mut decoder = Decoder { version: STORAGE_VERSION, migration: None, start_time: context.now() };
         let mut stored_time = None;
@@ -86,7 +89,8 @@ impl State {
         records.into_iter().try_for_each(|record| decoder.decode_record(record.as_ref(), &mut apply))?;
         decoder.select_version(STORAGE_VERSION, &mut apply)?;
         state.payments.migrate_dropped_payments(context.clock.wall_time());
-        state.write_changes(|_| ());
+        state.write_changes(Sequence::default(), |_| ());
+        context.outbox.resume_after(Sequence(state.books.totals().wal_record_count));
         format2::assign_tags(context, &mut state);
         Ok((state, stored_time))
     }
@@ -134,20 +138,27 @@ impl State {
     /// Encodes and clears the changes since the last record. Returns `None` if there are none.
     pub fn take_record(&mut self, now: NodeTime) -> Option<Vec<u8>> {
         if !self.has_changes() {
-            self.links.drain_changes(|_, _, _| ());
+            self.links.drain_changes(Sequence::default(), |_, _, _| ());
             return None;
         }
         self.books.increment(Counter::WalRecord);
-        let mut record = Vec::with_capacity(RECORD_CAPACITY_BYTES);
+        let mut record = Vec::with_capacity(self.last_record_bytes + RECORD_CAPACITY_BYTES);
         append_entry(&mut record, Entry::Version(STORAGE_VERSION));
         append_entry(&mut record, Entry::Progress(now, self.books.encode_totals()));
-        self.write_changes(|entry| append_entry(&mut record, entry));
+        self.write_changes(Sequence(self.books.totals().wal_record_count), |entry| append_entry(&mut record, entry));
+        self.last_record_bytes = record.len();
         Some(record)
     }
 
     /// Returns a record that makes the next start a stale one, and has none of the unsaved changes.
     pub fn encode_rollback(scid: Scid) -> Vec<u8> {
         encode(&[Entry::Version(STORAGE_VERSION), Entry::Rollback(scid)])
+    }
+
+    /// Moves the replay tags out of later snapshots, if there are many. Returns their last expiry and their encoding.
+    pub fn take_replay_batch(&mut self) -> Option<(Tick, Vec<u8>)> {
+        let tags = self.gate.forwarded_onions.take_batch()?;
+        Some((tags.iter().map(|(expiry, _)| *expiry).max()?, encode(&tags)))
     }
 
     pub fn encode_snapshot(&self, now: NodeTime) -> Vec<u8> {
@@ -163,6 +174,7 @@ impl State {
         self.settings.iter().for_each(|settings| write(Entry::Settings(Borrowed(settings))));
         write(Entry::Reputation(Borrowed(gate.admission().reputation())));
         gate.list_snapshot_events().for_each(|event| write(Entry::GateEvent(event)));
+        write(Entry::ReplayTags(Borrowed(gate.forwarded_onions.unbatched())));
         for link in links.iter() {
             write(Entry::Link(Borrowed(link.info())));
             link.list_snapshot_events().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
@@ -179,12 +191,12 @@ impl State {
         snapshot
     }
 
-    fn write_changes(&mut self, mut write: impl FnMut(Entry)) {
+    fn write_changes(&mut self, sequence: Sequence, mut write: impl FnMut(Entry)) {
         self.saved_totals = *self.books.totals();
         if let Some(settings) = self.settings.as_ref().filter(|_| take(&mut self.are_settings_changed)) {
             write(Entry::Settings(Borrowed(settings)));
         }
-        self.links.drain_changes(|scid, info, events| {
+        self.links.drain_changes(sequence, |scid, info, events| {
             info.into_iter().for_each(|info| write(Entry::Link(Borrowed(info))));
             events.into_iter().for_each(|event| write(Entry::LinkEvent(scid, event)));
         });
@@ -242,6 +254,7 @@ impl State {
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
             Entry::OrphanSettle(key, settle) => self.recovery.set_orphan_settle(key, settle),
+            Entry::ReplayTags(tags) => tags.iter().for_each(|tag| self.gate.forwarded_onions.insert_tag(*tag, false)),
             Entry::Rollback(scid) => self.recovery.restore_rollback(scid),
             Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
         }

@@ -1,18 +1,34 @@
 //! Group commit: turns the staged changes of a cycle into one proof and one release per channel, and one WAL record.
 
-use sablewire_proto::{Scid, Timestamp, wire::RemovalKind};
+use sablewire_proto::{Scid, Tick, Timestamp, wire::RemovalKind};
 
 use super::{ExitReason, Switch};
-use crate::{books::Counter, circuit::HtlcKey, clock::Time, outbox::Output, storage::State};
+use crate::{
+    books::Counter,
+    circuit::HtlcKey,
+    clock::Time,
+    outbox::{Output, Sequence},
+    storage::State,
+};
 
 /// The longest that a change waits for a WAL record when no message depends on it.
 const MAX_COMMIT_DELAY_MS: u64 = 500;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Commit {
-    /// Must be durable before any of `outputs` is dispatched and before the switch receives more input.
     pub record: Option<Vec<u8>>,
-    pub outputs: Vec<Output>,
+    /// Every change so far is durable once this record is. After a forced commit it is `record`, or an earlier one.
+    pub sequence: Sequence,
+}
+
+/// The state after one commit. Later records may be appended to `bytes`.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub bytes: Vec<u8>,
+    /// Must be durable before `bytes` is, and go to [`Switch::restore_replay_batch`] at each start until the given tick.
+    pub replay_batch: Option<(Tick, Vec<u8>)>,
+    /// The result files to delete once `bytes` is durable.
+    pub obsolete_files: Vec<String>,
 }
 
 impl Switch {
@@ -50,25 +66,41 @@ impl Switch {
         if let Some(reason) = self.exit_reason {
             let record =
                 if let ExitReason::Rollback(scid) = reason { Some(State::encode_rollback(scid)) } else { None };
-            return Commit { record, ..Commit::default() };
+            return Commit { record, sequence: self.context.outbox.next_sequence() };
         }
 
         let outbox = &mut self.context.outbox;
-        let mut commit = Commit { record: None, outputs: outbox.take_immediate() };
         let is_due = self.commit_deadline.is_some_and(|deadline| deadline <= now);
         if is_forced || is_due || outbox.is_commit_required() || !self.state.has_changes() {
-            commit.record = self.state.take_record(now);
-            commit.outputs.append(&mut outbox.take_committed());
+            let record = self.state.take_record(now);
             self.commit_deadline = None;
+            Commit { sequence: outbox.end_commit(record.is_some()), record }
         } else {
             self.commit_deadline.get_or_insert(now.add_ms(MAX_COMMIT_DELAY_MS));
+            Commit { record: None, sequence: outbox.next_sequence() }
         }
-        commit
     }
 
-    /// Returns the outputs that need no durable write. Those that the caller does not take come with the commit.
-    pub fn take_immediate_outputs(&mut self) -> Vec<Output> {
-        if self.exit_reason.is_some() { Vec::new() } else { self.context.outbox.take_immediate() }
+    /// Reports that the records through `sequence` are durable.
+    pub fn set_durable_sequence(&mut self, sequence: Sequence) {
+        self.context.outbox.set_durable_sequence(sequence);
+    }
+
+    /// Returns the next output that depends on no record, or only on durable ones.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        if self.exit_reason.is_some() { None } else { self.context.outbox.pop_output() }
+    }
+
+    /// Returns what can replace every record so far. Call it as [`Self::encode_snapshot`].
+    pub fn take_snapshot(&mut self) -> Snapshot {
+        let replay_batch = self.state.take_replay_batch();
+        Snapshot { bytes: self.encode_snapshot(), replay_batch, obsolete_files: self.take_obsolete_result_files() }
+    }
+
+    pub fn restore_replay_batch(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        let tags: Vec<_> = borsh::from_slice(bytes)?;
+        tags.into_iter().for_each(|tag| self.state.gate.forwarded_onions.insert_tag(tag, true));
+        Ok(())
     }
 
     /// Creates the proofs for a link's staged adds and removals.

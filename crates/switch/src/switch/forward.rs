@@ -32,6 +32,7 @@ impl Switch {
             secret: onion.as_ref().map(|onion| onion.secret),
             unbooked_fee: Some(upfront_fee),
             is_endorsed: routing.is_endorsed,
+            add_sequence: self.context.outbox.next_sequence(),
             tag,
             ..IncomingHtlc::new(htlc, Successor::None, self.context.clock.wall_time())
         };

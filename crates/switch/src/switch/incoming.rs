@@ -78,8 +78,11 @@ impl Switch {
         };
         let (link, timing) = (self.state.links.get(key.scid), self.measure_timing(key, incoming));
         let message = PeerMessage::Fulfill { scid: key.scid, id: key.id, opening, timing };
-        // A forwarded add was durable before its successor was sent, and the payee repeats a forgotten opening.
-        if matches!(incoming.successor, Successor::Forward(_)) && link.is_active() {
+        // The payee repeats a forgotten opening.
+        if matches!(incoming.successor, Successor::Forward(_))
+            && link.is_active()
+            && self.context.outbox.is_durable(incoming.add_sequence)
+        {
             self.context.outbox.push_immediate(Output::Message { peer: link.peer(), message });
         } else {
             link.send_message(&mut self.context, message);

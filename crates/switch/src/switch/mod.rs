@@ -25,7 +25,7 @@ mod wallet;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub use commit::Commit;
+pub use commit::{Commit, Snapshot};
 pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;

@@ -45,6 +45,10 @@ impl Switch {
         }
     }
 
+    pub fn get_tick(&self) -> sablewire_proto::Tick {
+        self.context.tick()
+    }
+
     pub fn totals(&self) -> &Totals {
         self.state.books.totals()
     }

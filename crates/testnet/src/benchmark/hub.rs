@@ -28,6 +28,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct HubOptions {
@@ -63,7 +64,10 @@ pub struct HubOptions {
 }
 
 /// The samples at the start and the end of the measurement.
-pub struct HubResult([Sample; 2]);
+pub struct HubResult {
+    samples: [Sample; 2],
+    longest_pause: Duration,
+}
 
 struct Sample {
     time: Instant,
@@ -151,12 +155,27 @@ async fn sample_hub(hub: &LocalNode, load: &Load, options: &HubOptions) -> Resul
     load.start_signal.set(())?;
     sleep(Duration::from_millis(options.warmup_ms)).await;
     let first = take_sample(hub, load).await?;
-    sleep(Duration::from_millis(options.duration_ms)).await;
+    let longest_pause = measure_longest_pause(load, Duration::from_millis(options.duration_ms)).await;
     let last = take_sample(hub, load).await?;
     load.is_stopping.store(true, Relaxed);
     verify_totals(hub, load).await?;
     ensure!(last.forward_count > first.forward_count, "the hub forwarded nothing in {} ms", options.duration_ms);
-    Ok(HubResult([first, last]))
+    Ok(HubResult { samples: [first, last], longest_pause })
+}
+
+/// Waits for `duration`, and returns the longest time in it during which no payment settled.
+async fn measure_longest_pause(load: &Load, duration: Duration) -> Duration {
+    let (start_time, mut longest_pause) = (Instant::now(), Duration::ZERO);
+    let (mut settled_count, mut changed_at) = (load.settled_count.load(Relaxed), start_time);
+    while start_time.elapsed() < duration {
+        sleep(PAUSE_POLL_INTERVAL).await;
+        let new_count = load.settled_count.load(Relaxed);
+        longest_pause = longest_pause.max(changed_at.elapsed());
+        if new_count != settled_count {
+            (settled_count, changed_at) = (new_count, Instant::now());
+        }
+    }
+    longest_pause
 }
 
 async fn take_sample(hub: &LocalNode, load: &Load) -> Result<Sample> {
@@ -209,7 +228,7 @@ fn run_taskset(arguments: &[&str]) -> Result<String> {
 
 impl fmt::Display for HubResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self([first, last]) = self;
+        let Self { samples: [first, last], longest_pause } = self;
         let seconds = (last.time - first.time).as_secs_f64();
         let forward_count = (last.forward_count - first.forward_count) as f64;
         writeln!(formatter, "forwards per second: {:.0}", forward_count / seconds)?;
@@ -219,6 +238,7 @@ impl fmt::Display for HubResult {
             writeln!(formatter, "{name} CPU per forward: {:.1} us", cpu_time.as_secs_f64() * 1e6 / forward_count)?;
             writeln!(formatter, "{name} cores busy: {:.2}", cpu_time.as_secs_f64() / seconds)?;
         }
+        writeln!(formatter, "longest pause: {} ms", longest_pause.as_millis())?;
         writeln!(formatter, "settled payments: {}", last.settled_count - first.settled_count)?;
         writeln!(formatter, "failed payments: {}", last.failed_count - first.failed_count)?;
         writeln!(formatter, "hub proofs signed: {}", last.signed_proof_count - first.signed_proof_count)?;

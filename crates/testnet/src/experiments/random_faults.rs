@@ -44,7 +44,7 @@ impl Experiment {
         let times_ms = measurement.output.recoveries.iter().filter_map(|recovery| recovery.channels_active_ms);
         let late_count = times_ms.filter(|time_ms| *time_ms > 1000).count();
         measurement.add_figure("Channels active only after more than 1 s", late_count);
-        measurement.add_figure("Channels still inactive after 5 s or at the node's next fault", unobserved_count);
+        measurement.add_figure("Channels still inactive after 10 s or at the node's next fault", unobserved_count);
         let ledger_down_count =
             measurement.output.recoveries.iter().filter(|recovery| recovery.was_ledger_down).count();
         measurement.add_figure("Of those, with the ledger down in the last second", ledger_down_count);

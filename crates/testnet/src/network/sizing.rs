@@ -43,7 +43,14 @@ pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usize) -> Vec<NodeSize> {
+/// Returns whether the local nodes' own logs would exceed a typical disk, even with the longest batch interval.
+pub fn needs_shared_log(scenario: &Scenario, layout: &Layout) -> bool {
+    let (loads, _) = estimate_loads(scenario, layout);
+    loads.iter().sum::<f64>() * compute_peak_share(scenario) > DISK_LOAD_PER_BATCH_MS * BATCH_INTERVALS_MS.end()
+}
+
+/// Returns each local node's work in forwards, and the rows that each node sends or receives.
+fn estimate_loads(scenario: &Scenario, layout: &Layout) -> (Vec<f64>, Vec<usize>) {
     let node_count = scenario.topology.node_count();
     let (mut loads, mut row_counts) = (vec![0.0; node_count], vec![0; node_count]);
     // Starting at 1 divides the machine by channel count if the scenario has no rows.
@@ -66,6 +73,11 @@ pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usiz
         let forward_count = unrouted_forward_count * weight / total_weight;
         *load = if layout.is_local(location) { *load + forward_count } else { 0.0 };
     }
+    (loads, row_counts)
+}
+
+pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usize) -> Vec<NodeSize> {
+    let (loads, row_counts) = estimate_loads(scenario, layout);
     let total_load: f64 = loads.iter().sum();
     let batch_interval_ms = choose_batch_interval_ms(total_load * compute_peak_share(scenario), core_count);
     let compute_size = |(load, row_count): (f64, usize)| {

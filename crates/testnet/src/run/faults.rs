@@ -20,8 +20,8 @@ use crate::network::{Daemon, LocalNode, Network, RESPONSE_TIMEOUT, directory::co
 
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CHANNEL_POLL_INTERVAL: Duration = Duration::from_millis(40);
-/// How long after a node's return its channels are polled.
-const RECOVERY_OBSERVATION_MS: u64 = 5000;
+/// How long after a node's return its channels are polled. One that has lost its disk first waits for its lease.
+const RECOVERY_OBSERVATION_MS: u64 = 5000 + sablewire_proto::ledger::DEFAULT_LEASE_MS;
 /// A ledger fault that starts this soon after another has ended hits the same replica, which keeps a majority intact.
 const REPLICA_RECOVERY_MS: u64 = 3000;
 

@@ -95,6 +95,7 @@ impl Run {
             Some(Deployment { manifest, host_index }) => manifest.build_layout(&self.scenario.topology, *host_index)?,
             None => Layout::reserve_loopback(self.scenario.topology.node_count(), replica_count)?,
         };
+        options.shared_log |= crate::network::sizing::needs_shared_log(&self.scenario, &layout);
         let network = provision_network(&self.scenario, &options, layout, &self.output_directory)?;
         remove_reports(&self.output_directory)?;
         Ok(network)
@@ -158,7 +159,7 @@ impl Run {
             recoveries,
             restarts,
             run: RunInfo {
-                mode: if self.options.shared_log { RunMode::ProcessesWithSharedLog } else { RunMode::Processes },
+                mode: if network.shared_logs.is_empty() { RunMode::Processes } else { RunMode::ProcessesWithSharedLog },
                 policy: self.options.policy,
                 max_stall_ticks: network.max_stall_ticks,
                 startup_ms,

@@ -25,7 +25,11 @@ use super::{
     round_trip::RoundTripEstimator,
     settle_log::SettleLog,
 };
-use crate::{circuit::Usage, clock::NodeTime};
+use crate::{
+    circuit::Usage,
+    clock::NodeTime,
+    outbox::{Outbox, Sequence},
+};
 
 /// How long senders with an older graph may still pay a channel's previous fees.
 const POLICY_GRACE_MS: u64 = 600_000;
@@ -89,8 +93,8 @@ struct Staged {
     failed_ids: Vec<HtlcId>,
 }
 
-/// The last outgoing proof that is durable, and that the peer can therefore have received.
-#[derive(Clone, Copy, Default)]
+/// The last outgoing proof of a WAL record. The peer can have received it once that is durable.
+#[derive(Clone, Copy, Default, PartialEq)]
 struct CommittedProof {
     sequence: u64,
     next_htlc_id: HtlcId,
@@ -115,7 +119,9 @@ pub(crate) struct Link {
     staged: Staged,
     /// When the last two updates with adds were signed, the older first.
     add_times: [NodeTime; 2],
-    committed: CommittedProof,
+    durable_proof: CommittedProof,
+    /// The later proofs, each with its record, oldest first.
+    committed_proofs: VecDeque<(Sequence, CommittedProof)>,
     is_rebuilt_since_start: bool,
     is_info_changed: bool,
     unsaved_events: Vec<LinkEvent>,
@@ -137,7 +143,8 @@ impl Link {
             close_wait: None,
             staged: Staged::default(),
             add_times: Default::default(),
-            committed: CommittedProof::default(),
+            durable_proof: CommittedProof::default(),
+            committed_proofs: VecDeque::new(),
             is_rebuilt_since_start: false,
             is_info_changed: true,
             unsaved_events: Vec::new(),
@@ -301,11 +308,23 @@ impl Link {
         self.is_info_changed || !self.unsaved_events.is_empty()
     }
 
-    /// Returns what the next record must hold. Nothing that is signed so far leaves before that record is durable.
-    pub(super) fn take_changes(&mut self) -> (Option<&LinkInfo>, Vec<LinkEvent>) {
+    /// Returns what the record `sequence` must hold. Nothing that is signed so far leaves before that record is durable.
+    pub(super) fn take_changes(&mut self, sequence: Sequence) -> (Option<&LinkInfo>, Vec<LinkEvent>) {
         let header = &self.channel.outgoing.proof.header.body;
-        self.committed = CommittedProof { sequence: header.sequence, next_htlc_id: header.next_htlc_id };
+        let proof = CommittedProof { sequence: header.sequence, next_htlc_id: header.next_htlc_id };
+        if proof != self.committed_proofs.back().map_or(self.durable_proof, |(_, last)| *last) {
+            self.committed_proofs.push_back((sequence, proof));
+        }
         (take(&mut self.is_info_changed).then_some(&self.info), take(&mut self.unsaved_events))
+    }
+
+    fn find_durable_proof(&mut self, outbox: &Outbox) -> CommittedProof {
+        while let Some(&(_, proof)) = self.committed_proofs.front().filter(|(sequence, _)| outbox.is_durable(*sequence))
+        {
+            self.durable_proof = proof;
+            self.committed_proofs.pop_front();
+        }
+        self.durable_proof
     }
 
     fn log_event(&mut self, event: LinkEvent) {

@@ -163,15 +163,15 @@ impl Link {
         self.staged.failed_ids.clear();
     }
 
-    /// Acknowledges the updates through `sequence`, except those that are uncommitted and therefore unsent.
+    /// Acknowledges the updates through `sequence`, except those that are not durable and therefore unsent.
     pub fn acknowledge_sequence(&mut self, context: &mut Context, sequence: u64) {
-        let sequence = sequence.min(self.committed.sequence);
+        let sequence = sequence.min(self.find_durable_proof(&context.outbox).sequence);
         self.apply_acknowledgement(context, |channel| channel.acknowledge_sequence(sequence));
     }
 
     /// Acknowledges the updates through the one that added `id`.
     pub fn acknowledge_add(&mut self, context: &mut Context, id: HtlcId) {
-        if self.is_active() && id < self.committed.next_htlc_id {
+        if self.is_active() && id < self.find_durable_proof(&context.outbox).next_htlc_id {
             self.apply_acknowledgement(context, |channel| channel.acknowledge_add(id));
         }
     }

@@ -1,0 +1,75 @@
+//! The end of a cycle: submits the switch's record, and dispatches what the durable records permit.
+
+use std::mem;
+
+use sablewire_switch::{Commit, ExitReason};
+use tokio::task;
+
+use super::Driver;
+
+/// One is being written, and one follows it without a pause. Further input joins a later record, so batches grow with
+/// the load and with the disk's latency.
+const MAX_RECORDS_IN_FLIGHT: u64 = 2;
+
+impl Driver {
+    pub(super) fn is_log_full(&self) -> bool {
+        self.storage.count_records_in_flight() >= MAX_RECORDS_IN_FLIGHT
+    }
+
+    pub(super) async fn commit_batch(&mut self) -> anyhow::Result<Option<ExitReason>> {
+        let has_outputs = self.dispatch_durable_outputs()?;
+        if !self.is_log_full() {
+            let Commit { record, sequence } = self.switch.commit(!self.replies.is_empty() || !self.readers.is_empty());
+            let (exit_reason, has_record) = (self.switch.get_exit_reason(), record.is_some());
+            if let Some(record) = record {
+                if has_outputs && self.storage.is_blocking() && !self.pacer.is_active() {
+                    // Connection tasks on this thread relay the fulfills before the write blocks it.
+                    task::yield_now().await;
+                }
+                self.storage.submit_record(sequence, record)?;
+            }
+            if exit_reason.is_some() {
+                return Ok(exit_reason);
+            }
+            // These precede the dispatch, which can change the switch by dropping a connection.
+            if has_record && self.storage.should_start_snapshot(|| self.switch.is_snapshot_due()) {
+                self.storage.start_snapshot(self.switch.take_snapshot());
+            }
+            mem::take(&mut self.readers).into_iter().for_each(|reader| reader(self));
+            self.committed_replies.extend(self.replies.drain(..).map(|reply| (sequence, reply)));
+            self.results.start_jobs(&mut self.switch);
+            self.dispatch_durable_outputs()?;
+        }
+        for incident in self.detector.check_slots(&self.switch, self.wall_time) {
+            self.publish_incident(&incident);
+        }
+        self.storage.submit_events_if_full()?;
+        if self.storage.has_snapshot() {
+            if self.storage.is_blocking() {
+                task::yield_now().await;
+            }
+            self.storage.advance_snapshot(self.dispatched_sequence, self.switch.get_tick())?;
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the switch had any.
+    fn dispatch_durable_outputs(&mut self) -> anyhow::Result<bool> {
+        let (durable_sequence, mut has_outputs) = (self.storage.poll_durable()?, false);
+        loop {
+            // A reply precedes the outputs of later records, so that a backup's history ends with its snapshot.
+            let reply_sequence = self
+                .committed_replies
+                .front()
+                .map(|(sequence, _)| *sequence)
+                .filter(|sequence| *sequence <= durable_sequence);
+            self.dispatched_sequence = reply_sequence.unwrap_or(durable_sequence);
+            self.switch.set_durable_sequence(self.dispatched_sequence);
+            has_outputs |= self.dispatch_outputs();
+            let Some((_, reply)) = reply_sequence.and_then(|_| self.committed_replies.pop_front()) else { break };
+            reply(self)?;
+        }
+        self.receipts.send_receipts();
+        Ok(has_outputs)
+    }
+}

@@ -1,0 +1,222 @@
+//! The driver's end of the WAL and the forward history. On a hub each has a thread, so the driver waits for neither.
+
+use std::{
+    io, mem,
+    sync::{
+        Arc,
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Acquire, Release},
+        },
+    },
+};
+
+use anyhow::Context;
+use sablewire_api::ForwardEvent;
+use sablewire_proto::Tick;
+use sablewire_store::SharedWal;
+use sablewire_switch::{Sequence, Snapshot};
+use tokio::sync::Notify;
+
+use super::worker::Worker;
+use crate::{
+    history::{FRAME_EVENT_COUNT, HistoryWriter},
+    replay_files::ReplayDirectory,
+    results::ResultDirectory,
+};
+
+/// A node's open files.
+pub struct DataFiles {
+    pub wal: SharedWal,
+    pub history: HistoryWriter,
+    pub results: ResultDirectory,
+    pub replay: ReplayDirectory,
+}
+
+/// What the jobs report to the driver.
+#[derive(Default)]
+struct Progress {
+    durable_sequence: AtomicU64,
+    should_snapshot: AtomicBool,
+    /// The other files have what the pending snapshot omits.
+    is_snapshot_prepared: AtomicBool,
+    is_snapshot_durable: AtomicBool,
+}
+
+/// A snapshot takes three steps, and no record waits for the first two.
+enum SnapshotState {
+    Idle,
+    /// The history lacks the events of the records that are still in flight.
+    Encoded(Sequence, Snapshot),
+    Preparing(Snapshot),
+    Writing {
+        obsolete_files: Vec<String>,
+    },
+}
+
+pub struct Storage {
+    pub wal: Worker<SharedWal>,
+    history: Worker<HistoryWriter>,
+    results: ResultDirectory,
+    replay: ReplayDirectory,
+    progress: Arc<Progress>,
+    /// `None` without threads.
+    waker: Option<Arc<Notify>>,
+    submitted_sequence: Sequence,
+    unsubmitted_events: Vec<ForwardEvent>,
+    snapshot: SnapshotState,
+}
+
+impl Storage {
+    pub fn new(DataFiles { wal, history, results, replay }: DataFiles, has_threads: bool) -> io::Result<Self> {
+        let waker = has_threads.then(Arc::<Notify>::default);
+        let (wal, history) = match &waker {
+            Some(waker) => {
+                (Worker::spawn("wal", wal, Arc::clone(waker))?, Worker::spawn("history", history, Arc::clone(waker))?)
+            }
+            None => (Worker::Inline(wal), Worker::Inline(history)),
+        };
+        let (progress, submitted_sequence, unsubmitted_events) = Default::default();
+        Ok(Self {
+            wal,
+            history,
+            results,
+            replay,
+            progress,
+            waker,
+            submitted_sequence,
+            unsubmitted_events,
+            snapshot: SnapshotState::Idle,
+        })
+    }
+
+    /// Returns whether `submit_record` blocks until its record is durable.
+    pub fn is_blocking(&self) -> bool {
+        self.waker.is_none()
+    }
+
+    pub fn submit_record(&mut self, sequence: Sequence, record: Vec<u8>) -> anyhow::Result<()> {
+        if let SnapshotState::Encoded(_, snapshot) | SnapshotState::Preparing(snapshot) = &mut self.snapshot {
+            snapshot.bytes.extend_from_slice(&record);
+        }
+        self.submitted_sequence = sequence;
+        let (progress, waker) = (Arc::clone(&self.progress), self.waker.clone());
+        self.wal.submit_job(move |wal| {
+            wal.append(&record).context("cannot append to the WAL")?;
+            progress.should_snapshot.store(wal.should_snapshot(), Release);
+            progress.durable_sequence.store(sequence.0, Release);
+            waker.iter().for_each(|waker| waker.notify_one());
+            Ok(())
+        })
+    }
+
+    /// Returns the newest submitted record that is durable, or the error of a failed write.
+    pub fn poll_durable(&self) -> anyhow::Result<Sequence> {
+        self.wal.poll_error().and(self.history.poll_error())?;
+        Ok(Sequence(self.progress.durable_sequence.load(Acquire)))
+    }
+
+    /// Before the first record is durable, the result is only an upper bound.
+    pub fn count_records_in_flight(&self) -> u64 {
+        self.submitted_sequence.0 - self.progress.durable_sequence.load(Acquire)
+    }
+
+    /// Waits until a job has something to report. Cancellation safe.
+    pub fn wait_for_progress(&self) -> impl Future<Output = ()> + use<> {
+        let waker = self.waker.clone();
+        async move {
+            match waker {
+                Some(waker) => waker.notified().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    pub fn append_event(&mut self, event: ForwardEvent) {
+        self.unsubmitted_events.push(event);
+    }
+
+    pub fn submit_events_if_full(&mut self) -> anyhow::Result<()> {
+        if self.unsubmitted_events.len() < FRAME_EVENT_COUNT { Ok(()) } else { self.submit_history_job(|_| Ok(())) }
+    }
+
+    /// Runs `job` once readers can see every appended event.
+    pub fn submit_history_job(
+        &mut self,
+        job: impl FnOnce(&mut HistoryWriter) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let events = mem::take(&mut self.unsubmitted_events);
+        self.history.submit_job(move |history| {
+            events.into_iter().for_each(|event| history.append(event));
+            history.flush().context("cannot write the forward history")?;
+            job(history)
+        })
+    }
+
+    /// `is_useful` asks for a snapshot although the WAL is still short.
+    pub fn should_start_snapshot(&self, is_useful: impl FnOnce() -> bool) -> bool {
+        matches!(self.snapshot, SnapshotState::Idle) && (self.progress.should_snapshot.load(Acquire) || is_useful())
+    }
+
+    /// Takes the state after the last submitted record.
+    pub fn start_snapshot(&mut self, snapshot: Snapshot) {
+        self.snapshot = SnapshotState::Encoded(self.submitted_sequence, snapshot);
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        !matches!(self.snapshot, SnapshotState::Idle)
+    }
+
+    /// Takes the snapshot's next steps. The events of the records through `dispatched_sequence` must have been appended.
+    pub fn advance_snapshot(&mut self, dispatched_sequence: Sequence, tick: Tick) -> anyhow::Result<()> {
+        loop {
+            let (progress, waker) = (Arc::clone(&self.progress), self.waker.clone());
+            let report = move |flag: &AtomicBool| {
+                flag.store(true, Release);
+                waker.iter().for_each(|waker| waker.notify_one());
+            };
+            self.snapshot = match mem::replace(&mut self.snapshot, SnapshotState::Idle) {
+                SnapshotState::Encoded(sequence, mut snapshot) if sequence <= dispatched_sequence => {
+                    let (batch, replay) = (snapshot.replay_batch.take(), self.replay.clone());
+                    self.submit_history_job(move |history| {
+                        history.sync().context("cannot sync the forward history")?;
+                        if let Some((last_expiry, record)) = batch {
+                            let result =
+                                replay.delete_expired_batches(tick).and(replay.write_batch(last_expiry, &record));
+                            result.context("cannot write the replay tags")?;
+                        }
+                        report(&progress.is_snapshot_prepared);
+                        Ok(())
+                    })?;
+                    SnapshotState::Preparing(snapshot)
+                }
+                SnapshotState::Preparing(Snapshot { bytes, obsolete_files, .. })
+                    if progress.is_snapshot_prepared.swap(false, Acquire) =>
+                {
+                    self.wal.submit_job(move |wal| {
+                        wal.write_snapshot(&bytes).context("cannot write a snapshot")?;
+                        progress.should_snapshot.store(false, Release);
+                        report(&progress.is_snapshot_durable);
+                        Ok(())
+                    })?;
+                    SnapshotState::Writing { obsolete_files }
+                }
+                SnapshotState::Writing { obsolete_files } if progress.is_snapshot_durable.swap(false, Acquire) => {
+                    self.results.delete_files_in_background(obsolete_files);
+                    SnapshotState::Idle
+                }
+                unchanged => {
+                    self.snapshot = unchanged;
+                    return Ok(());
+                }
+            };
+        }
+    }
+
+    /// Waits for every write, and records a clean stop.
+    pub fn close(mut self) -> anyhow::Result<()> {
+        self.submit_history_job(|history| history.sync().context("cannot sync the forward history"))?;
+        self.wal.finish_jobs()?.close().context("cannot close the WAL")?;
+        self.history.finish_jobs().map(drop)
+    }
+}
