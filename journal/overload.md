@@ -103,5 +103,10 @@ window to all routes once three channels had queues, but one slow node, or one c
 takes three hops with no common node. A path that lengthens within a session looks like a queue until its least round trip has aged, at 4 ms
 a second; the minimum window of 16 for local queues covers an idle sender meanwhile.
 
+Three pairs of debug runs on 16 nodes, old and first new version side by side on a saturated machine, say little. At three times the capacity,
+goodput was 16 and 18 a second, with a median of 1.0 and 1.3 s. At eight times it was 28 and 25, and 26 and 26, but the new median was worse:
+10.3 against 3.2 s, and 8.8 against 4.7 s. There, one old run and both new ones failed HTLCs after their expiry, against promise 2. That version
+counted a payment without a measurement as fast, which it no longer does; the pairs were not repeated.
+
 A node can lie about its delay, and so shrink the window of a sender that routes most payments through it. It could do that before by
 delaying them.

@@ -54,8 +54,8 @@ or funds are now four days. The others keep their old length in ticks. The price
 
 ## The experiment
 
-`sablewire experiment realistic-links`, debug build, 32 nodes, 2 cores that compilers kept saturated (load average 14 to 40). Every audit
-that we read was clean, no channel closed, and no forwarder paid over 0.4% of its income.
+`sablewire experiment realistic-links`, debug build, 32 nodes, 2 cores that compilers kept saturated (load average 14 to 40). No channel
+closed. The audits held, except that the second run missed promise 5 (67% kept).
 
 | payments/s | set-up | settled, of those with a healthy route | `node_overloaded` | longest stop |
 | ---: | --- | --- | ---: | ---: |
@@ -63,6 +63,12 @@ that we read was clean, no channel closed, and no forwarder paid over 0.4% of it
 | 32 | The same | 2,557 of 3,413 | 1,089 | 10.8 s |
 | 32 | Without them | 2,963 of 3,585 | 805 | 3.4 s |
 | 8 | Without them | 840 of 840 | 0 | 2.7 s |
+| 8 | The same, with the final send window | 933 of 933 | 0 | 2.9 s |
+| 32 | The same | 2,928 of 3,571 | 813 | 3.6 s |
 
 We first blamed the disk, and then the nice values; neither a tmpfs nor removing them helped. At 3.1 ms per hop, 32 payments a second need
-about 0.4 cores, and the kernel divided the two among many busy sessions. All failures but one in those runs were `node_overloaded`.
+about 0.4 cores, and the kernel divided the two among many busy sessions. All failures but one in those runs were `node_overloaded`. In the last run
+the median latency was 1 to 3 s while the nodes got 0.35 cores, and 0.35 s once they got 0.5.
+
+Only that run missed the limit on ledger fees: one forwarder paid for one registration, 1,100 of 74,040 msat. A forwarder needs about 110
+small forwards for a single registration to be under 1%.
