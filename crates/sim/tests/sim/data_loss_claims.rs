@@ -8,7 +8,7 @@ use sablewire_proto::{
     HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Scid, Tick,
     channel::Channel,
     onion::OnionPacket,
-    proof::{HashLock, Htlc, Signed},
+    proof::{HashLock, Htlc, Release, Signed},
     wire::{Add, AddRouting, MAX_UPDATE_ADD_COUNT, PeerMessage, RemovalKind, Update},
 };
 use sablewire_scenario::{
@@ -93,6 +93,48 @@ fn assert_withheld_proof_is_refused(path: [NodeIndex; 3]) {
     world.partition_hosts(A, B, 0);
     world.run_for(1000);
     assert_eq!(count_linked_htlcs(&world), 2);
+}
+
+/// The release of the first HTLC stands for one that B signed in a lost period, and that A has withheld since.
+#[test]
+fn withheld_release_cannot_remove_a_later_htlc_at_a_restart() {
+    let mut world = start_line();
+    for _ in 0..2 {
+        send_payment(&mut world, &[A, B, C], Wait, 0);
+    }
+    let mut channel = get_channel(&world, A, AB);
+    let release = Release { scid: AB, payer: channel.side, sequence: 1, htlc_ids: vec![HtlcId(0)] };
+    channel.apply_outgoing_release(Signed::new(release, &world.get_keyring(B), &world.network_id));
+    while !channel.outgoing.proof.htlcs.is_empty() {
+        channel.apply_outgoing_update(forge_removal(&world, A, &channel, RemovalKind::Released));
+    }
+    channel.acknowledge_sequence(channel.outgoing.sequence());
+    forge_reestablish(&mut world, channel);
+    world.inject_fault(B, Kill, 0);
+    world.run_for(1000);
+    assert!(get_channel(&world, B, AB).incoming.proof.find_htlc(HtlcId(1)).is_some());
+}
+
+/// B's backup has the incoming leg, and A is silent until that has expired.
+#[test]
+fn swap_that_is_paid_after_a_restore_keeps_its_incoming_leg() {
+    let mut world = start_line();
+    let [incoming, outgoing] = [B, C].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
+    pay_invoice(&mut world, &[A, B], &incoming, Some(Tick(300)));
+    world.run_for(20);
+    world.back_up_disk(B);
+    world.partition_hosts(A, B, 320 * TICK_MS);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(7000);
+    pay_invoice(&mut world, &[B, C], &outgoing, None);
+    world.run_for(100);
+    for receiver in [C, B] {
+        settle_swap_invoice(&mut world, receiver);
+        world.run_for(100);
+    }
+    world.run_for(320 * TICK_MS);
+    assert_promises(&mut world);
+    assert_eq!([AB, BC].map(|scid| get_balance(&world, B, scid)), [DEPOSIT + AMOUNT, DEPOSIT - AMOUNT]);
 }
 
 #[test]

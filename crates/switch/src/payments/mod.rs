@@ -96,6 +96,11 @@ impl OutboundPayments {
         self.history.find_newest(Key::Idempotency(idempotency_key), &ResultClass::ALL)
     }
 
+    pub fn is_settled(&self, payment_hash: PaymentHash) -> bool {
+        let record = self.history.find_newest(Key::Hash(payment_hash), &[ResultClass::Paid]);
+        record.is_some_and(|record| matches!(record.state, PaymentState::Settled { .. }))
+    }
+
     /// Returns the payment that an equal request has started.
     pub fn find_earlier_payment(
         &self,

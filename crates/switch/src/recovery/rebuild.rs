@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use sablewire_proto::{
     MAX_PROOF_HTLC_COUNT, Msat, Side,
     channel::{Channel, Ordering},
-    proof::{DirectionEvidence, Proof, SettledHtlc},
+    proof::{DirectionEvidence, Proof, Release, SettledHtlc},
     wire::Reestablish,
 };
 
 use super::Recovery;
 use crate::{
-    circuit::{CircuitMap, Placement, Successor},
+    circuit::{CircuitMap, Placement},
     context::Context,
     link::Link,
 };
@@ -65,10 +65,11 @@ pub(crate) fn plan_rebuild(
             return Err("the peer's proof contradicts an earlier one");
         }
         // A peer can cause the start after a rollback, so that start makes the node no more credulous.
-        let is_gap_proven = is_loss_proven && !recovery.is_verified(scid) && !recovery.follows_rollback();
+        let is_credible = is_loss_proven && !recovery.is_verified(scid) && !recovery.follows_rollback();
+        let release = is_credible.then_some(&incoming.release.body);
         let listed = message.recent_settles.as_deref().unwrap_or_default();
         let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];
-        settles = explain_gap(current, circuits, &incoming.proof, listed, is_gap_proven)?;
+        settles = explain_gap(current, circuits, &incoming.proof, listed, release)?;
         channel.incoming.proof = incoming.proof.clone();
     }
     if channel.incoming.release.body.sequence > channel.incoming.sequence()
@@ -119,14 +120,14 @@ pub(super) fn select_funded_settles(
     (settles, funds)
 }
 
-/// Returns the settles between the current incoming proof and `proof`. That must first pay every omitted HTLC that
-/// is owed and, unless the gap is proven, every one for which this node may have given value.
+/// Returns the settles between the current incoming proof and `proof`. That must first pay every omitted HTLC for
+/// which this node may have given value, unless this node's `release` names the HTLC or a proof from the gap.
 fn explain_gap(
     current: &Channel,
     circuits: &CircuitMap,
     proof: &Proof,
     listed: &[SettledHtlc],
-    is_gap_proven: bool,
+    release: Option<&Release>,
 ) -> Result<Vec<SettledHtlc>, &'static str> {
     let known_proof = &current.incoming.proof;
     let funds = proof.header.body.transferred - known_proof.header.body.transferred;
@@ -134,8 +135,9 @@ fn explain_gap(
     let settled_ids: BTreeSet<_> = settles.iter().map(|settle| settle.id).collect();
     let unpaid = circuits.list_incoming(current.scid).filter(|(key, incoming)| {
         let is_omitted = incoming.placement == Placement::InChannel && proof.find_htlc(key.id).is_none();
-        let is_owed = incoming.is_paid() || matches!(incoming.successor, Successor::Prepaid { .. });
-        is_omitted && incoming.is_exposed() && (is_owed || !is_gap_proven) && !settled_ids.contains(&key.id)
+        let may_be_released =
+            release.is_some_and(|release| release.contains(key.id) || release.sequence > current.incoming.sequence());
+        is_omitted && incoming.is_exposed() && !may_be_released && !settled_ids.contains(&key.id)
     });
     if unpaid.map(|(_, incoming)| incoming.htlc.amount).sum::<Msat>() > remaining_funds {
         return Err("the peer skips updates and removes HTLCs that it may owe");

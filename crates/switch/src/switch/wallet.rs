@@ -272,7 +272,9 @@ impl Switch {
         if !self.ledger.has_recent_heartbeat(self.context.now()) {
             return Err(CommandError::Unavailable("the ledger is unreachable".into()));
         }
-        if self.state.recovery.is_channel_stale(key.scid) {
+        // Once the other leg of a swap is paid, the preimage is no secret.
+        let is_paid_swap = || attempt_secret.is_none() && self.state.payments.is_settled(preimage.compute_hash());
+        if self.state.recovery.is_channel_stale(key.scid) && !is_paid_swap() {
             return Err(CommandError::Unavailable(format!(
                 "channel {} has not been rebuilt since the restore",
                 key.scid
