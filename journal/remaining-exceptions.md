@@ -19,20 +19,27 @@ other invoice now has.
 the payee cannot register before the expiry, no record of the decision exists anywhere. The history equals one in which the
 fulfill came too late, and there the lost period may have paid by a retry, so paying is unsafe. The only remedy is a second copy
 of the decision before the report, that is, the peer's acknowledgement of the settle. The sender's result would then wait for a
-peer that may be dead, on every payment. We kept the prompt result.
+peer that may be dead, on every payment. We kept the prompt result. A superseded process that cannot reach the ledger is in
+the same position, because its disk is abandoned without its knowledge.
 
 **A forwarder loses a late settle.** To pass it on, the restored node needs two facts: that the incoming HTLC was paid, and that
-an unpaid outgoing one belongs to it.
+an unpaid outgoing one belongs to it. Circuit tags give the second fact exactly, which removed the cases of a plain lock, a looped
+route and a changed delta. These remain:
 
-- With a plain lock, several payments can fit one settle. The node pays the HTLC that its payee fulfills again. Without that
-  fulfill a choice is a guess, and a wrong guess pays twice. The previous design guessed by fees.
 - The upstream peer lists a bounded number of settles, and none if it has lost its own disk or the channel was closed
   cooperatively. An unbounded list would store every payment forever, and would still be lost with that peer's disk.
-- A route can cross the node twice with one lock, and only the gap between the expiries tells the passes apart. A wider gap than
-  the channel's delta can be that of an earlier pass, which the node has paid already.
 - If the lost period detached the outgoing HTLC, the newest proof looks the same as if it had settled it. The payee can say which,
   but a cheating payee would then be paid twice. Signing the list of detached HTLCs into every proof would close this case. It
   would also keep an entry in the proof for as long as an upstream peer stays silent, which is a free jam of the 4,096 entries.
+- A backup can hold an unpaid removal that was never sent, while the lost period relayed a fulfill instead. Only the model check has
+  found this, and the checker has no exception for it.
+
+**An invoice stays `accepted`.** A payer's notice says that it will never pay a detached HTLC. A payer that has lost its disk cannot
+say so: its lost period may have queued the late settle, and another backup may hold the decision. `accepted` is then still true.
+
+**A swap's leg expires.** The restored node learns the preimage from the peer that it paid. A peer that is down can tell it nothing.
+A closed channel could carry that list in its evidence, so this part is a gap and not an impossibility: it would add up to 512 entries
+to every force-close.
 
 **A rollback that nothing has revealed.** A machine that returns to a snapshot, with its memory or across a reboot, is bit for bit
 a machine that has paused or crashed. Until a peer or the ledger says otherwise, the node must either report as usual, or
@@ -40,11 +47,18 @@ withhold results after every restart until every peer has answered. The previous
 results forever. Now it reports, and withdraws those failures and cancellations when the loss is revealed. Recording a counter on
 the ledger at each write would reveal every rollback, but puts the ledger on the payment path.
 
+With its memory, the process also believes that its channels are verified. It treats a retransmitted add as new, and refuses it if the
+next peer is down, although the lost period has forwarded it. In the first 1,500 schedules, 210 resumed snapshots gave one such release,
+and six schedules kept a wrong `failed`. Results are not withdrawn, because the process cannot tell when the snapshot was taken. Both
+could be narrowed, and are not: a channel could return to unverified at each disconnection, which would delay refusals after every
+network fault, and the ledger could compare heartbeat times, which reveals only a lost period that had a heartbeat.
+
 **A receiver's clock is ahead of a restored sender's.** The sender knows no payment of its lost period, so the invoice's creation
 time is its only evidence that an invoice is new. It distrusts that time for an hour if the invoice is from its future. A smaller
 error cannot be seen. Reporting `outcome_unknown` for every failure, forever, is the only rule that needs no clock.
 
-**Both ends lose their disks.** No copy of the newest proofs exists.
+**Both ends lose their disks.** No copy of the newest proofs exists. The losses need not be simultaneous: a payee's copy can hold an
+unsynced proof, whose payer then loses its disk, is rebuilt without that proof, and signs another with its sequence.
 
 ## With a cheater
 
@@ -55,13 +69,17 @@ ledger in time is paid by the registry. One that does not has no claim that the 
 
 **A cheater next to a lost disk** has the only copy of the channel's newest state, and can show an older one.
 
-## Not argued
+## How the checker's exceptions were narrowed
 
-Two rows of the limits have no exception in the checker, and no argument that they are unavoidable.
-
-- A copy with an unsynced write that the original then lost. Seed 70873829 fails, and its trace points to this cause: the copy holds
-  a refusal of an HTLC that the original forwarded. The copy shows that release in its first message, before it can know better.
-- A looped route after a raised delta. The campaign changes no delta, so this comes from reading the code.
+| exception | it excused | it now needs |
+| --- | --- | --- |
+| Lost decision, lost settle | Any loss after the add | A lost period that contains the report, the settle or the detachment |
+| Second payer | Any two payers | Also a fault of a node on that route or of the ledger while the payment was pending, or a close on the route |
+| Cheater with a plain lock | Any cheater in the network | That cheater's registration of the lock, or its own payment with it |
+| Misled route | Any payment with the same lock, and any restored node with a cheating peer anywhere | An unreliable channel on the route that the onions give |
+| Both ends lose their disks | Everything that the two nodes did | Only their common channels |
+| Registration of a cancelled hold | Any action on the invoice while the rollback was hidden | The registration itself was sent while it was hidden |
+| `accepted` at the end | Any detached HTLC | A lost disk or a cheater on the route |
 
 ## Outside promises 7 and 8
 

@@ -1,7 +1,7 @@
 //! Two payments with one hash, in opposite directions, and the applications at their ends.
 
 use rand::Rng;
-use sablewire_api::{InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus};
+use sablewire_api::{CommandError, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus};
 use sablewire_proto::{MAX_AMOUNT, Msat, Preimage, Tick};
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
@@ -58,15 +58,14 @@ fn send_leg(world: &mut World, path: &[NodeIndex], preimage: Preimage, expiry: T
     }
 }
 
-/// Repeats the command while the node cannot execute it.
+/// Repeats the command while the node cannot execute it, or has two processes.
 fn schedule_settle(world: &mut World, node: NodeIndex, preimage: Preimage) {
     let delay_ms = sample_delay_ms(world, &[10, 300, 2000]);
     world.schedule_action(delay_ms, move |world| {
         let result =
             send_command(world, node, move |switch| switch.settle_invoice(&preimage.compute_hash(), Some(preimage)));
-        if matches!(result, None | Some(Err(sablewire_api::CommandError::Unavailable(_))))
-            && world.get_ledger_state().tick() < LAST_EXPIRY
-        {
+        let is_unavailable = matches!(result, None | Some(Err(CommandError::Unavailable(_))));
+        if (is_unavailable || world.find_secondary(node).is_some()) && world.get_ledger_state().tick() < LAST_EXPIRY {
             schedule_settle(world, node, preimage);
         }
     });

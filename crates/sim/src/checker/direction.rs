@@ -108,6 +108,8 @@ pub struct Direction {
     pub received_sequence: u64,
     /// The payer's restored disk holds a proof that is not part of this history.
     pub is_diverged: bool,
+    /// The ledger has paid by such a proof, and so the upfront fees of adds that this history lacks.
+    pub is_paid_by_fork: bool,
     /// The proofs outside this history that were seen on the payer's disk since its last data loss.
     pub diverged_headers: Vec<ProofHeader>,
     lost_histories: Vec<LostHistory>,
@@ -133,6 +135,7 @@ impl Direction {
             pending_indices: BTreeSet::new(),
             received_sequence: 0,
             is_diverged: false,
+            is_paid_by_fork: false,
             diverged_headers: Vec::new(),
             lost_histories: Vec::new(),
             restored_release_ids: Some(Vec::new()),

@@ -66,7 +66,9 @@ impl Checker {
     /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.
     pub(super) fn may_lack_notice(&self, hop: Hop) -> bool {
         self.list_route(hop).iter().any(|(direction, record)| {
-            !self.is_reliable(direction.scid) || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+            !self.is_reliable(direction.scid)
+                || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+                || (self.nodes[direction.payer as usize].has_had_copy && self.has_lost_data(direction.payer))
         })
     }
 

@@ -72,6 +72,10 @@ impl Checker {
         let widen = |amount: Msat| i128::from(amount.0);
         // A payer owes at least what its payee has stored, and at most what it has signed or could be made to pay.
         let compute_debt = |direction: &Direction| {
+            let channel = get_switch(world, direction.payer).find_channel_state(direction.scid);
+            let acknowledged_sequence = channel
+                .filter(|_| !self.has_lost_data(direction.payer))
+                .map_or(u64::MAX, |channel| channel.acknowledged_sequence());
             let unpaid = direction.htlcs.iter().filter(|record| !record.is_paid);
             let owed: Msat =
                 unpaid.filter(|record| record.is_registered_in_time(world)).map(|record| record.htlc.amount).sum();
@@ -84,7 +88,10 @@ impl Checker {
             let submitted = direction.submitted_evidence.iter().map(|copy| &copy.proof.header.body);
             let signed = headers.chain(submitted).map(|header| header.transferred).max().unwrap_or_default();
             let max_debt = signed + owed + settled_late.map(|settle| settle.htlc.amount).sum();
-            [direction.proofs[direction.received_sequence as usize].0.transferred, max_debt].map(widen)
+            // The payer cannot tell an unacknowledged add from one that never arrived.
+            let unanswered = direction.htlcs.iter().filter(|record| record.add_sequence > acknowledged_sequence);
+            let received = direction.proofs[direction.received_sequence as usize].0.transferred;
+            [received.saturating_sub(unanswered.map(|record| record.upfront_fee).sum()), max_debt].map(widen)
         };
         let sum_late_settles =
             |direction| widen(list_late_settles(world, direction).map(|settle| settle.htlc.amount).sum());

@@ -115,6 +115,7 @@ impl Checker {
             let transferred = direction.proofs[direction.proofs.len() - 1].0.transferred;
             let forked_proof =
                 copies.iter().map(|copy| &copy.proof).find(|proof| proof.header.body.transferred > transferred);
+            direction.is_paid_by_fork = forked_proof.is_some();
             let mut values = [transferred, forked_proof.map_or(Msat::ZERO, |proof| proof.header.body.transferred)];
             for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
                 let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));
@@ -321,8 +322,12 @@ impl Checker {
         };
         let received_fees = sum_upfront_fees(&|direction, record| direction.payee == node && !record.is_void);
         let sent_fees = sum_upfront_fees(&|direction, _| direction.payer == node);
+        let (reported, expected) =
+            (totals.upfront_fee_earned_msat + sent_fees, totals.upfront_fee_paid_msat + received_fees);
+        let has_forked_fees =
+            self.directions.values().any(|direction| direction.payee == node && direction.is_paid_by_fork);
         ensure!(
-            totals.upfront_fee_earned_msat + sent_fees == totals.upfront_fee_paid_msat + received_fees,
+            reported == expected || (has_forked_fees && reported > expected),
             "upfront fees",
             "node {node} received {received_fees} msat and sent {sent_fees} msat, but reports {totals:?}"
         );

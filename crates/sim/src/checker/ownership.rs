@@ -5,6 +5,7 @@ use sablewire_scenario::NodeIndex;
 use sablewire_switch::ExitReason;
 
 use super::{CheckResult, Checker};
+use crate::World;
 
 impl Checker {
     pub fn record_second_copy(&mut self, node: NodeIndex) {
@@ -16,6 +17,18 @@ impl Checker {
         self.nodes[node as usize].lost_periods_ms.push(copied_at_ms..=u64::MAX);
         ensure!(!could_answer, "one process", "a second copy has displaced node {node}, which is connected");
         Ok(())
+    }
+
+    /// The ledger can give a node to a copy that is removed before it hears of that. The original is then stale.
+    pub(super) fn record_missed_grants(&mut self, world: &World) {
+        for (record, node_id) in self.nodes.iter_mut().zip(&world.plan.node_ids) {
+            if record.has_had_copy
+                && record.lost_periods_ms.is_empty()
+                && world.get_ledger_state().get_grant(node_id).is_some_and(|grant| grant.body.base_incarnation > 1)
+            {
+                record.lost_periods_ms.push(world.now_ms()..=world.now_ms());
+            }
+        }
     }
 
     pub fn end_lost_period(&mut self, node: NodeIndex, time_ms: u64) {

@@ -385,6 +385,7 @@ impl Checker {
 
     /// Checks that a forwarder that suffered no fault has answered each HTLC that expires now.
     pub fn check_deadlines(&mut self, world: &World) -> CheckResult {
+        self.record_missed_grants(world);
         self.tick_times_ms.insert(world.get_ledger_state().tick(), world.now_ms());
         while let Some(&(expiry, direction_id, id)) = self.deadlines.first()
             && expiry <= world.get_ledger_state().tick()
@@ -416,13 +417,8 @@ impl Checker {
     pub fn check_alert(&mut self, world: &World, node: NodeIndex, alert: &Alert) -> CheckResult {
         let is_justified = match alert {
             Alert::StaleDisk { .. } => {
-                let record = &mut self.nodes[node as usize];
-                record.is_loss_hidden = false;
-                // The ledger can give the node to a copy that is removed before it hears of that.
-                let grant = world.get_ledger_state().get_grant(&world.plan.node_ids[node as usize]);
-                if record.has_had_copy && grant.is_some_and(|grant| grant.body.base_incarnation > 1) {
-                    record.lost_periods_ms.push(world.now_ms()..=world.now_ms());
-                }
+                self.nodes[node as usize].is_loss_hidden = false;
+                self.record_missed_grants(world);
                 self.has_lost_data(node) || !self.is_honest(node)
             }
             Alert::DataLoss { .. } => self.has_lost_data(node) || !self.is_honest(node),

@@ -114,3 +114,24 @@ fn invoice_that_was_paid_after_a_memory_snapshot_does_not_stay_open() {
     assert_promises(&mut world);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
 }
+
+/// A is down, so only the missed grant shows that the cancellation may be void.
+#[test]
+fn cancellation_that_was_lost_in_a_power_loss_is_withdrawn() {
+    let mut world = start_network(&[[A, B]], |config| config.lease_ms = 5000);
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.back_up_unsynced_write(B);
+    assert!(world.execute_command(B, |switch| switch.cancel_invoice(&invoice.payment_hash)).is_none());
+    world.run_for(6000);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+
+    world.inject_fault(A, Kill, 20_000);
+    world.roll_back_disk(B, 0);
+    world.run_for(1000);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    world.inject_fault(B, Kill, 0);
+    wait_until(&mut world, |world| is_synced(world, B));
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
+    assert_promises(&mut world);
+}

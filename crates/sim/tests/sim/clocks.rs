@@ -64,6 +64,7 @@ fn clock_step_changes_no_reputation_and_no_timer() {
         world.partition_hosts(A, B, 5000);
         world.run_for(6000);
         step_all_clocks(&mut world, -step_ms);
+        world.run_for(5);
         assert_route_is_usable(&mut world, &[A, B, C]);
         assert_promises(&mut world);
         assert_gain(&world, C, 5);

@@ -44,6 +44,7 @@ pub(crate) struct LedgerSession {
     is_heartbeat_pending: bool,
     /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
     was_heartbeat_slow: bool,
+    has_seen_clock_step: bool,
     fresh_until: NodeTime,
     graph_version: u64,
 }
@@ -58,6 +59,7 @@ impl LedgerSession {
             registration_fee: Msat::ZERO,
             is_heartbeat_pending: false,
             was_heartbeat_slow: false,
+            has_seen_clock_step: false,
             fresh_until: NodeTime(0),
             graph_version,
         }
@@ -126,9 +128,15 @@ impl LedgerSession {
     /// Counts a forward step of the wall clock as elapsed time. A virtual machine that was paused sees nothing else.
     pub fn handle_clock_step(&mut self, context: &mut Context, step_ms: u64) {
         if step_ms >= MIN_CLOCK_STEP_MS {
+            self.has_seen_clock_step = true;
             self.age_heartbeat(context, step_ms);
             self.request_heartbeat(context);
         }
+    }
+
+    /// The process may have been resumed from a snapshot.
+    pub fn has_seen_clock_step(&self) -> bool {
+        self.has_seen_clock_step
     }
 
     /// Shortens what the last heartbeat has permitted by `duration_ms`.

@@ -325,11 +325,17 @@ impl OutboundPayments {
     /// Withdraws the failures that were reported before the disk turned out to be stale.
     pub fn doubt_failures(&mut self, context: &mut Context) {
         for index in self.confirm_failures() {
-            if let Some(record @ PaymentRecord { state: PaymentState::Failed { .. }, .. }) = self.history.get_mut(index)
-            {
-                record.state = PaymentState::OutcomeUnknown;
-                context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
-            }
+            self.mark_outcome_unknown(context, index);
+        }
+    }
+
+    /// Withdraws the result of the finished payment `index`.
+    pub fn mark_outcome_unknown(&mut self, context: &mut Context, index: u64) {
+        if let Some(record @ PaymentRecord { state: PaymentState::Failed { .. } | PaymentState::Settled { .. }, .. }) =
+            self.history.get_mut(index)
+        {
+            record.state = PaymentState::OutcomeUnknown;
+            context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
         }
     }
 

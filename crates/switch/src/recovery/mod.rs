@@ -7,4 +7,4 @@ mod state;
 pub(crate) use payout::{has_missed_dispute, is_loss_proven_by_payout, plan_payout};
 pub(crate) use rebuild::{Rebuild, is_loss_proven_by_peer, plan_rebuild};
 pub use state::DiskState;
-pub(crate) use state::{LostPeriod, Recovery, RecoveryRecord};
+pub(crate) use state::{LostPeriod, Recovery, RecoveryRecord, ResultIndex};

@@ -56,6 +56,15 @@ pub(crate) struct RecoveryRecord {
     pub overpayments: BTreeMap<Scid, i128>,
     /// The channels that have ended a process. A peer that has withheld a signature can show it any number of times.
     pub rollback_scids: BTreeSet<Scid>,
+    /// What the last record before each start has made final, until the next grant. A copy can hold that record although a
+    /// power loss has dropped it from the original.
+    pub last_results: Vec<ResultIndex>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ResultIndex {
+    CancelledInvoice(u64),
+    Payment(u64),
 }
 
 #[derive(Default)]
@@ -212,6 +221,15 @@ impl Recovery {
 
     pub fn restore_record(&mut self, record: RecoveryRecord) {
         (self.record, self.follows_rollback) = (record, false);
+    }
+
+    pub fn add_last_result(&mut self, result: ResultIndex) {
+        self.record_mut().last_results.push(result);
+    }
+
+    pub fn take_last_results(&mut self) -> Vec<ResultIndex> {
+        self.is_record_changed |= !self.record.last_results.is_empty();
+        take(&mut self.record.last_results)
     }
 
     pub fn restore_rollback(&mut self, scid: Scid) {

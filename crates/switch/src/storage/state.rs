@@ -2,6 +2,8 @@
 
 use std::{borrow::Cow::Borrowed, io, mem::take, sync::Arc};
 
+use std::cell::RefCell;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::Totals;
 use sablewire_archive::Directory;
@@ -17,12 +19,12 @@ use crate::{
     clock::NodeTime,
     context::Context,
     gate::Gate,
-    invoices::InvoiceRegistry,
+    invoices::{InvoiceRegistry, InvoiceState},
     ledger::NodeOwnership,
     link::LinkTable,
     outbox::Sequence,
     payments::OutboundPayments,
-    recovery::Recovery,
+    recovery::{Recovery, ResultIndex},
 };
 
 /// Reserved for a record, beyond the length of the previous one, to avoid reallocation.
@@ -77,21 +79,35 @@ impl State {
         };
         let mut decoder = Decoder { version: STORAGE_VERSION, migration: None, start_time: context.now() };
         let mut stored_time = None;
+        let last_results = RefCell::new(Vec::new());
         let mut apply = |entry: Entry| {
-            if let Entry::Progress(time, _) = entry {
-                stored_time = Some(time);
+            match &entry {
+                Entry::Progress(time, _) => stored_time = Some(*time),
+                Entry::Invoice(record) if record.state == InvoiceState::Cancelled => {
+                    last_results.borrow_mut().push(ResultIndex::CancelledInvoice(record.index))
+                }
+                Entry::Payment(record) if record.active().is_none() => {
+                    last_results.borrow_mut().push(ResultIndex::Payment(record.index))
+                }
+                _ => {}
             }
             state.apply_entry(context, entry)
         };
         if let Some(snapshot) = snapshot {
             decoder.decode_snapshot(snapshot, &mut apply)?;
         }
-        records.into_iter().try_for_each(|record| decoder.decode_record(record.as_ref(), &mut apply))?;
+        let mut results = Vec::new();
+        for record in records {
+            last_results.take();
+            decoder.decode_record(record.as_ref(), &mut apply)?;
+            results = last_results.take();
+        }
         decoder.select_version(STORAGE_VERSION, &mut apply)?;
         state.payments.migrate_dropped_payments(context.clock.wall_time());
         state.write_changes(Sequence::default(), |_| ());
         context.outbox.resume_after(Sequence(state.books.totals().wal_record_count));
         format2::assign_tags(context, &mut state);
+        results.into_iter().for_each(|result| state.recovery.add_last_result(result));
         Ok((state, stored_time))
     }
 

@@ -15,10 +15,11 @@ use crate::{
         HtlcKey, HtlcRef, IncomingHtlc, IncomingState, NO_SOURCE, OutgoingHtlc, Placement, ReleaseDelay, Source,
         Successor,
     },
+    invoices::InvoiceState,
     link::LinkPhase,
     outbox::Alert,
     payments::PaymentState,
-    recovery::{DiskState, LostPeriod, Rebuild},
+    recovery::{DiskState, LostPeriod, Rebuild, ResultIndex},
 };
 
 impl Switch {
@@ -62,9 +63,25 @@ impl Switch {
         }
     }
 
+    /// Marks as unknown a result that the process of a missed grant may have lacked, and decided otherwise.
+    pub(super) fn withdraw_result(&mut self, result: ResultIndex) {
+        let Self { context, state, .. } = self;
+        match result {
+            ResultIndex::CancelledInvoice(index) => {
+                state.invoices.set_state(context, index, InvoiceState::OutcomeUnknown)
+            }
+            ResultIndex::Payment(index) => state.payments.mark_outcome_unknown(context, index),
+        }
+    }
+
     /// Returns whether a loss on the channel `scid` would be one of memory, after which nothing verified still holds.
     pub(super) fn can_reveal_rollback(&self, scid: Scid) -> bool {
-        self.state.recovery.is_verified(scid) && !self.state.recovery.record().rollback_scids.contains(&scid)
+        let recovery = &self.state.recovery;
+        // No peer can cause a clock step, and a snapshot can precede the channel's first session.
+        if self.ledger.has_seen_clock_step() {
+            return !recovery.is_channel_stale(scid);
+        }
+        recovery.is_verified(scid) && !recovery.record().rollback_scids.contains(&scid)
     }
 
     /// Handles this node's own signature, on something of the channel `scid` that the disk lacks.
