@@ -1,6 +1,7 @@
 //! Owns a node's admission state, and dispatches each call to the configured policy.
 
 use crate::{
+    accounts::Accounts,
     bolt::{
         accountability::{self, GeneralSlots},
         endorsement,
@@ -12,7 +13,7 @@ use crate::{
     occupancy::Occupancy,
     refusal::Refusal,
     reputation::Reputation,
-    types::{Charge, Grant, Pair, Request, Resolution, Settlement},
+    types::{Charge, Grant, Link, Pair, Request, Resolution, Settlement},
     usage::Change,
     views::{self, BucketUsage, PeerReputation},
 };
@@ -21,13 +22,33 @@ use crate::{
 pub struct Admission {
     config: AdmissionConfig,
     reputation: Reputation,
+    links: Vec<Link>,
+    accounts: Accounts,
     occupancy: Occupancy,
     general_slots: GeneralSlots,
 }
 
 impl Admission {
     pub fn new(config: AdmissionConfig, reputation: Reputation) -> Self {
-        Self { config, reputation, occupancy: Occupancy::default(), general_slots: GeneralSlots::default() }
+        let (links, accounts, occupancy, general_slots) = Default::default();
+        Self { config, reputation, links, accounts, occupancy, general_slots }
+    }
+
+    /// Replaces the settings and the scores, and keeps the channels. The caller then occupies the pending grants again.
+    pub fn reset_state(&mut self, config: AdmissionConfig, reputation: Reputation) {
+        let previous = std::mem::replace(self, Self::new(config, reputation));
+        previous.links.into_iter().for_each(|link| self.add_channel(link));
+    }
+
+    /// Adds a channel to its peer's account, with any score that it has. Call it before `occupy` for that channel.
+    /// The BOLT policies score each channel separately, as their drafts do.
+    pub fn add_channel(&mut self, link: Link) {
+        self.links.push(link);
+        if self.config.policy == PolicyKind::Headroom {
+            let account_id = self.accounts.add_channel(link);
+            let half_life_ms = self.config.build_decay(0, self.reputation.tick_ms).half_life_ms;
+            self.reputation.merge_scores(link.channel_id, account_id, half_life_ms);
+        }
     }
 
     pub fn config(&self) -> &AdmissionConfig {
@@ -42,11 +63,11 @@ impl Admission {
     /// Decides on `request` without changing any state. The node's own payments are always granted.
     pub fn evaluate(&self, request: &Request) -> Result<Grant, Refusal> {
         let (context, grant) = (self.build_context(), Grant::from_request(request));
-        let Some(incoming) = request.incoming else {
+        let incoming_id = request.incoming.map(|link| link.channel_id);
+        let Some(pair) = self.accounts.find_pair(incoming_id, request.outgoing.channel_id) else {
             let is_priced = self.config.policy == PolicyKind::Headroom && !self.config.observe_only;
             return Ok(if is_priced { headroom::grant_own_payment(context, request, grant) } else { grant });
         };
-        let pair = (incoming.channel_id, request.outgoing.channel_id);
         let decision = match self.config.policy {
             PolicyKind::None | PolicyKind::UpfrontOnly => Ok(grant),
             PolicyKind::Headroom => headroom::evaluate_forward(context, request, pair, grant),
@@ -72,18 +93,19 @@ impl Admission {
     /// Ends a pending HTLC, exactly once for each `occupy`. Deterministic, so that a log replay repeats it.
     pub fn resolve(&mut self, grant: &Grant, resolution: &Resolution) {
         self.apply_change(Change::Release, grant);
+        self.reputation.tick_ms = grant.tick_ms;
         let decay = self.config.build_decay(resolution.now_ms, grant.tick_ms);
         if resolution.is_fulfilled && self.config.policy == PolicyKind::Headroom {
-            headroom::record_demand(&mut self.reputation, grant, decay);
+            let account_id = self.accounts.get_account_id(grant.outgoing_channel_id);
+            headroom::record_demand(&mut self.reputation, grant, account_id, decay);
         }
-        if let Some(incoming_id) = grant.incoming_channel_id {
-            self.resolve_forward(grant, (incoming_id, grant.outgoing_channel_id), resolution, decay);
+        if let Some(pair) = self.find_pair(grant) {
+            self.resolve_forward(grant, pair, resolution, decay);
         }
         self.reputation.prune_scores(decay);
     }
 
     fn resolve_forward(&mut self, grant: &Grant, pair: Pair, resolution: &Resolution, decay: Decay) {
-        self.reputation.tick_ms = grant.tick_ms;
         self.reputation.observed_refusal_count += u64::from(grant.observed_refusal().is_some());
         let Self { config, reputation, occupancy, .. } = self;
         match config.policy {
@@ -103,9 +125,8 @@ impl Admission {
 
     /// Reports that the incoming peer paid, or failed to pay, an HTLC that was resolved as fulfilled.
     pub fn record_settlement(&mut self, grant: &Grant, settlement: &Settlement) {
-        if let (PolicyKind::Headroom, Some(incoming_id)) = (self.config.policy, grant.incoming_channel_id) {
+        if let (PolicyKind::Headroom, Some(pair)) = (self.config.policy, self.find_pair(grant)) {
             let decay = self.config.build_decay(settlement.now_ms, grant.tick_ms);
-            let pair = (incoming_id, grant.outgoing_channel_id);
             headroom::record_settlement(&self.config, &mut self.reputation, grant, pair, settlement, decay);
         }
     }
@@ -113,6 +134,15 @@ impl Admission {
     /// Returns the reputation of the peer whose channels are `channel_ids`.
     pub fn describe_peer(&self, channel_ids: impl IntoIterator<Item = u64>, now_ms: u64) -> PeerReputation {
         views::describe_peer(self.build_context(), channel_ids, now_ms)
+    }
+
+    /// Returns the reputation of the channel's peer in both directions, in typical payments. Only `headroom` counts it.
+    pub fn count_payments(&self, channel_id: u64, now_ms: u64) -> f64 {
+        if self.config.policy != PolicyKind::Headroom {
+            return 0.0;
+        }
+        let score = self.reputation.get_score(self.accounts.get_account_id(channel_id));
+        headroom::count_payments(&score, self.config.build_decay(now_ms, self.reputation.tick_ms))
     }
 
     pub fn get_bucket_usage(&self, outgoing_channel_id: u64) -> BucketUsage {
@@ -125,12 +155,21 @@ impl Admission {
         self.reputation.observed_refusal_count
     }
 
+    fn find_pair(&self, grant: &Grant) -> Option<Pair> {
+        self.accounts.find_pair(grant.incoming_channel_id, grant.outgoing_channel_id)
+    }
+
     fn apply_change(&mut self, change: Change, grant: &Grant) {
-        self.occupancy.apply_change(change, grant);
+        self.occupancy.apply_change(change, grant, self.find_pair(grant));
         self.general_slots.apply_change(change, grant, self.config.bolt.salt);
     }
 
     fn build_context(&self) -> Context<'_> {
-        Context { config: &self.config, reputation: &self.reputation, occupancy: &self.occupancy }
+        Context {
+            config: &self.config,
+            accounts: &self.accounts,
+            reputation: &self.reputation,
+            occupancy: &self.occupancy,
+        }
     }
 }

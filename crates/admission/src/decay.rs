@@ -33,6 +33,12 @@ impl DecayingSum {
         self.update_value(decay, |value| value + addend);
     }
 
+    /// Adds `other` at the time of the later update.
+    pub fn merge_sum(&mut self, other: Self, half_life_ms: f64) {
+        let decay = Decay { now_ms: self.updated_at_ms.max(other.updated_at_ms), half_life_ms };
+        self.add_value(decay, other.get_value(decay));
+    }
+
     /// Subtracts at most the current value, and returns what it subtracted.
     pub fn subtract_value(&mut self, decay: Decay, subtrahend: f64) -> f64 {
         let subtracted = subtrahend.min(self.get_value(decay));

@@ -5,13 +5,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::decay::{Decay, DecayingSum};
 
 /// A payment counts with at most this part of the balance, so that a few large payments are not a regular demand.
-const MAX_PAYMENT_SHARE: f64 = 0.02;
+pub(crate) const MAX_PAYMENT_SHARE: f64 = 0.02;
 /// The estimate is this multiple of the expected volume, because a jam takes a part of the reserve too.
 const SAFETY_FACTOR: f64 = 2.0;
 /// The estimate includes this many of the past payments whatever their rate, for infrequent customers.
 const MIN_PAYMENT_COUNT: f64 = 20.0;
 
-/// The HTLCs that an outgoing channel's peer has fulfilled, however slowly. The node's own payments count.
+/// The HTLCs that an outgoing peer has fulfilled, however slowly. The node's own payments count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Demand {
     payment_count: DecayingSum,
@@ -30,6 +30,14 @@ impl Demand {
         self.mean_fulfilled_at_ms += weight * (decay.now_ms as f64 - self.mean_fulfilled_at_ms);
     }
 
+    pub fn merge_demand(&mut self, other: Self, half_life_ms: f64) {
+        self.payment_count.merge_sum(other.payment_count, half_life_ms);
+        self.volume_msat.merge_sum(other.volume_msat, half_life_ms);
+        let decay = Decay { now_ms: self.volume_msat.updated_at_ms(), half_life_ms };
+        let weight = other.volume_msat.get_value(decay) / self.volume_msat.get_value(decay).max(f64::MIN_POSITIVE);
+        self.mean_fulfilled_at_ms += weight * (other.mean_fulfilled_at_ms - self.mean_fulfilled_at_ms);
+    }
+
     /// Returns the part of the estimate that does not depend on the rate.
     pub fn estimate_min_volume_msat(&self, decay: Decay) -> f64 {
         self.volume_msat.get_value(decay) / (self.payment_count.get_value(decay) / MIN_PAYMENT_COUNT).max(1.0)
@@ -37,11 +45,21 @@ impl Demand {
 
     /// Returns an upper estimate of what the customers pay within `duration_ms`. It is 0 without a past payment.
     pub fn estimate_volume_msat(&self, duration_ms: f64, decay: Decay) -> f64 {
-        // At a constant rate, the sums cover twice the payments' mean age, and at most the decay's time constant.
-        let mean_age_ms = (decay.now_ms as f64 - self.mean_fulfilled_at_ms).max(1.0);
-        let window_ms = (2.0 * mean_age_ms).min(decay.half_life_ms / std::f64::consts::LN_2);
         // A few recent payments do not establish a rate, so n payments are extrapolated to at most n windows.
-        let window_count = (duration_ms / window_ms).min(self.payment_count.get_value(decay));
+        let window_count = (duration_ms / self.compute_window_ms(decay)).min(self.payment_count.get_value(decay));
         self.estimate_min_volume_msat(decay) + SAFETY_FACTOR * window_count * self.volume_msat.get_value(decay)
+    }
+
+    /// Returns the volume that is expected within `duration_ms`, without a safety factor. It is 0 up to
+    /// `MIN_PAYMENT_COUNT` past payments.
+    pub fn estimate_regular_volume_msat(&self, duration_ms: f64, decay: Decay) -> f64 {
+        let max_window_count = (self.payment_count.get_value(decay) - MIN_PAYMENT_COUNT).max(0.0);
+        (duration_ms / self.compute_window_ms(decay)).min(max_window_count) * self.volume_msat.get_value(decay)
+    }
+
+    /// At a constant rate, the sums cover twice the payments' mean age, and at most the decay's time constant.
+    fn compute_window_ms(&self, decay: Decay) -> f64 {
+        let mean_age_ms = (decay.now_ms as f64 - self.mean_fulfilled_at_ms).max(1.0);
+        (2.0 * mean_age_ms).min(decay.half_life_ms / std::f64::consts::LN_2)
     }
 }

@@ -8,7 +8,8 @@
 //! 3. [`Admission::resolve`] ends it at its fulfill or failure.
 //! 4. [`Admission::record_settlement`] credits the fee once the incoming peer has paid.
 //!
-//! To restart, store [`Admission::reputation`], pass it to [`Admission::new`], and occupy the pending grants again.
+//! [`Admission::add_channel`] makes all channels of a peer, closed ones too, share one reputation. To restart, store
+//! [`Admission::reputation`], pass it to [`Admission::new`], add the channels, and occupy the pending grants again.
 //!
 //! ```
 //! use sablewire_admission::{Admission, AdmissionConfig, Headroom, Link, Reputation, Request};
@@ -49,6 +50,7 @@
 //! # Ok::<(), sablewire_admission::Refusal>(())
 //! ```
 
+mod accounts;
 mod admission;
 mod bolt;
 mod config;

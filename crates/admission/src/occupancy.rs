@@ -72,7 +72,9 @@ impl<K: Copy + Eq + std::hash::Hash> ExposureMap<K> {
 
 #[derive(Default)]
 pub(crate) struct Occupancy {
+    /// By account id.
     pub incoming: ExposureMap<u64>,
+    /// By channel id.
     pub outgoing: ExposureMap<u64>,
     pub pairs: ExposureMap<Pair>,
     /// Has the same keys as `pairs`.
@@ -80,11 +82,10 @@ pub(crate) struct Occupancy {
 }
 
 impl Occupancy {
-    pub fn apply_change(&mut self, change: Change, grant: &Grant) {
+    pub fn apply_change(&mut self, change: Change, grant: &Grant, pair: Option<Pair>) {
         self.outgoing.apply_change(grant.outgoing_channel_id, change, grant);
-        if let Some(incoming_id) = grant.incoming_channel_id {
-            self.incoming.apply_change(incoming_id, change, grant);
-            let pair = (incoming_id, grant.outgoing_channel_id);
+        if let Some(pair) = pair {
+            self.incoming.apply_change(pair.0, change, grant);
             self.pairs.apply_change(pair, change, grant);
             if self.pairs.0.contains_key(&pair) {
                 let pending = self.pending_htlcs.entry(pair).or_insert_with(|| Box::new(PendingHtlcs::EMPTY));

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::usage::Usage;
+use crate::{headroom::LONG_EXPIRY_TICKS, usage::Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -20,6 +20,8 @@ pub enum Rule {
     OutgoingReputation,
     /// The HTLC would nearly exhaust the liquidity reserve, and is far larger than the channel's usual payments.
     AmountLimit,
+    /// The HTLC is large, and the channel's customers are expected to need its amount before its long expiry.
+    HoldLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ impl Rule {
             Self::CongestionBucket => "congestion_bucket",
             Self::OutgoingReputation => "outgoing_reputation",
             Self::AmountLimit => "amount_limit",
+            Self::HoldLimit => "hold_limit",
         }
     }
 
@@ -83,8 +86,13 @@ impl Refusal {
             Rule::Collateral | Rule::OutgoingReputation => format!(
                 "{deficit} more {unit}, which the outgoing peer earns by settling payments or frees by resolving HTLCs"
             ),
-            Rule::PairLimit => format!("{deficit} fewer {unit} held between these two channels"),
+            Rule::PairLimit => format!("{deficit} fewer {unit} held between these two peers"),
             Rule::AmountLimit => format!("an amount that is {deficit} msat lower"),
+            Rule::HoldLimit => {
+                format!(
+                    "an expiry within {LONG_EXPIRY_TICKS} ticks, or {deficit} msat less in flight, this HTLC included"
+                )
+            }
             Rule::GeneralBucket | Rule::CongestionBucket => {
                 format!("{deficit} more free {unit} in that bucket, or the reputation to use the protected bucket")
             }
@@ -98,6 +106,9 @@ impl Refusal {
             Rule::Collateral => "a channel upstream is congested and the outgoing peer lacks collateral",
             Rule::PairLimit => "the outgoing channel is nearly full and the incoming peer holds too much of it",
             Rule::AmountLimit => "the amount would leave too little liquidity for the outgoing channel's customers",
+            Rule::HoldLimit => {
+                "the HTLC could hold balance that the outgoing channel's customers need before it expires"
+            }
             Rule::GeneralBucket => "the general bucket is full",
             Rule::CongestionBucket => "the congestion bucket, which unendorsed HTLCs use, is full",
             Rule::OutgoingReputation => "the outgoing peer lacks the reputation for an accountable HTLC",

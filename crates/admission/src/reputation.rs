@@ -1,6 +1,6 @@
-//! The durable scores. They belong to channels, because a channel costs a deposit and a node identity costs nothing.
+//! The durable scores. They belong to accounts: a peer's channels under `headroom`, and one channel otherwise.
 
-use std::hash::Hash;
+use std::{cmp::max_by_key, hash::Hash};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -11,10 +11,10 @@ use crate::{
     types::Pair,
 };
 
-/// The most channels, and the most pairs, with a score. Beyond it the lower half is dropped.
+/// The most accounts, and the most pairs, with a score. Beyond it the lower half is dropped.
 const MAX_SCORE_COUNT: usize = 1 << 16;
 
-/// The durable scores of all channels.
+/// The durable scores of all accounts.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Reputation {
     pub(crate) channels: HashMap<u64, ChannelScore>,
@@ -48,12 +48,44 @@ pub(crate) struct ChannelScore {
 }
 
 impl Reputation {
-    pub(crate) fn get_score(&self, channel_id: u64) -> ChannelScore {
-        self.channels.get(&channel_id).copied().unwrap_or_default()
+    pub(crate) fn get_score(&self, account_id: u64) -> ChannelScore {
+        self.channels.get(&account_id).copied().unwrap_or_default()
     }
 
-    pub(crate) fn get_score_mut(&mut self, channel_id: u64) -> &mut ChannelScore {
-        self.channels.entry(channel_id).or_default()
+    pub(crate) fn get_score_mut(&mut self, account_id: u64) -> &mut ChannelScore {
+        self.channels.entry(account_id).or_default()
+    }
+
+    /// Moves the `headroom` scores of `channel_id` to `account_id`. Stored formats 1 and 2 have them by channel.
+    pub(crate) fn merge_scores(&mut self, channel_id: u64, account_id: u64, half_life_ms: f64) {
+        if channel_id == account_id {
+            return;
+        }
+        let Some(source) = self.channels.remove(&channel_id) else { return };
+        let target = self.get_score_mut(account_id);
+        for (sum, addend) in [
+            (&mut target.incoming_fees, source.incoming_fees),
+            (&mut target.incoming_penalty, source.incoming_penalty),
+            (&mut target.revenue, source.revenue),
+            (&mut target.outgoing_fees, source.outgoing_fees),
+            (&mut target.outgoing_penalty, source.outgoing_penalty),
+        ] {
+            sum.merge_sum(addend, half_life_ms);
+        }
+        // These two have bounds, which a sum could exceed.
+        target.credit = max_by_key(target.credit, source.credit, DecayingSum::updated_at_ms);
+        target.jammed_share = max_by_key(target.jammed_share, source.jammed_share, DecayingSum::updated_at_ms);
+        target.traffic.merge_traffic(source.traffic, half_life_ms);
+
+        let mut pairs: Vec<_> =
+            self.pair_fees.keys().copied().filter(|pair| pair.0 == channel_id || pair.1 == channel_id).collect();
+        // The order of the additions affects their rounding.
+        pairs.sort_unstable();
+        let replace_id = |id| if id == channel_id { account_id } else { id };
+        for pair in pairs {
+            let fees = self.pair_fees.remove(&pair).unwrap_or_default();
+            self.pair_fees.entry((replace_id(pair.0), replace_id(pair.1))).or_default().merge_sum(fees, half_life_ms);
+        }
     }
 
     pub(crate) fn prune_scores(&mut self, decay: Decay) {

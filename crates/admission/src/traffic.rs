@@ -1,4 +1,4 @@
-//! What the settled payments of a channel, and of the node, usually look like.
+//! What the settled payments of a peer, and of the node, usually look like.
 
 use std::io;
 
@@ -24,7 +24,7 @@ const INITIAL_PAYMENT_COUNT: f64 = 8.0;
 /// NaN, which Borsh never writes.
 const DEMAND_TAG: u64 = u64::MAX;
 
-/// Means over the payments that an outgoing channel has settled. An unusually slow payment hardly counts in them,
+/// Means over the payments that an outgoing peer has settled. An unusually slow payment hardly counts in them,
 /// so jams that settle do not become the norm.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize)]
 pub(crate) struct Traffic {
@@ -70,6 +70,17 @@ impl Traffic {
             *mean += (sample - *mean) * weight / self.payment_count;
         }
         self.recent_hold_ms.add_value(Decay { now_ms, half_life_ms: CONCURRENCY_HALF_LIFE_MS }, weight * hold_ms);
+    }
+
+    pub fn merge_traffic(&mut self, other: Self, half_life_ms: f64) {
+        let payment_count = self.payment_count + other.payment_count;
+        let weight = other.payment_count / payment_count.max(f64::MIN_POSITIVE);
+        self.payment_count = payment_count.min(WINDOW_PAYMENT_COUNT);
+        self.mean_hold_ms += weight * (other.mean_hold_ms - self.mean_hold_ms);
+        self.mean_amount_msat += weight * (other.mean_amount_msat - self.mean_amount_msat);
+        self.mean_squared_amount += weight * (other.mean_squared_amount - self.mean_squared_amount);
+        self.demand.merge_demand(other.demand, half_life_ms);
+        self.recent_hold_ms.merge_sum(other.recent_hold_ms, CONCURRENCY_HALF_LIFE_MS);
     }
 }
 

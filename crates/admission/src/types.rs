@@ -8,7 +8,7 @@ use crate::{excess::Excess, refusal::Refusal, signal::Headroom};
 /// A peer's public key.
 pub type PeerId = [u8; 32];
 
-/// An incoming and an outgoing channel id.
+/// An incoming and an outgoing account id.
 pub(crate) type Pair = (u64, u64);
 
 /// The rank classes of an HTLC within its pair: for slots, and for liquidity.

@@ -1,10 +1,12 @@
 //! What an operator sees of reputation and occupancy.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{config::PolicyKind, context::Context, headroom, usage::Usage};
 
-/// The sums over a peer's channels, after decay.
+/// A peer's scores, after decay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeerReputation {
     /// The incoming fees exceed the incoming penalty and risk, so the peer's endorsements can be passed on.
@@ -21,7 +23,7 @@ pub struct PeerReputation {
     pub outgoing_penalty_msat: i64,
     /// Collateral of the pending HTLCs to the peer.
     pub outgoing_locked_msat: i64,
-    /// The largest allowance of its channels: 1 for a newcomer, less after slow failures.
+    /// 1 for a newcomer, less after slow failures.
     pub allowance: f64,
     pub incoming_usage: Usage,
     pub outgoing_usage: Usage,
@@ -42,27 +44,32 @@ pub(crate) fn describe_peer(
 ) -> PeerReputation {
     let decay = context.config.build_decay(now_ms, context.reputation.tick_ms);
     let mut view = PeerReputation::default();
+    let mut account_ids = BTreeSet::new();
     for channel_id in channel_ids {
-        let score = context.reputation.get_score(channel_id);
-        let incoming = context.occupancy.incoming.get_exposure(channel_id);
+        let account_id = context.accounts.get_account_id(channel_id);
+        let score = context.reputation.get_score(account_id);
+        let incoming = context.occupancy.incoming.get_exposure(account_id);
         let outgoing = context.occupancy.outgoing.get_exposure(channel_id);
         let (risk_msat, locked_msat) = match context.config.policy {
             PolicyKind::Bolt1071 => (incoming.locked_msat, 0.0),
             _ => (headroom::ENDORSEMENT_RISK * incoming.endorsed_fees_msat, outgoing.locked_msat),
         };
+        view.outgoing_locked_msat = view.outgoing_locked_msat.saturating_add(locked_msat.round() as i64);
+        view.outgoing_usage = view.outgoing_usage + outgoing.sum_usage();
+        if !account_ids.insert(account_id) {
+            continue;
+        }
         for (sum_msat, value_msat) in [
             (&mut view.incoming_fees_msat, score.incoming_fees.get_value(decay)),
             (&mut view.incoming_penalty_msat, score.incoming_penalty.get_value(decay)),
             (&mut view.incoming_risk_msat, risk_msat),
             (&mut view.outgoing_fees_msat, score.outgoing_fees.get_value(decay)),
             (&mut view.outgoing_penalty_msat, score.outgoing_penalty.get_value(decay)),
-            (&mut view.outgoing_locked_msat, locked_msat),
         ] {
             *sum_msat = sum_msat.saturating_add(value_msat.round() as i64);
         }
         view.allowance = view.allowance.max(headroom::compute_allowance(&score, decay));
         view.incoming_usage = view.incoming_usage + incoming.sum_usage();
-        view.outgoing_usage = view.outgoing_usage + outgoing.sum_usage();
     }
     view.is_in_good_standing =
         view.incoming_fees_msat > view.incoming_penalty_msat.saturating_add(view.incoming_risk_msat);

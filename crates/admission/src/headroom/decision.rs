@@ -29,10 +29,10 @@ const MAX_RANK_STALL: f64 = 16.0;
 const MAX_ALLOWANCE_STALL: f64 = 4.0;
 const MAX_COLLATERAL_STALL: f64 = 32.0;
 
-/// The records of a request's pair of channels.
-struct Account {
-    incoming: ChannelScore,
-    outgoing: ChannelScore,
+/// The records of a request's pair of peers.
+struct PairRecords<'a> {
+    incoming: &'a ChannelScore,
+    outgoing: &'a ChannelScore,
     fees_msat: f64,
     exposure: Exposure,
     stall: f64,
@@ -64,8 +64,8 @@ pub(crate) fn evaluate_forward(
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(stall.min(MAX_RANK_STALL) / sender_share);
 
-    let account = Account { incoming, outgoing, fees_msat, exposure, stall };
-    let (charge, passed_price) = cover_price(context, request, &account, is_endorsed, decay)?;
+    let records = PairRecords { incoming: &incoming, outgoing: &outgoing, fees_msat, exposure, stall };
+    let (charge, passed_price) = cover_price(context, request, &records, is_endorsed, decay)?;
     let (bucket, own_price, reserve_msat) =
         channel.price_forward(is_endorsed, rank, pending.sum_usage_through(rank_classes))?;
     let headroom = Headroom::new(passed_price.max(own_price), rank);
@@ -75,7 +75,7 @@ pub(crate) fn evaluate_forward(
 
 /// Keeps a receiver that holds this node's own payments from filling the first channel.
 pub(crate) fn grant_own_payment(context: Context, request: &Request, grant: Grant) -> Grant {
-    let outgoing = context.reputation.get_score(request.outgoing.channel_id);
+    let outgoing = context.reputation.get_score(context.accounts.get_account_id(request.outgoing.channel_id));
     let channel =
         describe_channel(context, request, &outgoing, context.config.build_decay(request.now_ms, grant.tick_ms));
     let (bucket, price) = channel.price_own_payment();
@@ -83,23 +83,28 @@ pub(crate) fn grant_own_payment(context: Context, request: &Request, grant: Gran
     Grant { headroom, bucket, ..grant }
 }
 
-fn describe_channel<'a>(context: Context<'a>, request: &'a Request, score: &ChannelScore, decay: Decay) -> Channel<'a> {
+fn describe_channel<'a>(
+    context: Context<'a>,
+    request: &'a Request,
+    score: &'a ChannelScore,
+    decay: Decay,
+) -> Channel<'a> {
     Channel {
         config: context.config,
         request,
         exposure: context.occupancy.outgoing.get_exposure(request.outgoing.channel_id),
-        traffic: score.traffic,
+        score,
         concurrency: score.traffic.compute_concurrency(request.now_ms),
         decay,
         trust: scoring::compute_trust(score, decay),
     }
 }
 
-/// Charges the received price to `account`, and returns the price that the next hop must cover in turn.
+/// Charges the received price to `records`, and returns the price that the next hop must cover in turn.
 fn cover_price(
     context: Context,
     request: &Request,
-    account: &Account,
+    records: &PairRecords,
     is_endorsed: bool,
     decay: Decay,
 ) -> Result<(Charge, Price), Refusal> {
@@ -107,18 +112,18 @@ fn cover_price(
     if price.is_zero() {
         return Ok((Charge::None, Price::default()));
     }
-    let (exposure, stall) = (&account.exposure, account.stall.min(MAX_ALLOWANCE_STALL));
-    let revenue_msat = account.incoming.revenue.get_value(decay).max(1.0);
-    let outgoing_fees_msat = account.outgoing.outgoing_fees.get_value(decay).max(0.0);
+    let (exposure, stall) = (&records.exposure, records.stall.min(MAX_ALLOWANCE_STALL));
+    let revenue_msat = records.incoming.revenue.get_value(decay).max(1.0);
+    let outgoing_fees_msat = records.outgoing.outgoing_fees.get_value(decay).max(0.0);
     let outgoing_share = (outgoing_fees_msat / context.reputation.total_fees.get_value(decay).max(1.0)).min(1.0);
     let reputation_msat =
-        (1.0 - OUTGOING_CHANNEL_WEIGHT) * account.fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
+        (1.0 - OUTGOING_CHANNEL_WEIGHT) * records.fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
     // No pair covers more than the whole revenue, so the bound only keeps the number finite.
-    let collateral_msat = (account.stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
+    let collateral_msat = (records.stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
     let collateral = collateral_msat / (DELEGATED_SHARE * reputation_msat);
 
     let cost = stall * price.allowance * pricing::compute_expiry_factor(request);
-    if cost <= compute_allowance(&account.outgoing, decay) - exposure.allowance_cost {
+    if cost <= compute_allowance(&records.outgoing, decay) - exposure.allowance_cost {
         return Ok((Charge::Allowance { cost: cost as f32 }, Price { collateral, ..price }));
     }
     Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
@@ -129,7 +134,7 @@ fn cover_price(
     let locked_fraction = (collateral_msat / reputation_msat).min(1.0);
     let charge = Charge::Collateral {
         locked_msat: collateral_msat as f32,
-        pair_msat: (locked_fraction * account.fees_msat) as f32,
+        pair_msat: (locked_fraction * records.fees_msat) as f32,
         outgoing_msat: (locked_fraction * outgoing_fees_msat) as f32,
     };
     Ok((charge, Price { allowance: stall * price.allowance, collateral }))

@@ -1,7 +1,7 @@
 //! The `headroom` policy.
 //!
 //! Each hop ranks an HTLC by how much its sender already holds. A congested channel puts a price on it, lower for a
-//! low rank, and every later hop covers that price from the account of its pair of channels: a small allowance, or
+//! low rank, and every later hop covers that price from the account of its pair of peers: a small allowance, or
 //! collateral out of the pair's reputation. A hop passes on the fraction of the pair's reputation that it locked, and
 //! the next hop locks the same fraction of everything that arrived over that channel. So a receiver can lock, or
 //! forfeit, only the reputation that its own payments earned at each hop, however many honest nodes lie between it
@@ -12,4 +12,7 @@ mod pricing;
 mod scoring;
 
 pub(crate) use decision::{evaluate_forward, grant_own_payment};
-pub(crate) use scoring::{ENDORSEMENT_RISK, compute_allowance, record_demand, record_resolution, record_settlement};
+pub(crate) use pricing::LONG_EXPIRY_TICKS;
+pub(crate) use scoring::{
+    ENDORSEMENT_RISK, compute_allowance, count_payments, record_demand, record_resolution, record_settlement,
+};

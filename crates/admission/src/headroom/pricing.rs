@@ -1,12 +1,14 @@
 //! The bucket and the price that an outgoing channel gives one more HTLC.
 
+use super::scoring;
 use crate::{
     config::AdmissionConfig,
     decay::Decay,
+    demand::MAX_PAYMENT_SHARE,
     occupancy::Exposure,
     refusal::{Refusal, Resource, Rule},
+    reputation::ChannelScore,
     signal::{Price, Rank},
-    traffic::Traffic,
     types::{Bucket, Request},
     usage::Usage,
 };
@@ -16,6 +18,10 @@ const REFERENCE_EXPIRY_TICKS: f64 = 300.0;
 const MAX_EXPIRY_FACTOR: f64 = 64.0;
 /// The longest expiry of a burst of HTLCs. A burst's limit starts to fall at half of it.
 const MAX_BURST_EXPIRY_TICKS: f64 = 1000.0;
+/// A default payment over the longest route expires sooner.
+pub(crate) const LONG_EXPIRY_TICKS: u64 = 500;
+/// The part of the balance that HTLCs with a long expiry may hold whatever the outflow is.
+const MIN_HOLD_SHARE: f64 = 0.1;
 
 /// A burst leaves this many slots free.
 const MIN_RESERVE_SLOT_COUNT: f64 = 80.0;
@@ -129,7 +135,7 @@ pub(super) struct Channel<'a> {
     pub config: &'a AdmissionConfig,
     pub request: &'a Request,
     pub exposure: Exposure,
-    pub traffic: Traffic,
+    pub score: &'a ChannelScore,
     pub concurrency: f64,
     pub decay: Decay,
     /// From 1 without a recent jam, down to 0.
@@ -164,25 +170,43 @@ impl Channel<'_> {
         }
     }
 
+    /// Returns the balance that the customers leave unused until a long expiry. A shorter hold has no such limit, because
+    /// it is indistinguishable from a large payment.
+    fn compute_hold_limit_msat(&self) -> f64 {
+        if self.request.remaining_ticks <= LONG_EXPIRY_TICKS {
+            return f64::INFINITY;
+        }
+        let max_hold_ms = self.request.remaining_ticks as f64 * self.request.tick_ms as f64;
+        let outflow_msat = scoring::compute_net_outflow_share(self.score, self.decay)
+            * self.score.traffic.demand.estimate_regular_volume_msat(max_hold_ms, self.decay);
+        let balance_msat = self.request.balance_msat as f64;
+        // The usual reserve covers a smaller outflow.
+        if outflow_msat <= (1.0 - convert_percent(self.config.general_liquidity_percent)) * balance_msat {
+            return f64::INFINITY;
+        }
+        (balance_msat - outflow_msat).max(MIN_HOLD_SHARE * balance_msat)
+    }
+
     /// The reserve is at most what the customers need until the HTLC expires, so an idle channel has none.
-    fn describe_liquidity(&self) -> Capacity {
+    fn describe_liquidity(&self, hold_limit_msat: f64) -> Capacity {
         let (limit, balance_msat) =
             (self.request.compute_liquidity_limit_msat() as f64, self.request.balance_msat as f64);
         let (usual, large_msat) =
-            (self.concurrency * self.traffic.mean_amount_msat, self.traffic.compute_large_amount_msat());
+            (self.concurrency * self.score.traffic.mean_amount_msat, self.score.traffic.compute_large_amount_msat());
         let percent = self.config.general_liquidity_percent;
         let trust = self.trust * if self.request.is_endorsed { ENDORSED_BURST_SHARE } else { 1.0 };
         let max_hold_ms = compute_expiry_factor(self.request) * REFERENCE_EXPIRY_TICKS * self.request.tick_ms as f64;
-        let demand_msat = self.traffic.demand.estimate_volume_msat(max_hold_ms, self.decay);
+        let demand_msat = self.score.traffic.demand.estimate_volume_msat(max_hold_ms, self.decay);
         // A payment frees its part of the in-flight cap when it settles, but not its part of the balance.
         let outflow_msat = demand_msat.min((1.0 - convert_percent(percent)) * balance_msat);
         let min_reserve =
-            self.traffic.demand.estimate_min_volume_msat(self.decay).max(outflow_msat - (balance_msat - limit));
+            self.score.traffic.demand.estimate_min_volume_msat(self.decay).max(outflow_msat - (balance_msat - limit));
         // Usual payments are what the reserve is for, so they may use up a nearly depleted channel.
         let general_limit = self
             .compute_general_limit(limit, percent, usual, min_reserve, trust)
             .max(limit - demand_msat)
-            .max(USUAL_AMOUNT_FACTOR * self.traffic.mean_amount_msat);
+            .min(hold_limit_msat)
+            .max(USUAL_AMOUNT_FACTOR * self.score.traffic.mean_amount_msat);
         Capacity {
             limit,
             general_limit,
@@ -233,10 +257,12 @@ impl Channel<'_> {
         rank: Rank,
         pair_usage: Usage,
     ) -> Result<(Bucket, Price, u64), Refusal> {
-        let (slots, liquidity) = (self.describe_slots(), self.describe_liquidity());
+        let hold_limit_msat = self.compute_hold_limit_msat();
+        let (slots, liquidity) = (self.describe_slots(), self.describe_liquidity(hold_limit_msat));
         if !slots.is_scarce() && !liquidity.is_scarce() {
             return Ok((Bucket::General, Price::default(), 0));
         }
+        self.check_hold(hold_limit_msat)?;
         let price =
             self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)), is_endorsed);
         let (slot_limits, limits_msat) =
@@ -253,10 +279,21 @@ impl Channel<'_> {
         Ok((select_reserve_bucket(is_endorsed), price, reserve_msat))
     }
 
+    /// Beyond `hold_limit_msat`, only amounts like those of the regular demand pass, with a price.
+    fn check_hold(&self, hold_limit_msat: f64) -> Result<(), Refusal> {
+        let max_regular_msat = (MAX_PAYMENT_SHARE * self.request.balance_msat as f64)
+            .max(USUAL_AMOUNT_FACTOR * self.score.traffic.mean_amount_msat);
+        if self.request.amount_msat as f64 <= max_regular_msat {
+            return Ok(());
+        }
+        let limit = Usage { htlc_count: u32::MAX, amount_msat: hold_limit_msat as u64 };
+        Rule::HoldLimit.check_usage(self.exposure.sum_usage(), self.request.amount_msat, limit)
+    }
+
     /// Keeps a few large HTLCs from taking the end of the reserve when the peer ignores prices.
     fn check_amount(&self, liquidity: &Capacity) -> Result<(), Refusal> {
         let min_free_msat = NEARLY_FULL_SHARE * (liquidity.limit - liquidity.general_limit);
-        let max_usual_msat = USUAL_AMOUNT_FACTOR * self.traffic.compute_large_amount_msat();
+        let max_usual_msat = USUAL_AMOUNT_FACTOR * self.score.traffic.compute_large_amount_msat();
         let limit = (liquidity.compute_free() - min_free_msat).max(max_usual_msat) as u64;
         let required = self.request.amount_msat;
         if liquidity.is_scarce() && required > limit {

@@ -32,6 +32,15 @@ pub(crate) fn compute_allowance(score: &ChannelScore, decay: Decay) -> f64 {
     if credit >= 0.0 { 1.0 + credit.sqrt() } else { 1.0 / (1.0 - CREDIT_PENALTY * credit) }
 }
 
+pub(crate) fn count_payments(score: &ChannelScore, decay: Decay) -> f64 {
+    (score.revenue.get_value(decay) + score.outgoing_fees.get_value(decay)) / NOMINAL_FEE_MSAT
+}
+
+/// Returns the part of the forwards to a peer that the forwards from it do not offset, from 0 to 1.
+pub(super) fn compute_net_outflow_share(score: &ChannelScore, decay: Decay) -> f64 {
+    (1.0 - score.revenue.get_value(decay) / score.outgoing_fees.get_value(decay).max(1.0)).clamp(0.0, 1.0)
+}
+
 /// Returns 1 for an outgoing channel without a recent jam, down to 0.
 pub(super) fn compute_trust(score: &ChannelScore, decay: Decay) -> f64 {
     (1.0 - score.jammed_share.get_value(build_jam_decay(decay)) / JAM_SHARE).max(0.0)
@@ -41,9 +50,9 @@ fn build_jam_decay(decay: Decay) -> Decay {
     Decay { half_life_ms: JAM_HALF_LIFE_SHARE * decay.half_life_ms, ..decay }
 }
 
-/// Counts a fulfilled HTLC, forwarded or the node's own, towards the demand on its outgoing channel.
-pub(crate) fn record_demand(reputation: &mut Reputation, grant: &Grant, decay: Decay) {
-    let demand = &mut reputation.get_score_mut(grant.outgoing_channel_id).traffic.demand;
+/// Counts a fulfilled HTLC, forwarded or the node's own, towards the demand of the outgoing `account_id`.
+pub(crate) fn record_demand(reputation: &mut Reputation, grant: &Grant, account_id: u64, decay: Decay) {
+    let demand = &mut reputation.get_score_mut(account_id).traffic.demand;
     demand.record_payments(1.0, grant.amount_msat as f64, grant.balance_msat.into(), decay);
 }
 

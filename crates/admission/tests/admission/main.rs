@@ -1,3 +1,4 @@
+mod accounts;
 mod bolt;
 mod common;
 mod headroom;

@@ -15,13 +15,17 @@ fn build_init_request(now_ms: u64, amount_msat: u64) -> Request {
 
 /// Returns a line on which a customer has paid 50 times, and the time of the last fulfill.
 fn create_line_with_customer(interval_ms: u64, hold_ms: u64) -> (Line, u64) {
+    create_line_with_payments(50, interval_ms, hold_ms)
+}
+
+fn create_line_with_payments(payment_count: u64, interval_ms: u64, hold_ms: u64) -> (Line, u64) {
     let mut line = Line::new(PolicyKind::Headroom);
-    for now_ms in (1..=50).map(|index| index * interval_ms) {
+    for now_ms in (1..=payment_count).map(|index| index * interval_ms) {
         let request = Request { is_endorsed: hold_ms < 1000, ..build_init_request(now_ms, PAYMENT_MSAT) };
         let grants = line.add_htlc(&CUSTOMER_ROUTE, &request).unwrap();
         line.resolve_htlc_at(&grants, now_ms + hold_ms, hold_ms, true);
     }
-    (line, 50 * interval_ms + hold_ms)
+    (line, payment_count * interval_ms + hold_ms)
 }
 
 /// Sends HTLCs for 800 ticks in descending amounts, and returns the liquidity that stays free.
@@ -117,12 +121,12 @@ fn own_payments_count_as_demand() {
 
 #[test]
 fn one_large_payment_neither_creates_nor_removes_a_large_reserve() {
-    for (mut line, expected_permille) in
-        [(Line::new(PolicyKind::Headroom), 0..70), (create_line_with_customer(100, 10).0, 449..451)]
+    for (mut line, remaining_ticks, expected_permille) in
+        [(Line::new(PolicyKind::Headroom), 800, 0..70), (create_line_with_customer(100, 10).0, 500, 449..451)]
     {
         let grants = line.add_htlc(&STRANGER_ROUTE, &build_init_request(5000, LIMIT_MSAT * 2 / 5)).unwrap();
         line.resolve_htlc_at(&grants, 5010, 10, true);
-        let permille = find_reserve_permille(&line, 6000, 800);
+        let permille = find_reserve_permille(&line, 6000, remaining_ticks);
         assert!(expected_permille.contains(&permille), "{permille} permille, expected {expected_permille:?}");
     }
 }
@@ -159,4 +163,36 @@ fn grant_without_an_excess_has_the_encoding_of_version_0_1_0() {
     let grant = Line::new(PolicyKind::None).0[0].evaluate(&build_request()).unwrap();
     assert_eq!(borsh::from_slice::<Grant>(&bytes).unwrap(), grant);
     assert_eq!(borsh::to_vec(&grant).unwrap(), bytes);
+}
+
+#[test]
+fn long_hold_is_refused_only_if_the_net_outflow_needs_its_amount() {
+    // With an interval of 625 ms, the customer pays 80% of the balance in 1,000 ticks.
+    for (case_name, interval_ms, return_count, remaining_ticks, percent, expected_rule) in [
+        ("draining channel", 100, 0, 1000, 11, Some(Rule::HoldLimit)),
+        ("minimum share", 100, 0, 1000, 10, None),
+        ("default expiry", 100, 0, 500, 50, None),
+        ("balanced channel", 100, 100, 1000, 50, None),
+        ("low rate", 10_000, 0, 1000, 50, None),
+        ("within the unused balance", 625, 0, 1000, 17, None),
+        ("above the unused balance", 625, 0, 1000, 21, Some(Rule::HoldLimit)),
+    ] {
+        let (mut line, now_ms) = create_line_with_payments(100, interval_ms, 10);
+        for _ in 0..return_count {
+            let grants = line.add_htlc(&[TARGET, 1], &build_init_request(now_ms, PAYMENT_MSAT)).unwrap();
+            line.resolve_htlc_at(&grants, now_ms, 0, true);
+        }
+        let request = Request { remaining_ticks, ..build_init_request(now_ms, LIMIT_MSAT / 100 * percent) };
+        let rule = line.add_htlc(&STRANGER_ROUTE, &request).err().map(|refusal| refusal.rule);
+        assert_eq!(rule, expected_rule, "{case_name}");
+    }
+}
+
+#[test]
+fn small_long_holds_stop_near_the_hold_limit_and_a_long_route_still_works() {
+    let (mut line, now_ms) = create_line_with_payments(100, 100, 10);
+    let free_msat = jam_liquidity(&mut line, &STRANGER_ROUTE, now_ms);
+    assert!(free_msat >= LIMIT_MSAT / 100 * 85, "free_msat is {free_msat}");
+    line.add_htlc(&CUSTOMER_ROUTE, &Request { remaining_ticks: 800, ..build_init_request(now_ms, 10 * PAYMENT_MSAT) })
+        .unwrap();
 }

@@ -25,7 +25,7 @@ pub fn build_request() -> Request {
     }
 }
 
-fn build_link(channel_id: u64) -> Link {
+pub fn build_link(channel_id: u64) -> Link {
     Link { peer: channel_id.to_le_bytes().repeat(4).try_into().unwrap(), channel_id }
 }
 

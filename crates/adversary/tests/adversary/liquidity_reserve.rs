@@ -69,6 +69,21 @@ fn customer_keeps_paying_while_a_stranger_holds_large_htlcs() {
 }
 
 #[test]
+fn long_holds_leave_the_balance_that_a_busy_channel_needs() {
+    for node_count in [3, 4] {
+        // The customer pays 80% of the balance within 40 s.
+        let payments = (0..400).map(|index| build_payment(100 * index, &CUSTOMER_PATH[..node_count], 2 * PAYMENT_MSAT));
+        let holds = (0..3).map(|index| Payment {
+            class: PaymentClass::Attack,
+            outcome: Outcome::Fail,
+            hold_ms: 900_000,
+            ..build_payment(5000 + 100 * index, &STRANGER_PATH[..node_count], BALANCE_MSAT / 100 * 16)
+        });
+        assert_eq!(count_settled_payments(&build_scenario(payments.chain(holds).collect())), 400, "{node_count} nodes");
+    }
+}
+
+#[test]
 fn idle_channel_forwards_its_whole_balance() {
     for permille in [750, 900, 999] {
         let mut scenario = build_scenario(vec![build_payment(0, &STRANGER_PATH, BALANCE_MSAT / 1000 * permille)]);
