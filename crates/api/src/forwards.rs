@@ -5,6 +5,9 @@ use sablewire_admission::{Bucket, Refusal};
 use sablewire_proto::{Msat, NodeId, Scid, Tick, Timestamp, onion::FailureCode};
 use serde::{Deserialize, Serialize};
 
+/// Starts the `limit_name` of a limit that comes from the configuration, and not from `limitpeer`.
+pub const NEW_PEER_LIMIT_PREFIX: &str = "switch.new_peer_limits.";
+
 /// Why this node did not send an HTLC.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +49,11 @@ pub enum ForwardError {
     PeerLimitExceeded { peer: NodeId, limit_name: String, limit: u64, required: u64 },
     #[error("the add never arrived, and the payout of its channel paid its upfront fee")]
     AddNotReceived,
+    #[error(
+        "spendable balance {balance_msat} msat is below the required {required_msat} msat, because pending forwards \
+         hold {held_msat} msat; the oldest is {age_ms} ms old, and peer {peer} sent the largest part"
+    )]
+    BalanceHeld { balance_msat: Msat, required_msat: Msat, held_msat: Msat, age_ms: u64, peer: NodeId },
 }
 
 impl ForwardError {
@@ -60,7 +68,7 @@ impl ForwardError {
             Self::AmountOutOfRange { .. } => FailureCode::AmountOutOfRange,
             Self::FeeInsufficient { .. } | Self::UpfrontFeeInsufficient { .. } => FailureCode::FeeInsufficient,
             Self::ExpiryOutOfRange { .. } => FailureCode::ExpiryOutOfRange,
-            Self::InsufficientBalance { .. } => FailureCode::InsufficientBalance,
+            Self::InsufficientBalance { .. } | Self::BalanceHeld { .. } => FailureCode::InsufficientBalance,
             Self::SlotsFull { .. }
             | Self::InFlightCapReached { .. }
             | Self::SettlesOverdue { .. }

@@ -71,6 +71,9 @@ pub struct HtlcView {
     pub payment_hash: PaymentHash,
     pub lock_hash: LockHash,
     pub expiry_tick: Tick,
+    /// The time since this node received or added the HTLC.
+    #[serde(default)]
+    pub age_ms: u64,
     /// The other channel of a forwarded HTLC.
     pub linked_scid: Option<Scid>,
     /// That of its channel. If false, the HTLC may have been resolved.

@@ -110,6 +110,8 @@ pub enum AlertKind {
     FailureFlood,
     /// Slow HTLCs hold most of the slots that the channel offers without a price.
     SlotsHeld,
+    /// Slow HTLCs hold most of the liquidity that the channel offers without a price.
+    LiquidityHeld,
 }
 
 /// A possible jam of the outgoing channel `scid`.

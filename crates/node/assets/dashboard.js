@@ -10,6 +10,7 @@ const ALERT_TITLES = {
   congestion: "Possible jam",
   failure_flood: "Flood of failing payments",
   slots_held: "Possible slow jam",
+  liquidity_held: "Liquidity held by slow payments",
 };
 
 /** The node's totals over the last `CHART_SECONDS`, as `{ seconds, totals }`. */

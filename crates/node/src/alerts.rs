@@ -1,9 +1,9 @@
-//! Detects jamming from the outcomes of forwards and from slot usage. It needs no timer, and no memory without a jam.
+//! Detects jamming from the outcomes of forwards and from slow HTLCs. It needs no timer, and no memory without a jam.
 
 use std::{cmp::Reverse, collections::VecDeque};
 
 use foldhash::HashMap;
-use sablewire_api::{AlertKind, AlertSource, Bucket, ForwardEvent, ForwardStatus, HtlcState};
+use sablewire_api::{AlertKind, AlertSource, Bucket, ForwardError, ForwardEvent, ForwardStatus, HtlcState};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, onion::FailureCode};
 use sablewire_switch::Switch;
 
@@ -14,12 +14,10 @@ const MIN_CONGESTED_COUNT: u64 = 20;
 const MIN_FAILED_COUNT: u64 = 100;
 const SLOT_CHECK_INTERVAL_MS: u64 = 2000;
 const MIN_HOLD_MS: u64 = 10_000;
-/// Of the general bucket's slots, because the admission policy keeps a jam from taking much more.
-const MIN_HELD_PERCENT: u32 = 75;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FailureCounts {
-    /// Refusals for congestion, including those that observe-only mode did not enforce.
+    /// Refusals for congestion or held balance, including those that observe-only mode did not enforce.
     pub refused_count: u64,
     pub failed_count: u64,
 }
@@ -59,6 +57,8 @@ pub fn measure_holdings(switch: &Switch, outgoing_scid: Scid) -> HashMap<Scid, H
 pub struct Incident {
     pub scid: Scid,
     pub kind: AlertKind,
+    /// When the threshold of `kind` was last exceeded.
+    kind_updated_at: Timestamp,
     pub started_at: Timestamp,
     pub updated_at: Timestamp,
     pub counts_by_incoming_scid: HashMap<Scid, FailureCounts>,
@@ -69,7 +69,15 @@ pub struct Incident {
 impl Incident {
     fn new(scid: Scid, kind: AlertKind, now: Timestamp, counts_by_incoming_scid: HashMap<Scid, FailureCounts>) -> Self {
         let share_sums_by_incoming_scid = HashMap::default();
-        Self { scid, kind, started_at: now, updated_at: now, counts_by_incoming_scid, share_sums_by_incoming_scid }
+        Self {
+            scid,
+            kind,
+            kind_updated_at: now,
+            started_at: now,
+            updated_at: now,
+            counts_by_incoming_scid,
+            share_sums_by_incoming_scid,
+        }
     }
 
     /// Sorts `sources` by what each peer has held during the incident and holds now, over all its channels. Refusals
@@ -82,7 +90,7 @@ impl Incident {
         let mut peer_sums = HashMap::<NodeId, u64>::default();
         sources.iter().for_each(|source| *peer_sums.entry(source.peer).or_default() += sum_shares(source.scid));
         sources.sort_by_key(|&AlertSource { scid, peer, failed_count, refused_count, .. }| {
-            let flood_count = if self.kind == AlertKind::FailureFlood { failed_count } else { 0 };
+            let flood_count = if self.is_flood() { failed_count } else { 0 };
             (Reverse((flood_count, peer_sums[&peer], sum_shares(scid), failed_count, refused_count)), scid)
         });
     }
@@ -92,6 +100,20 @@ impl Incident {
             self.counts_by_incoming_scid.entry(scid).or_default();
             *self.share_sums_by_incoming_scid.entry(scid).or_default() += holding.share_ppm;
         }
+    }
+
+    /// Returns whether `kind` replaces the incident's. Held HTLCs are the cause of congestion, so they take precedence.
+    fn update_kind(&mut self, kind: AlertKind, now: Timestamp) -> bool {
+        let is_replaced = kind != self.kind
+            && (self.kind == AlertKind::Congestion || now.ms_since(self.kind_updated_at) >= WINDOW_MS);
+        if is_replaced || kind == self.kind {
+            (self.kind, self.kind_updated_at) = (kind, now);
+        }
+        is_replaced
+    }
+
+    fn is_flood(&self) -> bool {
+        self.kind == AlertKind::FailureFlood
     }
 
     pub fn is_active(&self, now: Timestamp) -> bool {
@@ -130,11 +152,12 @@ impl AttackDetector {
         self.incidents.iter()
     }
 
-    /// Returns the incident that `event` starts, if any.
+    /// Returns the incident that `event` starts or reclassifies, if any.
     pub fn record_event(&mut self, event: &ForwardEvent) -> Option<Incident> {
         let (scid, now) = (get_known_outgoing_scid(event)?, event.resolved_at_ms);
-        let is_refused =
-            event.refusal.as_ref().is_some_and(|error| error.failure_code() == FailureCode::ChannelCongested);
+        let is_refused = event.refusal.as_ref().is_some_and(|error| {
+            error.failure_code() == FailureCode::ChannelCongested || matches!(error, ForwardError::BalanceHeld { .. })
+        });
         let is_failed = event.status == ForwardStatus::Failed;
         if event.status == ForwardStatus::Settled
             && let Some(window) = self.windows.get_mut(&scid)
@@ -165,7 +188,7 @@ impl AttackDetector {
         self.merge_incident(Incident { started_at, ..Incident::new(scid, kind, now, counts_by_incoming_scid) })
     }
 
-    /// Returns the incidents that held slots start. On an otherwise idle node, the ledger heartbeat causes the calls.
+    /// Returns the incidents that held HTLCs start. On an otherwise idle node, the ledger heartbeat causes the calls.
     pub fn check_slots(&mut self, switch: &Switch, now: Timestamp) -> Vec<Incident> {
         if now.ms_since(self.slots_checked_at) < SLOT_CHECK_INTERVAL_MS {
             return Vec::new();
@@ -174,27 +197,26 @@ impl AttackDetector {
         for incident in self.incidents.iter_mut().filter(|incident| incident.is_active(now)) {
             incident.record_holdings(&measure_holdings(switch, incident.scid));
         }
-        let min_slot_percent = u32::from(switch.admission().config().general_slot_percent) * MIN_HELD_PERCENT / 100;
-        let record_channel = |(scid, incoming_scids): (Scid, Vec<Scid>)| {
+        let record_channel = |(scid, kind, incoming_scids): (Scid, AlertKind, Vec<Scid>)| {
             let counts_by_incoming_scid =
                 incoming_scids.into_iter().map(|scid| (scid, FailureCounts::default())).collect();
-            let kind = AlertKind::SlotsHeld;
             self.merge_incident(Incident::new(scid, kind, now, counts_by_incoming_scid))
         };
-        switch.list_held_channels(min_slot_percent, MIN_HOLD_MS).into_iter().filter_map(record_channel).collect()
+        switch.list_held_channels(MIN_HOLD_MS).filter_map(record_channel).collect()
     }
 
-    /// Adds `update` to the active incident of its channel. Returns it if it starts a new incident.
+    /// Adds `update` to the active incident of its channel. A flood is a separate incident from a jam.
+    /// Returns the incident if it is new or has a new kind.
     fn merge_incident(&mut self, update: Incident) -> Option<Incident> {
         let (scid, now) = (update.scid, update.updated_at);
-        if let Some(incident) =
-            self.incidents.iter_mut().find(|incident| incident.scid == scid && incident.is_active(now))
-        {
+        if let Some(incident) = self.incidents.iter_mut().find(|incident| {
+            incident.scid == scid && incident.is_flood() == update.is_flood() && incident.is_active(now)
+        }) {
             incident.updated_at = now;
             for (incoming_scid, counts) in update.counts_by_incoming_scid {
                 incident.counts_by_incoming_scid.entry(incoming_scid).or_default().add_counts(counts);
             }
-            return None;
+            return incident.update_kind(update.kind, now).then(|| incident.clone());
         }
         if self.incidents.len() == MAX_INCIDENT_COUNT {
             let ended_index = self.incidents.iter().rposition(|incident| !incident.is_active(now))?;
@@ -207,8 +229,6 @@ impl AttackDetector {
 
 #[cfg(test)]
 mod tests {
-    use sablewire_api::ForwardError;
-
     use super::*;
 
     fn record_events(detector: &mut AttackDetector, status: ForwardStatus, count: u64, gap_ms: u64) -> Vec<AlertKind> {
@@ -278,6 +298,26 @@ mod tests {
             assert_eq!(rank_scids(&incident, &holdings), expected, "{kind:?}");
             incident.record_holdings(&holdings);
             assert_eq!(rank_scids(&incident, &HashMap::default()), expected, "{kind:?}, after the HTLCs resolved");
+        }
+    }
+
+    #[test]
+    fn incident_kind_follows_the_attack() {
+        use AlertKind::*;
+        let mut detector = AttackDetector::default();
+        for (time_ms, kind, is_published, expected_kinds) in [
+            (0, FailureFlood, true, &[FailureFlood][..]),
+            (1000, Congestion, true, &[Congestion, FailureFlood]),
+            (2000, SlotsHeld, true, &[SlotsHeld, FailureFlood]),
+            (3000, FailureFlood, false, &[SlotsHeld, FailureFlood]),
+            (9000, SlotsHeld, false, &[SlotsHeld, FailureFlood]),
+            (18_000, Congestion, false, &[SlotsHeld, FailureFlood]),
+            (19_000, Congestion, true, &[Congestion, FailureFlood]),
+        ] {
+            let published =
+                detector.merge_incident(Incident::new(Scid(1), kind, Timestamp(time_ms), HashMap::default()));
+            let kinds: Vec<_> = detector.incidents().map(|incident| incident.kind).collect();
+            assert_eq!((published.is_some(), &kinds[..]), (is_published, expected_kinds), "time_ms {time_ms}");
         }
     }
 

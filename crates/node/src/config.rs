@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use sablewire_proto::{
-    NodeId,
+    MAX_EXPIRY_TICKS, NodeId,
     graph::{ChannelPolicy, MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
     ledger::MAX_ALLOWED_PEER_COUNT,
 };
@@ -206,6 +206,11 @@ impl NodeConfig {
             ("switch.peer_timeout_ms", switch.peer_timeout_ms, 1..=MAX_DURATION_MS),
             ("switch.registration_timeout_ms", switch.registration_timeout_ms.unwrap_or(0), 0..=MAX_DURATION_MS),
             ("switch.heartbeat_interval_ms", switch.heartbeat_interval_ms, 1..=MAX_DURATION_MS),
+            (
+                "switch.max_forward_expiry_ticks",
+                switch.max_forward_expiry_ticks,
+                switch.final_expiry_ticks.min(MAX_EXPIRY_TICKS)..=MAX_EXPIRY_TICKS,
+            ),
             ("switch.max_stall_ticks", switch.get_detach_ticks(), 1..=MAX_COUNT),
             ("switch.history_limit", switch.history_limit as u64, 1..=MAX_COUNT),
             ("switch.result_batch_size", switch.result_batch_size as u64, 1..=4096),

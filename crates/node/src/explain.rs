@@ -1,6 +1,6 @@
 //! Explains a refusal: its rule, its numbers, and what would have admitted the HTLC.
 
-use sablewire_api::{Explanation, ForwardError, ForwardEvent, ForwardView};
+use sablewire_api::{Explanation, ForwardError, ForwardEvent, ForwardView, NEW_PEER_LIMIT_PREFIX};
 
 pub fn describe_forward(event: ForwardEvent) -> ForwardView {
     let explanation = event.refusal.as_ref().map(|error| Explanation {
@@ -25,6 +25,7 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::UpfrontFeeInsufficient { .. } => "upfront_fee_insufficient",
         ForwardError::ExpiryOutOfRange { .. } => "expiry_out_of_range",
         ForwardError::InsufficientBalance { .. } => "insufficient_balance",
+        ForwardError::BalanceHeld { .. } => "balance_held",
         ForwardError::SlotsFull { .. } => "slots_full",
         ForwardError::InFlightCapReached { .. } => "in_flight_cap_reached",
         ForwardError::SettlesOverdue { .. } => "settles_overdue",
@@ -63,6 +64,10 @@ fn describe_remedy(error: &ForwardError) -> String {
         ForwardError::InsufficientBalance { balance_msat, required_msat } => {
             format!("{} msat more local balance on the outgoing channel", required_msat.saturating_sub(balance_msat))
         }
+        ForwardError::BalanceHeld { balance_msat, required_msat, peer, .. } => format!(
+            "{} msat less held; `sablewire listhtlcs` shows the holds, and `sablewire limitpeer {peer}` can limit new ones",
+            required_msat.saturating_sub(balance_msat)
+        ),
         ForwardError::SlotsFull { scid, .. } => format!("one free slot on channel {scid}"),
         ForwardError::InFlightCapReached { required_msat, limit_msat } => format!(
             "{} msat less in flight, or a max_in_flight_msat of at least {required_msat}",
@@ -70,6 +75,11 @@ fn describe_remedy(error: &ForwardError) -> String {
         ),
         ForwardError::SettlesOverdue { unsettled_count, limit } => {
             format!("the incoming peer settling {} of its fulfilled HTLCs", unsettled_count.saturating_sub(limit))
+        }
+        ForwardError::PeerLimitExceeded { ref limit_name, required, .. }
+            if limit_name.starts_with(NEW_PEER_LIMIT_PREFIX) =>
+        {
+            format!("a {limit_name} of at least {required}, or limits for this peer, set with `sablewire limitpeer`")
         }
         ForwardError::PeerLimitExceeded { ref limit_name, required, .. } => {
             format!("a {limit_name} of at least {required}, set with `sablewire limitpeer`")

@@ -1,9 +1,9 @@
 //! The settings of a switch.
 
 use sablewire_admission::AdmissionConfig;
-use sablewire_api::CommandError;
+use sablewire_api::{CommandError, PeerLimits};
 use sablewire_proto::{
-    MAX_SLOT_COUNT, NodeId,
+    MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, NodeId,
     graph::ChannelPolicy,
     ledger::{ChannelRules, compute_outage_tolerance_ticks},
 };
@@ -60,6 +60,14 @@ pub struct SwitchConfig {
     pub default_policy: ChannelPolicy,
     /// The channels that others may open to this node.
     pub channel_rules: ChannelRules,
+    /// The most ticks until the outgoing expiry of a forward. The default is the protocol's limit, which the longest
+    /// hold needs. A lower value shortens slow jams, and refuses honest holds of that length; see journal/held-liquidity.md.
+    pub max_forward_expiry_ticks: u64,
+    /// Limits the forwards of each new peer that has no limits of its own. Set it during an attack from many identities.
+    /// It is empty by default, because it also refuses an honest newcomer's burst; see journal/held-liquidity.md.
+    pub new_peer_limits: PeerLimits,
+    /// A peer is new while its reputation is below that of this many typical forwards.
+    pub new_peer_payment_count: u32,
     pub admission: AdmissionConfig,
 }
 
@@ -81,6 +89,9 @@ impl Default for SwitchConfig {
             max_unpaid_results_mib: 256,
             default_policy: ChannelPolicy::default(),
             channel_rules: ChannelRules::default(),
+            max_forward_expiry_ticks: MAX_EXPIRY_TICKS,
+            new_peer_limits: PeerLimits::default(),
+            new_peer_payment_count: 20,
             admission: AdmissionConfig::default(),
         }
     }

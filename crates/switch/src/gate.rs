@@ -6,12 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{
     self as admission, Admission, AdmissionConfig, Grant, Headroom, Reputation, Request, Resolution, Settlement,
 };
-use sablewire_api::{ForwardError, PeerLimits};
+use sablewire_api::{ForwardError, NEW_PEER_LIMIT_PREFIX, PeerLimits};
 use sablewire_proto::{MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick, graph::ChannelPolicy};
 
 use crate::{
     circuit::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
     context::Context,
+    holds::HoldCache,
     link::{Link, LinkTable},
     replay::{ReplayFilter, ReplayTag},
 };
@@ -62,6 +63,7 @@ pub(crate) struct Gate {
     admission: Admission,
     peer_limits: BTreeMap<NodeId, PeerLimits>,
     pub forwarded_onions: ReplayFilter,
+    holds: HoldCache,
     load: Load,
     is_draining: bool,
     unsaved_events: Vec<GateEvent>,
@@ -73,6 +75,7 @@ impl Gate {
             admission: Admission::new(config, Reputation::default()),
             peer_limits: BTreeMap::new(),
             forwarded_onions: ReplayFilter::default(),
+            holds: HoldCache::default(),
             load: Load::Normal,
             is_draining: false,
             unsaved_events: Vec::new(),
@@ -105,7 +108,13 @@ impl Gate {
 
     /// Replaces the policy and the scores. The caller then occupies the pending grants again.
     pub fn reset_admission(&mut self, config: AdmissionConfig, reputation: Option<Reputation>) {
-        self.admission = Admission::new(config, reputation.unwrap_or_else(|| self.admission.reputation().clone()));
+        let reputation = reputation.unwrap_or_else(|| self.admission.reputation().clone());
+        self.admission.reset_state(config, reputation);
+    }
+
+    /// Gives a new link the reputation and the demand of its peer.
+    pub fn add_link(&mut self, link: &Link) {
+        self.admission.add_channel(describe_link(link));
     }
 
     pub fn occupy_slot(&mut self, grant: &Grant) {
@@ -131,8 +140,26 @@ impl Gate {
             return Err(ForwardError::SettlesOverdue { unsettled_count, limit });
         }
         let Some(limits) = self.peer_limits.get(&link.peer()) else { return Ok(()) };
-        let usage = sum_peer_usage(input, &link.peer(), |counters| counters.incoming);
-        check_peer_limit(link.peer(), "incoming", usage, limits.max_incoming_htlc_count, limits.max_incoming_msat)
+        check_incoming_peer_limits(input, link.peer(), limits, "")
+    }
+
+    /// Applies `new_peer_limits` to both peers of a forward.
+    fn check_new_peer_limits(&self, input: GateInput, incoming_scid: Scid, offer: &Offer) -> Result<(), ForwardError> {
+        let (config, now_ms) = (&input.context.config, input.context.now().0);
+        let limits = &config.new_peer_limits;
+        if *limits == PeerLimits::default() {
+            return Ok(());
+        }
+        let find_new_peer = |scid: Scid| {
+            let peer = input.links.get(scid).peer();
+            let is_new = self.admission.count_payments(scid.0, now_ms) < f64::from(config.new_peer_payment_count);
+            (is_new && !self.peer_limits.contains_key(&peer)).then_some(peer)
+        };
+        if let Some(peer) = find_new_peer(incoming_scid) {
+            check_incoming_peer_limits(input, peer, limits, NEW_PEER_LIMIT_PREFIX)?;
+        }
+        let Some(peer) = find_new_peer(offer.scid) else { return Ok(()) };
+        check_outgoing_peer_limits(input, peer, offer.amount, limits, NEW_PEER_LIMIT_PREFIX)
     }
 
     /// Checks that `incoming`, of the channel `scid`, pays for `offer`. Returns the key to log once it is forwarded.
@@ -165,17 +192,13 @@ impl Gate {
         offer: &Offer,
     ) -> Result<Grant, ForwardError> {
         let (link, usage) = (input.links.get(offer.scid), input.circuits.get_counters(offer.scid).outgoing);
-        check_outgoing_limits(input.context, link, usage, offer)?;
+        check_outgoing_limits(input.context, link, usage, offer)
+            .map_err(|error| self.holds.attribute_refusal(input, offer.scid, error))?;
         if let Some(limits) = self.peer_limits.get(&link.peer()) {
-            let mut peer_usage = sum_peer_usage(input, &link.peer(), |counters| counters.outgoing);
-            peer_usage.add(offer.amount);
-            check_peer_limit(
-                link.peer(),
-                "outgoing",
-                peer_usage,
-                limits.max_outgoing_htlc_count,
-                limits.max_outgoing_msat,
-            )?;
+            check_outgoing_peer_limits(input, link.peer(), offer.amount, limits, "")?;
+        }
+        if let Some(incoming_scid) = incoming_scid {
+            self.check_new_peer_limits(input, incoming_scid, offer)?;
         }
         let request = build_request(input.context, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
         let grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
@@ -240,11 +263,9 @@ fn check_fees_and_expiry(
     incoming: &IncomingHtlc,
     offer: &Offer,
 ) -> Result<(), ForwardError> {
-    check_expiry(
-        context,
-        offer.lock.expiry,
-        Tick(incoming.htlc.lock.expiry.0.saturating_sub(policy.expiry_delta_ticks())),
-    )?;
+    let max_expiry = Tick(incoming.htlc.lock.expiry.0.saturating_sub(policy.expiry_delta_ticks()))
+        .min(context.tick().saturating_add(context.config.max_forward_expiry_ticks));
+    check_expiry(context, offer.lock.expiry, max_expiry)?;
     let required_msat = offer.amount.saturating_add(policy.compute_success_fee(offer.amount));
     if incoming.htlc.amount < required_msat {
         return Err(ForwardError::FeeInsufficient { offered_msat: incoming.htlc.amount, required_msat });
@@ -288,8 +309,11 @@ pub(crate) fn check_capacity(link: &Link, usage: Usage, amount: Msat, upfront_fe
     Ok(())
 }
 
+fn describe_link(link: &Link) -> admission::Link {
+    admission::Link { peer: link.peer().0, channel_id: link.scid().0 }
+}
+
 fn build_request(context: &Context, incoming_link: Option<&Link>, link: &Link, usage: Usage, offer: &Offer) -> Request {
-    let describe_link = |link: &Link| admission::Link { peer: link.peer().0, channel_id: link.scid().0 };
     let policy = &link.info().policy;
     Request {
         now_ms: context.now().0,
@@ -320,8 +344,31 @@ fn sum_peer_usage(input: GateInput, peer: &NodeId, get_usage: impl Fn(Counters) 
     })
 }
 
+fn check_incoming_peer_limits(
+    input: GateInput,
+    peer: NodeId,
+    limits: &PeerLimits,
+    name_prefix: &str,
+) -> Result<(), ForwardError> {
+    let usage = sum_peer_usage(input, &peer, |counters| counters.incoming);
+    check_peer_limit(peer, name_prefix, "incoming", usage, limits.max_incoming_htlc_count, limits.max_incoming_msat)
+}
+
+fn check_outgoing_peer_limits(
+    input: GateInput,
+    peer: NodeId,
+    amount: Msat,
+    limits: &PeerLimits,
+    name_prefix: &str,
+) -> Result<(), ForwardError> {
+    let mut usage = sum_peer_usage(input, &peer, |counters| counters.outgoing);
+    usage.add(amount);
+    check_peer_limit(peer, name_prefix, "outgoing", usage, limits.max_outgoing_htlc_count, limits.max_outgoing_msat)
+}
+
 fn check_peer_limit(
     peer: NodeId,
+    name_prefix: &str,
     direction: &str,
     usage: Usage,
     max_count: Option<u32>,
@@ -332,7 +379,7 @@ fn check_peer_limit(
         ("msat", max_amount.map(|amount| amount.0), usage.amount.0),
     ] {
         if let Some(limit) = limit.filter(|limit| required > *limit) {
-            let limit_name = format!("max_{direction}_{unit}");
+            let limit_name = format!("{name_prefix}max_{direction}_{unit}");
             return Err(ForwardError::PeerLimitExceeded { peer, limit_name, limit, required });
         }
     }

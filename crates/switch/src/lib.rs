@@ -23,6 +23,7 @@ mod context;
 mod entropy;
 mod gate;
 mod history;
+mod holds;
 mod invoices;
 mod ledger;
 mod link;

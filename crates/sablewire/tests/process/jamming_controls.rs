@@ -1,7 +1,7 @@
 //! What a routing operator sees and changes.
 
 use sablewire_node::Scope;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::network::*;
 
@@ -157,4 +157,82 @@ fn slow_jam_without_refusals_raises_an_alert_that_names_the_peer() {
     assert!(bob.run_command(&["limitpeer", "alice"]).contains(&alice_id));
     assert_command_fails(&network.carol.directory, &["limitpeer", &alice_id], 2, "has no open channel");
     assert_command_fails(&bob.directory, &["ledger", "id", "-c", "missing.toml"], 2, "missing.toml");
+}
+
+/// Pays carol from alice over bob, whatever the route's failure history.
+fn pay_over_bob(network: &Network, amount_msat: u64) -> Value {
+    let invoice = network.carol.post("/v1/invoices", json!({"amount_msat": amount_msat}));
+    let route = [network.bob.node_id, network.carol.node_id];
+    network.alice.post("/v1/payments", json!({"invoice": invoice["invoice"], "route": route}))
+}
+
+#[test]
+fn held_liquidity_raises_an_alert_and_explains_the_lack_of_balance() {
+    let network = Network::start();
+    let (bob, alice_id) = (&network.bob, network.alice.node_id.to_string());
+    let invoice = network.carol.post("/v1/invoices", json!({"amount_msat": CAPACITY_MSAT * 4 / 10}));
+    assert_eq!(bob.post("/v1/payments", json!({"invoice": invoice["invoice"]}))["status"], "settled");
+    network.start_held_payment(50_000_000);
+    wait_until("bob raises an alert", || bob.get("/v1/alerts") != json!([]));
+    let alert = &bob.get("/v1/alerts")[0];
+    assert_eq!(
+        json!([alert["kind"], alert["is_active"], alert["sources"][0]["peer"], alert["sources"][0]["pending_msat"]]),
+        json!(["liquidity_held", true, alice_id, 50_000_000])
+    );
+    let htlcs = bob.run_json_command(&["listhtlcs"]);
+    assert!(get_integer(&htlcs, "/0/age_ms") >= 9000 && get_integer(&htlcs, "/1/age_ms") >= 9000, "{htlcs}");
+
+    assert_eq!(pay_over_bob(&network, 60_000_000)["failure_reason"], "insufficient_balance");
+    let explanation = bob.run_command(&["explain"]);
+    for expected in ["balance_held", "hold 50000000 msat", &alice_id] {
+        assert!(explanation.contains(expected), "{explanation}");
+    }
+    // This amount exceeds the balance without the hold too.
+    pay_over_bob(&network, 110_000_000);
+    assert_eq!(bob.run_json_command(&["explain"])["explanation"]["rule"], "insufficient_balance");
+    wait_until("the alert counts the refusals", || {
+        pay_over_bob(&network, 60_000_000);
+        get_integer(&bob.get("/v1/alerts"), "/0/refused_count") > 0
+    });
+}
+
+#[test]
+fn slow_jam_after_a_flood_gets_its_own_alert() {
+    let network = Network::start();
+    let [alice, bob, carol] = network.nodes();
+    let invoice = carol.post("/v1/invoices", json!({"amount_msat": 1000}));
+    carol.run_command(&["cancelinvoice", invoice["fields"]["payment_hash"].as_str().unwrap()]);
+    wait_until("bob raises an alert", || {
+        for _ in 0..50 {
+            alice.post("/v1/payments", json!({"invoice": invoice["invoice"], "route": [bob.node_id, carol.node_id]}));
+        }
+        bob.get("/v1/alerts")[0]["kind"] == "failure_flood"
+    });
+    bob.run_command(&["updatechanpolicy", "--max-htlc-count", "10"]);
+    (0..3).for_each(|_| drop(network.start_held_payment(7000)));
+    wait_until("the newest alert is slots_held", || bob.get("/v1/alerts")[0]["kind"] == "slots_held");
+    assert_eq!(bob.get("/v1/alerts")[1]["kind"], "failure_flood");
+}
+
+#[test]
+fn reputation_survives_a_reopened_channel() {
+    let mut network = Network::start();
+    assert_eq!(network.pay(1_000_000)["status"], "settled");
+    network.wait_until_drained();
+    for (scid, peer) in network.scids.iter().zip([&network.alice, &network.carol]) {
+        network.bob.run_command(&["closechannel", &scid.to_string()]);
+        network.bob.run_command(&["openchannel", &peer.node_id.to_string(), &CAPACITY_MSAT.to_string()]);
+    }
+    wait_until("the first channels are closed", || network.bob.get("/v1/getinfo")["channel_count"] == 2);
+    for _ in 0..2 {
+        let peers = network.bob.get("/v1/peers");
+        for (alias, pointer) in
+            [("alice", "/reputation/incoming_fees_msat"), ("carol", "/reputation/outgoing_fees_msat")]
+        {
+            let peer = peers.as_array().unwrap().iter().find(|peer| peer["alias"] == alias).unwrap();
+            assert!(get_integer(peer, pointer) > 0, "{peer}");
+        }
+        network.bob.restart();
+        network.wait_for_channels();
+    }
 }

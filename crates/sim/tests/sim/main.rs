@@ -9,6 +9,7 @@ mod decoders;
 mod forked_backups;
 mod hidden_data_loss;
 mod invoices;
+mod jamming;
 mod late_settles;
 mod mass_events;
 mod model_traces;

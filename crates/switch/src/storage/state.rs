@@ -21,7 +21,7 @@ use crate::{
     gate::Gate,
     invoices::{InvoiceRegistry, InvoiceState},
     ledger::NodeOwnership,
-    link::LinkTable,
+    link::{LinkInfo, LinkTable},
     outbox::Sequence,
     payments::OutboundPayments,
     recovery::{Recovery, ResultIndex},
@@ -139,6 +139,16 @@ impl State {
         self.are_settings_changed = true;
     }
 
+    /// Creates a link, or replaces its `info`.
+    pub fn set_link_info(&mut self, info: LinkInfo) {
+        let scid = info.record.scid;
+        let is_new = self.links.find(scid).is_none();
+        self.links.set_info(info);
+        if is_new {
+            self.gate.add_link(self.links.get(scid));
+        }
+    }
+
     pub fn has_changes(&self) -> bool {
         self.circuits.has_changes()
             || self.links.has_changes()
@@ -243,7 +253,7 @@ impl State {
             }
             Entry::Link(info) => {
                 check_node_id(context, info.record.nodes[info.side.index()])?;
-                self.links.set_info(info.into_owned());
+                self.set_link_info(info.into_owned());
             }
             Entry::LinkEvent(scid, event) => self.links.get_mut(scid).apply_event(&event),
             Entry::Incoming(key, incoming) => {

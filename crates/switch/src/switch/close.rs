@@ -33,7 +33,7 @@ impl Switch {
         if self.state.links.find(scid).is_some() {
             self.state.links.get_mut(scid).set_record(record);
         } else {
-            self.state.links.set_info(LinkInfo::new(record, side, self.context.config.default_policy));
+            self.state.set_link_info(LinkInfo::new(record, side, self.context.config.default_policy));
             self.state.recovery.add_channel(scid);
             // The graph has the peer's address.
             self.request_heartbeat();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sablewire_admission::Admission;
 use sablewire_api::{
-    ChannelState, ChannelView, HtlcState, HtlcView, InvoiceView, NodeInfo, PaymentView, PeerLimits, Totals,
+    AlertKind, ChannelState, ChannelView, HtlcState, HtlcView, InvoiceView, NodeInfo, PaymentView, PeerLimits, Totals,
 };
 use sablewire_proto::{
     Msat, NodeId, PaymentHash, Scid, channel::Channel, graph::GraphNode, ledger::ChannelStatus, proof::Htlc,
@@ -13,6 +13,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     circuit::{IncomingState, OutgoingState, Placement, Source, Successor},
+    holds::detect_slow_jam,
     link::{Link, LinkPhase},
 };
 
@@ -155,7 +156,12 @@ impl Switch {
                 }
                 Successor::None | Successor::Unknown { .. } | Successor::Carrier => (None, None),
             };
-            HtlcView { is_incoming: true, ..self.describe_htlc(scid, &incoming.htlc, state, linked_scid, payment_hash) }
+            let age_ms = self.context.clock.wall_time().ms_since(incoming.received_at);
+            HtlcView {
+                is_incoming: true,
+                age_ms,
+                ..self.describe_htlc(scid, &incoming.htlc, state, linked_scid, payment_hash)
+            }
         });
         let outgoing = circuits.list_outgoing(scid).filter(|(_, outgoing)| outgoing.placement == Placement::InChannel);
         incoming.chain(outgoing.map(move |(_, outgoing)| {
@@ -171,28 +177,18 @@ impl Switch {
                 }
                 Source::None | Source::Unknown => (None, None),
             };
-            self.describe_htlc(scid, &outgoing.htlc, state, linked_scid, payment_hash)
+            let age_ms = self.context.now().ms_since(outgoing.added_at);
+            HtlcView { age_ms, ..self.describe_htlc(scid, &outgoing.htlc, state, linked_scid, payment_hash) }
         }))
     }
 
-    /// Returns each channel on which forwards older than `min_age_ms` hold at least `min_slot_percent` of the slots,
-    /// with the incoming scid of each such forward.
-    pub fn list_held_channels(&self, min_slot_percent: u32, min_age_ms: u64) -> Vec<(Scid, Vec<Scid>)> {
-        let (circuits, now) = (&self.state.circuits, self.context.now());
-        let find_holders = |link: &Link| {
-            let min_count = (link.slot_limit() * min_slot_percent).div_ceil(100).max(1);
-            if circuits.get_counters(link.scid()).outgoing.htlc_count < min_count {
-                return None;
-            }
-            let incoming_scids: Vec<_> = (circuits.list_outgoing(link.scid()))
-                .filter(|(_, outgoing)| outgoing.holds_slot() && now.ms_since(outgoing.added_at) >= min_age_ms)
-                .filter_map(
-                    |(_, outgoing)| if let Source::Forward(key) = outgoing.source { Some(key.scid) } else { None },
-                )
-                .collect();
-            (incoming_scids.len() >= min_count as usize).then_some((link.scid(), incoming_scids))
-        };
-        self.state.links.iter().filter_map(find_holders).collect()
+    /// Returns each channel whose slots or liquidity are jammed by forwards older than `min_age_ms`, with the incoming
+    /// scid of each such forward.
+    pub fn list_held_channels(&self, min_age_ms: u64) -> impl Iterator<Item = (Scid, AlertKind, Vec<Scid>)> {
+        self.state.links.iter().filter_map(move |link| {
+            let (kind, incoming_scids) = detect_slow_jam(self.build_gate_input(), link, min_age_ms)?;
+            Some((link.scid(), kind, incoming_scids))
+        })
     }
 
     fn is_balance_confirmed(&self, link: &Link) -> bool {
@@ -236,7 +232,7 @@ impl Switch {
         }
     }
 
-    /// Describes `htlc` as an outgoing one.
+    /// Describes `htlc` as a new outgoing one.
     fn describe_htlc(
         &self,
         scid: Scid,
@@ -254,6 +250,7 @@ impl Switch {
             payment_hash: payment_hash.unwrap_or(PaymentHash(htlc.lock.hash.0)),
             lock_hash: htlc.lock.hash,
             expiry_tick: htlc.lock.expiry,
+            age_ms: 0,
             linked_scid,
             is_confirmed: self.is_balance_confirmed(self.state.links.get(scid)),
         }

@@ -24,6 +24,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("STATE", "/state"),
         ("AMOUNT_MSAT", "/amount_msat"),
         ("EXPIRY_TICK", "/expiry_tick"),
+        ("AGE_MS", "/age_ms"),
         ("LINKED_SCID", "/linked_scid"),
         ("PAYMENT_HASH", "/payment_hash"),
     ];

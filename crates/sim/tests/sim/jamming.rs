@@ -1,0 +1,88 @@
+//! Reputation across a peer's channels, and the operator's limits on forwards, under default settings.
+
+use sablewire_admission::AdmissionConfig;
+use sablewire_api::{HoldAction, InvoiceRequest, PaymentStatus};
+use sablewire_proto::{Msat, PaymentHash};
+use sablewire_scenario::{FaultAction::Kill, NodeIndex};
+use sablewire_sim::World;
+use sablewire_switch::config::SwitchConfig;
+
+use crate::support::*;
+
+/// A is a customer of the shop C, and D is a stranger. The checker models only the channels of the genesis state.
+fn start_shop_network(configure: impl FnOnce(&mut SwitchConfig)) -> World {
+    start_network(&[[A, B], [B, C], [D, B]], |config| {
+        (config.is_checked, config.ledger.tick_ms, config.switch.admission) = (false, 1000, AdmissionConfig::default());
+        configure(&mut config.switch);
+    })
+}
+
+fn settle_payments(world: &mut World, path: &[NodeIndex], payment_count: usize) {
+    for _ in 0..payment_count {
+        assert_route_is_usable(world, path);
+        world.run_for(300);
+    }
+}
+
+fn start_hold(world: &mut World, path: &[NodeIndex], amount_msat: Msat, hold_ms: u64) -> PaymentHash {
+    let request = InvoiceRequest { amount_msat, ..build_request(HoldAction::Fail, hold_ms) };
+    let invoice = create_invoice(world, path[path.len() - 1], request);
+    pay_invoice(world, path, &invoice, None);
+    world.run_for(300);
+    invoice.payment_hash
+}
+
+#[test]
+fn reopened_channel_keeps_the_reserve_of_its_customers() {
+    for has_restart in [false, true] {
+        let (mut world, capacity) = (start_shop_network(|_| {}), Msat(DEPOSIT.0 / 2));
+        settle_payments(&mut world, &[A, B, C], 50);
+        world.execute_command(B, |switch| switch.close_channel(BC, false).unwrap());
+        wait_until(&mut world, |world| is_closed(world, BC));
+        let shop = world.plan.node_ids[C as usize];
+        world.execute_command(B, |switch| switch.open_channel(1, shop, capacity, Msat::ZERO, false).unwrap());
+        world.run_for(10_000);
+        if has_restart {
+            world.inject_fault(B, Kill, 0);
+            world.run_for(10_000);
+        }
+        let payment_hash = start_hold(&mut world, &[D, B, C], Msat(capacity.0 / 10_000 * 9999), 90_000);
+        settle_payments(&mut world, &[A, B, C], 50);
+        assert_result(&world, D, payment_hash, PaymentStatus::Failed, "channel_congested");
+    }
+}
+
+#[test]
+fn new_peer_limits_apply_until_a_peer_has_a_history_or_its_own_limits() {
+    let mut world = start_shop_network(|config| {
+        config.new_peer_limits.max_incoming_htlc_count = Some(1);
+        config.new_peer_limits.max_outgoing_htlc_count = Some(2);
+    });
+    let count_admitted_holds = |world: &mut World, path: [NodeIndex; 3]| {
+        let hashes = [(); 4].map(|()| start_hold(world, &path, AMOUNT, 5000));
+        let statuses = hashes.map(|payment_hash| get_status(world, path[0], payment_hash));
+        world.run_for(6000);
+        statuses.into_iter().filter(|status| *status == PaymentStatus::Pending).count()
+    };
+    assert_eq!(count_admitted_holds(&mut world, [A, B, C]), 1);
+    settle_payments(&mut world, &[A, B, C], 21);
+    for (path, expected_count) in [([A, B, C], 4), ([D, B, C], 1), ([A, B, D], 2)] {
+        assert_eq!(count_admitted_holds(&mut world, path), expected_count, "{path:?}");
+    }
+    let stranger = world.plan.node_ids[D as usize];
+    let limits = sablewire_api::PeerLimits { max_incoming_htlc_count: Some(3), ..Default::default() };
+    world.execute_command(B, |switch| switch.set_peer_limits(stranger, limits));
+    assert_eq!(count_admitted_holds(&mut world, [D, B, C]), 3);
+}
+
+#[test]
+fn max_forward_expiry_limits_forwards_and_not_own_payments() {
+    let mut world = start_shop_network(|config| config.max_forward_expiry_ticks = 500);
+    // The last hop expires 120 ticks after the hold.
+    let refused_hash = start_hold(&mut world, &[A, B, C], AMOUNT, 382_000);
+    assert_result(&world, A, refused_hash, PaymentStatus::Failed, "expiry_out_of_range");
+    for (path, hold_ms) in [(&[A, B, C][..], 378_000), (&[B, C], 2_000_000)] {
+        let payment_hash = start_hold(&mut world, path, AMOUNT, hold_ms);
+        assert_eq!(get_status(&world, path[0], payment_hash), PaymentStatus::Pending, "{path:?}");
+    }
+}
