@@ -60,6 +60,8 @@ would need 40 MB in place of 30, too close to the target of 64 MiB.
 
 - `accept_htlc` read its invoice again by index, from memory only. A second HTLC for an archived invoice was a panic. A directed
   test with a batch size of 1 found it, and the campaign uses that size.
+- An expired invoice that lacked the lease tried again at the next tick, by which a short lease had ended again. The heartbeat
+  that renews the lease now cancels it.
 - The first two flood tests repeated one invoice without a key. Such requests join the pending payment, so they made too few
   failures to reach any limit.
 

@@ -110,8 +110,7 @@ fn results_stay_in_memory_until_their_file_can_be_written() {
 #[test]
 fn invoice_that_a_lost_period_settled_does_not_stay_cancelled() {
     for restore in list_restores() {
-        let mut world =
-            start_network(&[[A, B]], |config| (config.switch.result_batch_size, config.lease_ms) = (1, 5000));
+        let mut world = start_network(&[[A, B]], |config| config.switch.result_batch_size = 1);
         let expired = create_short_invoice(&mut world, B);
         world.run_for(10_000);
         assert_eq!(count_segments(&world, B), 1);

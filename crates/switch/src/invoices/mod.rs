@@ -21,7 +21,7 @@ use crate::{
     context::Context,
     history::History,
     outbox::Output,
-    waits::{Deadline, Task},
+    waits::Task,
 };
 
 const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
@@ -32,7 +32,7 @@ pub(crate) struct InvoiceRegistry {
     history: History<InvoiceRecord>,
     /// The invoices without a final state.
     open_count: usize,
-    /// Those of them that have expired, and wait for the ledger to be cancelled.
+    /// Those of them that have expired, and wait for the lease to be cancelled.
     expired_indices: BTreeSet<u64>,
 }
 
@@ -145,8 +145,12 @@ impl InvoiceRegistry {
         } else {
             self.expired_indices.insert(index);
             context.waits.wake(Task::Heartbeat);
-            context.waits.schedule(Task::Invoice { index }, Deadline::Tick(context.tick().saturating_add(1)));
         }
+    }
+
+    /// Call it when a heartbeat has renewed the lease.
+    pub fn cancel_expired_invoices(&mut self, context: &mut Context) {
+        std::mem::take(&mut self.expired_indices).into_iter().for_each(|index| self.expire_invoice(context, index));
     }
 
     pub fn is_accepted_for(&self, index: u64, key: HtlcKey) -> bool {

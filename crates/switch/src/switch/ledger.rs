@@ -137,6 +137,7 @@ impl Switch {
         state.payments.wake_waiting_payments(context);
         self.bound_predecessors();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
+        self.state.invoices.cancel_expired_invoices(&mut self.context);
         self.apply_notices(NodeTime(requested_at.0));
         if !was_synced {
             self.announce_node();
