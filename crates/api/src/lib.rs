@@ -4,12 +4,10 @@ mod error;
 mod forwards;
 mod history;
 mod invoices;
-pub mod ndjson;
 mod node;
 mod operations;
 mod payments;
 mod requests;
-mod tls;
 
 pub use error::*;
 pub use forwards::*;
@@ -20,4 +18,3 @@ pub use operations::*;
 pub use payments::*;
 pub use requests::*;
 pub use sablewire_admission::Bucket;
-pub use tls::create_tls_provider;

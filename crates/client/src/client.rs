@@ -12,10 +12,8 @@ use crate::{
     connection::{ConnectionPool, load_tls_connector},
     pinning::load_pinned_connector,
 };
-use sablewire_api::{
-    ndjson::{OutgoingBody, encode_line},
-    *,
-};
+use sablewire_api::*;
+use sablewire_http::ndjson::{OutgoingBody, encode_line};
 
 type Result<T> = std::result::Result<T, ClientError>;
 

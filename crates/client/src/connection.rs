@@ -30,7 +30,7 @@ use tokio_rustls::{
 };
 
 use crate::ClientError;
-use sablewire_api::ndjson::OutgoingBody;
+use sablewire_http::ndjson::OutgoingBody;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Below the server's idle timeout, so that no request races with the server's close.
@@ -166,7 +166,7 @@ pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConne
     if roots.is_empty() {
         return Err(io::Error::other("the file holds no PEM certificate"));
     }
-    let builder = ClientConfig::builder_with_provider(sablewire_api::create_tls_provider())
+    let builder = ClientConfig::builder_with_provider(sablewire_http::create_tls_provider())
         .with_safe_default_protocol_versions()
         .map_err(io::Error::other)?;
     Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())

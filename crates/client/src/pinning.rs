@@ -2,7 +2,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use sablewire_api::create_tls_provider;
+use sablewire_http::create_tls_provider;
 use tokio_rustls::{
     TlsConnector,
     rustls::{

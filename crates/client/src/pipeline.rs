@@ -11,10 +11,8 @@ use hyper::Method;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{ClientError, connection::ConnectionPool};
-use sablewire_api::{
-    ndjson::{LineReader, MAX_BODY_BYTES, OutgoingBody, encode_line},
-    *,
-};
+use sablewire_api::*;
+use sablewire_http::ndjson::{LineReader, MAX_BODY_BYTES, OutgoingBody, encode_line};
 
 const REQUEST_QUEUE_CAPACITY: usize = 1024;
 /// The response to an invoice batch repeats each description in the invoice's text and in its fields.

@@ -5,10 +5,8 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
 use crate::ClientError;
-use sablewire_api::{
-    Event,
-    ndjson::{LineReader, MAX_BODY_BYTES, RETENTION_HEADER, WARNING_TRAILER},
-};
+use sablewire_api::Event;
+use sablewire_http::ndjson::{LineReader, MAX_BODY_BYTES, RETENTION_HEADER, WARNING_TRAILER};
 
 pub struct Download {
     body: Incoming,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::bail;
-use sablewire_ledger::{ClientEvent, LedgerClient};
+use sablewire_ledger_client::{ClientEvent, LedgerClient};
 use sablewire_proto::{
     NodeId, Timestamp,
     crypto::{Keyring, Keys},

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use sablewire_ledger::LedgerClient;
+use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
     crypto::{Keyring, Keys, Seed},
     wire::MAX_MESSAGE_BYTES,

@@ -1,7 +1,7 @@
 //! What the connection tasks and the ledger client pass to the driver.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_ledger::ClientEvent;
+use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
 use sablewire_switch::VerifiedMessage;
 use sablewire_transport::Connection;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use sablewire_api::ndjson::MAX_BODY_BYTES;
+pub use sablewire_http::ndjson::MAX_BODY_BYTES;
 use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
 
 pub const MIN_DESCRIPTOR_COUNT: u64 = 2 * RESERVED_DESCRIPTOR_COUNT as u64;

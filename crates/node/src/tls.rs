@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use sablewire_api::create_tls_provider;
+use sablewire_http::create_tls_provider;
 use sablewire_store::files::replace_private_file;
 use tokio_rustls::{
     TlsAcceptor,

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use sablewire_api::NodeInfo;
 use sablewire_client::Client;
-use sablewire_ledger::{AdminClient, LedgerStatus};
+use sablewire_ledger_client::{AdminClient, LedgerStatus};
 use sablewire_proto::{Msat, NodeId, Scid, crypto::Keys};
 use sablewire_scenario::{Channel, Scenario, Topology};
 use serde::{Deserialize, Serialize};

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
+use sablewire_ledger_client::protocol::MAX_RESPONSE_BYTES;
 use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
 use sablewire_store::{Segment, run_as_owner};
 use sablewire_transport::{ConnectionSlot, ConnectionTable, Transport, bind_listener};
@@ -31,9 +32,7 @@ use self::{
 use crate::{
     LedgerConfig, LedgerError,
     consensus::{ElectionTimer, LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
-    load_or_create_keys,
-    protocol::MAX_RESPONSE_BYTES,
-    read_keys,
+    load_or_create_keys, read_keys,
 };
 
 const MAX_QUEUED_INPUT_COUNT: usize = 1024;

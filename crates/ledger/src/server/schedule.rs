@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::protocol::MAX_RETRY_INTERVAL;
+use sablewire_ledger_client::protocol::MAX_RETRY_INTERVAL;
 
 /// A block that is later than this marks a stall, whose ticks are skipped. A smaller delay is made up.
 const STALL_THRESHOLD: Duration = Duration::from_millis(400);

@@ -10,6 +10,7 @@ use std::{
 use anyhow::ensure;
 use borsh::BorshSerialize;
 use openraft::error::{CheckIsLeaderError, RaftError};
+use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement, EventMessage, LedgerStatus};
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
@@ -26,7 +27,6 @@ use super::{SharedHints, schedule::TickSchedule};
 use crate::{
     LedgerConfig,
     consensus::{LogStore, Raft, SharedService},
-    protocol::{AdminRequest, CheckpointStatement, EventMessage, LedgerStatus},
 };
 
 /// The inputs that share one confirmation of leadership.

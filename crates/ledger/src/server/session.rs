@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use sablewire_ledger_client::protocol::{AdminRequest, SessionRequest};
 use sablewire_proto::{
     NodeId, encode,
     ledger::{ConnectionId, LedgerRequest},
@@ -24,7 +25,6 @@ use super::{
     SharedHints,
     sequencer::{EventSender, Input},
 };
-use crate::protocol::{AdminRequest, SessionRequest};
 
 pub(super) const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
 /// A connection has one batch of requests at the sequencer at a time, which gives each an equal turn.

@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
+use sablewire_ledger_client::protocol::{CheckpointStatement, SessionRequest};
 use sablewire_proto::{
     Timestamp,
     crypto::Keys,
@@ -19,7 +20,6 @@ use super::{
     },
     *,
 };
-use crate::protocol::{CheckpointStatement, SessionRequest};
 
 const LEDGER_SEED: u8 = u8::MAX;
 const TIMEOUT: Duration = Duration::from_secs(60);

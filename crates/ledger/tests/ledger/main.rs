@@ -8,7 +8,8 @@ mod single;
 
 use std::{fs, net::SocketAddr, path::Path, slice, sync::Arc, time::Duration};
 
-use sablewire_ledger::{AdminClient, ClientEvent, LedgerClient, LedgerConfig, LedgerError, LedgerServer, trust_disk};
+use sablewire_ledger::{LedgerConfig, LedgerError, LedgerServer, trust_disk};
+use sablewire_ledger_client::{AdminClient, ClientEvent, LedgerClient};
 use sablewire_proto::{
     Msat, NodeId, Scid, Tick, Timestamp,
     crypto::{Keyring, Keys},

@@ -1,6 +1,6 @@
 use std::os::unix::fs::PermissionsExt;
 
-use sablewire_ledger::AdminError;
+use sablewire_ledger_client::AdminError;
 use sablewire_transport::Transport;
 
 use super::*;

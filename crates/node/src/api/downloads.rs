@@ -8,10 +8,8 @@ use hyper::{
     body::Frame,
     header::{self, HeaderValue},
 };
-use sablewire_api::{
-    ApiError, ErrorCode, ForwardQuery,
-    ndjson::{OutgoingBody, RETENTION_HEADER, WARNING_TRAILER},
-};
+use sablewire_api::{ApiError, ErrorCode, ForwardQuery};
+use sablewire_http::ndjson::{OutgoingBody, RETENTION_HEADER, WARNING_TRAILER};
 use sablewire_proto::crypto::Keyring;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},

@@ -3,10 +3,8 @@
 use std::io;
 
 use bytes::Bytes;
-use sablewire_api::{
-    Event, EventKind,
-    ndjson::{OutgoingBody, encode_line},
-};
+use sablewire_api::{Event, EventKind};
+use sablewire_http::ndjson::{OutgoingBody, encode_line};
 use serde::Deserialize;
 use tokio::sync::{mpsc, watch};
 

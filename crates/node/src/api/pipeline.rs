@@ -4,10 +4,8 @@ use std::{io, pin::Pin, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use sablewire_api::{
-    ndjson::{LineError, LineReader, OutgoingBody, encode_line},
-    *,
-};
+use sablewire_api::*;
+use sablewire_http::ndjson::{LineError, LineReader, OutgoingBody, encode_line};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::{

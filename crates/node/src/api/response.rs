@@ -5,10 +5,8 @@ use hyper::{
     StatusCode,
     header::{self, HeaderValue},
 };
-use sablewire_api::{
-    ApiError, ErrorCode, Page,
-    ndjson::{OutgoingBody, encode_line},
-};
+use sablewire_api::{ApiError, ErrorCode, Page};
+use sablewire_http::ndjson::{OutgoingBody, encode_line};
 use serde::Serialize;
 
 pub type Response = hyper::Response<OutgoingBody>;

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use futures_util::FutureExt;
-use sablewire_api::{ErrorCode, PipelineCommand, PipelineRequest, PipelineResponse, ndjson::OutgoingBody};
+use sablewire_api::{ErrorCode, PipelineCommand, PipelineRequest, PipelineResponse};
+use sablewire_http::ndjson::OutgoingBody;
 use sablewire_transport::{ConnectionTable, bind_listener};
 use serde_json::json;
 use tokio::{

@@ -18,7 +18,7 @@ use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
 pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::{ChannelState, PaymentView};
-use sablewire_ledger::{ClientEvent, LedgerClient};
+use sablewire_ledger_client::{ClientEvent, LedgerClient};
 use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
 use sablewire_switch::{ExitReason, Sequence, Switch};
 pub use storage::{DataFiles, Storage};

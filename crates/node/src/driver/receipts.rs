@@ -1,7 +1,7 @@
 //! Answers an API call with its transaction's receipt, once `getinfo` shows the account after that transaction.
 
 use foldhash::HashMap;
-use sablewire_ledger::ClientEvent;
+use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::ledger::{Heartbeat, LedgerEvent, Receipt};
 use tokio::sync::oneshot;
 

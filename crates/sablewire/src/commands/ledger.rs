@@ -4,9 +4,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anstream::println;
 use anyhow::Context;
-use sablewire_ledger::{
-    AdminClient, LedgerConfig, LedgerError, LedgerServer, load_or_create_keys, read_keys, trust_disk,
-};
+use sablewire_ledger::{LedgerConfig, LedgerError, LedgerServer, load_or_create_keys, read_keys, trust_disk};
+use sablewire_ledger_client::AdminClient;
 use sablewire_node::files::raise_descriptor_limit;
 use sablewire_proto::{NodeId, crypto::Keyring};
 use serde::Serialize;

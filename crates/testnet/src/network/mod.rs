@@ -15,7 +15,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail};
 use sablewire_api::{InvoiceStatus, NodeInfo};
 use sablewire_client::{Client, ClientError, Pipeline};
-use sablewire_ledger::AdminClient;
+use sablewire_ledger_client::AdminClient;
 use sablewire_node::config::LedgerEndpoint;
 use sablewire_proto::{NodeId, PaymentHash, ledger::LedgerParameters};
 use sablewire_scenario::NodeIndex;

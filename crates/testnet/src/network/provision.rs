@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use sablewire_ledger::{AdminClient, LedgerConfig, ReplicationConfig};
+use sablewire_ledger::{LedgerConfig, ReplicationConfig};
+use sablewire_ledger_client::AdminClient;
 use sablewire_node::{NodeConfig, Scope, config::LedgerEndpoint, derive_token};
 use sablewire_proto::{
     crypto::{Keyring, Keys, Seed},

@@ -1,4 +1,4 @@
-use sablewire_api::ndjson::encode_line;
+use sablewire_http::ndjson::encode_line;
 
 use crate::{failure::CommandResult, node_connection::NodeConnection, output::write_stdout};
 

@@ -12,13 +12,13 @@ use sablewire_proto::{
 use serde::{Deserialize, Serialize};
 
 /// The longest message from the ledger, which is a graph snapshot or a query result.
-pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
+pub const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The longest pause of a client without a session between two attempts. The clock waits that long after an outage.
-pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+pub const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The ledger's statement that `checkpoint` is durable. A ledger that lacks it has been rolled back.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CheckpointStatement {
+pub struct CheckpointStatement {
     pub checkpoint: Checkpoint,
     /// How often the operator had accepted a loss of blocks.
     pub reset_count: u64,
@@ -29,7 +29,7 @@ impl Signable for CheckpointStatement {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct EventMessage {
+pub struct EventMessage {
     /// Covers `event`. `None` if the session's previous statement does.
     pub statement: Option<Signed<CheckpointStatement>>,
     pub event: LedgerEvent,
@@ -37,7 +37,7 @@ pub(crate) struct EventMessage {
 
 /// A client's first message.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum SessionRequest {
+pub enum SessionRequest {
     /// Answered once the replica is the leader, by its index as a `u64`. The client then sends its newest
     /// `Option<Signed<CheckpointStatement>>`, after which requests and [`EventMessage`]s follow.
     Node,
@@ -49,7 +49,7 @@ pub(crate) enum SessionRequest {
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum AdminRequest {
+pub enum AdminRequest {
     GetStatus,
     GetAccount(NodeId),
     StartClock,

@@ -1,0 +1,6 @@
+//! The HTTP framing and the TLS algorithms that the API's server and its client share.
+
+pub mod ndjson;
+mod tls;
+
+pub use tls::create_tls_provider;
