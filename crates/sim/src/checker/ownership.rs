@@ -5,7 +5,7 @@ use sablewire_scenario::NodeIndex;
 use sablewire_switch::ExitReason;
 
 use super::{CheckResult, Checker};
-use crate::World;
+use crate::{HostId, World};
 
 impl Checker {
     pub fn record_second_copy(&mut self, node: NodeIndex) {
@@ -60,6 +60,18 @@ impl Checker {
             "node {node} serves incarnation {connected} of node {peer} after incarnation {served}"
         );
         *served = *connected;
+        Ok(())
+    }
+
+    /// Checks that `host` is the process that the ledger lets run its node.
+    pub fn check_owner(&self, world: &World, host: HostId) -> CheckResult {
+        let grant = world.get_ledger_state().get_grant(&world.plan.node_ids[host.node as usize]);
+        let is_owner = world.find_host_switch(host).is_some_and(|switch| switch.get_grant() == grant);
+        ensure!(
+            is_owner || !self.nodes[host.node as usize].has_had_copy,
+            "one process",
+            "node {host} is superseded, and reports a failure or a cancellation"
+        );
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The checks after each durable write, message, alert and block.
 
 use sablewire_proto::{
-    CircuitTag, HtlcId, NodeId, Side,
+    CircuitTag, HtlcId, NodeId, Scid, Side,
     channel::Channel,
     ledger::{Block, CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
@@ -144,6 +144,16 @@ impl Checker {
         restored_ids.retain(|id| stored_ids.contains(id));
         let new_ids: Vec<_> = stored_ids.iter().copied().filter(|id| !restored_ids.contains(id)).collect();
         self.check_releases(world, node, channel, &new_ids)
+    }
+
+    /// Handles a `release` that became durable together with a later one.
+    pub fn check_stored_release(&mut self, world: &World, host: HostId, release: &Release) -> CheckResult {
+        let direction = &self.directions[&(release.scid, release.payer)];
+        let channel = world.find_host_switch(host).and_then(|switch| switch.find_channel_state(release.scid));
+        let Some(channel) = channel.filter(|_| world.is_serving(host, direction.payer)) else { return Ok(()) };
+        let mut new_ids = release.htlc_ids.clone();
+        new_ids.retain(|id| direction.restored_release_ids.as_ref().is_some_and(|ids| !ids.contains(id)));
+        self.check_releases(world, host.node, channel, &new_ids)
     }
 
     fn check_releases(&mut self, world: &World, node: NodeIndex, channel: &Channel, ids: &[HtlcId]) -> CheckResult {
@@ -414,6 +424,16 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns whether `node` knows of a data loss, and lacks a proof that it has received on the open channel `scid`.
+    fn is_knowingly_behind(&self, world: &World, node: NodeIndex, scid: Scid) -> bool {
+        let channel = world.find_switch(node).and_then(|switch| switch.find_channel_state(scid));
+        let is_behind = |channel: &Channel| {
+            let direction = &self.directions[&(scid, channel.side.opposite())];
+            direction.submitted_evidence.is_empty() && channel.incoming.sequence() < direction.received_sequence
+        };
+        !self.nodes[node as usize].is_loss_hidden && channel.is_some_and(is_behind)
+    }
+
     pub fn check_alert(&mut self, world: &World, node: NodeIndex, alert: &Alert) -> CheckResult {
         let is_justified = match alert {
             Alert::StaleDisk { .. } => {
@@ -427,7 +447,9 @@ impl Checker {
             Alert::ForceClose { scid, reason } => {
                 !self.is_reliable(*scid)
                     || (*reason == CloseReason::OperatorRequest && self.requested_closes.contains(scid))
-                    || (*reason == CloseReason::SettleOverdue && self.has_long_outage)
+                    || (*reason == CloseReason::SettleOverdue
+                        && self.has_long_outage
+                        && !self.is_knowingly_behind(world, node, *scid))
             }
             Alert::TransactionRejected { .. } => true,
         };

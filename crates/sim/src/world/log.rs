@@ -1,5 +1,6 @@
 //! The log of a process. As on a hub, records can be committed while an earlier write is in progress.
 
+use sablewire_proto::proof::Release;
 use sablewire_switch::{DiskState, Sequence, Snapshot};
 
 use super::{HostId, World};
@@ -9,6 +10,8 @@ use crate::Situation;
 pub(super) struct PendingWrites {
     /// Committed since the write in progress began. A crash loses them.
     pub unwritten_records: Vec<Vec<u8>>,
+    /// The releases in those records, which a later one can replace before the checker sees the switch.
+    pub unwritten_releases: Vec<Release>,
     pub write: Option<Write>,
 }
 
@@ -33,9 +36,11 @@ impl World {
         let is_snapshot_due = process.wal.should_snapshot() || process.switch.is_snapshot_due();
         let snapshot = is_snapshot_due.then(|| process.apply_input(|switch| switch.take_snapshot()));
         process.pending.write = Some(Write { end_us, sequence, snapshot });
+        let releases = std::mem::take(&mut process.pending.unwritten_releases);
         self.get_host_mut(host).disk_state = DiskState::Current;
         self.run_check(|checker, world| {
             checker.update_digest(now_us, &bytes);
+            releases.iter().try_for_each(|release| checker.check_stored_release(world, host, release))?;
             checker.check_durable_state(world, host, None)
         });
         Some(())

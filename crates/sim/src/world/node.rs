@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use sablewire_proto::{NodeId, wire::PeerMessage};
+use sablewire_api::{InvoiceStatus, PaymentStatus};
+use sablewire_proto::{NodeId, Timestamp, wire::PeerMessage};
 use sablewire_scenario::{FaultAction, NodeIndex};
 use sablewire_switch::{ConnectError, ExitReason, MessageCodec, Output, Switch};
 
@@ -105,6 +106,7 @@ impl World {
             self.finish_write(host, 0)?;
         }
 
+        let is_checked = self.config.is_checked;
         let is_disk_full = self.get_host(host).disk.refuses_result_writes();
         let process = self.find_running_process(host)?;
         let is_log_idle = process.pending.write.is_none();
@@ -122,6 +124,10 @@ impl World {
         }
         let is_grant_new = !std::mem::replace(has_grant, switch.get_grant().is_some()) && *has_grant;
         let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time).max(now_us + write_latency_us));
+        if commit.record.is_some() && !is_log_idle && is_checked {
+            let channels = switch.list_channels().filter_map(|view| switch.find_channel_state(view.scid));
+            pending.unwritten_releases.extend(channels.map(|channel| channel.incoming.release.body.clone()));
+        }
         pending.unwritten_records.extend(commit.record);
         let is_writing = is_log_idle && !pending.unwritten_records.is_empty();
         if is_writing {
@@ -152,6 +158,14 @@ impl World {
             self.promote_machine(host);
         }
         self.list_adjacent_hosts(host).into_iter().for_each(|neighbor| self.connect_hosts(host, neighbor));
+    }
+
+    /// Checks a result that needs the lease, unless a pause has separated the decision at `resolved_at` from its report.
+    fn check_lease(&mut self, host: HostId, resolved_at: Option<Timestamp>) {
+        let wall_time = self.get_machine(host).read_time(self.now_us).wall;
+        if resolved_at.is_some_and(|time| time.0.abs_diff(wall_time.0) <= 1) {
+            self.run_check(|checker, world| checker.check_owner(world, host));
+        }
     }
 
     fn handle_exit(&mut self, host: HostId, reason: ExitReason) {
@@ -254,10 +268,16 @@ impl World {
                     self.send_payload(host, self.get_primary(LEDGER), Payload::Request(request), delay_us)
                 }
                 Output::PaymentResolved(view) => {
+                    if view.status == PaymentStatus::Failed {
+                        self.check_lease(host, view.resolved_at_ms);
+                    }
                     self.checker.iter_mut().for_each(|checker| checker.record_action(node, view.payment_hash));
                     self.resolved_payments.push((self.now_ms(), node, *view));
                 }
                 Output::InvoiceUpdated(view) => {
+                    if view.status == InvoiceStatus::Cancelled && view.accepted_at_ms.is_none() {
+                        self.check_lease(host, view.resolved_at_ms);
+                    }
                     self.checker.iter_mut().for_each(|checker| checker.record_invoice_update(node, &view));
                 }
                 Output::Forward(event) if self.config.is_checked => {
