@@ -54,7 +54,7 @@ Victims without and with the rule, in one binary. These are all the runs, of 70,
 We did not expect the last row. Our untested explanation is that the attacker's large HTLCs are refused, and its smaller ones then take more of the 15 slots.
 
 Random payments of 10,000, 100,000 and 1,000,000 sat on 2,000 nodes of the Lightning graph of 2021 settled 451, 181 and 65 times of 500 under `none`, and
-the same with and without the rule. That binary still kept reputation by channel.
+the same under the final policy. With another seed both settled 444, 184 and 60.
 
 ## Alerts and limits
 
