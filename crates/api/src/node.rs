@@ -81,9 +81,9 @@ pub struct HtlcView {
 }
 
 impl HtlcView {
-    /// A planned stop waits for the HTLC.
+    /// A planned stop waits for the HTLC. An older one is a hold, which is unlikely to end within the grace period.
     pub fn delays_stop(&self) -> bool {
-        self.state != HtlcState::Failed
+        self.state != HtlcState::Failed && self.age_ms < STOP_GRACE_MS
     }
 }
 

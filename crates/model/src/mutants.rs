@@ -83,7 +83,7 @@ fn list_payment_rules() -> Vec<(Rule, Configuration)> {
         (Rule::GapMustPayExposedHtlcs, route("ABC").with_cheater('A')),
         (Rule::RetransmittedAddWaits, route("ABC").with_rollback('B', Hidden)),
         (Rule::OrphanSettleIsPassedOn, route("ABC").with_rollback('B', Known)),
-        (Rule::RestoredInvoiceIsDoubted, route("AB").with_rollback('B', Known)),
+        (Rule::RestoredInvoiceIsUnknown, route("AB").with_rollback('B', Known)),
         (Rule::RestoredPaymentNeverFails, route("AB").with_rollback('A', Known)),
         (Rule::RestoredPaymentAwaitsRegistration, route("AB").with_rollback('A', Known)),
         (Rule::DetachedSuccessorAsksRegistry, route("ABC").with_rollback('B', Known).with_closes(1)),

@@ -60,7 +60,7 @@ pub(crate) enum Rule {
     /// An outgoing orphan is paid if its incoming HTLC was.
     OrphanSettleIsPassedOn,
     /// A restored open invoice becomes `outcome_unknown`.
-    RestoredInvoiceIsDoubted,
+    RestoredInvoiceIsUnknown,
     /// A payment that fails after a data loss becomes `outcome_unknown`.
     RestoredPaymentNeverFails,
     /// A restored payment settles at a timely registration, not at the fulfill.

@@ -222,7 +222,7 @@ pub(crate) struct EndpointState {
     /// The payment or the invoice precedes the end of the lost period.
     pub is_restored: bool,
     /// The status has become `Failed` since the last start, and is withdrawn if the disk turns out to be stale.
-    pub is_failure_presumed: bool,
+    pub is_failure_provisional: bool,
 }
 
 /// The state, besides its channels and endpoints, of the node that can roll back.

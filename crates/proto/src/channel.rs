@@ -216,7 +216,7 @@ impl Channel {
         self.unacknowledged
             .iter_mut()
             .flat_map(|update| &mut update.routing)
-            .for_each(|routing| routing.onion.0.fill(0));
+            .for_each(|routing| routing.onion.0 = [0; _].into());
     }
 
     pub fn unacknowledged_updates(&self) -> &VecDeque<Update> {

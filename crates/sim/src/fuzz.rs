@@ -50,7 +50,7 @@ pub fn check_onion_decoder(mask: &[u8]) -> bool {
     let hops = vec![(keyring.onion_key(), payload); 1 + mask.len() % MAX_HOP_COUNT];
     let (original, secrets) = OnionPacket::build(&keyring, &[2; 32], &lock_hash, &hops).expect("the keys are valid");
     let (mut packet, mut failure) = (original.clone(), FailurePacket::unauthenticated());
-    for target in [&mut packet.0[..], &mut failure.0[..]] {
+    for target in [&mut std::sync::Arc::make_mut(&mut packet.0)[..], &mut failure.0[..]] {
         target.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
     }
     assert_eq!(failure.decrypt(&secrets).code, None);

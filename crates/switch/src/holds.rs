@@ -6,9 +6,9 @@ use sablewire_api::{AlertKind, ForwardError};
 use sablewire_proto::{Msat, NodeId, Scid};
 
 use crate::{
+    admission_control::AdmissionInput,
     circuit::{OutgoingHtlc, Source, Usage},
     clock::NodeTime,
-    gate::GateInput,
     link::Link,
 };
 
@@ -33,7 +33,7 @@ pub(crate) struct HoldCache(foldhash::HashMap<Scid, (NodeTime, Option<HeldBalanc
 
 impl HoldCache {
     /// Replaces `InsufficientBalance` with `BalanceHeld` if slow forwards on `scid` hold the missing amount.
-    pub fn attribute_refusal(&mut self, input: GateInput, scid: Scid, error: ForwardError) -> ForwardError {
+    pub fn attribute_refusal(&mut self, input: AdmissionInput, scid: Scid, error: ForwardError) -> ForwardError {
         let ForwardError::InsufficientBalance { balance_msat, required_msat } = error else { return error };
         let (deficit, now) = (required_msat - balance_msat, input.context.now());
         if input.circuits.get_counters(scid).outgoing.amount < deficit {
@@ -53,7 +53,7 @@ impl HoldCache {
 }
 
 /// Returns the resource of `link` that forwards older than `min_age_ms` jam, and the incoming scid of each of them.
-pub(crate) fn detect_slow_jam(input: GateInput, link: &Link, min_age_ms: u64) -> Option<(AlertKind, Vec<Scid>)> {
+pub(crate) fn detect_slow_jam(input: AdmissionInput, link: &Link, min_age_ms: u64) -> Option<(AlertKind, Vec<Scid>)> {
     let (config, pending) = (&input.context.config.admission, input.circuits.get_counters(link.scid()).outgoing);
     let cap = link.info().policy.max_in_flight_msat;
     let compute_threshold = |limit: u64, percent: u8| {
@@ -80,7 +80,7 @@ pub(crate) fn detect_slow_jam(input: GateInput, link: &Link, min_age_ms: u64) ->
     Some((classify_usage(held)?, incoming_scids))
 }
 
-fn measure_held_balance(input: GateInput, scid: Scid) -> Option<HeldBalance> {
+fn measure_held_balance(input: AdmissionInput, scid: Scid) -> Option<HeldBalance> {
     let (mut amounts_by_peer, mut first_added_at) = (BTreeMap::<NodeId, Msat>::new(), input.context.now());
     for (incoming_scid, outgoing) in
         list_held_forwards(input, scid, input.context.config.admission.resolution_period_ms)
@@ -94,7 +94,7 @@ fn measure_held_balance(input: GateInput, scid: Scid) -> Option<HeldBalance> {
 
 /// Returns each pending forward to `scid` that is at least `min_age_ms` old, with its incoming scid.
 fn list_held_forwards(
-    input: GateInput<'_>,
+    input: AdmissionInput<'_>,
     scid: Scid,
     min_age_ms: u64,
 ) -> impl Iterator<Item = (Scid, &OutgoingHtlc)> {

@@ -13,7 +13,8 @@
 //! Each component owns its state and changes no other's. The module `switch` carries their results to one another.
 //! docs/architecture.md lists them.
 
-mod books;
+mod accounting;
+mod admission_control;
 mod carriers;
 mod circuit;
 mod clock;
@@ -21,7 +22,6 @@ mod codec;
 pub mod config;
 mod context;
 mod entropy;
-mod gate;
 mod history;
 mod holds;
 mod invoices;
@@ -37,11 +37,11 @@ mod switch;
 mod tick_clock;
 mod waits;
 
+pub use admission_control::Load;
 pub use clock::Time;
 pub use codec::{MessageCodec, VerifiedMessage, VerifyError};
 pub use config::validate_policy;
 pub use entropy::Entropy;
-pub use gate::Load;
 pub use outbox::{Alert, Output, Sequence};
 pub use recovery::DiskState;
 pub use storage::{RecoveryError, STORAGE_VERSION};

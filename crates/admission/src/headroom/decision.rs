@@ -123,7 +123,7 @@ fn cover_price(
     let collateral = collateral_msat / (DELEGATED_SHARE * reputation_msat);
 
     let cost = stall * price.allowance * pricing::compute_expiry_factor(request);
-    if cost <= compute_allowance(&records.outgoing, decay) - exposure.allowance_cost {
+    if cost <= compute_allowance(records.outgoing, decay) - exposure.allowance_cost {
         return Ok((Charge::Allowance { cost: cost as f32 }, Price { collateral, ..price }));
     }
     Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;

@@ -79,14 +79,14 @@ impl Node<'_> {
     pub(super) fn detach_incoming(&mut self, hop: usize) {
         if self.state.payees[hop].htlc.is_in_channel() {
             self.state.payees[hop].htlc.is_detached = true;
-            self.doubt_restored_hold(hop);
+            self.mark_restored_hold_unknown(hop);
             self.advance_incoming(hop, None);
         }
     }
 
     pub fn delete_incoming(&mut self, hop: usize) {
         if self.state.payees[hop].link.is_stale {
-            self.doubt_restored_hold(hop);
+            self.mark_restored_hold_unknown(hop);
         }
         let (has_successor, is_hold) = (self.has_successor(hop), self.is_hold(hop));
         let incoming = take(&mut self.state.payees[hop].htlc);

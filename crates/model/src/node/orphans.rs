@@ -10,7 +10,7 @@ use crate::{
 
 impl Node<'_> {
     pub(super) fn credit_orphan(&mut self, hop: usize) {
-        self.doubt_invoices();
+        self.mark_invoices_unknown();
         let has_lost_period = self.get_recovery().has_lost_period;
         let end = &mut self.state.payees[hop];
         end.has_booked_surplus |= !has_lost_period;

@@ -136,7 +136,7 @@ impl Node<'_> {
 
     fn discard_memory(&mut self) {
         for &index in self.endpoints() {
-            self.state.endpoints[index].is_failure_presumed = false;
+            self.state.endpoints[index].is_failure_provisional = false;
         }
         let reset_link =
             |link: &mut Link| (link.is_active, link.is_unverified) = (false, link.phase != LinkPhase::PaidOut);
@@ -158,11 +158,11 @@ impl Node<'_> {
         for &index in self.endpoints() {
             let endpoint = &mut self.state.endpoints[index];
             endpoint.is_restored = endpoint.is_stored;
-            if take(&mut endpoint.is_failure_presumed) {
+            if take(&mut endpoint.is_failure_provisional) {
                 endpoint.status = Status::OutcomeUnknown;
             }
         }
-        self.doubt_invoices();
+        self.mark_invoices_unknown();
         for &hop in self.incoming_hops() {
             let PayeeEnd { link, htlc, .. } = &mut self.state.payees[hop];
             link.is_stale = link.is_unverified;

@@ -86,7 +86,7 @@ impl Node<'_> {
         let (recovery, can_roll_back) = (self.get_recovery(), self.can_roll_back());
         let endpoint = &mut self.state.endpoints[index];
         (endpoint.status, endpoint.accepted_hop) = (status, 0);
-        endpoint.is_failure_presumed =
+        endpoint.is_failure_provisional =
             status == Status::Failed && endpoint.is_stored && can_roll_back && !recovery.has_lost_period;
         self.state.histories[index].has_acted_in_hidden_rollback |=
             recovery.is_rollback_hidden && !matches!(status, Status::Open | Status::OutcomeUnknown);
@@ -111,19 +111,19 @@ impl Node<'_> {
             && usize::from(invoice.accepted_hop) == hop
     }
 
-    pub(super) fn doubt_invoices(&mut self) {
+    pub(super) fn mark_invoices_unknown(&mut self) {
         for &index in self.endpoints() {
             if self.configuration.endpoints[index].is_invoice
                 && self.state.endpoints[index].status == Status::Open
                 && self.state.endpoints[index].is_stored
-                && self.has_rule(Rule::RestoredInvoiceIsDoubted)
+                && self.has_rule(Rule::RestoredInvoiceIsUnknown)
             {
                 self.set_status(index, Status::OutcomeUnknown);
             }
         }
     }
 
-    pub(super) fn doubt_restored_hold(&mut self, hop: usize) {
+    pub(super) fn mark_restored_hold_unknown(&mut self, hop: usize) {
         if self.is_hold(hop) && self.is_invoice_restored(hop) {
             self.set_status(self.get_invoice_index(hop), Status::OutcomeUnknown);
         }

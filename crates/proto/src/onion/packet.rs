@@ -1,6 +1,8 @@
 //! The forward packet. It has Sphinx's layout, but each layer carries the next hop's own ephemeral key instead of
 //! blinding one key, so that peeling takes one scalar multiplication instead of two.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
@@ -36,7 +38,7 @@ pub enum HopPayload {
 
 /// An ephemeral key, a MAC of the body, and the encrypted body.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct OnionPacket(pub Box<[u8; PACKET_BYTES]>);
+pub struct OnionPacket(pub Arc<[u8; PACKET_BYTES]>);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeeledOnion {
@@ -81,7 +83,7 @@ impl OnionPacket {
         }
 
         // Random padding hides the route length from the receiver.
-        let mut packet = Box::new([0; PACKET_BYTES]);
+        let mut packet = [0; PACKET_BYTES];
         random_stream.fill(&mut packet[..]);
         for ((_, payload), (ephemeral_key, secret, key_stream)) in hops.iter().zip(&layers).rev() {
             packet.copy_within(..BODY_BYTES - PAYLOAD_BYTES, LAYER_BYTES);
@@ -93,7 +95,7 @@ impl OnionPacket {
             header[..KEY_BYTES].copy_from_slice(&ephemeral_key.0);
             header[KEY_BYTES..].copy_from_slice(&secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body));
         }
-        Ok((Self(packet), layers.iter().map(|(_, secret, _)| *secret).collect()))
+        Ok((Self(Arc::new(packet)), layers.iter().map(|(_, secret, _)| *secret).collect()))
     }
 
     /// Decrypts this node's layer. Returns `None` unless the packet was built for this node and `lock_hash`.
@@ -111,7 +113,7 @@ impl OnionPacket {
         Some(PeeledOnion {
             secret,
             payload: HopPayload::deserialize(&mut &plaintext[..LAYER_BYTES]).ok()?,
-            next_packet: Self(Box::new(*plaintext.last_chunk()?)),
+            next_packet: Self(Arc::new(*plaintext.last_chunk()?)),
         })
     }
 }

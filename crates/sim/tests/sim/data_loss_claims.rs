@@ -27,7 +27,7 @@ fn forge_adds(world: &World, channel: &Channel, payment_hash: PaymentHash, add_c
     let adds = ids.map(|id| Add { htlc: Htlc { id: HtlcId(id), amount: Msat(1), lock }, upfront_fee: Msat(1) });
     let mut delta = channel.build_delta(Vec::new(), adds.collect());
     delta.header = Signed::new(delta.header.body, &world.get_keyring(A), &world.network_id);
-    let onion = OnionPacket(Box::new(std::array::from_fn(|_| 0)));
+    let onion = OnionPacket([0; _].into());
     let routing = vec![AddRouting { is_endorsed: false, headroom: Default::default(), onion }; add_count];
     Update { delta, routing, statements: Vec::new(), tags: Vec::new() }
 }

@@ -145,7 +145,8 @@ fn onion_layer_opens_only_unchanged_and_for_its_hop_and_hash() {
         let Route { keys, payloads, mut packet, secrets } = build_route(&mut rng, 1 + seed as usize % MAX_HOP_COUNT);
         for ((keys, payload), secret) in keys.iter().zip(payloads).zip(secrets) {
             let mut tampered = packet.clone();
-            tampered.0[rng.random_range(0..packet.0.len())] ^= 1 << rng.random_range(0..8);
+            std::sync::Arc::make_mut(&mut tampered.0)[rng.random_range(0..packet.0.len())] ^=
+                1 << rng.random_range(0..8);
             assert_eq!(tampered.peel(keys, &LOCK_HASH), None, "seed {seed}");
             assert_eq!(packet.peel(keys, &LockHash([8; 32])), None, "seed {seed}");
             assert_eq!(packet.peel(&Keys::from_seed(&[0; 32]), &LOCK_HASH), None, "seed {seed}");

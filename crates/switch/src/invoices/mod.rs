@@ -158,22 +158,22 @@ impl InvoiceRegistry {
     }
 
     /// Records that a registration has settled the invoice `index`, which a release of a lost period would void.
-    pub fn mark_presumed(&mut self, index: u64) {
+    pub fn mark_provisional(&mut self, index: u64) {
         self.history.load_entry(index);
-        self.history.get_mut(index).into_iter().for_each(|record| record.is_presumed = true);
+        self.history.get_mut(index).into_iter().for_each(|record| record.is_provisional = true);
     }
 
-    pub fn is_presumed_cancelled(&self, index: u64) -> bool {
-        self.history.get(index).is_some_and(|record| record.is_presumed && record.state == InvoiceState::Cancelled)
+    pub fn is_provisionally_cancelled(&self, index: u64) -> bool {
+        self.history.get(index).is_some_and(|record| record.is_provisional && record.state == InvoiceState::Cancelled)
     }
 
-    /// Clears every `is_presumed`, and returns the indices that had it.
+    /// Clears every `is_provisional`, and returns the indices that had it.
     pub fn confirm_results(&mut self) -> Vec<u64> {
-        self.history.update_matching(|record| record.is_presumed, |record| record.is_presumed = false)
+        self.history.update_matching(|record| record.is_provisional, |record| record.is_provisional = false)
     }
 
     /// Disables the invoices that were open at the start, which a lost period may have settled or cancelled.
-    pub fn doubt_stored_invoices(&mut self, context: &mut Context) {
+    pub fn mark_stored_invoices_unknown(&mut self, context: &mut Context) {
         let mut indices = self.confirm_results();
         let stored = self.history.list_live().take_while(|record| record.index < self.history.first_new_index());
         indices.extend(stored.filter(|record| record.state == InvoiceState::Open).map(|record| record.index));
@@ -181,7 +181,7 @@ impl InvoiceRegistry {
     }
 
     /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `amount`.
-    pub fn doubt_paid_invoice(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
+    pub fn mark_paid_invoice_unknown(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
         let record = self.history.find_by_hash(&preimage.compute_hash());
         if let Some(ref record @ InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) =
             record
@@ -195,7 +195,7 @@ impl InvoiceRegistry {
         let may_be_paid = !context.is_disk_verified && index < self.history.first_new_index();
         self.history.load_entry(index);
         let Some(record) = self.history.get_mut(index) else { return };
-        record.is_presumed = may_be_paid && state == InvoiceState::Cancelled;
+        record.is_provisional = may_be_paid && state == InvoiceState::Cancelled;
         let is_final = state.is_final();
         self.expired_indices.remove(&index);
         self.open_count = self.open_count + usize::from(record.state.is_final()) - usize::from(is_final);
@@ -264,7 +264,7 @@ impl InvoiceRegistry {
             preimage,
             hold_action: hold.action,
             state: InvoiceState::Open,
-            is_presumed: false,
+            is_provisional: false,
             accepted_at: None,
             resolved_at: None,
             deadline: None,

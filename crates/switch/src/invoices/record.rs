@@ -35,7 +35,7 @@ pub(crate) struct InvoiceRecord {
     pub hold_action: HoldAction,
     pub state: InvoiceState,
     /// The final state is wrong if the disk was rolled back, which a channel can still reveal.
-    pub is_presumed: bool,
+    pub is_provisional: bool,
     pub accepted_at: Option<Timestamp>,
     pub resolved_at: Option<Timestamp>,
     /// The accepted HTLC's expiry, and an estimate of the last time at which it can be settled.
@@ -80,7 +80,7 @@ impl HistoryEntry for InvoiceRecord {
 
     fn classify_result(&self) -> Option<ResultClass> {
         let class = if self.state == InvoiceState::Cancelled { ResultClass::Unpaid } else { ResultClass::Paid };
-        (self.state.is_final() && !self.is_presumed).then_some(class)
+        (self.state.is_final() && !self.is_provisional).then_some(class)
     }
 
     fn get_times(&self) -> TimeBounds {

@@ -154,7 +154,7 @@ impl OutboundPayments {
             amount: active.invoice.amount_msat,
             invoice_expiry: active.invoice.expires_at_ms,
             state: PaymentState::Active(Box::new(active)),
-            is_presumed: false,
+            is_provisional: false,
             attempt_count: 0,
             hop_count: 0,
             upfront_fee: Msat::ZERO,
@@ -317,13 +317,13 @@ impl OutboundPayments {
         self.delay_deadlines.keys().for_each(|&index| context.waits.wake(Task::Payment { index }));
     }
 
-    /// Clears every `is_presumed`, and returns the indices that had it.
+    /// Clears every `is_provisional`, and returns the indices that had it.
     pub fn confirm_failures(&mut self) -> Vec<u64> {
-        self.history.update_matching(|record| record.is_presumed, |record| record.is_presumed = false)
+        self.history.update_matching(|record| record.is_provisional, |record| record.is_provisional = false)
     }
 
     /// Withdraws the failures that were reported before the disk turned out to be stale.
-    pub fn doubt_failures(&mut self, context: &mut Context) {
+    pub fn mark_failures_unknown(&mut self, context: &mut Context) {
         for index in self.confirm_failures() {
             self.mark_outcome_unknown(context, index);
         }
@@ -424,7 +424,7 @@ impl OutboundPayments {
                 };
                 let predates_start =
                     created_at < context.clock.compute_start_time() || index < self.history.first_new_index();
-                self.history.get_mut(index).expect("an active payment is retained").is_presumed =
+                self.history.get_mut(index).expect("an active payment is retained").is_provisional =
                     predates_start && !context.is_disk_verified;
                 self.resolve_payment(context, index, state);
             }

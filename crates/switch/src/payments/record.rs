@@ -26,7 +26,7 @@ pub(crate) struct PaymentRecord {
     pub invoice_expiry: Timestamp,
     pub state: PaymentState,
     /// The payment failed while a rollback of the disk could still hide a paid attempt.
-    pub is_presumed: bool,
+    pub is_provisional: bool,
     pub attempt_count: u32,
     /// Of the last attempt.
     pub hop_count: u32,
@@ -174,7 +174,7 @@ impl HistoryEntry for PaymentRecord {
 
     fn classify_result(&self) -> Option<ResultClass> {
         let class = if let PaymentState::Failed { .. } = self.state { ResultClass::Unpaid } else { ResultClass::Paid };
-        (self.active().is_none() && !self.is_presumed).then_some(class)
+        (self.active().is_none() && !self.is_provisional).then_some(class)
     }
 
     fn get_times(&self) -> TimeBounds {

@@ -8,10 +8,10 @@ use sablewire_api::ForwardEvent;
 use sablewire_proto::{Msat, NodeId, Scid, proof::SettledHtlc};
 
 use crate::{
-    books::TotalsRecord,
+    accounting::TotalsRecord,
+    admission_control::AdmissionEvent,
     circuit::{Fingerprint, HtlcKey, IncomingHtlc, OutgoingHtlc},
     clock::NodeTime,
-    gate::GateEvent,
     history::HistoryManifest,
     invoices::InvoiceRecord,
     ledger::OwnershipRecord,
@@ -58,7 +58,7 @@ pub(crate) enum Entry<'a> {
     Invoice(Cow<'a, InvoiceRecord>),
     Payment(Cow<'a, PaymentRecord>),
     PaidInvoice(PaidInvoice),
-    GateEvent(GateEvent),
+    AdmissionEvent(AdmissionEvent),
     Reputation(Cow<'a, Reputation>),
     Forward(ForwardEvent),
     HistoryPosition {

@@ -14,11 +14,11 @@ use super::{
     format1, format2,
 };
 use crate::{
-    books::{Books, Counter},
+    accounting::{Accounting, Counter},
+    admission_control::AdmissionControl,
     circuit::{CircuitMap, HtlcRef},
     clock::NodeTime,
     context::Context,
-    gate::Gate,
     invoices::{InvoiceRegistry, InvoiceState},
     ledger::NodeOwnership,
     link::{LinkInfo, LinkTable},
@@ -35,8 +35,8 @@ pub(crate) struct State {
     pub circuits: CircuitMap,
     pub invoices: InvoiceRegistry,
     pub payments: OutboundPayments,
-    pub gate: Gate,
-    pub books: Books,
+    pub admission_control: AdmissionControl,
+    pub accounting: Accounting,
     pub recovery: Recovery,
     pub ownership: NodeOwnership,
     settings: Option<Settings>,
@@ -61,15 +61,15 @@ impl State {
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(Self, Option<NodeTime>), RecoveryError> {
-        let (links, circuits, books, recovery, saved_totals) = Default::default();
-        let gate = Gate::new(context.config.admission.clone());
+        let (links, circuits, accounting, recovery, saved_totals) = Default::default();
+        let admission_control = AdmissionControl::new(context.config.admission.clone());
         let mut state = Self {
             links,
             circuits,
             invoices: InvoiceRegistry::new(result_directory),
             payments: OutboundPayments::new(result_directory),
-            gate,
-            books,
+            admission_control,
+            accounting,
             recovery,
             ownership: NodeOwnership::default(),
             settings: None,
@@ -105,7 +105,7 @@ impl State {
         decoder.select_version(STORAGE_VERSION, &mut apply)?;
         state.payments.migrate_dropped_payments(context.clock.wall_time());
         state.write_changes(Sequence::default(), |_| ());
-        context.outbox.resume_after(Sequence(state.books.totals().wal_record_count));
+        context.outbox.resume_after(Sequence(state.accounting.totals().wal_record_count));
         format2::assign_tags(context, &mut state);
         results.into_iter().for_each(|result| state.recovery.add_last_result(result));
         Ok((state, stored_time))
@@ -119,11 +119,11 @@ impl State {
     /// Applies the configuration of `context`, and stores what a replay needs of it.
     pub fn apply_settings(&mut self, context: &Context, tick_ms: Option<u64>) {
         let config = &context.config.admission;
-        self.gate.reset_admission(config.clone(), None);
+        self.admission_control.reset_admission(config.clone(), None);
         let outgoing = self.links.iter().flat_map(|link| self.circuits.list_outgoing(link.scid()));
         let grants =
             outgoing.filter(|(_, outgoing)| outgoing.holds_slot()).filter_map(|(_, outgoing)| outgoing.grant.as_ref());
-        grants.for_each(|grant| self.gate.occupy_slot(grant));
+        grants.for_each(|grant| self.admission_control.occupy_slot(grant));
         let settings = Some(Settings {
             node_id: context.node_id,
 
@@ -145,7 +145,7 @@ impl State {
         let is_new = self.links.find(scid).is_none();
         self.links.set_info(info);
         if is_new {
-            self.gate.add_link(self.links.get(scid));
+            self.admission_control.add_link(self.links.get(scid));
         }
     }
 
@@ -154,11 +154,11 @@ impl State {
             || self.links.has_changes()
             || self.invoices.history().has_changes()
             || self.payments.history().has_changes()
-            || self.gate.has_changes()
+            || self.admission_control.has_changes()
             || self.recovery.has_changes()
             || self.ownership.has_changes()
             || self.are_settings_changed
-            || *self.books.totals() != self.saved_totals
+            || *self.accounting.totals() != self.saved_totals
     }
 
     /// Encodes and clears the changes since the last record. Returns `None` if there are none.
@@ -167,11 +167,13 @@ impl State {
             self.links.drain_changes(Sequence::default(), |_, _, _| ());
             return None;
         }
-        self.books.increment(Counter::WalRecord);
+        self.accounting.increment(Counter::WalRecord);
         let mut record = Vec::with_capacity(self.last_record_bytes + RECORD_CAPACITY_BYTES);
         append_entry(&mut record, Entry::Version(STORAGE_VERSION));
-        append_entry(&mut record, Entry::Progress(now, self.books.encode_totals()));
-        self.write_changes(Sequence(self.books.totals().wal_record_count), |entry| append_entry(&mut record, entry));
+        append_entry(&mut record, Entry::Progress(now, self.accounting.encode_totals()));
+        self.write_changes(Sequence(self.accounting.totals().wal_record_count), |entry| {
+            append_entry(&mut record, entry)
+        });
         self.last_record_bytes = record.len();
         Some(record)
     }
@@ -183,7 +185,7 @@ impl State {
 
     /// Moves the replay tags out of later snapshots, if there are many. Returns their last expiry and their encoding.
     pub fn take_replay_batch(&mut self) -> Option<(Tick, Vec<u8>)> {
-        let tags = self.gate.forwarded_onions.take_batch()?;
+        let tags = self.admission_control.forwarded_onions.take_batch()?;
         Some((tags.iter().map(|(expiry, _)| *expiry).max()?, encode(&tags)))
     }
 
@@ -191,16 +193,16 @@ impl State {
         assert!(!self.has_changes(), "a snapshot requires that every change is committed");
         let mut snapshot = STORAGE_VERSION.to_le_bytes().to_vec();
         let mut write = |entry: Entry| append_entry(&mut snapshot, entry);
-        let Self { links, circuits, invoices, payments, gate, books, recovery, .. } = self;
-        write(Entry::Progress(now, books.encode_totals()));
+        let Self { links, circuits, invoices, payments, admission_control, accounting, recovery, .. } = self;
+        write(Entry::Progress(now, accounting.encode_totals()));
         write(Entry::HistoryPosition {
-            next_forward_index: books.next_forward_index(),
-            prebooked_fee: books.prebooked_fee(),
+            next_forward_index: accounting.next_forward_index(),
+            prebooked_fee: accounting.prebooked_fee(),
         });
         self.settings.iter().for_each(|settings| write(Entry::Settings(Borrowed(settings))));
-        write(Entry::Reputation(Borrowed(gate.admission().reputation())));
-        gate.list_snapshot_events().for_each(|event| write(Entry::GateEvent(event)));
-        write(Entry::ReplayTags(Borrowed(gate.forwarded_onions.unbatched())));
+        write(Entry::Reputation(Borrowed(admission_control.admission().reputation())));
+        admission_control.list_snapshot_events().for_each(|event| write(Entry::AdmissionEvent(event)));
+        write(Entry::ReplayTags(Borrowed(admission_control.forwarded_onions.unbatched())));
         for link in links.iter() {
             write(Entry::Link(Borrowed(link.info())));
             link.list_snapshot_events().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
@@ -218,7 +220,7 @@ impl State {
     }
 
     fn write_changes(&mut self, sequence: Sequence, mut write: impl FnMut(Entry)) {
-        self.saved_totals = *self.books.totals();
+        self.saved_totals = *self.accounting.totals();
         if let Some(settings) = self.settings.as_ref().filter(|_| take(&mut self.are_settings_changed)) {
             write(Entry::Settings(Borrowed(settings)));
         }
@@ -226,8 +228,8 @@ impl State {
             info.into_iter().for_each(|info| write(Entry::Link(Borrowed(info))));
             events.into_iter().for_each(|event| write(Entry::LinkEvent(scid, event)));
         });
-        self.gate.take_events().into_iter().for_each(|event| write(Entry::GateEvent(event)));
-        self.books.take_events().into_iter().for_each(|event| write(Entry::Forward(event)));
+        self.admission_control.take_events().into_iter().for_each(|event| write(Entry::AdmissionEvent(event)));
+        self.accounting.take_events().into_iter().for_each(|event| write(Entry::Forward(event)));
         self.circuits.take_changes().into_iter().for_each(|htlc| write(build_htlc_entry(&self.circuits, htlc)));
         self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
         self.payments.drain_changes().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
@@ -244,10 +246,10 @@ impl State {
     fn apply_entry(&mut self, context: &mut Context, entry: Entry) -> Result<(), RecoveryError> {
         match entry {
             Entry::Version(_) => {}
-            Entry::Progress(_, totals) => self.books.restore_totals(totals),
+            Entry::Progress(_, totals) => self.accounting.restore_totals(totals),
             Entry::Settings(settings) => {
                 check_node_id(context, settings.node_id)?;
-                self.gate
+                self.admission_control
                     .reset_admission(serde_json::from_str(&settings.admission_config).map_err(io::Error::from)?, None);
                 self.settings = Some(settings.into_owned());
             }
@@ -270,17 +272,22 @@ impl State {
             Entry::ArchivedInvoices(manifest) => self.invoices.history_mut().load_manifest(*manifest),
             Entry::ArchivedPayments(manifest) => self.payments.history_mut().load_manifest(*manifest),
             Entry::PaidInvoice(invoice) => self.payments.restore_paid_invoice(invoice),
-            Entry::GateEvent(event) => self.gate.replay_event(&event),
+            Entry::AdmissionEvent(event) => self.admission_control.replay_event(&event),
             Entry::Reputation(reputation) => {
-                self.gate.reset_admission(self.gate.admission().config().clone(), Some(reputation.into_owned()));
+                self.admission_control.reset_admission(
+                    self.admission_control.admission().config().clone(),
+                    Some(reputation.into_owned()),
+                );
             }
-            Entry::Forward(event) => self.books.emit_forward(context, event),
+            Entry::Forward(event) => self.accounting.emit_forward(context, event),
             Entry::HistoryPosition { next_forward_index, prebooked_fee } => {
-                self.books.restore_position(next_forward_index, prebooked_fee)
+                self.accounting.restore_position(next_forward_index, prebooked_fee)
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
             Entry::OrphanSettle(key, settle) => self.recovery.set_orphan_settle(key, settle),
-            Entry::ReplayTags(tags) => tags.iter().for_each(|tag| self.gate.forwarded_onions.insert_tag(*tag, false)),
+            Entry::ReplayTags(tags) => {
+                tags.iter().for_each(|tag| self.admission_control.forwarded_onions.insert_tag(*tag, false))
+            }
             Entry::Rollback(scid) => self.recovery.restore_rollback(scid),
             Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
         }

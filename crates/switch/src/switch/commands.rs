@@ -9,16 +9,16 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
+    admission_control::{AdmissionEvent, Load},
     config::{SwitchConfig, validate_policy},
     entropy::{Entropy, SecretGenerator},
-    gate::{GateEvent, Load},
     ledger::Purpose,
     link::{Link, LinkPhase},
 };
 
 impl Switch {
     pub fn set_load(&mut self, load: Load) {
-        self.state.gate.set_load(load);
+        self.state.admission_control.set_load(load);
     }
 
     /// Replaces the source of secrets, as a simulator must after it has copied the switch's memory.
@@ -28,7 +28,7 @@ impl Switch {
 
     /// A draining node refuses new HTLCs and payments. A restart ends the drain.
     pub fn set_draining(&mut self, is_draining: bool) {
-        self.state.gate.set_draining(is_draining);
+        self.state.admission_control.set_draining(is_draining);
     }
 
     /// Replaces the configuration. Timeouts that have started keep their length.
@@ -51,7 +51,7 @@ impl Switch {
 
     /// Replaces the limits of `peer`. The default value removes them.
     pub fn set_peer_limits(&mut self, peer: NodeId, limits: PeerLimits) {
-        self.state.gate.log_event(GateEvent::PeerLimitsSet(peer, limits));
+        self.state.admission_control.log_event(AdmissionEvent::PeerLimitsSet(peer, limits));
     }
 
     /// Funds a channel from this node's ledger account. An [`crate::Output::Receipt`] with `nonce` follows. For a repeated

@@ -4,7 +4,7 @@ use sablewire_proto::{Scid, Tick, Timestamp, wire::RemovalKind};
 
 use super::{ExitReason, Switch};
 use crate::{
-    books::Counter,
+    accounting::Counter,
     circuit::HtlcKey,
     clock::Time,
     outbox::{Output, Sequence},
@@ -99,7 +99,7 @@ impl Switch {
 
     pub fn restore_replay_batch(&mut self, bytes: &[u8]) -> std::io::Result<()> {
         let tags: Vec<_> = borsh::from_slice(bytes)?;
-        tags.into_iter().for_each(|tag| self.state.gate.forwarded_onions.insert_tag(tag, true));
+        tags.into_iter().for_each(|tag| self.state.admission_control.forwarded_onions.insert_tag(tag, true));
         Ok(())
     }
 
@@ -108,7 +108,7 @@ impl Switch {
         while let Some(removals) =
             self.state.links.get_mut(scid).sign_next_update(&mut self.context, &self.state.circuits)
         {
-            self.state.books.increment(Counter::SignedProof);
+            self.state.accounting.increment(Counter::SignedProof);
             for removal in removals {
                 let key = HtlcKey { scid, id: removal.id };
                 if removal.kind == RemovalKind::Detached {

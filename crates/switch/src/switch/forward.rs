@@ -11,9 +11,9 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
-    books::Counter,
+    accounting::Counter,
+    admission_control::{AdmissionEvent, AdmissionInput, check_expiry},
     circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
-    gate::{GateEvent, GateInput, check_expiry},
     waits::{Deadline, Task},
 };
 
@@ -37,7 +37,7 @@ impl Switch {
             ..IncomingHtlc::new(htlc, Successor::None, self.context.clock.wall_time())
         };
         self.state.circuits.replace_incoming(key, Some(incoming));
-        self.state.books.increment(Counter::IncomingAdd);
+        self.state.accounting.increment(Counter::IncomingAdd);
         if tag == CircuitTag::CARRIER {
             self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::Carrier);
             self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
@@ -85,8 +85,8 @@ impl Switch {
         }
         let Self { context, state, .. } = self;
         let incoming_scid = if let Source::Forward(key) = source { Some(key.scid) } else { None };
-        let input = GateInput { context, links: &state.links, circuits: &state.circuits };
-        let grant = state.gate.admit_offer(input, incoming_scid, &offer)?;
+        let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits };
+        let grant = state.admission_control.admit_offer(input, incoming_scid, &offer)?;
         (offer.routing.is_endorsed, offer.routing.headroom) = (grant.is_endorsed, grant.headroom.0);
         Ok(self.add_outgoing(source, Some(grant), offer))
     }
@@ -108,13 +108,13 @@ impl Switch {
             .circuits
             .replace_outgoing(key, Some(OutgoingHtlc { tag, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }));
         state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
-        state.books.increment(Counter::OutgoingAdd);
+        state.accounting.increment(Counter::OutgoingAdd);
         context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));
         key
     }
 
-    pub(super) fn build_gate_input(&self) -> GateInput<'_> {
-        GateInput { context: &self.context, links: &self.state.links, circuits: &self.state.circuits }
+    pub(super) fn build_admission_input(&self) -> AdmissionInput<'_> {
+        AdmissionInput { context: &self.context, links: &self.state.links, circuits: &self.state.circuits }
     }
 
     /// Books the forward of `key` with `status`, and its upfront fee unless an earlier event has. `complete` can change
@@ -145,7 +145,7 @@ impl Switch {
             ..ForwardEvent::new(status, key.scid, upfront_fee.unwrap_or_default(), incoming.received_at)
         };
         complete(&mut event);
-        self.state.books.book_forward(&mut self.context, event);
+        self.state.accounting.book_forward(&mut self.context, event);
     }
 
     pub(super) fn book_refusal(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
@@ -162,10 +162,11 @@ impl Switch {
 
     fn try_forward(&mut self, key: HtlcKey, offer: Offer) -> Result<(), ForwardError> {
         let incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
-        let replay_key = self.state.gate.check_forward(self.build_gate_input(), key.scid, incoming, &offer)?;
+        let replay_key =
+            self.state.admission_control.check_forward(self.build_admission_input(), key.scid, incoming, &offer)?;
         let passed_fee = offer.upfront_fee;
         let outgoing_key = self.offer_htlc(Source::Forward(key), offer)?;
-        self.state.gate.log_event(GateEvent::OnionForwarded(replay_key));
+        self.state.admission_control.log_event(AdmissionEvent::OnionForwarded(replay_key));
         self.state.circuits.update_incoming(key, |incoming| {
             incoming.successor = Successor::Forward(outgoing_key);
             incoming.unbooked_fee = incoming.unbooked_fee.map(|fee| fee - passed_fee);

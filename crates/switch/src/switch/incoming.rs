@@ -12,12 +12,12 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
-    books::Counter,
+    accounting::Counter,
+    admission_control::AdmissionEvent,
     circuit::{
         HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, OutgoingHtlc, OutgoingState, Placement,
         RegistryProgress, Source, Successor,
     },
-    gate::GateEvent,
     invoices::InvoiceState,
     outbox::Output,
     resolver::{Answer, Circuit, Decision, Downstream, SyncState, View, compute_claim_delay_ms, resolve},
@@ -60,7 +60,7 @@ impl Switch {
                 if decision == Decision::Settle {
                     self.credit_incoming(key, opening);
                     if let (Some(index), SyncState::Unverified) = (invoice_index, circuit.sync_state) {
-                        self.state.invoices.mark_presumed(index);
+                        self.state.invoices.mark_provisional(index);
                     }
                 }
                 self.close_if_stalled(key, circuit.expiry);
@@ -115,15 +115,15 @@ impl Switch {
             }
             (Successor::Prepaid { .. }, _) => self.book_forward(key, ForwardStatus::Settled, |_| {}),
             (Successor::Invoice { index, .. }, _) if self.state.invoices.settle_invoice(&mut self.context, index) => {
-                self.state.books.book_receipt(htlc.amount);
+                self.state.accounting.book_receipt(htlc.amount);
             }
             (Successor::Carrier, _) => {}
             (Successor::Unknown { .. }, _) => self.credit_orphan(key.scid, SettledHtlc::new(&htlc, opening)),
             _ => {
                 if opening.attempt_secret.is_some() {
-                    self.state.invoices.doubt_paid_invoice(&mut self.context, opening.preimage, htlc.amount);
+                    self.state.invoices.mark_paid_invoice_unknown(&mut self.context, opening.preimage, htlc.amount);
                 }
-                self.state.books.book_surplus(htlc.amount);
+                self.state.accounting.book_surplus(htlc.amount);
             }
         }
     }
@@ -148,10 +148,10 @@ impl Switch {
         }
         self.wake_outgoing_orphans(incoming.htlc.lock.hash);
         self.book_upfront_fee(key);
-        self.state.books.increment(Counter::IncomingRemoval);
+        self.state.accounting.increment(Counter::IncomingRemoval);
         self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
         self.context.schedule_after(Task::QueryDetached(key.scid), 0);
-        self.doubt_restored_hold(key);
+        self.mark_restored_hold_unknown(key);
         self.advance_incoming(key, None);
     }
 
@@ -160,12 +160,12 @@ impl Switch {
         self.book_upfront_fee(key);
         // The lost period may have received the same removal, and then another payment of the invoice.
         if self.state.recovery.is_channel_stale(key.scid) {
-            self.doubt_restored_hold(key);
+            self.mark_restored_hold_unknown(key);
         }
         let Some(incoming) = self.state.circuits.replace_incoming(key, None) else { return };
         self.context.waits.cancel(Task::Htlc(HtlcRef::Incoming(key)));
         if incoming.placement == Placement::InChannel {
-            self.state.books.increment(Counter::IncomingRemoval);
+            self.state.accounting.increment(Counter::IncomingRemoval);
         }
         self.wake_outgoing_orphans(incoming.htlc.lock.hash);
         if let Some((outgoing_key, _)) = self.state.circuits.find_successor(key, &incoming) {
@@ -276,7 +276,7 @@ impl Switch {
         };
         let successor = self.state.circuits.find_successor(key, incoming).map(|(_, outgoing)| &outgoing.state);
         if successor.is_some() && self.context.tick() >= incoming.htlc.lock.expiry {
-            self.state.books.increment(Counter::LateFailure);
+            self.state.accounting.increment(Counter::LateFailure);
         }
         match (successor, incoming.secret) {
             (Some(OutgoingState::Failed(Some(packet))), Some(secret)) => {
@@ -316,7 +316,7 @@ impl Switch {
             }
             _ => {
                 self.state.circuits.update_incoming(key, |incoming| incoming.unbooked_fee = None);
-                self.state.books.book_surplus(fee);
+                self.state.accounting.book_surplus(fee);
             }
         }
     }
@@ -332,7 +332,7 @@ impl Switch {
                 is_paid,
                 was_peer_offline: self.state.links.get(key.scid).was_offline_since(fulfilled_at, now),
             };
-            self.state.gate.log_event(GateEvent::SettlementObserved(grant.clone(), settlement));
+            self.state.admission_control.log_event(AdmissionEvent::SettlementObserved(grant.clone(), settlement));
         }
     }
 }

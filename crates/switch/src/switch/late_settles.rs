@@ -12,9 +12,9 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
-    books::Counter,
+    accounting::Counter,
+    admission_control::check_capacity,
     circuit::{HtlcKey, Offer, OutgoingHtlc, OutgoingState, Source, Successor},
-    gate::check_capacity,
     ledger::Purpose,
     link::LinkPhase,
 };
@@ -72,9 +72,9 @@ impl Switch {
     }
 
     pub(super) fn handle_late_settles(&mut self, first_index: u64, settles: Vec<LateSettle>) {
-        let known_count = self.state.books.totals().received_late_settle_count.saturating_sub(first_index);
+        let known_count = self.state.accounting.totals().received_late_settle_count.saturating_sub(first_index);
         for settle in settles.into_iter().skip(known_count as usize) {
-            self.state.books.increment(Counter::ReceivedLateSettle);
+            self.state.accounting.increment(Counter::ReceivedLateSettle);
             if self.state.links.find(settle.scid).is_none() {
                 continue;
             }

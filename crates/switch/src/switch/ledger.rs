@@ -133,7 +133,7 @@ impl Switch {
         if state.tick_ms() != Some(context.ticks.tick_ms) {
             state.apply_settings(context, Some(context.ticks.tick_ms));
         }
-        state.gate.forwarded_onions.prune_tags(heartbeat.tick);
+        state.admission_control.forwarded_onions.prune_tags(heartbeat.tick);
         state.payments.wake_waiting_payments(context);
         self.bound_predecessors();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());

@@ -27,10 +27,10 @@ impl Switch {
         let Self { context, state, .. } = self;
         // Only this node's own fulfill can have opened an attempt lock of its invoice.
         if state.links.get(scid).info().was_rebuilt || settle.opening.attempt_secret.is_some() {
-            state.invoices.doubt_paid_invoice(context, settle.opening.preimage, settle.amount);
+            state.invoices.mark_paid_invoice_unknown(context, settle.opening.preimage, settle.amount);
         }
         if !state.recovery.is_channel_stale(scid) && !state.recovery.record().has_lost_data {
-            state.books.book_surplus(settle.amount);
+            state.accounting.book_surplus(settle.amount);
         }
         state.recovery.add_orphan_settle(scid, context.tag_keys.identify_incoming(scid, &settle.to_htlc()), settle);
         context.schedule_after(Task::FinishRecovery, 0);

@@ -9,9 +9,9 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
-    books::Counter,
+    accounting::Counter,
+    admission_control::AdmissionEvent,
     circuit::{HtlcKey, HtlcRef, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source, Successor},
-    gate::GateEvent,
     link::StagedRemoval,
     resolver::{Answer, Circuit, Decision, SyncState, Upstream, View, resolve},
     waits::{Deadline, Task},
@@ -93,7 +93,7 @@ impl Switch {
         if outgoing.is_undecided() {
             let (mut source, hash) = (outgoing.source, outgoing.htlc.lock.hash);
             if outgoing.holds_slot() && outgoing.registry.to_answer() == Some(Answer::Expired) {
-                self.state.books.increment(Counter::Expiry);
+                self.state.accounting.increment(Counter::Expiry);
             }
             self.free_slot(key, false);
             match source {
@@ -138,7 +138,7 @@ impl Switch {
                 if let Some((amount, success_fee)) =
                     state.payments.settle_payment(context, index, &mut self.router, opening.preimage, queue)
                 {
-                    state.books.book_payment(amount, success_fee);
+                    state.accounting.book_payment(amount, success_fee);
                 }
             }
             Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
@@ -169,7 +169,7 @@ impl Switch {
                 is_fulfilled,
                 was_peer_offline: self.state.links.get(key.scid).was_offline_since(outgoing.added_at, now),
             };
-            self.state.gate.log_event(GateEvent::SlotFreed(grant, resolution));
+            self.state.admission_control.log_event(AdmissionEvent::SlotFreed(grant, resolution));
         }
         self.state.circuits.update_outgoing(key, |outgoing| {
             (outgoing.state, outgoing.fulfilled_at) = (OutgoingState::Answered, is_fulfilled.then_some(now));

@@ -52,7 +52,7 @@ impl Switch {
                     self.withdraw_statements();
                     last_results.into_iter().for_each(|result| self.withdraw_result(result));
                 }
-                self.ledger.subscribe(&mut self.context, self.state.books.totals().received_late_settle_count);
+                self.ledger.subscribe(&mut self.context, self.state.accounting.totals().received_late_settle_count);
                 self.submissions.set_connected(&mut self.context, true);
             }
             Ownership::Contested => {}

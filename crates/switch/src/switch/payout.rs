@@ -44,14 +44,19 @@ impl Switch {
             return self.context.waits.schedule(Task::Link(scid), Deadline::Tick(tick));
         }
         if is_stale {
-            let is_in_doubt = |key: HtlcKey, outgoing: &OutgoingHtlc| {
+            let is_outcome_unknown = |key: HtlcKey, outgoing: &OutgoingHtlc| {
                 // The paid proof may supersede the update that detached an HTLC.
                 let may_be_pending = !plan.is_own_proof_paid && link.has_unacknowledged_removal(key.id);
                 (outgoing.placement == Placement::InChannel || may_be_pending) && key.id < plan.next_outgoing_id
             };
             let tags = &answer.outgoing_tags;
             let find_tag = |id| Some(tags[tags.binary_search_by_key(&id, |(id, _)| *id).ok()?].1);
-            self.adopt_outgoing_htlcs(scid, self.collect_outgoing(scid, is_in_doubt), &plan.outgoing_htlcs, find_tag);
+            self.adopt_outgoing_htlcs(
+                scid,
+                self.collect_outgoing(scid, is_outcome_unknown),
+                &plan.outgoing_htlcs,
+                find_tag,
+            );
         }
         // The ledger lacks this node's last proofs if the node missed the dispute window.
         self.repeat_signed_settles(scid, &plan.outgoing_htlcs);
@@ -74,12 +79,12 @@ impl Switch {
         if !is_stale {
             for fee in plan.upfront_fees {
                 let event = ForwardEvent::new(ForwardStatus::LocalFailed, scid, fee, self.context.clock.wall_time());
-                self.state.books.book_forward(
+                self.state.accounting.book_forward(
                     &mut self.context,
                     ForwardEvent { refusal: Some(ForwardError::AddNotReceived), ..event },
                 );
             }
-            self.state.books.book_surplus(plan.surplus);
+            self.state.accounting.book_surplus(plan.surplus);
         }
         self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
         self.state.recovery.set_overpayment(scid, plan.overpayment);
@@ -90,7 +95,7 @@ impl Switch {
     /// Books the peer's refund. It returns funds that a lost period had booked.
     pub(super) fn book_refund(&mut self, refund: LateSettle) {
         if self.state.recovery.lost_period() == LostPeriod::default() {
-            self.state.books.book_surplus(refund.htlc.amount);
+            self.state.accounting.book_surplus(refund.htlc.amount);
         } else {
             self.state.recovery.record_data_loss();
         }

@@ -10,7 +10,7 @@ use sablewire_proto::{
 
 use super::{ExitReason, Switch};
 use crate::{
-    books::Counter,
+    accounting::Counter,
     circuit::{
         HtlcKey, HtlcRef, IncomingHtlc, IncomingState, NO_SOURCE, OutgoingHtlc, Placement, ReleaseDelay, Source,
         Successor,
@@ -136,12 +136,12 @@ impl Switch {
             let link = self.state.links.get(scid);
             if channel.outgoing.proof != link.channel().outgoing.proof {
                 // The adopted proof may supersede the update that detached an HTLC.
-                let is_in_doubt = |key: HtlcKey, outgoing: &OutgoingHtlc| {
+                let is_outcome_unknown = |key: HtlcKey, outgoing: &OutgoingHtlc| {
                     outgoing.placement == Placement::InChannel || link.has_unacknowledged_removal(key.id)
                 };
                 self.adopt_outgoing_htlcs(
                     scid,
-                    self.collect_outgoing(scid, is_in_doubt),
+                    self.collect_outgoing(scid, is_outcome_unknown),
                     &channel.outgoing.proof.htlcs,
                     find_outgoing_tag,
                 );
@@ -212,8 +212,8 @@ impl Switch {
             first_new_payment_index: state.payments.history().first_new_index(),
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
-        state.invoices.doubt_stored_invoices(context);
-        state.payments.doubt_failures(context);
+        state.invoices.mark_stored_invoices_unknown(context);
+        state.payments.mark_failures_unknown(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {
             if let HtlcRef::Incoming(key) = htlc {
                 self.orphan_incoming(key, None);
@@ -332,7 +332,7 @@ impl Switch {
             }
             orphan.delay_release_if_plain();
             self.state.circuits.replace_incoming(key, Some(orphan));
-            self.state.books.increment(Counter::IncomingAdd);
+            self.state.accounting.increment(Counter::IncomingAdd);
         }
         if is_released {
             self.expire_incoming(key);

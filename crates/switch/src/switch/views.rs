@@ -29,7 +29,7 @@ impl Switch {
             address: context.identity.address.clone(),
             tick: context.tick(),
             is_synced: self.ledger.has_recent_heartbeat(context.now()),
-            is_draining: state.gate.is_draining(),
+            is_draining: state.admission_control.is_draining(),
             is_stale: state.recovery.is_stale(),
             witness_warning: None,
             has_lost_data: state.recovery.record().has_lost_data
@@ -51,16 +51,16 @@ impl Switch {
     }
 
     pub fn totals(&self) -> &Totals {
-        self.state.books.totals()
+        self.state.accounting.totals()
     }
 
     /// The index of the next `ForwardEvent`.
     pub fn next_forward_index(&self) -> u64 {
-        self.state.books.next_forward_index()
+        self.state.accounting.next_forward_index()
     }
 
     pub fn admission(&self) -> &Admission {
-        self.state.gate.admission()
+        self.state.admission_control.admission()
     }
 
     /// The `now_ms` for the views of [`Self::admission`]. It does not follow the wall clock.
@@ -69,7 +69,7 @@ impl Switch {
     }
 
     pub fn peer_limits(&self) -> &BTreeMap<NodeId, PeerLimits> {
-        self.state.gate.peer_limits()
+        self.state.admission_control.peer_limits()
     }
 
     /// Returns a node's announcement, with its address and alias.
@@ -186,7 +186,7 @@ impl Switch {
     /// scid of each such forward.
     pub fn list_held_channels(&self, min_age_ms: u64) -> impl Iterator<Item = (Scid, AlertKind, Vec<Scid>)> {
         self.state.links.iter().filter_map(move |link| {
-            let (kind, incoming_scids) = detect_slow_jam(self.build_gate_input(), link, min_age_ms)?;
+            let (kind, incoming_scids) = detect_slow_jam(self.build_admission_input(), link, min_age_ms)?;
             Some((link.scid(), kind, incoming_scids))
         })
     }

@@ -11,9 +11,9 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
+    admission_control::Load,
     circuit::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Source, Successor},
     clock::NodeTime,
-    gate::Load,
     invoices::InvoiceState,
     payments::validate_request,
     recovery::LostPeriod,
@@ -114,7 +114,7 @@ impl Switch {
             return Ok(record.to_view());
         }
         validate_request(&invoice, &options).map_err(CommandError::InvalidArgument)?;
-        if state.gate.is_draining() {
+        if state.admission_control.is_draining() {
             return Err(CommandError::Unavailable("the node is draining".into()));
         }
         Ok(state.payments.create_payment(&mut self.context, state.recovery.lost_period(), invoice, options))
@@ -141,7 +141,7 @@ impl Switch {
         {
             return state.payments.delay_payment(context, index, sync_timeout_ms);
         }
-        if state.gate.load() == Load::Saturated {
+        if state.admission_control.load() == Load::Saturated {
             return state.payments.refuse_attempt(
                 context,
                 lost_period,
@@ -158,7 +158,7 @@ impl Switch {
         let (scid, upfront_fee) = (offer.scid, offer.upfront_fee);
         match self.offer_htlc(Source::Payment { index }, offer) {
             Ok(_) => {
-                self.state.books.book_attempt(upfront_fee);
+                self.state.accounting.book_attempt(upfront_fee);
                 self.state.payments.start_attempt(index, attempt, upfront_fee);
             }
             Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),
@@ -174,9 +174,9 @@ impl Switch {
         let is_intact = htlc.amount >= amount
             && htlc.lock.expiry >= expiry
             && htlc.lock.hash == LockHash::new(payment_hash, attempt_secret);
-        let limit_check = self.state.gate.check_incoming_limits(self.build_gate_input(), key.scid);
+        let limit_check = self.state.admission_control.check_incoming_limits(self.build_admission_input(), key.scid);
         let Self { context, state, .. } = self;
-        // The lost period may have claimed a retransmitted add, for an invoice that is now missing or in doubt.
+        // The lost period may have claimed a retransmitted add, for an invoice that is now missing or unknown.
         let is_retransmitted = !state.recovery.is_verified(key.scid);
         let Some(record) = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret).filter(|_| is_intact) else {
             let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
@@ -189,7 +189,7 @@ impl Switch {
         let index = record.index;
         let may_be_claimed = is_retransmitted
             && (matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown)
-                || state.invoices.is_presumed_cancelled(index));
+                || state.invoices.is_provisionally_cancelled(index));
         let result = limit_check
             .map_err(|error| error.failure_code())
             .and_then(|()| state.invoices.accept_htlc(context, &record, key, &htlc));
@@ -224,7 +224,7 @@ impl Switch {
     }
 
     /// Gives up on the invoice of the HTLC `key`, if that may have left its channel in a lost period.
-    pub(super) fn doubt_restored_hold(&mut self, key: HtlcKey) {
+    pub(super) fn mark_restored_hold_unknown(&mut self, key: HtlcKey) {
         let Some(&IncomingHtlc { successor: Successor::Invoice { index, .. }, .. }) =
             self.state.circuits.get_incoming(key)
         else {
@@ -234,7 +234,7 @@ impl Switch {
         let has_skipped_updates =
             self.state.links.get(key.scid).is_rebuilt_since_start() && index < invoices.history().first_new_index();
         if (has_skipped_updates || self.is_invoice_restored(index))
-            && (invoices.is_accepted_for(index, key) || invoices.is_presumed_cancelled(index))
+            && (invoices.is_accepted_for(index, key) || invoices.is_provisionally_cancelled(index))
         {
             self.state.invoices.set_state(&mut self.context, index, InvoiceState::OutcomeUnknown);
         }

@@ -21,10 +21,10 @@ use types as old;
 
 use super::{entry::Entry, format2::convert_orphan_settle};
 use crate::{
-    books::TotalsRecord,
+    accounting::TotalsRecord,
+    admission_control::AdmissionEvent,
     circuit::{HtlcKey, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, Source, Successor},
     clock::NodeTime,
-    gate::GateEvent,
     invoices::{InvoiceRecord, InvoiceState},
     link::{LinkEvent, LinkInfo, LinkPhase, SettleLog},
     payments::{ActivePayment, Attempt, PaymentRecord, PaymentState},
@@ -62,9 +62,11 @@ impl Migration {
         entries.extend(snapshot.invoices.entries.into_values().map(|invoice| self.convert_invoice(invoice)));
         entries.extend(snapshot.payments.entries.into_values().map(|payment| self.convert_payment(payment)));
         entries.extend(snapshot.paid_invoices.into_iter().map(Entry::PaidInvoice));
-        let limits = snapshot.peer_limits.into_iter().map(|(peer, limits)| GateEvent::PeerLimitsSet(peer, limits));
+        let limits = snapshot.peer_limits.into_iter().map(|(peer, limits)| AdmissionEvent::PeerLimitsSet(peer, limits));
         entries.extend(
-            limits.chain(snapshot.forwarded_onions.into_iter().map(GateEvent::OnionForwarded)).map(Entry::GateEvent),
+            limits
+                .chain(snapshot.forwarded_onions.into_iter().map(AdmissionEvent::OnionForwarded))
+                .map(Entry::AdmissionEvent),
         );
         (self.next_forward_index, self.unmatched_settles) = (snapshot.next_forward_index, snapshot.unmatched_settles);
         self.recovery.has_lost_data = snapshot.has_lost_data;
@@ -142,12 +144,16 @@ impl Migration {
                 self.recovery.has_lost_data = true;
                 convert_channel(channel)
             }
-            old::Event::OnionForwarded(replay_key) => Entry::GateEvent(GateEvent::OnionForwarded(replay_key)),
-            old::Event::SlotFreed(grant, resolution) => Entry::GateEvent(GateEvent::SlotFreed(grant, resolution)),
-            old::Event::SettlementObserved(grant, settlement) => {
-                Entry::GateEvent(GateEvent::SettlementObserved(grant, settlement))
+            old::Event::OnionForwarded(replay_key) => Entry::AdmissionEvent(AdmissionEvent::OnionForwarded(replay_key)),
+            old::Event::SlotFreed(grant, resolution) => {
+                Entry::AdmissionEvent(AdmissionEvent::SlotFreed(grant, resolution))
             }
-            old::Event::PeerLimitsSet(peer, limits) => Entry::GateEvent(GateEvent::PeerLimitsSet(peer, limits)),
+            old::Event::SettlementObserved(grant, settlement) => {
+                Entry::AdmissionEvent(AdmissionEvent::SettlementObserved(grant, settlement))
+            }
+            old::Event::PeerLimitsSet(peer, limits) => {
+                Entry::AdmissionEvent(AdmissionEvent::PeerLimitsSet(peer, limits))
+            }
             old::Event::ForwardFinished(event) => {
                 self.next_forward_index = event.index + 1;
                 Entry::Forward(event)
@@ -204,7 +210,7 @@ impl Migration {
             preimage,
             hold_action,
             state,
-            is_presumed: false,
+            is_provisional: false,
             accepted_at,
             resolved_at,
             deadline,
@@ -230,7 +236,7 @@ impl Migration {
                 }
                 _ => PaymentState::OutcomeUnknown,
             },
-            is_presumed: false,
+            is_provisional: false,
             attempt_count: payment.attempt_count,
             hop_count: payment.hop_count,
             upfront_fee: payment.upfront_fee,

@@ -17,9 +17,9 @@ use sablewire_proto::{
 };
 
 use crate::{
+    admission_control::ReplayKey,
     circuit::{HtlcKey, Offer, Usage},
     clock::NodeTime,
-    gate::ReplayKey,
 };
 
 pub(super) type Totals = [u64; 16];

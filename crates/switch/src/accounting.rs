@@ -25,7 +25,7 @@ pub(crate) enum Counter {
 pub(crate) struct TotalsRecord(pub Vec<u64>);
 
 #[derive(Default)]
-pub(crate) struct Books {
+pub(crate) struct Accounting {
     totals: Totals,
     next_forward_index: u64,
     /// The upfront fees of pending forwards that the totals of storage format 1 already include.
@@ -57,7 +57,7 @@ fn list_fields(totals: &mut Totals) -> [&mut u64; 18] {
     ]
 }
 
-impl Books {
+impl Accounting {
     pub fn totals(&self) -> &Totals {
         &self.totals
     }

@@ -44,7 +44,7 @@ fn shorten_key((expiry, tag): ReplayKey) -> ReplayTag {
 
 /// A change that the same code applies when it happens and when it is replayed.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum GateEvent {
+pub(crate) enum AdmissionEvent {
     OnionForwarded(ReplayKey),
     SlotFreed(Grant, Resolution),
     SettlementObserved(Grant, Settlement),
@@ -53,23 +53,23 @@ pub(crate) enum GateEvent {
 
 /// The state of other components that a decision reads.
 #[derive(Clone, Copy)]
-pub(crate) struct GateInput<'a> {
+pub(crate) struct AdmissionInput<'a> {
     pub context: &'a Context,
     pub links: &'a LinkTable,
     pub circuits: &'a CircuitMap,
 }
 
-pub(crate) struct Gate {
+pub(crate) struct AdmissionControl {
     admission: Admission,
     peer_limits: BTreeMap<NodeId, PeerLimits>,
     pub forwarded_onions: ReplayFilter,
     holds: HoldCache,
     load: Load,
     is_draining: bool,
-    unsaved_events: Vec<GateEvent>,
+    unsaved_events: Vec<AdmissionEvent>,
 }
 
-impl Gate {
+impl AdmissionControl {
     pub fn new(config: AdmissionConfig) -> Self {
         Self {
             admission: Admission::new(config, Reputation::default()),
@@ -122,7 +122,7 @@ impl Gate {
     }
 
     /// Checks the limits of the channel `scid`, which already counts the new HTLC.
-    pub fn check_incoming_limits(&self, input: GateInput, scid: Scid) -> Result<(), ForwardError> {
+    pub fn check_incoming_limits(&self, input: AdmissionInput, scid: Scid) -> Result<(), ForwardError> {
         let (link, Counters { incoming, unsettled, overdue, .. }) =
             (input.links.get(scid), input.circuits.get_counters(scid));
         if self.is_draining {
@@ -144,7 +144,12 @@ impl Gate {
     }
 
     /// Applies `new_peer_limits` to both peers of a forward.
-    fn check_new_peer_limits(&self, input: GateInput, incoming_scid: Scid, offer: &Offer) -> Result<(), ForwardError> {
+    fn check_new_peer_limits(
+        &self,
+        input: AdmissionInput,
+        incoming_scid: Scid,
+        offer: &Offer,
+    ) -> Result<(), ForwardError> {
         let (config, now_ms) = (&input.context.config, input.context.now().0);
         let limits = &config.new_peer_limits;
         if *limits == PeerLimits::default() {
@@ -165,7 +170,7 @@ impl Gate {
     /// Checks that `incoming`, of the channel `scid`, pays for `offer`. Returns the key to log once it is forwarded.
     pub fn check_forward(
         &self,
-        input: GateInput,
+        input: AdmissionInput,
         scid: Scid,
         incoming: &IncomingHtlc,
         offer: &Offer,
@@ -187,7 +192,7 @@ impl Gate {
     /// Admits `offer`, which is an own payment if `incoming_scid` is `None`, and occupies its slot.
     pub fn admit_offer(
         &mut self,
-        input: GateInput,
+        input: AdmissionInput,
         incoming_scid: Option<Scid>,
         offer: &Offer,
     ) -> Result<Grant, ForwardError> {
@@ -209,41 +214,45 @@ impl Gate {
         Ok(grant)
     }
 
-    pub fn log_event(&mut self, event: GateEvent) {
+    pub fn log_event(&mut self, event: AdmissionEvent) {
         self.apply_event(&event);
         self.unsaved_events.push(event);
     }
 
-    pub fn replay_event(&mut self, event: &GateEvent) {
+    pub fn replay_event(&mut self, event: &AdmissionEvent) {
         // Occupancy is restored after the replay, for the HTLCs that are then still pending.
-        if let GateEvent::SlotFreed(grant, _) = event {
+        if let AdmissionEvent::SlotFreed(grant, _) = event {
             self.occupy_slot(grant);
         }
         self.apply_event(event);
     }
 
     /// Returns events that recreate the state, apart from the scores and the replay tags.
-    pub fn list_snapshot_events(&self) -> impl Iterator<Item = GateEvent> {
-        self.peer_limits.iter().map(|(peer, limits)| GateEvent::PeerLimitsSet(*peer, *limits))
+    pub fn list_snapshot_events(&self) -> impl Iterator<Item = AdmissionEvent> {
+        self.peer_limits.iter().map(|(peer, limits)| AdmissionEvent::PeerLimitsSet(*peer, *limits))
     }
 
     pub fn has_changes(&self) -> bool {
         !self.unsaved_events.is_empty()
     }
 
-    pub fn take_events(&mut self) -> Vec<GateEvent> {
+    pub fn take_events(&mut self) -> Vec<AdmissionEvent> {
         take(&mut self.unsaved_events)
     }
 
-    fn apply_event(&mut self, event: &GateEvent) {
+    fn apply_event(&mut self, event: &AdmissionEvent) {
         match event {
-            GateEvent::OnionForwarded(replay_key) => self.forwarded_onions.insert_tag(shorten_key(*replay_key), false),
-            GateEvent::SlotFreed(grant, resolution) => self.admission.resolve(grant, resolution),
-            GateEvent::SettlementObserved(grant, settlement) => self.admission.record_settlement(grant, settlement),
-            GateEvent::PeerLimitsSet(peer, limits) if *limits == PeerLimits::default() => {
+            AdmissionEvent::OnionForwarded(replay_key) => {
+                self.forwarded_onions.insert_tag(shorten_key(*replay_key), false)
+            }
+            AdmissionEvent::SlotFreed(grant, resolution) => self.admission.resolve(grant, resolution),
+            AdmissionEvent::SettlementObserved(grant, settlement) => {
+                self.admission.record_settlement(grant, settlement)
+            }
+            AdmissionEvent::PeerLimitsSet(peer, limits) if *limits == PeerLimits::default() => {
                 _ = self.peer_limits.remove(peer)
             }
-            GateEvent::PeerLimitsSet(peer, limits) => _ = self.peer_limits.insert(*peer, *limits),
+            AdmissionEvent::PeerLimitsSet(peer, limits) => _ = self.peer_limits.insert(*peer, *limits),
         }
     }
 }
@@ -336,7 +345,7 @@ fn build_request(context: &Context, incoming_link: Option<&Link>, link: &Link, u
     }
 }
 
-fn sum_peer_usage(input: GateInput, peer: &NodeId, get_usage: impl Fn(Counters) -> Usage) -> Usage {
+fn sum_peer_usage(input: AdmissionInput, peer: &NodeId, get_usage: impl Fn(Counters) -> Usage) -> Usage {
     let usages = input.links.list_peer_scids(peer).iter().map(|scid| get_usage(input.circuits.get_counters(*scid)));
     usages.fold(Usage::default(), |sum, usage| Usage {
         htlc_count: sum.htlc_count + usage.htlc_count,
@@ -345,7 +354,7 @@ fn sum_peer_usage(input: GateInput, peer: &NodeId, get_usage: impl Fn(Counters) 
 }
 
 fn check_incoming_peer_limits(
-    input: GateInput,
+    input: AdmissionInput,
     peer: NodeId,
     limits: &PeerLimits,
     name_prefix: &str,
@@ -355,7 +364,7 @@ fn check_incoming_peer_limits(
 }
 
 fn check_outgoing_peer_limits(
-    input: GateInput,
+    input: AdmissionInput,
     peer: NodeId,
     amount: Msat,
     limits: &PeerLimits,
