@@ -105,9 +105,10 @@ impl Segment {
         self.damage.get().map(String::as_str)
     }
 
-    /// Reads every block, and then returns [`Self::get_damage`].
+    /// Reads the index and every block, and then returns [`Self::get_damage`].
     pub fn scan_for_damage(&self) -> Option<&str> {
         if let Some(Content { file, records, keys, .. }) = &self.content {
+            self.record_damage(Content::load(Arc::clone(file), &self.info));
             for table in [records, keys] {
                 let mut indices = table.find_blocks_from(0);
                 self.record_damage(indices.try_for_each(|index| table.read_block(&**file, index).map(drop)));
@@ -141,7 +142,7 @@ impl Segment {
         items.skip_while(move |item: &T| item.get_search_key() < start_key)
     }
 
-    fn record_damage<T>(&self, result: io::Result<T>) -> Option<T> {
+    pub fn record_damage<T>(&self, result: io::Result<T>) -> Option<T> {
         result.map_err(|error| self.damage.set(format!("cannot read result file {}: {error}", self.file_name))).ok()
     }
 }

@@ -104,6 +104,12 @@ impl Outbox {
         self.queued.push_back((self.next_sequence(), output));
     }
 
+    /// Emits `output` after those of every finished commit, and needs no record of its own.
+    pub fn push_after_committed(&mut self, output: Output) {
+        let index = self.queued.partition_point(|(awaited, _)| *awaited <= self.last_sequence);
+        self.queued.insert(index, (self.last_sequence, output));
+    }
+
     /// Drops what was meant for a connection to `disconnected_peer` that no longer exists.
     pub fn discard_peer_outputs(&mut self, disconnected_peer: &NodeId) {
         self.discard_outputs(|output| {
@@ -178,8 +184,9 @@ mod tests {
         }
         outbox.push_notification(create_message(5));
         outbox.push_immediate(create_message(6));
+        outbox.push_after_committed(create_message(7));
         outbox.discard_peer_outputs(&NodeId([3; 32]));
-        for (sequence, expected) in [(10, &[6][..]), (11, &[1, 2]), (12, &[]), (13, &[4])] {
+        for (sequence, expected) in [(10, &[6][..]), (11, &[1, 2]), (12, &[]), (13, &[4, 7])] {
             outbox.set_durable_sequence(Sequence(sequence));
             let outputs = Vec::from_iter(std::iter::from_fn(|| outbox.pop_output()));
             assert_eq!(outputs, Vec::from_iter(expected.iter().copied().map(create_message)), "sequence {sequence}");

@@ -27,12 +27,14 @@ pub fn write_result_files(
     segments: &[Arc<Segment>],
     write_chunk: &dyn Fn(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<Vec<String>> {
-    let files = segments.iter().filter_map(|segment| Some((segment.file_name(), segment.get_file()?)));
-    write_chunk(encode_frame(&files.clone().map(|(name, (_, length))| (name, length)).collect::<Vec<_>>()))?;
-    for (_, (file, length)) in files {
+    let files = segments.iter().filter_map(|segment| Some((segment, segment.get_file()?)));
+    write_chunk(encode_frame(
+        &files.clone().map(|(segment, (_, length))| (segment.file_name(), length)).collect::<Vec<_>>(),
+    ))?;
+    for (segment, (file, length)) in files {
         let mut hasher = crc32fast::Hasher::new();
         for (offset, mut chunk) in split_into_chunks(length) {
-            let _ = file.read_exact_at(&mut chunk, offset);
+            segment.record_damage(file.read_exact_at(&mut chunk, offset));
             hasher.update(&chunk);
             write_chunk(chunk)?;
         }

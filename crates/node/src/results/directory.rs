@@ -18,6 +18,8 @@ use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// A merge syncs after this many bytes, so that a WAL write never queues behind all of its output.
 const SYNC_INTERVAL_BYTES: usize = 8 << 20;
+/// A merge gives up before it takes the last space from the WAL and the history, whose failed writes stop the node.
+const MIN_FREE_BYTES: u64 = 64 << 20;
 
 pub fn get_result_directory(data_directory: &Path) -> PathBuf {
     data_directory.join("results")
@@ -116,6 +118,10 @@ impl Write for SyncingWriter {
         if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
             self.file.sync_data()?;
             self.unsynced_bytes = 0;
+            let statistics = rustix::fs::fstatvfs(&self.file)?;
+            if statistics.f_bavail.saturating_mul(statistics.f_frsize) < MIN_FREE_BYTES {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
         }
         self.file.write(bytes).inspect(|length| self.unsynced_bytes += length)
     }

@@ -205,3 +205,13 @@ fn attempt_that_expires_at_a_hung_forwarder_is_retried() {
     assert_all_settle(&mut world, 2);
     assert_promises(&mut world);
 }
+
+#[test]
+fn swap_that_expires_at_a_hung_forwarder_is_not_retried() {
+    let mut world = start_network_with_two_routes();
+    world.inject_fault(C, Pause, 400_000);
+    let invoice = create_swap_invoice(&mut world, D, HoldAction::Wait);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    let view = collect_failures(&mut world, 1).remove(0);
+    assert_eq!((view.failure_reason.as_deref(), view.attempt_count), (Some("expired"), 1));
+}

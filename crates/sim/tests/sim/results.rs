@@ -160,4 +160,7 @@ fn receiver_without_its_result_files_reports_an_unknown_outcome() {
         directory.list_files().keys().for_each(|name| directory.delete_file(name));
         world.run_for(1000);
     }
+    let request = InvoiceRequest { payment_hash: Some(invoice.payment_hash), ..build_request(Wait, 0) };
+    let result = world.execute_command(B, |switch| switch.create_invoices(vec![request])).unwrap();
+    assert!(matches!(result, Err((0, CommandError::Conflict(_)))), "{result:?}");
 }

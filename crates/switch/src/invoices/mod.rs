@@ -19,7 +19,7 @@ use sablewire_proto::{
 use crate::{
     circuit::{HtlcKey, MIN_EXPIRY_TICKS},
     context::Context,
-    history::History,
+    history::{History, ResultClass},
     outbox::Output,
     waits::Task,
 };
@@ -69,6 +69,18 @@ impl InvoiceRegistry {
                     || requests[..index].iter().any(|earlier| earlier.payment_hash == Some(hash)))
             {
                 return Err((index, CommandError::Conflict(format!("an invoice with payment_hash {hash} exists"))));
+            }
+            if let Some((hash, damage)) = request.payment_hash.zip(self.history.list_damage().next())
+                && self
+                    .history
+                    .get_archive(ResultClass::Paid)
+                    .list_gaps()
+                    .any(|gap| gap.expires_at_ms > context.clock.wall_time().0)
+            {
+                return Err((
+                    index,
+                    CommandError::Conflict(format!("an invoice with payment_hash {hash} may exist: {damage}")),
+                ));
             }
         }
         let limit = context.config.history_limit;

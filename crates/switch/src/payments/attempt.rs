@@ -168,7 +168,8 @@ impl ActivePayment {
         self.last_failure = Some(reason.into());
         let Some([(scid, payee), _, ..]) = attempt.hops.get(hop_index..) else { return Step::Fail(reason) };
         router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
-        self.exclude_channel(*scid, reason)
+        // A later expiry could outlast the other leg of a swap.
+        if self.lock_kind == LockKind::Plain { Step::Fail(reason) } else { self.exclude_channel(*scid, reason) }
     }
 
     fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {

@@ -46,12 +46,11 @@ impl Switch {
     pub(super) fn handle_ownership(&mut self, ownership: Ownership) {
         match ownership {
             Ownership::Granted(grant) => {
-                let last_results = self.state.recovery.take_last_results();
                 if self.state.ownership.record_grant(grant) {
                     self.report_stale_disk("another process has run this node since".into());
                     self.withdraw_statements();
-                    last_results.into_iter().for_each(|result| self.withdraw_result(result));
                 }
+                self.state.recovery.take_last_results();
                 self.ledger.subscribe(&mut self.context, self.state.accounting.totals().received_late_settle_count);
                 self.submissions.set_connected(&mut self.context, true);
             }

@@ -42,13 +42,16 @@ impl Switch {
         self.mark_stale(false);
     }
 
-    /// Forgets the refusals, releases and close agreements of a stale disk, which its node may have abandoned unsent. The
+    /// Forgets the last results, refusals, releases and closes of a stale disk, which its node may have abandoned. The
     /// peers show the ones that they have. Call it only before the first session.
     pub(super) fn withdraw_statements(&mut self) {
+        self.state.recovery.take_last_results().into_iter().for_each(|result| self.withdraw_result(result));
         for scid in self.state.recovery.record().stale_scids.clone() {
             let link = self.state.links.get_mut(scid);
-            if let LinkPhase::Agreed { is_initiator } = link.info().phase {
-                link.set_phase(LinkPhase::ShuttingDown { is_initiator });
+            match link.info().phase {
+                LinkPhase::Agreed { is_initiator } => link.set_phase(LinkPhase::ShuttingDown { is_initiator }),
+                LinkPhase::CloseRequested { .. } => link.set_phase(LinkPhase::Open),
+                _ => {}
             }
             let (mut channel, proof) = (link.channel().clone(), &link.channel().incoming.proof);
             if channel.incoming.release.body.htlc_ids.iter().any(|id| proof.find_htlc(*id).is_some()) {
@@ -63,8 +66,8 @@ impl Switch {
         }
     }
 
-    /// Marks as unknown a result that the process of a missed grant may have lacked, and decided otherwise.
-    pub(super) fn withdraw_result(&mut self, result: ResultIndex) {
+    /// Marks as unknown a result that a later process may have lacked, and decided otherwise.
+    fn withdraw_result(&mut self, result: ResultIndex) {
         let Self { context, state, .. } = self;
         match result {
             ResultIndex::CancelledInvoice(index) => {

@@ -26,6 +26,10 @@ impl Switch {
     /// Returns the next write of finished invoices or payments. No output waits for it, so run it on another thread.
     pub fn start_archive_job(&mut self) -> Option<(ArchiveId, Job)> {
         let Self { context, state, .. } = self;
+        // The grant can withdraw these, and an archived payment never changes.
+        if !state.recovery.record().last_results.is_empty() {
+            return None;
+        }
         if let Some((class, job)) = state.invoices.history_mut().start_job(context) {
             return Some((ArchiveId { is_for_invoices: true, class }, job));
         }

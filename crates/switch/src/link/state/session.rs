@@ -224,7 +224,8 @@ impl Link {
         self.liveness = Liveness::Pinged { timeout_at, is_keepalive };
         self.round_trip.record_ping(context.now());
         let message = PeerMessage::Ping { scid: self.scid() };
-        context.outbox.push_immediate(Output::Message { peer: self.peer(), message });
+        // The answer to a ping that overtook an update would not acknowledge it.
+        context.outbox.push_after_committed(Output::Message { peer: self.peer(), message });
     }
 
     /// Starts the peer's timeout if it owes an acknowledgement. Fulfills and releases normally make a ping unnecessary.
