@@ -53,6 +53,6 @@ defence against a node that always quotes, and runs on real processes.
 
 - Money in place of reputation gains 7 points in peacetime, but loses 18 to 24 under attack. On 30 slots the congestion bucket has nine, so a slow jam
   buys it with a few fees.
-- Charging the protected bucket too gains nothing, because unfunded jams are not endorsed.
+- Charging the protected bucket too gains nothing against these jams, which are unfunded. We did not run prepaid ones.
 - In the first runs, a payment with a given route did not repeat its attempt. `peacetime-30-slots` then fell to 89 to 90% in `congestion`. That is what
   senders without surge fees would see.
