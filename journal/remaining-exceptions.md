@@ -22,6 +22,10 @@ of the decision before the report, that is, the peer's acknowledgement of the se
 peer that may be dead, on every payment. We kept the prompt result. A superseded process that cannot reach the ledger is in
 the same position, because its disk is abandoned without its knowledge.
 
+**A copy holds an unsynced decision to settle.** The copy cannot know whether its last write became durable. If it did, `settled` was
+reported, and withdrawing the settle would make that false. That case is far likelier, so the copy pays, and only the status is withdrawn.
+A second write before each result would avoid both, at twice the sender's write latency.
+
 **A forwarder loses a late settle.** To pass it on, the restored node needs two facts: that the incoming HTLC was paid, and that
 an unpaid outgoing one belongs to it. Circuit tags give the second fact exactly, which removed the cases of a plain lock, a looped
 route and a changed delta. These remain:
@@ -38,8 +42,7 @@ route and a changed delta. These remain:
 say so: its lost period may have queued the late settle, and another backup may hold the decision. `accepted` is then still true.
 
 **A swap's leg expires.** The restored node learns the preimage from the peer that it paid. A peer that is down can tell it nothing.
-A closed channel could carry that list in its evidence, so this part is a gap and not an impossibility: it would add up to 512 entries
-to every force-close.
+For a closed channel this is avoidable, as the table below shows.
 
 **A rollback that nothing has revealed.** A machine that returns to a snapshot, with its memory or across a reboot, is bit for bit
 a machine that has paused or crashed. Until a peer or the ledger says otherwise, the node must either report as usual, or
@@ -74,12 +77,28 @@ ledger in time is paid by the registry. One that does not has no claim that the 
 | exception | it excused | it now needs |
 | --- | --- | --- |
 | Lost decision, lost settle | Any loss after the add | A lost period that contains the report, the settle or the detachment |
-| Second payer | Any two payers | Also a fault of a node on that route or of the ledger while the payment was pending, or a close on the route |
+| Second payer | Any two payers | Also a fault on that route or of the ledger around the expiry of one of its hops, a force-close that holds a hop, or a lost write while it was pending |
 | Cheater with a plain lock | Any cheater in the network | That cheater's registration of the lock, or its own payment with it |
 | Misled route | Any payment with the same lock, and any restored node with a cheating peer anywhere | An unreliable channel on the route that the onions give |
-| Both ends lose their disks | Everything that the two nodes did | Only their common channels |
+| Both ends lose their disks | Everything that the two nodes did | An HTLC of their common channel that was not removed in the surviving proof. The same holds after a payout by stale evidence alone. Invoices of those nodes may also be `settled`, `accepted` or unknown without a recorded HTLC |
 | Registration of a cancelled hold | Any action on the invoice while the rollback was hidden | The registration itself was sent while it was hidden |
 | `accepted` at the end | Any detached HTLC | A lost disk or a cheater on the route |
+
+## Which limits are avoidable
+
+An independent review examined each argument. These limits are trade-offs or unbuilt designs, not impossibilities:
+
+| limit | design that would remove or narrow it |
+| --- | --- |
+| Second payer after a forwarder's lost disk | Relay an orphan's fulfill to the incoming HTLC that its tag names, and register only at the usual timeout |
+| Lost decision of a superseded sender | Without a lease, withhold `settled` until the peer acknowledges the settle. Only decisions under the lease would remain |
+| Unsynced decision | A second write before each result |
+| Lost detachment | The payer attaches a MAC to the removal, and the payee returns it with the tag. The ledger already applies one late settle for each id |
+| Unsent removal in a backup | None is known, and there is no argument that none exists |
+| `accepted` for good | A ledger transaction that voids the late settle, for a fee |
+| Swap leg on a closed channel | Send the received settles over the peer connection, as the queries for detached HTLCs are |
+| Memory snapshot | Treat a forward step of the wall clock as a start: channels unverified, results provisional |
+| Receiver's clock ahead | Put the receiver's last heartbeat tick in the invoice, and compare it with the tick at which the lost period ended |
 
 ## Outside promises 7 and 8
 

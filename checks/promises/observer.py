@@ -10,6 +10,7 @@ from client import TIMEOUT_SECONDS, Client
 from topology import CHANNELS, HUBS
 
 EVENTS_PER_CONNECTION = 50
+NOTICE_TIMEOUT_SECONDS = 10
 
 
 def sample_channels(client: Client, node: str) -> None:
@@ -68,8 +69,15 @@ def wait_for_idle_network(client: Client, name: str) -> None:
             client.send_request(node, "/v1/htlcs")
 
 
+def are_invoices_resolved(client: Client) -> bool:
+    invoices = (invoice for node in client.get_remaining_nodes() for invoice in client.fetch_list(node, "invoices"))
+    return all(invoice["status"] != "accepted" for invoice in invoices)
+
+
 def record_checkpoint(client: Client, name: str) -> None:
     wait_for_idle_network(client, name)
+    if client.closed_channels:
+        client.poll_condition(partial(are_invoices_resolved, client), NOTICE_TIMEOUT_SECONDS)
     for node in client.get_remaining_nodes():
         for resource in ("getinfo", "channels", "fees"):
             client.fetch_json(node, f"/v1/{resource}", checkpoint=name)

@@ -24,13 +24,12 @@ def check_expected_statuses(record: Record) -> Iterator[str]:
 
 
 def may_await_late_settle(record: Record, intent: JsonObject) -> bool:
-    """Return whether a close or a disk loss on the route can have detached the HTLC of a revealed preimage.
+    """Return whether a disk loss on the route can keep the notice from the HTLC of a revealed preimage.
 
     It must precede the first checkpoint after `intent`, at which no HTLC is pending.
     """
     end_time = min(checkpoint.time for checkpoint in record.checkpoints.values() if checkpoint.time > intent["time"])
     times = [time for node in intent["route"] for time in record.get_disk_fault_times(node)]
-    times += [close["time"] for close in record.entries["close"] if set(close["nodes"]) <= set(intent["route"])]
     return record.may_have_lapsed(intent) and any(intent["time"] < time < end_time for time in times)
 
 

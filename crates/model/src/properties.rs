@@ -116,7 +116,8 @@ impl Configuration {
             && self.has_rolled_back(state, *node)
             && state.histories[index].has_reported_settled
             && (state.endpoints[index].status != Status::Settled || can_keep_status)
-            && (self.lock_kind == LockKind::Plain || !state.is_registered_in_time(&self.hops[hops[0]]))
+            && ((self.lock_kind == LockKind::Plain && state.is_payment_started[0] && state.is_payment_started[1])
+                || !state.is_registered_in_time(&self.hops[hops[0]]))
             && !self.is_paid(state, hops[0])
     }
 
@@ -136,14 +137,12 @@ impl Configuration {
             && !self.is_paid(state, hop + 1)
     }
 
-    /// Exception: a restored node has paid `hop`, the outgoing leg of a swap, and a leg's channel is closed. No
-    /// `Reestablish` then returns the opening, or lets the node reveal it.
+    /// Exception: a restored node has paid `hop`, the outgoing leg of a swap, and its channel is closed. No
+    /// `Reestablish` then returns the opening.
     pub(crate) fn is_swap_opening_lost(&self, state: &State, hop: usize) -> bool {
         self.is_outgoing_swap_leg(hop)
             && self.has_rolled_back(state, self.hops[hop].payer)
-            && (state.channels[hop].is_closed
-                || (state.channels[hop - 1].is_closed
-                    && state.endpoints[self.hops[hop].payment_index].status == Status::Settled))
+            && state.channels[hop].is_closed
             && !state.is_registered_in_time(&self.hops[hop - 1])
             && self.is_paid(state, hop)
             && !self.is_paid(state, hop - 1)

@@ -18,9 +18,11 @@ impl Node<'_> {
 
     pub fn reveal_preimage(&mut self, index: usize) {
         let hop = self.state.endpoints[index].accepted_hop.into();
+        let is_other_leg_paid = self.configuration.swap_hop == Some(hop)
+            && self.state.endpoints[self.get_payment_index(hop + 1)].status == Status::Settled;
         if self.is_hold(hop)
             && self.state.payees[hop].htlc.state == IncomingState::Pending
-            && !self.state.payees[hop].link.is_stale
+            && (!self.state.payees[hop].link.is_stale || is_other_leg_paid)
             && !self.state.is_expired(&self.configuration.hops[hop])
         {
             self.state.histories[index].has_revealed_preimage = true;

@@ -1,7 +1,7 @@
 //! The faults of a schedule.
 
 use rand::{Rng, seq::IndexedRandom};
-use sablewire_proto::graph::ChannelPolicy;
+use sablewire_proto::{Scid, graph::ChannelPolicy};
 use sablewire_scenario::{FaultAction, NodeIndex, Topology};
 
 use super::{
@@ -110,27 +110,55 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
     let hop_time_ms = compute_round_trip_ms(world) / 8 + 1;
     let max_delay_ms = 2 * hop_time_ms * path.len() as u64 + world.config.switch.settle_delay_ms / 4;
     let delay_ms = world.rng.random_range(max_delay_ms / 3..=max_delay_ms);
-    world.schedule_action(delay_ms, move |world| {
-        let max_outage_ms = FAULT_END_MS - world.now_ms();
-        for &node in &path[world.rng.random_range(1..path.len())..] {
-            let outage_ms = world.rng.random_range(max_outage_ms / 3..max_outage_ms);
-            world.inject_fault(node, FaultAction::PowerLoss, outage_ms);
+    let (result_count, is_exact) = (world.resolved_payments.len(), kind.has_long_outages || world.rng.random());
+    if is_exact {
+        poll_for_settle(world, path, kind, result_count, 2 * max_delay_ms);
+    } else {
+        world.schedule_action(delay_ms, move |world| stop_route(world, &path, kind));
+    }
+}
+
+/// Calls [`stop_route`] as soon as the sender has a result after the first `result_count`, or after `timeout_ms`.
+fn poll_for_settle(world: &mut World, path: Vec<NodeIndex>, kind: ScheduleKind, result_count: usize, timeout_ms: u64) {
+    if timeout_ms == 0 || world.resolved_payments[result_count..].iter().any(|(_, sender, _)| *sender == path[0]) {
+        stop_route(world, &path, kind);
+    } else {
+        world.schedule_action(1, move |world| poll_for_settle(world, path, kind, result_count, timeout_ms - 1));
+    }
+}
+
+fn list_scids(world: &World, node: NodeIndex) -> Vec<Scid> {
+    world.get_ledger_state().find_channels(world.plan.node_ids[node as usize]).map(|record| record.scid).collect()
+}
+
+fn stop_route(world: &mut World, path: &[NodeIndex], kind: ScheduleKind) {
+    let max_outage_ms = FAULT_END_MS - world.now_ms();
+    let first_index = if world.rng.random() { 1 } else { world.rng.random_range(1..path.len()) };
+    // The settle then arrives after the nodes behind have detached their HTLCs.
+    if kind.has_long_outages && world.rng.random_bool(0.85) {
+        world.partition_hosts(path[first_index - 1], path[first_index], max_outage_ms);
+    }
+    for &node in &path[first_index..] {
+        // A channel without slots takes no carrier, so the late settle has to wait for funds.
+        if kind.has_long_outages && world.config.unfunded_nodes.contains(&node) && world.rng.random_bool(0.5) {
+            let policy = ChannelPolicy { max_htlc_count: 0, ..ChannelPolicy::default() };
+            for scid in list_scids(world, node) {
+                send_command(world, node, move |switch| switch.set_channel_policy(scid, policy));
+            }
         }
-        let node = choose_value(&mut world.rng, &path);
-        if kind.disk_fault == Some(DiskFault::Loss) && kind.cheat.is_none() {
-            let delay_ms = world.rng.random_range(0..2000);
-            world.schedule_action(delay_ms, move |world| inject_data_loss(world, node));
-        }
-        for &node in path.iter().filter(|_| kind.has_closes) {
-            let scids: Vec<_> = world
-                .get_ledger_state()
-                .find_channels(world.plan.node_ids[node as usize])
-                .map(|record| record.scid)
-                .collect();
-            let (scid, delay_ms) = (choose_value(&mut world.rng, &scids), world.rng.random_range(0..max_outage_ms));
-            world.schedule_action(delay_ms, move |world| world.close_channel(node, scid, true));
-        }
-    });
+        let outage_ms = world.rng.random_range(max_outage_ms / 3..max_outage_ms);
+        world.inject_fault(node, FaultAction::PowerLoss, outage_ms);
+    }
+    let node = choose_value(&mut world.rng, path);
+    if kind.disk_fault == Some(DiskFault::Loss) && kind.cheat.is_none() {
+        let delay_ms = world.rng.random_range(0..2000);
+        world.schedule_action(delay_ms, move |world| inject_data_loss(world, node));
+    }
+    for &node in path.iter().filter(|_| kind.has_closes) {
+        let scids = list_scids(world, node);
+        let (scid, delay_ms) = (choose_value(&mut world.rng, &scids), world.rng.random_range(0..max_outage_ms));
+        world.schedule_action(delay_ms, move |world| world.close_channel(node, scid, true));
+    }
 }
 
 pub(super) fn compute_round_trip_ms(world: &World) -> u64 {

@@ -86,7 +86,7 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> ScheduleReport {
         config.snapshot_nodes = nodes.clone().collect();
     }
     // Node 0 keeps its funds, so that it can transfer them to a node that has to wait for some.
-    let empty_probability = choose_value(rng, &[0.0, 0.5, 1.0]);
+    let empty_probability = if kind.has_long_outages { 0.85 } else { choose_value(rng, &[0.0, 0.5, 1.0]) };
     config.unfunded_nodes = nodes.skip(1).filter(|_| rng.random_bool(empty_probability)).collect();
     let mut world = World::new(&scenario, config).expect("the generated genesis is valid");
     world.trace_event(format_args!("{kind:?}, {:?}, {:?}", world.config, scenario.topology));

@@ -108,8 +108,10 @@ pub struct Direction {
     pub received_sequence: u64,
     /// The payer's restored disk holds a proof that is not part of this history.
     pub is_diverged: bool,
-    /// The ledger has paid by such a proof, and so the upfront fees of adds that this history lacks.
-    pub is_paid_by_fork: bool,
+    /// What the ledger has paid by such a proof beyond this history, which includes the upfront fees of its adds.
+    pub forked_amount: Msat,
+    /// The last proof that every restored disk and the payout still have.
+    pub surviving_sequence: u64,
     /// The proofs outside this history that were seen on the payer's disk since its last data loss.
     pub diverged_headers: Vec<ProofHeader>,
     lost_histories: Vec<LostHistory>,
@@ -135,7 +137,8 @@ impl Direction {
             pending_indices: BTreeSet::new(),
             received_sequence: 0,
             is_diverged: false,
-            is_paid_by_fork: false,
+            forked_amount: Msat::ZERO,
+            surviving_sequence: u64::MAX,
             diverged_headers: Vec::new(),
             lost_histories: Vec::new(),
             restored_release_ids: Some(Vec::new()),
@@ -152,6 +155,11 @@ impl Direction {
         } else if node == self.payee {
             self.restored_release_ids = None;
         }
+    }
+
+    pub fn record_surviving_proof(&mut self, header: &ProofHeader) {
+        let sequence = if self.contains_header(header) { header.sequence } else { 0 };
+        self.surviving_sequence = self.surviving_sequence.min(sequence);
     }
 
     pub fn get_sequence(&self) -> u64 {

@@ -1,5 +1,5 @@
 //! Every exception to promises 7 and 8, one for each row of the limits in docs/protocol.md. Apart from a shared plain lock,
-//! each needs a lost disk or a cheater. journal/remaining-exceptions.md argues why none can be avoided.
+//! each needs a lost disk or a cheater. journal/remaining-exceptions.md says why each remains.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -10,7 +10,7 @@ use sablewire_proto::{
 };
 use sablewire_scenario::NodeIndex;
 
-use super::{Checker, Direction, HtlcRecord, RECONNECT_MARGIN_MS, are_overlapping};
+use super::{Checker, Direction, HtlcRecord, RECONNECT_MARGIN_MS};
 use crate::{LEDGER, World};
 
 pub(super) type Hop<'a> = (&'a Direction, &'a HtlcRecord);
@@ -19,7 +19,9 @@ impl Checker {
     /// Returns whether the payee of the paid `hop` may have failed to pay the next one.
     pub(super) fn may_keep_payment(&self, world: &World, hop @ (_, record): Hop) -> bool {
         let successor = self.find_htlcs(record.next_onion_id).next();
-        if record.next_scid.is_some_and(|scid| !self.is_reliable(scid)) {
+        if record.next_scid.is_some_and(|scid| !self.is_reliable(scid))
+            && successor.is_none_or(|hop| !self.is_hop_reliable(hop))
+        {
             return true;
         }
         // An owed HTLC is never exempt.
@@ -40,8 +42,16 @@ impl Checker {
         self.has_lost_writes(direction.payer, decision_ms) && needs_settle(world, record)
     }
 
+    /// Returns whether a copy can have brought back a decision to settle the first `hop`, which a power loss had dropped.
+    pub(super) fn may_have_restored_decision(&self, (direction, record): Hop) -> bool {
+        let expired_at_ms =
+            self.tick_times_ms.get(&record.htlc.lock.expiry).map_or(u64::MAX, |time_ms| time_ms + RECONNECT_MARGIN_MS);
+        let mut times_ms = self.nodes[direction.payer as usize].restored_write_times_ms.iter();
+        record.is_fulfilled && times_ms.any(|time_ms| (record.added_at_ms..=expired_at_ms).contains(time_ms))
+    }
+
     /// Returns whether `hop` can have been paid because a cheater, or another payment, registered its plain lock. Without
-    /// a cheater, an outage on its route must have delayed the release.
+    /// a cheater, an outage, a force-close or a lost disk on its route must have delayed the release.
     pub(super) fn may_have_foreign_registration(&self, world: &World, hop @ (_, record): Hop) -> bool {
         let (hash, route) = (record.htlc.lock.hash, self.list_route(hop));
         // A sender that has lost its disk can be its own second payer.
@@ -51,12 +61,17 @@ impl Checker {
             payments.map(|id| (id.sender, self.has_lost_data(id.sender).then_some(id))).collect::<BTreeSet<_>>().len()
         };
         let pending_ms = route[0].1.added_at_ms..=route[0].1.removed_at_ms.unwrap_or(u64::MAX);
-        let has_outage = |(direction, _): &Hop| {
-            self.outages.iter().any(|(node, period_ms)| {
-                let end_ms = period_ms.end() + world.config.lease_ms + RECONNECT_MARGIN_MS;
+        let expiry_times_ms = route.iter().filter_map(|(_, record)| self.tick_times_ms.get(&record.htlc.lock.expiry));
+        let has_outage = |(direction, record): &Hop| {
+            let covers_expiry = self.outages.iter().any(|(node, period_ms)| {
+                let start_ms = period_ms.start().saturating_sub(RECONNECT_MARGIN_MS);
+                let period_ms = start_ms..=period_ms.end() + world.config.lease_ms + RECONNECT_MARGIN_MS;
                 [direction.payer, direction.payee, LEDGER].contains(node)
-                    && are_overlapping(&(*period_ms.start()..=end_ms), &pending_ms)
-            }) || !direction.submitted_evidence.is_empty()
+                    && expiry_times_ms.clone().any(|time_ms| period_ms.contains(time_ms))
+            });
+            covers_expiry
+                || direction.submitted_evidence.iter().any(|copy| copy.proof.htlcs.contains(&record.htlc))
+                || [direction.payer, direction.payee].iter().any(|node| self.has_lost_writes(*node, pending_ms.clone()))
         };
         hash.kind() == LockKind::Plain
             && route[0].1.is_registered_in_time(world)
@@ -66,9 +81,8 @@ impl Checker {
     /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.
     pub(super) fn may_lack_notice(&self, hop: Hop) -> bool {
         self.list_route(hop).iter().any(|(direction, record)| {
-            !self.is_reliable(direction.scid)
+            !self.is_hop_reliable((direction, record))
                 || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
-                || (self.nodes[direction.payer as usize].has_had_copy && self.has_lost_data(direction.payer))
         })
     }
 
@@ -133,7 +147,8 @@ impl Checker {
         let is_registered =
             record.is_registered_in_time(world) || (is_released && route[0].1.is_registered_in_time(world));
         route.iter().any(|(direction, other)| {
-            !self.is_reliable(direction.scid) && (is_registered || other.htlc.lock.expiry >= record.htlc.lock.expiry)
+            !self.is_hop_reliable((direction, other))
+                && (is_registered || other.htlc.lock.expiry >= record.htlc.lock.expiry)
         })
     }
 

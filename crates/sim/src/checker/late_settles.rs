@@ -20,6 +20,13 @@ impl Checker {
     pub(super) fn record_late_settles(&mut self, world: &World) -> CheckResult {
         let reliable_ids: Vec<_> =
             self.directions.keys().copied().filter(|(scid, _)| self.is_reliable(*scid)).collect();
+        for direction in self.directions.values().filter(|direction| !self.is_reliable(direction.scid)) {
+            for settle in list_late_settles(world, direction) {
+                let record = direction.htlcs.get(settle.htlc.id.0 as usize);
+                let is_paid = record.is_some_and(|record| record.is_paid && self.is_hop_reliable((direction, record)));
+                ensure!(!is_paid, "paid once", "{settle:?} pays an HTLC that is paid already");
+            }
+        }
         for id in reliable_ids {
             let direction = self.get_direction_mut(id);
             for settle in list_late_settles(world, direction) {
@@ -114,12 +121,22 @@ impl Checker {
     /// Checks that a node whose late settle waits for funds has a channel that cannot carry it.
     pub(super) fn check_unfunded_settle(&self, world: &World, node: NodeIndex) -> CheckResult {
         let switch = get_switch(world, node);
-        let amount = switch.get_info().pending_late_settle_msat;
-        let is_blocked = self.nodes[node as usize].outgoing_directions.iter().any(|id| {
-            let view = switch.find_channel(id.0).filter(|view| view.is_active && self.is_reliable(id.0));
-            view.is_none_or(|view| view.local_balance_msat < amount)
-        });
-        ensure!(is_blocked, "late settle without an account", "node {node} has not passed on {amount} msat");
+        for (_, settle) in
+            self.submitted_settles.iter().filter(|(payer, settle)| *payer == node && self.is_reliable(settle.scid))
+        {
+            let amount = settle.htlc.amount;
+            let is_paid = Side::BOTH.iter().any(|side| {
+                list_late_settles(world, &self.directions[&(settle.scid, *side)]).any(|other| other == settle)
+            });
+            let can_carry = switch.find_channel(settle.scid).is_some_and(|view| {
+                view.is_active && view.local_balance_msat >= amount && view.policy.max_htlc_count > 0
+            });
+            ensure!(
+                is_paid || !can_carry,
+                "late settle without an account",
+                "node {node} has not passed on {settle:?}"
+            );
+        }
         Ok(())
     }
 }

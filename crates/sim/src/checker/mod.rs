@@ -31,7 +31,9 @@ use std::{
 };
 
 use sablewire_api::{ForwardEvent, HtlcState, InvoiceView};
-use sablewire_proto::{HtlcId, LockHash, Msat, PaymentHash, Scid, Side, Tick, Timestamp};
+use sablewire_proto::{
+    HtlcId, InstanceId, LockHash, Msat, PaymentHash, Scid, Side, Tick, Timestamp, ledger::LateSettle,
+};
 use sablewire_scenario::{NodeIndex, Topology};
 use sablewire_switch::Output;
 
@@ -64,6 +66,10 @@ struct NodeRecord {
     lost_periods_ms: Vec<RangeInclusive<u64>>,
     /// A second process has been started from a copy of its disk.
     has_had_copy: bool,
+    /// The ledger has given the node to such a process.
+    was_copy_granted: bool,
+    /// The times of the unsynced writes that it has lost, and has then got back from a copy.
+    restored_write_times_ms: Vec<u64>,
     /// The most that it has lost by missing the dispute window of a stale peer.
     forfeited_amount: Msat,
     /// What it has received by transfers, and what it has sent.
@@ -108,6 +114,12 @@ pub(crate) struct Checker {
     lost_scids: BTreeSet<Scid>,
     /// The locks that a cheater has registered or has sent an HTLC with.
     cheater_locks: BTreeSet<LockHash>,
+    /// The locks whose opening an honest node has sent to the ledger, in time or not.
+    claimed_locks: BTreeSet<LockHash>,
+    /// The processes that have asked for a node which another machine had.
+    copy_instance_ids: Vec<InstanceId>,
+    /// The late settles that each node has tried to pay from its account.
+    submitted_settles: Vec<(NodeIndex, LateSettle)>,
     /// Of the carriers by which the ledger has paid a late settle.
     used_carrier_locks: BTreeSet<LockHash>,
     /// The nodes that pay one leg of a swap because they have accepted the other.
@@ -201,6 +213,10 @@ impl Checker {
         self.nodes[node as usize].is_memory_lost = true;
     }
 
+    pub fn record_restored_write(&mut self, node: NodeIndex, time_ms: u64) {
+        self.nodes[node as usize].restored_write_times_ms.push(time_ms);
+    }
+
     pub fn record_outage(&mut self, node: NodeIndex, period_ms: RangeInclusive<u64>) {
         self.outages.push((node, period_ms));
     }
@@ -240,6 +256,15 @@ impl Checker {
     fn is_reliable(&self, scid: Scid) -> bool {
         let direction = &self.directions[&(scid, Side::First)];
         self.is_bound(direction.payer, scid) && self.is_honest(direction.payee)
+    }
+
+    /// Returns whether the result of `record` is known: its channel is reliable, or honest ends removed it before any loss.
+    fn is_hop_reliable(&self, (direction, record): exceptions::Hop) -> bool {
+        self.is_reliable(direction.scid)
+            || (self.is_honest(direction.payer)
+                && self.is_honest(direction.payee)
+                && !record.is_detached
+                && record.removal_sequence.is_some_and(|sequence| sequence <= direction.surviving_sequence))
     }
 
     fn get_direction_mut(&mut self, id: DirectionId) -> &mut Direction {

@@ -54,6 +54,13 @@ impl Checker {
                     (self.check_refunds(world, record, closer)?, self.directions[&(record.scid, closer)].payee);
                 self.nodes[peer as usize].forfeited_amount += amount;
                 self.lost_scids.insert(record.scid);
+                for side in Side::BOTH {
+                    let direction = self.get_direction_mut((record.scid, side));
+                    direction
+                        .list_valued_evidence()
+                        .iter()
+                        .for_each(|copy| direction.record_surviving_proof(&copy.proof.header.body));
+                }
             } else if self.is_reliable(record.scid) {
                 self.check_submitted_proofs(record.scid)?;
                 self.check_final_balances(world, record)?;
@@ -115,7 +122,8 @@ impl Checker {
             let transferred = direction.proofs[direction.proofs.len() - 1].0.transferred;
             let forked_proof =
                 copies.iter().map(|copy| &copy.proof).find(|proof| proof.header.body.transferred > transferred);
-            direction.is_paid_by_fork = forked_proof.is_some();
+            direction.forked_amount =
+                forked_proof.map_or(Msat::ZERO, |proof| proof.header.body.transferred - transferred);
             let mut values = [transferred, forked_proof.map_or(Msat::ZERO, |proof| proof.header.body.transferred)];
             for record in direction.htlcs.iter_mut().filter(|record| record.removal_sequence.is_none()) {
                 let is_released = copies.iter().any(|copy| copy.release.body.htlc_ids.contains(&record.htlc.id));
@@ -158,7 +166,7 @@ impl Checker {
                 "upfront fees",
                 "the payout of channel {scid} omits the add of {htlc:?}"
             );
-            if record.next_onion_id.is_none() || !self.is_reliable(scid) {
+            if record.next_onion_id.is_none() || !self.is_hop_reliable((direction, record)) {
                 continue;
             }
             // A cheating payee can hide the successor from a node that has lost data.
@@ -166,7 +174,7 @@ impl Checker {
                 .find_htlcs(record.next_onion_id)
                 .filter(|(outgoing, successor)| {
                     successor.is_paid
-                        && (self.is_reliable(outgoing.scid) || !self.has_lost_data(node))
+                        && (self.is_hop_reliable((outgoing, successor)) || !self.has_lost_data(node))
                         && !self.has_forgotten_forward(node, record, successor)
                 })
                 .count();
@@ -234,8 +242,7 @@ impl Checker {
         for (_, node, view) in world.resolved_payments.iter().filter(|(_, node, _)| is_intact(*node)) {
             let current = get_switch(world, *node).find_payment(&view.idempotency_key);
             ensure!(
-                current.as_ref().is_none_or(|current| current == view)
-                    || (view.status == PaymentStatus::Pending && self.nodes[*node as usize].has_had_copy),
+                current.as_ref().is_none_or(|current| current == view),
                 "sender's report",
                 "node {node} changed {view:?} to {current:?}"
             );
@@ -324,10 +331,10 @@ impl Checker {
         let sent_fees = sum_upfront_fees(&|direction, _| direction.payer == node);
         let (reported, expected) =
             (totals.upfront_fee_earned_msat + sent_fees, totals.upfront_fee_paid_msat + received_fees);
-        let has_forked_fees =
-            self.directions.values().any(|direction| direction.payee == node && direction.is_paid_by_fork);
+        let incoming = self.directions.values().filter(|direction| direction.payee == node);
+        let max_forked_fees: Msat = incoming.map(|direction| direction.forked_amount).sum();
         ensure!(
-            reported == expected || (has_forked_fees && reported > expected),
+            (expected..=expected + max_forked_fees).contains(&reported),
             "upfront fees",
             "node {node} received {received_fees} msat and sent {sent_fees} msat, but reports {totals:?}"
         );

@@ -21,11 +21,8 @@ impl Checker {
 
     /// The ledger can give a node to a copy that is removed before it hears of that. The original is then stale.
     pub(super) fn record_missed_grants(&mut self, world: &World) {
-        for (record, node_id) in self.nodes.iter_mut().zip(&world.plan.node_ids) {
-            if record.has_had_copy
-                && record.lost_periods_ms.is_empty()
-                && world.get_ledger_state().get_grant(node_id).is_some_and(|grant| grant.body.base_incarnation > 1)
-            {
+        for record in &mut self.nodes {
+            if record.was_copy_granted && record.lost_periods_ms.is_empty() {
                 record.lost_periods_ms.push(world.now_ms()..=world.now_ms());
             }
         }

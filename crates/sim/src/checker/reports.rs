@@ -71,18 +71,15 @@ impl Checker {
         let payment_id = PaymentId::new(node, &view);
         let mut own_attempts = attempts.iter().filter(|(id, _)| *id == payment_id).map(|(_, hop)| *hop);
         // The channel of a lost settle can have returned to an earlier state.
-        let is_paid = |hop: &Hop| hop.1.is_paid && (self.is_reliable(hop.0.scid) || !self.has_lost_removal(*hop));
+        let is_paid = |hop: &Hop| hop.1.is_paid && (self.is_hop_reliable(*hop) || !self.has_lost_removal(*hop));
         let paid_count = own_attempts.clone().filter(is_paid).count();
         let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
             && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
-        ensure!(paid_count <= 1, "one paid attempt", "node {node} paid {view:?} twice");
+        let is_repeated = own_attempts.clone().any(|hop| hop.1.is_paid && self.may_have_restored_decision(hop));
+        ensure!(paid_count <= 1 + usize::from(is_repeated), "one paid attempt", "node {node} paid {view:?} twice");
         match view.status {
             PaymentStatus::Pending => {
-                ensure!(
-                    self.has_lost_data(node) || (!is_final && self.nodes[node as usize].has_had_copy),
-                    "known outcome",
-                    "node {node} reports {view:?}"
-                );
+                ensure!(self.has_lost_data(node), "known outcome", "node {node} reports {view:?}");
             }
             PaymentStatus::Failed => {
                 let mut earlier_hops = attempts.iter().map(|(_, hop)| hop).filter(|hop| hop.1.added_at_ms < time_ms);
@@ -90,14 +87,18 @@ impl Checker {
                     || earlier_hops.any(|hop| {
                         is_paid(hop) && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
                     });
-                ensure!(!is_paid || is_unknowing, "failed payment is unpaid", "node {node} paid {view:?}");
+                ensure!(
+                    !is_paid || is_unknowing || (is_repeated && !is_final),
+                    "failed payment is unpaid",
+                    "node {node} paid {view:?}"
+                );
             }
             // `check_circuits` follows a paid hop to the receiver. The checker does not value a cheater's channel.
             PaymentStatus::Settled => {
                 // A crash can follow the write of the decision and precede its report.
-                let is_excused = |hop @ (direction, record): Hop| {
+                let is_excused = |hop @ (_, record): Hop| {
                     let decision_ms = if time_ms == 0 { record.added_at_ms..=u64::MAX } else { time_ms..=time_ms };
-                    !self.is_reliable(direction.scid) || self.may_have_lost_decision(world, hop, decision_ms)
+                    !self.is_hop_reliable(hop) || self.may_have_lost_decision(world, hop, decision_ms)
                 };
                 let is_unrecorded =
                     self.may_contradict_itself(node) && own_attempts.clone().count() < view.attempt_count as usize;
@@ -117,12 +118,17 @@ impl Checker {
         for (direction, record) in self.list_htlcs().filter(|(_, record)| record.next_onion_id.is_none()) {
             last_hops.entry((direction.payee, record.payment_hash)).or_default().push((direction, record));
         }
-        for node in world.list_nodes().filter(|node| self.has_reliable_channels(*node)) {
+        for node in world.list_nodes().filter(|node| self.is_honest(*node)) {
+            // The checker can lack the HTLCs of an unreliable channel.
+            let may_be_unrecorded = !self.has_reliable_channels(node);
             let results = self.nodes[node as usize].invoice_updates.iter().filter(|view| view.resolved_at_ms.is_some());
             let final_views = get_switch(world, node).list_invoices(0).map(|view| (view, true));
             for (view, is_final) in final_views.chain(results.map(|view| (view.clone(), false))) {
                 let payment_hash = view.invoice.payment_hash;
                 let records = last_hops.get(&(node, Some(payment_hash))).map_or(&[][..], Vec::as_slice);
+                if !records.iter().all(|hop| self.is_hop_reliable(*hop)) {
+                    continue;
+                }
                 let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
                 let is_shared =
                     || records.iter().any(|hop| hop.1.is_paid && self.may_have_foreign_registration(world, *hop));
@@ -136,7 +142,7 @@ impl Checker {
                     });
                 let is_correct = match view.status {
                     InvoiceStatus::Settled => match paid_count {
-                        0 => is_unknowing && !is_final,
+                        0 => (is_unknowing && !is_final) || may_be_unrecorded,
                         1 => true,
                         _ => is_unknowing || is_shared(),
                     },
@@ -146,10 +152,15 @@ impl Checker {
                                 && (!is_final || is_unproven || self.may_keep_wrong_result(node, payment_hash)))
                             || is_shared()
                     }
-                    InvoiceStatus::OutcomeUnknown => {
-                        self.has_lost_data(node) || (!is_final && self.nodes[node as usize].has_had_copy)
+                    InvoiceStatus::OutcomeUnknown => self.has_lost_data(node) || may_be_unrecorded,
+                    InvoiceStatus::Accepted => {
+                        may_be_unrecorded
+                            || records.iter().any(|hop @ (_, record)| {
+                                (record.is_fulfilled || self.claimed_locks.contains(&record.htlc.lock.hash))
+                                    && !record.is_paid
+                                    && self.may_lack_notice(*hop)
+                            })
                     }
-                    InvoiceStatus::Accepted => records.iter().any(|hop| !hop.1.is_paid && self.may_lack_notice(*hop)),
                 };
                 ensure!(
                     is_correct,

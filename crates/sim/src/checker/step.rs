@@ -122,8 +122,16 @@ impl Checker {
         let direction = &self.directions[&direction_id];
         let is_unknown =
             sequence > direction.received_sequence || !direction.contains_header(&channel.incoming.proof.header.body);
-        if is_unknown && direction.restored_release_ids.is_none() && self.has_lost_data(direction.payer) {
-            self.lost_scids.insert(scid);
+        if direction.restored_release_ids.is_none() {
+            let backup_ms = self.nodes[node as usize].lost_periods_ms.last().map_or(0, |period_ms| *period_ms.start());
+            if is_unknown
+                && self.has_lost_writes(direction.payer, backup_ms.saturating_sub(RECONNECT_MARGIN_MS)..=backup_ms)
+            {
+                self.lost_scids.insert(scid);
+            }
+            for header in [&channel.outgoing.proof, &channel.incoming.proof].map(|proof| proof.header.body) {
+                self.get_direction_mut((scid, header.payer)).record_surviving_proof(&header);
+            }
         }
         let direction = self.get_direction_mut(direction_id);
         let previous_sequence = direction.received_sequence;
@@ -249,6 +257,12 @@ impl Checker {
         let source = envelope.source;
         match &envelope.payload {
             Payload::Request(_) if !self.is_honest(source) => Ok(()),
+            Payload::Request(LedgerRequest::AcquireNode(acquisition))
+                if envelope.source_host() != world.get_primary(source) =>
+            {
+                self.copy_instance_ids.push(acquisition.instance_id);
+                Ok(())
+            }
             // The peer has its sessions with the node's other machine.
             Payload::Peer(_) if !world.is_serving(envelope.source_host(), envelope.target) => Ok(()),
             Payload::Peer(message @ (PeerMessage::Update(_) | PeerMessage::Reestablish(_)))
@@ -285,10 +299,17 @@ impl Checker {
                 Operation::ForceClose { evidence, .. } => {
                     self.check_sent_evidence(world, envelope.source_host(), evidence)
                 }
-                Operation::RegisterPreimages(claims) if self.nodes[source as usize].is_loss_hidden => {
-                    self.nodes[source as usize]
-                        .unknowingly_claimed_locks
-                        .extend(claims.iter().map(|claim| claim.opening.compute_lock_hash()));
+                Operation::RegisterPreimages(claims) => {
+                    let (record, hashes) = (
+                        &mut self.nodes[source as usize],
+                        claims.iter().map(|claim| claim.opening.compute_lock_hash()),
+                    );
+                    self.claimed_locks.extend(hashes.clone());
+                    record.unknowingly_claimed_locks.extend(hashes.filter(|_| record.is_loss_hidden));
+                    Ok(())
+                }
+                &Operation::SettleLate(settle) => {
+                    self.submitted_settles.push((source, settle));
                     Ok(())
                 }
                 _ => Ok(()),
@@ -374,6 +395,9 @@ impl Checker {
     }
 
     pub fn record_block(&mut self, block: &Block, node_indices: &foldhash::HashMap<NodeId, NodeIndex>) {
+        for grant in block.grants.iter().filter(|grant| self.copy_instance_ids.contains(&grant.body.instance_id)) {
+            self.nodes[node_indices[&grant.body.node_id] as usize].was_copy_granted = true;
+        }
         for transaction in &block.transactions {
             match &transaction.operation {
                 Operation::SettleLateInChannel { opening, .. } => {
@@ -437,8 +461,9 @@ impl Checker {
     pub fn check_alert(&mut self, world: &World, node: NodeIndex, alert: &Alert) -> CheckResult {
         let is_justified = match alert {
             Alert::StaleDisk { .. } => {
-                self.nodes[node as usize].is_loss_hidden = false;
-                self.record_missed_grants(world);
+                let record = &mut self.nodes[node as usize];
+                record.is_loss_hidden = false;
+                record.lost_periods_ms.extend(record.was_copy_granted.then(|| world.now_ms()..=world.now_ms()));
                 self.has_lost_data(node) || !self.is_honest(node)
             }
             Alert::DataLoss { .. } => self.has_lost_data(node) || !self.is_honest(node),

@@ -10,14 +10,17 @@ const CLAIM_DURATION_MS: u64 = 4000;
 
 impl Checker {
     pub(super) fn check_swaps(&self, world: &World) -> CheckResult {
-        for &(node, payment_hash) in self.swaps.iter().filter(|(node, _)| self.has_reliable_channels(*node)) {
+        for &(node, payment_hash) in self.swaps.iter().filter(|(node, _)| self.is_honest(*node)) {
             let list_hops = || self.list_htlcs().filter(|(_, record)| record.payment_hash == Some(payment_hash));
             let outgoing = list_hops().find(|(direction, record)| {
                 direction.payer == node && record.is_paid && self.payments_by_onion.contains_key(&record.onion_id)
             });
             let incoming =
                 list_hops().find(|(direction, record)| direction.payee == node && record.next_onion_id.is_none());
-            if let (Some(outgoing), Some(incoming @ (_, record))) = (outgoing, incoming) {
+            if let (Some(outgoing), Some(incoming @ (_, record))) = (outgoing, incoming)
+                && self.is_hop_reliable(outgoing)
+                && self.is_hop_reliable(incoming)
+            {
                 let is_released_early =
                     record.released_at_tick.is_some_and(|tick| tick.saturating_add(1) < record.htlc.lock.expiry);
                 ensure!(
@@ -34,18 +37,18 @@ impl Checker {
         Ok(())
     }
 
-    /// Returns whether `node` had settled `outgoing`, and could reach every neighbor, well before `incoming` expired.
+    /// Returns whether `node` had settled `outgoing`, and could reach the ledger and learn the preimage, well before `incoming` expired.
     fn could_claim_leg(&self, world: &World, node: NodeIndex, (direction, outgoing): Hop, (_, incoming): Hop) -> bool {
         let Some(&expired_at_ms) = self.tick_times_ms.get(&incoming.htlc.lock.expiry) else { return false };
         let start_ms = expired_at_ms.saturating_sub(CLAIM_DURATION_MS + world.config.lease_ms + RECONNECT_MARGIN_MS);
-        let is_involved = |host: &NodeIndex| [node, LEDGER].contains(host) || world.list_neighbors(node).contains(host);
-        outgoing.removed_at_ms.is_some_and(|time_ms| time_ms + CLAIM_DURATION_MS < expired_at_ms)
-            && !outgoing.is_detached
+        let is_involved =
+            |host: &NodeIndex| [node, LEDGER].contains(host) || (*host == direction.payee && self.has_lost_data(node));
+        let can_list = !outgoing.is_detached
             && !self.has_lost_data(direction.payee)
-            && self.nodes[node as usize]
-                .outgoing_directions
-                .iter()
-                .all(|(scid, _)| !self.requested_closes.contains(scid))
+            && !self.requested_closes.contains(&direction.scid)
+            && direction.submitted_evidence.is_empty();
+        outgoing.removed_at_ms.is_some_and(|time_ms| time_ms + CLAIM_DURATION_MS < expired_at_ms)
+            && (can_list || !self.has_lost_data(node))
             && !self
                 .outages
                 .iter()

@@ -137,6 +137,10 @@ impl World {
             self.coverage.add(situation, has_occurred.into());
         }
         (set.lineage, set.restore_count) = (lineage, set.restore_count + 1);
+        self.checker
+            .iter_mut()
+            .filter(|_| has_unsynced_write)
+            .for_each(|checker| checker.record_restored_write(node, time_ms));
         let host = self.get_host_mut(self.get_primary(node));
         (host.disk, host.disk_state) = (SimulatedDisk::from_contents(contents), disk_state);
         host.has_predecessor_ended = false;

@@ -119,6 +119,7 @@ impl World {
                 return self.handle_store_error(HostId::LEDGER, &error);
             }
             service.apply_block(&block);
+            self.checker.iter_mut().for_each(|checker| checker.record_block(&block, &self.node_indices));
         }
         while let Some((connection_id, event)) = self.ledger.service.poll_event() {
             let host = to_host_id(connection_id);

@@ -267,6 +267,11 @@ impl World {
                 Output::Ledger(request) => {
                     self.send_payload(host, self.get_primary(LEDGER), Payload::Request(request), delay_us)
                 }
+                // A process that does not have the node may know no outcome.
+                Output::PaymentResolved(view)
+                    if view.status == PaymentStatus::Pending && host != self.get_primary(node) => {}
+                Output::InvoiceUpdated(view)
+                    if view.status == InvoiceStatus::OutcomeUnknown && host != self.get_primary(node) => {}
                 Output::PaymentResolved(view) => {
                     if view.status == PaymentStatus::Failed {
                         self.check_lease(host, view.resolved_at_ms);

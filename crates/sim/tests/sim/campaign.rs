@@ -16,8 +16,7 @@ fn fault_schedules_violate_no_promise() {
     let rare_counts = [Situation::LateSettle, Situation::SecondPayer, Situation::RefusedProcess]
         .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");
-    // A channel or its payout nearly always covers a late settle.
-    for situation in Situation::ALL.iter().filter(|situation| **situation != Situation::UnfundedLateSettle) {
+    for situation in Situation::ALL {
         assert!(coverage.get_count(*situation) > 0, "no schedule has {}", situation.description());
     }
 }

@@ -52,8 +52,8 @@ fn restored_payee_keeps_a_forwarded_add_that_is_repeated_with_an_invalid_onion()
     }
 }
 
-/// The successor of E's HTLC expires between A's HTLC and its successor. B cannot tell which of the two plain locks
-/// pays D, so its registration charges both senders.
+/// The successor of E's HTLC expires between A's HTLC and its successor. B registers the opening of its orphan, which
+/// charges both senders, and the tags pass each amount on.
 #[test]
 fn orphans_of_one_plain_lock_cost_the_forwarder_nothing() {
     let mut world = start_network(&[[A, B], [B, C], [E, B], [B, D]], |_| {});
@@ -79,7 +79,7 @@ fn orphans_of_one_plain_lock_cost_the_forwarder_nothing() {
     assert_eq!(statuses, [PaymentStatus::Settled; 2]);
     assert!(compute_gain(&world, B) > 0);
     assert_gain(&world, C, 1);
-    assert_eq!(get_totals(&world, C).surplus_msat + get_totals(&world, C).received_msat, AMOUNT);
+    assert_eq!(get_totals(&world, C).received_msat, AMOUNT);
     assert_gain(&world, D, 1);
 }
 

@@ -2,6 +2,7 @@ mod abandoned_writes;
 mod campaign;
 mod channel_upkeep;
 mod cheaters;
+mod checker;
 mod clocks;
 mod data_loss;
 mod data_loss_claims;

@@ -14,8 +14,7 @@ fn scenario_passes_the_audit_under_each_fault_and_repeats_exactly() {
         let (sender, receiver) = if row_index % 2 == 0 { (A, 3) } else { (3, A) };
         let outcome = [Outcome::Settle, Outcome::Settle, Outcome::Settle, Outcome::Fail, Outcome::Timeout]
             [row_index as usize % 5];
-        // A process that cannot prove its predecessor's end waits for the lease.
-        let (time_ms, hold_ms) = (row_index * 60 + row_index / 45 * DEFAULT_LEASE_MS, row_index % 3 * 200);
+        let (time_ms, hold_ms) = (row_index * 60, row_index % 3 * 200);
         scenario.payments.push(Payment {
             time_ms,
             sender,
@@ -28,6 +27,11 @@ fn scenario_passes_the_audit_under_each_fault_and_repeats_exactly() {
     }
     for action in [Kill, Pause, Isolate, PowerLoss, StaleDisk, EmptyDisk] {
         for target in [FaultTarget::Node(A), FaultTarget::Node(B), FaultTarget::Ledger] {
+            // A process that cannot prove its predecessor's end waits for the lease.
+            let awaits_lease = target != FaultTarget::Ledger && matches!(action, PowerLoss | StaleDisk | EmptyDisk);
+            for (payment, row_index) in scenario.payments.iter_mut().zip(0..).skip(45) {
+                payment.time_ms = row_index * 60 + u64::from(awaits_lease) * DEFAULT_LEASE_MS;
+            }
             scenario.faults = vec![Fault { time_ms: 1500, action, target, duration_ms: 500 }];
             let records = simulate_scenario(&scenario, &AdmissionConfig::default(), |_| {}).unwrap();
             let audit = audit_records(&scenario, &records);

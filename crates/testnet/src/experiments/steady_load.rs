@@ -1,10 +1,10 @@
 //! Whether memory and disk stop growing under a constant load.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use anyhow::Context;
 use sablewire_audit::ResourceSample;
-use sablewire_node::{NodeConfig, get_history_directory};
+use sablewire_node::{NodeConfig, get_history_directory, get_result_directory};
 use sablewire_report::format_mebibytes;
 use sablewire_scenario::generate::Preset;
 
@@ -22,6 +22,8 @@ const MIN_SAMPLE_COUNT: usize = 3;
 const FIGURE_COUNT: usize = 12;
 
 type Metric = fn(&ResourceSample) -> Option<u64>;
+/// Returns a directory and its limit in MiB.
+type StoreDescriber = fn(&NodeConfig) -> (PathBuf, u32);
 
 /// The history has a verdict of its own, because a node that rarely forwards needs hours to reach even the lowest limit.
 const METRICS: [(&str, Metric); 2] = [
@@ -57,18 +59,34 @@ impl Experiment {
             let is_met = growth.is_some_and(|growth| growth <= MAX_GROWTH_BYTES_PER_PAYMENT);
             measurement.add_verdict(format!("{name} levels off"), is_met, value);
         }
-        let percent = self.measure_max_history_percent().context("cannot measure the forward histories")?;
-        let value = format!("the fullest is at {percent}% of history.max_size_mib");
-        measurement.add_verdict("Each history is within its limit", percent <= 100 + MAX_HISTORY_EXCESS_PERCENT, value);
+        let stores: [(&str, StoreDescriber); 2] = [
+            ("history", |config| (get_history_directory(&config.data_directory), config.history.max_size_mib)),
+            ("result store", |config| {
+                (
+                    get_result_directory(&config.data_directory),
+                    config.switch.max_paid_results_mib + config.switch.max_unpaid_results_mib,
+                )
+            }),
+        ];
+        for (name, describe_store) in stores {
+            let percent =
+                self.measure_max_percent(describe_store).with_context(|| format!("cannot measure each {name}"))?;
+            let value = format!("the fullest is at {percent}% of its limit");
+            measurement.add_verdict(
+                format!("Each {name} is within its limit"),
+                percent <= 100 + MAX_HISTORY_EXCESS_PERCENT,
+                value,
+            );
+        }
         Ok(measurement)
     }
 
-    fn measure_max_history_percent(&self) -> anyhow::Result<u64> {
+    fn measure_max_percent(&self, describe_store: StoreDescriber) -> anyhow::Result<u64> {
         let mut max_percent = 0;
         for entry in fs::read_dir(NetworkDirectory::get_path(&self.output_directory).join("nodes"))? {
             let config = NodeConfig::load(&entry?.path().join("node.toml"))?;
-            let history_bytes = measure_disk_bytes(&get_history_directory(&config.data_directory));
-            max_percent = max_percent.max(100 * history_bytes / (u64::from(config.history.max_size_mib) << 20));
+            let (directory, limit_mib) = describe_store(&config);
+            max_percent = max_percent.max(100 * measure_disk_bytes(&directory) / (u64::from(limit_mib) << 20));
         }
         Ok(max_percent)
     }
