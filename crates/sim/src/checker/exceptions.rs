@@ -103,6 +103,11 @@ impl Checker {
         self.nodes[node as usize].unwithdrawn_hashes.contains(&payment_hash)
     }
 
+    /// Returns whether the application asked `node`, after a data loss, to settle the cancelled invoice of `payment_hash`.
+    pub(super) fn is_cancellation_overridden(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
+        self.nodes[node as usize].overridden_cancellations.contains(&payment_hash)
+    }
+
     /// Returns whether a clock error makes an invoice, which `sender` paid at `paid_ms`, look newer than a later data loss.
     pub(super) fn is_invoice_postdated(&self, sender: NodeIndex, payment_hash: PaymentHash, paid_ms: u64) -> bool {
         let mut invoices = self.nodes.iter().flat_map(|node| &node.invoice_updates).map(|view| &view.invoice);
@@ -131,7 +136,7 @@ impl Checker {
     }
 
     /// Returns whether the receiver behind `hop` has released its HTLC, and registered it while a rollback was hidden.
-    fn is_registered_unknowingly(&self, world: &World, hop @ (_, record): Hop) -> bool {
+    pub(super) fn is_registered_unknowingly(&self, world: &World, hop @ (_, record): Hop) -> bool {
         let route = self.list_route(hop);
         let (direction, last) = route[route.len() - 1];
         route[0].1.is_registered_in_time(world)
@@ -157,7 +162,7 @@ impl Checker {
     }
 
     /// Returns the hops of the attempt of `hop`, from the sender on, with every copy of a replayed onion.
-    fn list_route<'a>(&'a self, hop: Hop<'a>) -> Vec<Hop<'a>> {
+    pub(super) fn list_route<'a>(&'a self, hop: Hop<'a>) -> Vec<Hop<'a>> {
         let find_predecessor =
             |&(_, record): &Hop| self.list_htlcs().find(|(_, other)| other.next_onion_id == Some(record.onion_id));
         let (_, first) = std::iter::successors(Some(hop), find_predecessor).last().unwrap_or(hop);

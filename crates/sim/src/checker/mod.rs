@@ -87,6 +87,8 @@ struct NodeRecord {
     repeated_hashes: BTreeSet<PaymentHash>,
     /// Those of them that it handled with the memory of a snapshot, whose results it cannot withdraw.
     unwithdrawn_hashes: BTreeSet<PaymentHash>,
+    /// The invoices with a plain lock that the application asked to settle after their cancellation and a data loss.
+    overridden_cancellations: BTreeSet<PaymentHash>,
     /// The locks that it sent to the ledger while a loss was hidden.
     unknowingly_claimed_locks: BTreeSet<LockHash>,
     /// By the time of each loss, the least value that the wall clock can give for a start after it.
@@ -176,6 +178,9 @@ impl Checker {
 
     pub fn record_start(&mut self, world: &World, host: HostId, wall_time: Timestamp) {
         let (node, switch) = (host.node, world.find_host_switch(host).expect("the process has started"));
+        if self.nodes[node as usize].is_loss_hidden && self.nodes[node as usize].is_memory_lost {
+            self.record_unreported_results(world, node, switch);
+        }
         // A crash can follow the write of a fulfill and precede its message.
         for view in switch.list_htlcs().filter(|view| view.is_incoming && view.state == HtlcState::Fulfilled) {
             let mut directions = self.directions.values_mut();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
 use sablewire_proto::{PaymentHash, Timestamp, lock::LockKind};
 use sablewire_scenario::NodeIndex;
+use sablewire_switch::Switch;
 
 use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch};
 use crate::World;
@@ -32,6 +33,61 @@ impl PaymentId {
 }
 
 impl Checker {
+    /// Marks as a last hop each forward that the payment's own receiver has settled as an orphan. That needs a plain lock,
+    /// a data loss, and a route that visits the receiver twice.
+    pub(super) fn record_shortened_routes(&mut self, world: &World) {
+        let mut onion_ids = Vec::new();
+        for hop @ (direction, record) in self.list_htlcs() {
+            if !record.is_paid
+                || record.next_onion_id.is_none()
+                || record.htlc.lock.hash.kind() != LockKind::Plain
+                || !self.has_lost_data(direction.payee)
+                || self.find_htlcs(record.next_onion_id).any(|(_, successor)| successor.is_paid)
+            {
+                continue;
+            }
+            let payment_id = self.payments_by_onion.get(&self.list_route(hop)[0].1.onion_id).copied();
+            let is_receiver = world.resolved_payments.iter().any(|(_, sender, view)| {
+                Some(PaymentId::new(*sender, view)) == payment_id
+                    && view.receiver == Some(world.plan.node_ids[direction.payee as usize])
+            });
+            let is_settled = self.nodes[direction.payee as usize].invoice_updates.iter().any(|view| {
+                view.status == InvoiceStatus::Settled && Some(view.invoice.payment_hash) == record.payment_hash
+            });
+            let has_paid_last_hop = self.list_htlcs().any(|(other, last)| {
+                (other.payee, last.payment_hash) == (direction.payee, record.payment_hash)
+                    && last.next_onion_id.is_none()
+                    && last.is_paid
+            });
+            if is_receiver && is_settled && !has_paid_last_hop {
+                onion_ids.push(record.onion_id);
+            }
+        }
+        for record in self.directions.values_mut().flat_map(|direction| direction.htlcs.iter_mut()) {
+            if onion_ids.contains(&record.onion_id) {
+                (record.next_onion_id, record.next_scid) = (None, None);
+            }
+        }
+    }
+
+    /// Records the results in the newly started `switch` that the previous process of `node` stored and did not report.
+    pub(super) fn record_unreported_results(&mut self, world: &World, node: NodeIndex, switch: &Switch) {
+        for view in switch.list_payments(0).filter(|view| view.status == PaymentStatus::Failed) {
+            if !world.resolved_payments.iter().any(|(_, sender, result)| *sender == node && *result == view) {
+                self.record_action(node, view.payment_hash);
+            }
+        }
+        for view in switch.list_invoices(0) {
+            let is_reported = self.nodes[node as usize].invoice_updates.iter().any(|update| {
+                (update.invoice.payment_hash, update.status, update.resolved_at_ms)
+                    == (view.invoice.payment_hash, view.status, view.resolved_at_ms)
+            });
+            if !is_reported && matches!(view.status, InvoiceStatus::Settled | InvoiceStatus::Cancelled) {
+                self.record_action(node, view.invoice.payment_hash);
+            }
+        }
+    }
+
     /// Checks every result that a sender has ever reported, and its final payment history.
     pub(super) fn check_payment_statuses(&self, world: &World) -> CheckResult {
         let mut attempts = BTreeMap::<_, Vec<(PaymentId, Hop)>>::new();
@@ -112,6 +168,18 @@ impl Checker {
         Ok(())
     }
 
+    /// Records that the application asks `node` to settle the invoice of `payment_hash`.
+    pub fn record_settle_command(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
+        let is_cancelled = self.nodes[node as usize].invoice_updates.iter().any(|view| {
+            view.invoice.payment_hash == payment_hash
+                && view.invoice.lock_kind == LockKind::Plain
+                && matches!(view.status, InvoiceStatus::Cancelled)
+        });
+        if is_cancelled && self.has_lost_data(node) {
+            self.nodes[node as usize].overridden_cancellations.insert(payment_hash);
+        }
+    }
+
     /// Checks every status that a receiver has ever reported, and its final invoice history.
     pub(super) fn check_invoice_statuses(&self, world: &World) -> CheckResult {
         let mut last_hops = BTreeMap::<_, Vec<Hop>>::new();
@@ -140,12 +208,17 @@ impl Checker {
                             && (self.may_be_unlisted(world, (direction, record))
                                 || record.htlc.lock.hash.kind() == LockKind::Plain)
                     });
+                let is_registered_from_snapshot = self.may_keep_wrong_result(node, payment_hash)
+                    && records.iter().any(|hop| self.is_registered_unknowingly(world, *hop));
                 let is_correct = match view.status {
                     InvoiceStatus::Settled => match paid_count {
-                        0 => (is_unknowing && !is_final) || may_be_unrecorded,
+                        0 => (is_unknowing && !is_final) || is_registered_from_snapshot || may_be_unrecorded,
                         1 => true,
                         _ => is_unknowing || is_shared(),
                     },
+                    InvoiceStatus::Cancelled if !is_final && self.is_cancellation_overridden(node, payment_hash) => {
+                        true
+                    }
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => {
                         paid_count == 0
                             || (is_unknowing

@@ -108,10 +108,15 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
 
     // The peer's proof pays at least what this node's copy is owed, whether or not the peer lists those settles.
     let owed = list_owed(&known_proof.htlcs, &|id| !is_stale && !channel.incoming.release.body.contains(id));
-    let paid = paid_incoming.into_iter().flat_map(|(_, paid)| paid);
+    let paid: Vec<SettledHtlc> = paid_incoming.map(|(_, paid)| paid).unwrap_or_default();
+    // An owed HTLC that the ledger has paid is booked even if a stale proof omits other transfers.
+    let confirmed = owed.iter().filter(|settle| paid.binary_search_by_key(&settle.id, |other| other.id).is_ok());
+    let confirmed_amount: Msat = confirmed.map(|settle| settle.amount).sum();
+    let owed_amount: Msat = owed.iter().map(|settle| settle.amount).sum();
     let claims = owed.into_iter().chain(paid).chain(peer_state.recent_updates.settles.iter().copied());
     let funds = gain + shortfall + unmatched;
-    let (settles, mut surplus) = select_funded_settles(known_proof, claims, Msat(funds.try_into().unwrap_or(0)));
+    let available_amount = Msat(funds.try_into().unwrap_or(0)).max(confirmed_amount);
+    let (settles, mut surplus) = select_funded_settles(known_proof, claims, available_amount);
     let mut upfront_fees = Vec::new();
     for &(id, fee) in &peer_state.recent_updates.upfront_fees {
         if id >= known_proof.header.body.next_htlc_id && (Msat(1)..=surplus).contains(&fee) {
@@ -121,7 +126,8 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
     }
     let own_adds = channel.unacknowledged_updates().iter().flat_map(|update| &update.delta.adds);
     let unpaid_fees = own_adds.filter(|add| add.htlc.id >= header.next_htlc_id).map(|add| add.upfront_fee);
-    let overpayment = is_peer_stale.then(|| funds.min(widen(surplus)).min((shortfall + unmatched).max(0)));
+    let remaining_funds = funds - widen(confirmed_amount);
+    let overpayment = is_peer_stale.then(|| remaining_funds.min(widen(surplus)).min((shortfall + unmatched).max(0)));
     PayoutPlan {
         outgoing_htlcs,
         next_outgoing_id: header.next_htlc_id,
@@ -130,6 +136,8 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
         settles,
         upfront_fees,
         surplus: match overpayment {
+            // A partial payment of an owed HTLC is no surplus.
+            Some(_) if available_amount < owed_amount => Msat::ZERO,
             Some(overpayment) => surplus - Msat(overpayment.try_into().unwrap_or(0)),
             None => surplus.saturating_add(unpaid_fees.sum()),
         },

@@ -76,6 +76,9 @@ pub(crate) struct Recovery {
     is_marked_since_start: bool,
     /// Paid incoming HTLCs whose outgoing HTLC may be an orphan, or may still become one.
     orphan_settles: BTreeMap<Fingerprint, SettledHtlc>,
+    /// The keys of the `orphan_settles` from this run. A channel that was verified before a return to a memory snapshot can
+    /// hide their outgoing HTLCs, so only a later run, which verifies every channel again, may prune them.
+    new_fingerprints: BTreeSet<Fingerprint>,
     orphan_settle_counts: BTreeMap<Scid, usize>,
     is_record_changed: bool,
     changed_fingerprints: Vec<Fingerprint>,
@@ -187,6 +190,7 @@ impl Recovery {
         let count = self.orphan_settle_counts.entry(scid).or_default();
         if *count < MAX_ORPHAN_SETTLE_COUNT {
             *count += 1;
+            self.new_fingerprints.insert(fingerprint);
             self.set_orphan_settle(fingerprint, Some(settle));
         }
     }
@@ -200,10 +204,11 @@ impl Recovery {
         })
     }
 
-    /// Drops the settles for which no orphan exists.
+    /// Drops the settles of earlier runs for which no orphan exists.
     pub fn prune_orphan_settles(&mut self, has_orphan: impl Fn(LockHash) -> bool) {
         self.orphan_settles.retain(|fingerprint, settle| {
-            let is_needed = has_orphan(settle.opening.compute_lock_hash());
+            let is_needed =
+                self.new_fingerprints.contains(fingerprint) || has_orphan(settle.opening.compute_lock_hash());
             self.changed_fingerprints.extend((!is_needed).then_some(fingerprint));
             is_needed
         });

@@ -29,6 +29,7 @@ impl Switch {
     /// that its lock was unregistered at that tick.
     pub(super) fn advance_incoming(&mut self, key: HtlcKey, open_tick: Option<Tick>) {
         self.forward_deferred_offer(key);
+        self.claim_swap_leg(key);
         let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
         let downstream = match incoming.state {
             _ if incoming.placement == Placement::Detached => {

@@ -2,8 +2,9 @@
 
 use sablewire_api::InvoiceView;
 use sablewire_proto::{
-    CircuitTag, LockHash, MAX_EXPIRY_TICKS, Preimage, Scid, Tick,
+    CircuitTag, LockHash, MAX_EXPIRY_TICKS, PaymentHash, Preimage, Scid, Tick,
     ledger::{Claim, MAX_CLAIM_COUNT, Operation},
+    lock::Opening,
     proof::{Htlc, SettledHtlc},
     wire::MAX_RECEIVED_SETTLE_COUNT,
 };
@@ -181,6 +182,21 @@ impl Switch {
             }
         });
         Some(key)
+    }
+
+    /// Registers the lock of the orphan `key` if it may be the incoming leg of a swap whose outgoing leg this node has
+    /// paid. The application cannot settle it if the disk lacks its invoice.
+    pub(super) fn claim_swap_leg(&mut self, key: HtlcKey) {
+        let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
+        let lock = incoming.htlc.lock;
+        if matches!(incoming.successor, Successor::None | Successor::Unknown { .. })
+            && incoming.placement == Placement::InChannel
+            && self.context.tick() < lock.expiry
+            && self.may_be_swap_leg(key, incoming)
+            && let Some(preimage) = self.find_payment_by_hash(&PaymentHash(lock.hash.0)).and_then(|view| view.preimage)
+        {
+            self.claim_htlc(HtlcRef::Incoming(key), Opening::plain(preimage));
+        }
     }
 
     fn may_be_swap_leg(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {

@@ -134,12 +134,13 @@ impl Switch {
                 state.circuits.update_incoming(incoming_key, |incoming| incoming.successor = successor);
                 self.fulfill_incoming(incoming_key, opening);
             }
-            Some((Source::Payment { index }, _, queue)) => {
+            Some((Source::Payment { index }, htlc, queue)) => {
                 if let Some((amount, success_fee)) =
                     state.payments.settle_payment(context, index, &mut self.router, opening.preimage, queue)
                 {
                     state.accounting.book_payment(amount, success_fee);
                 }
+                self.wake_orphans(htlc.lock.hash);
             }
             Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
             Some((Source::None, ..)) | None => {}

@@ -49,6 +49,7 @@ impl Switch {
                 if self.state.ownership.record_grant(grant) {
                     self.report_stale_disk("another process has run this node since".into());
                     self.withdraw_statements();
+                    self.withdraw_acceptances();
                 }
                 self.state.recovery.take_last_results();
                 self.ledger.subscribe(&mut self.context, self.state.accounting.totals().received_late_settle_count);

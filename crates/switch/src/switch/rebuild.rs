@@ -77,6 +77,30 @@ impl Switch {
         }
     }
 
+    /// Rejects the unpaid HTLCs of accepted invoices, which the process of a missed grant may have cancelled. A settle or
+    /// a registration still pays them. An HTLC with a plain lock is kept, because it may be the leg of a swap.
+    pub(super) fn withdraw_acceptances(&mut self) {
+        let Self { context, state, .. } = self;
+        for scid in state.recovery.record().stale_scids.clone() {
+            let accepted = state.circuits.list_incoming(scid).filter_map(|(key, incoming)| {
+                let Successor::Invoice { index, attempt_secret: Some(_) } = incoming.successor else { return None };
+                let is_payable = incoming.placement == Placement::InChannel
+                    && matches!(
+                        incoming.state,
+                        IncomingState::Pending | IncomingState::Fulfilled(_) | IncomingState::Lapsed(_)
+                    );
+                (is_payable && state.invoices.is_accepted_for(index, key)).then_some((key, index))
+            });
+            for (key, index) in accepted.collect::<Vec<_>>() {
+                state.circuits.update_incoming(key, |incoming| {
+                    incoming.state = IncomingState::Rejected(FailureCode::InvoiceOutcomeUnknown);
+                });
+                state.invoices.set_state(context, index, InvoiceState::OutcomeUnknown);
+            }
+        }
+        self.wake_all_links();
+    }
+
     /// Returns whether a loss on the channel `scid` would be one of memory, after which nothing verified still holds.
     pub(super) fn can_reveal_rollback(&self, scid: Scid) -> bool {
         let recovery = &self.state.recovery;
