@@ -41,3 +41,17 @@ that an honest peer's channel can stay down until the HTLCs of the snapshot have
 
 We believed that a fork always implies a missed grant, and wanted to withdraw stored releases only then. A return to a memory
 snapshot forks without a grant, so every stale disk withdraws them.
+
+## The lease after a restore
+
+At first only an intact disk could prove that its last process had ended, so every restore waited for the lease of 5 s. That
+looked harmless, since a real restore takes longer. `random-faults` then failed on 32 cores: seven nodes had wrong balances, and
+all seven had lost a disk. The likely cause is that the wait widens the window in which a peer's own disk loss finds a channel not
+yet rebuilt. Victims also kept only 73.5%, against 81 to 85% before.
+
+The scenario was not respaced. Each process now locks a file in tmpfs, named after its data directory, and writes its instance id
+there. Whoever takes that lock knows that the previous holder has ended, whatever happened to the disk.
+
+The same run had 901 results that were `outcome_unknown` later than the audit allowed. A lost period now lasts until every channel
+is verified, because a superseded process may still be paying, and the audit's limit of 1 s after the restart predates that. It now
+counts that second from the first time at which the node, the peer and the ledger are all up.

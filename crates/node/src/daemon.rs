@@ -9,6 +9,7 @@ use std::{
 use anyhow::Context;
 use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
+    InstanceId,
     crypto::{Keyring, Keys, Seed},
     wire::MAX_MESSAGE_BYTES,
 };
@@ -16,7 +17,7 @@ use sablewire_routing::Graph;
 use sablewire_store::{
     SharedWal, WalOptions,
     files::raise_descriptor_limit,
-    witness::{StaleReason, Verdict, get_counter_directory},
+    witness::{InstanceLock, StaleReason, Verdict, get_counter_directory},
 };
 use sablewire_switch::{DiskState, Environment, Switch, Time};
 use sablewire_transport::{ConnectionTable, MAX_LOOKUP_COUNT, Transport, bind_listener};
@@ -95,11 +96,14 @@ impl Daemon {
         let terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
-        let environment = create_environment(&config, keyring.clone(), graph);
+        let mut instance_lock = acquire_instance_lock(&config.data_directory);
+        let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);
+        let environment = Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), graph) };
         // At the first start only the graph file knows the node's channels.
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
         let (switch, files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
+        instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
 
         let info = switch.get_info();
         let worker_count =
@@ -166,6 +170,12 @@ impl Daemon {
         worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
         result?
     }
+}
+
+fn acquire_instance_lock(data_directory: &Path) -> Option<InstanceLock> {
+    let directory = std::path::absolute(data_directory).ok()?;
+    let lock_id = u64::from_le_bytes(*blake3::hash(directory.as_os_str().as_encoded_bytes()).as_bytes().first_chunk()?);
+    InstanceLock::acquire(&get_counter_directory(), lock_id, &directory)
 }
 
 fn recover_state(config: &NodeConfig, environment: Environment, time: Time) -> anyhow::Result<(Switch, DataFiles)> {

@@ -21,5 +21,6 @@ pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph:
         result_directory: Arc::new(ResultDirectory::new(&config.data_directory)),
         entropy: Entropy::System,
         has_predecessor_ended: false,
+        ended_instance_id: None,
     }
 }

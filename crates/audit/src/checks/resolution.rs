@@ -2,7 +2,7 @@
 
 use sablewire_api::{InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus};
 use sablewire_proto::Msat;
-use sablewire_scenario::{FaultTarget, NodeIndex};
+use sablewire_scenario::{Fault, FaultTarget, NodeIndex};
 
 use super::{Context, RowRecord, Violations};
 
@@ -80,14 +80,33 @@ fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
         && context.scenario.faults.iter().any(|fault| {
             fault.target == FaultTarget::Node(payment.sender)
                 && fault.action.loses_history()
-                && payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS + MAX_RESTART_MS) <= fault.compute_end_ms()
+                && payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS)
+                    <= compute_lost_period_end_ms(context, payment.sender, fault)
                 && fault.time_ms <= payment.time_ms.saturating_add(result.latency_ms)
         })
 }
 
+/// The lost period of `loss` lasts until `node` has met each of its peers while the ledger was up.
+fn compute_lost_period_end_ms(context: &Context, node: NodeIndex, loss: &Fault) -> u64 {
+    let compute_meeting_ms = |peer| {
+        let targets = [FaultTarget::Node(node), peer, FaultTarget::Ledger];
+        let find_later_end = |&time_ms: &u64| {
+            let faults = context.scenario.faults.iter();
+            let started = faults.filter(|fault| targets.contains(&fault.target) && fault.time_ms <= time_ms);
+            started.map(|fault| fault.compute_end_ms() + MAX_RESTART_MS).find(|end_ms| *end_ms > time_ms)
+        };
+        std::iter::successors(Some(loss.compute_end_ms() + MAX_RESTART_MS), find_later_end).last()
+    };
+    list_dependencies(context, node).filter_map(compute_meeting_ms).max().unwrap_or_default()
+}
+
 /// An outage of the node, of a peer or of the ledger can delay a failure past its deadline.
 fn is_near_outage(context: &Context, node: NodeIndex) -> bool {
-    let channels = context.scenario.topology.channels.iter().filter(|channel| channel.nodes.contains(&node));
-    let mut targets = channels.flat_map(|channel| channel.nodes).map(FaultTarget::Node).chain([FaultTarget::Ledger]);
-    targets.any(|target| context.had_fault(target))
+    list_dependencies(context, node).any(|target| context.had_fault(target))
+}
+
+/// Returns both ends of each channel of `node`, and the ledger.
+fn list_dependencies(context: &Context, node: NodeIndex) -> impl Iterator<Item = FaultTarget> {
+    let channels = context.scenario.topology.channels.iter().filter(move |channel| channel.nodes.contains(&node));
+    channels.flat_map(|channel| channel.nodes).map(FaultTarget::Node).chain([FaultTarget::Ledger])
 }

@@ -248,6 +248,22 @@ fn an_unknown_outcome_requires_that_the_sender_lost_its_disk_during_the_invoice(
 }
 
 #[test]
+fn an_absent_peer_extends_the_period_of_unknown_outcomes() {
+    for (peer_fault_ms, expected) in [(2500, Verdict::Held), (3500, Verdict::Violated)] {
+        let audit = audit_edited_run(|scenario, records| {
+            let faults = [(0, FaultAction::EmptyDisk, 2000, 5), (1, FaultAction::Kill, peer_fault_ms, 2000)];
+            for (node, action, time_ms, duration_ms) in faults {
+                scenario.faults.push(Fault { time_ms, action, target: FaultTarget::Node(node), duration_ms });
+            }
+            scenario.payments[0].time_ms = 10_000;
+            records.results[0].status = PaymentStatus::Pending;
+            (records.results[0].failure_reason, records.invoices[0]) = (Some("outcome_unknown".into()), None);
+        });
+        assert_eq!(audit.promises[1].verdict, expected, "peer's fault at {peer_fault_ms}:\n{audit}");
+    }
+}
+
+#[test]
 fn records_survive_their_files_and_aliases_stay_text() {
     let (directory, (mut scenario, records)) = (tempfile::tempdir().unwrap(), build_run());
     scenario.topology.aliases[1] = "=1+1".into();

@@ -34,6 +34,8 @@ pub struct Acquisition {
     pub was_granted: bool,
     /// The earlier processes of its disk, each with whether it has provably ended.
     pub predecessors: Vec<(InstanceId, bool)>,
+    /// A process that has provably ended, and whose writes the disk may lack.
+    pub ended_instance_id: Option<InstanceId>,
     /// Lets a ledger that has lost grants continue after them.
     pub newest_grant: Option<Signed<NodeGrant>>,
 }
@@ -76,7 +78,8 @@ impl LedgerState {
                 let base_incarnation = if predecessor.is_some() { previous.base_incarnation } else { incarnation };
                 Verdict::Issue {
                     grant: NodeGrant { node_id, instance_id, incarnation, base_incarnation },
-                    must_await_lease: predecessor.is_none_or(|(_, has_ended)| !has_ended),
+                    must_await_lease: predecessor.is_none_or(|(_, has_ended)| !has_ended)
+                        && acquisition.ended_instance_id != Some(previous.instance_id),
                 }
             }
             None => Verdict::Issue {

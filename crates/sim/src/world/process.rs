@@ -259,6 +259,7 @@ impl World {
             result_directory: self.get_host(host).disk.result_directory(),
             entropy: Entropy::Seed(self.rng.random()),
             has_predecessor_ended: self.get_host(host).has_predecessor_ended,
+            ended_instance_id: None,
         }
     }
 }

@@ -10,6 +10,7 @@
 
 mod counter;
 mod garbage_collection;
+mod instance_lock;
 mod origin;
 mod verdict;
 
@@ -20,6 +21,7 @@ use std::{
 };
 
 pub use counter::{DIRECTORY_VARIABLE, get_counter_directory};
+pub use instance_lock::InstanceLock;
 pub use verdict::{StaleReason, Verdict};
 
 use self::{

@@ -24,6 +24,7 @@ pub(crate) struct NodeOwnership {
     record: OwnershipRecord,
     is_changed: bool,
     instance_id: InstanceId,
+    ended_instance_id: Option<InstanceId>,
     was_granted: bool,
     /// Not stored, because the ledger lists them before any session starts.
     peer_grants: foldhash::HashMap<NodeId, Signed<NodeGrant>>,
@@ -31,7 +32,12 @@ pub(crate) struct NodeOwnership {
 
 impl NodeOwnership {
     /// The change must be durable before the ledger hears of `instance_id`.
-    pub fn start_instance(&mut self, instance_id: InstanceId, has_predecessor_ended: bool) {
+    pub fn start_instance(
+        &mut self,
+        instance_id: InstanceId,
+        has_predecessor_ended: bool,
+        ended_instance_id: Option<InstanceId>,
+    ) {
         let instances = &mut self.record.instances;
         instances.last_mut().into_iter().for_each(|(_, has_ended)| *has_ended = has_predecessor_ended);
         if instances.len() == MAX_PREDECESSOR_COUNT {
@@ -39,7 +45,11 @@ impl NodeOwnership {
             instances.remove(1);
         }
         instances.push((instance_id, false));
-        (self.instance_id, self.is_changed) = (instance_id, true);
+        (self.instance_id, self.ended_instance_id, self.is_changed) = (instance_id, ended_instance_id, true);
+    }
+
+    pub fn instance_id(&self) -> InstanceId {
+        self.instance_id
     }
 
     /// Returns the grant of this process, unless it has none or has seen a newer one.
@@ -49,7 +59,8 @@ impl NodeOwnership {
 
     pub fn build_acquisition(&self) -> Acquisition {
         let (predecessors, newest_grant) = (self.record.instances.clone(), self.record.newest_grant.clone());
-        Acquisition { instance_id: self.instance_id, was_granted: self.was_granted, predecessors, newest_grant }
+        let Self { instance_id, ended_instance_id, was_granted, .. } = *self;
+        Acquisition { instance_id, was_granted, predecessors, ended_instance_id, newest_grant }
     }
 
     /// Handles the ledger's grant to this process. Returns whether a process of another disk has had one in between.

@@ -63,6 +63,8 @@ pub struct Environment {
     pub entropy: Entropy,
     /// The last process that wrote this disk has provably ended, so the ledger need not wait for its lease.
     pub has_predecessor_ended: bool,
+    /// The last process on this machine, if it has provably ended. It may have had another disk.
+    pub ended_instance_id: Option<InstanceId>,
 }
 
 pub struct Switch {
@@ -94,8 +96,16 @@ impl Switch {
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<Self, RecoveryError> {
-        let Environment { identity, config, keyring, graph, result_directory, entropy, has_predecessor_ended } =
-            environment;
+        let Environment {
+            identity,
+            config,
+            keyring,
+            graph,
+            result_directory,
+            entropy,
+            has_predecessor_ended,
+            ended_instance_id,
+        } = environment;
         let mut context = Context {
             node_id: keyring.node_id(),
             tag_keys: TagKeys::new(&keyring.circuit_key()),
@@ -114,12 +124,12 @@ impl Switch {
         context.clock = Clock::new(time, stored_time);
         state.apply_settings(&context, state.tick_ms());
         // The memory may have been copied from a process that still runs.
-        let (disk_state, has_predecessor_ended) = if state.recovery.follows_rollback() {
-            (DiskState::Stale, false)
+        let (disk_state, has_predecessor_ended, ended_instance_id) = if state.recovery.follows_rollback() {
+            (DiskState::Stale, false, None)
         } else {
-            (disk_state, has_predecessor_ended)
+            (disk_state, has_predecessor_ended, ended_instance_id)
         };
-        state.ownership.start_instance(InstanceId(context.rng.random()), has_predecessor_ended);
+        state.ownership.start_instance(InstanceId(context.rng.random()), has_predecessor_ended, ended_instance_id);
         state.invoices.resume_holds(&mut context);
         state.payments.resume_payments();
         context.waits.wake(Task::Keepalive);

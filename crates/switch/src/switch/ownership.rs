@@ -1,7 +1,7 @@
 //! Acquires the node from the ledger, refuses the superseded processes of peers, and stops if it is one itself.
 
 use sablewire_proto::{
-    NodeId, Scid,
+    InstanceId, NodeId, Scid,
     ledger::{NodeGrant, Ownership},
     proof::Signed,
 };
@@ -33,6 +33,10 @@ impl Switch {
     /// Returns what this process presents to its peers. Without a grant it must connect to none.
     pub fn get_grant(&self) -> Option<&Signed<NodeGrant>> {
         self.state.ownership.get_grant().filter(|_| self.exit_reason.is_none())
+    }
+
+    pub fn get_instance_id(&self) -> InstanceId {
+        self.state.ownership.instance_id()
     }
 
     pub fn get_exit_reason(&self) -> Option<ExitReason> {

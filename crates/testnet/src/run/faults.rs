@@ -235,7 +235,12 @@ impl FaultInjector {
         let is_recovered = |channel: &ChannelView| {
             channel.is_active || channel.state != ChannelState::Open || faulty_nodes.contains(&channel.peer)
         };
-        while !node.client.list_channels().await.is_ok_and(|channels| channels.iter().all(is_recovered)) {
+        while !node
+            .client
+            .list_channels()
+            .await
+            .is_ok_and(|channels| !channels.is_empty() && channels.iter().all(is_recovered))
+        {
             sleep(CHANNEL_POLL_INTERVAL).await;
         }
     }

@@ -16,6 +16,8 @@ enum Step {
     Reacquire(u64),
     /// By the first instance, from the disk of the second, with whether that has provably ended.
     Succeed(u64, u64, bool),
+    /// As a process on another disk, with the id of a process that has ended.
+    Replace(u64, u64),
     Keep(u64),
     Renew,
     Disconnect,
@@ -83,6 +85,10 @@ fn assert_answers(steps: &[(u64, Step, &[(u64, Answer)])]) -> LedgerService {
                 let predecessors = vec![(InstanceId(predecessor_id), has_ended)];
                 acquire_node(Acquisition { predecessors, ..create_acquisition(instance_id) })
             }
+            Replace(instance_id, ended_id) => acquire_node(Acquisition {
+                ended_instance_id: Some(InstanceId(ended_id)),
+                ..create_acquisition(instance_id)
+            }),
             Connect => service.open_connection(id, NODE_ID),
             Keep(challenger) => {
                 service.handle_request(id, LedgerRequest::KeepNode { challenger: InstanceId(challenger) })
@@ -116,6 +122,17 @@ fn only_the_owner_can_refuse_a_candidate_and_the_refusal_is_final() {
         (11, Succeed(2, 1, true), &[]),
         (10, Wait(2 * LEASE_MS), &[]),
         (12, Renew, &[(12, Answer::Lease(0))]),
+    ]);
+}
+
+#[test]
+fn end_of_the_owner_skips_the_lease_and_still_reveals_the_missed_grant() {
+    assert_answers(&[
+        (10, Acquire(1), &[(10, Granted(1, 1))]),
+        (10, Disconnect, &[]),
+        (11, Replace(2, 9), &[(11, Contested)]),
+        (11, Disconnect, &[]),
+        (12, Replace(3, 1), &[(12, Granted(2, 2))]),
     ]);
 }
 
