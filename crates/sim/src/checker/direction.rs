@@ -37,6 +37,11 @@ fn peel_next_scid(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPa
     world.get_ledger_state().get_channel(scid).map(|channel| channel.scid)
 }
 
+fn peel_next_expiry(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<Tick> {
+    let payload = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?.payload;
+    if let HopPayload::Forward { expiry, .. } = payload { Some(expiry) } else { None }
+}
+
 /// Returns the hash of the invoice at the end of the route in `packet`.
 fn peel_payment_hash(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<PaymentHash> {
     let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
@@ -62,6 +67,7 @@ pub struct HtlcRecord {
     /// `None` at the last hop.
     pub next_onion_id: Option<OnionId>,
     pub next_scid: Option<Scid>,
+    pub next_expiry: Option<Tick>,
     /// The onion of the last transmission before the payee stored the add.
     pub sent_onion_id: OnionId,
     pub added_at_ms: u64,
@@ -108,6 +114,8 @@ pub struct Direction {
     pub received_sequence: u64,
     /// The payer's restored disk holds a proof that is not part of this history.
     pub is_diverged: bool,
+    /// The payee has sent no `Reestablish` since it resumed from a memory snapshot, so its `is_active` is outdated.
+    pub is_payee_session_from_snapshot: bool,
     /// What the ledger has paid by such a proof beyond this history, which includes the upfront fees of its adds.
     pub forked_amount: Msat,
     /// The last proof that every restored disk and the payout still have.
@@ -137,6 +145,7 @@ impl Direction {
             pending_indices: BTreeSet::new(),
             received_sequence: 0,
             is_diverged: false,
+            is_payee_session_from_snapshot: false,
             forked_amount: Msat::ZERO,
             surviving_sequence: u64::MAX,
             diverged_headers: Vec::new(),
@@ -308,6 +317,7 @@ impl Direction {
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: peel_next_onion_id(world, self.payee, &add.htlc, &routing.onion),
                 next_scid: peel_next_scid(world, self.payee, &add.htlc, &routing.onion),
+                next_expiry: peel_next_expiry(world, self.payee, &add.htlc, &routing.onion),
                 sent_onion_id: get_onion_id(&routing.onion),
                 added_at_ms: world.now_ms(),
                 add_sequence: header.sequence,

@@ -107,7 +107,11 @@ impl World {
     pub(crate) fn can_rebuild_from_peers(&mut self, node: NodeIndex) -> bool {
         self.get_checker_mut().nodes[node as usize].outgoing_directions.clone().into_iter().all(|id| {
             let checker = self.get_checker_mut();
-            let Direction { scid, payee, received_sequence, .. } = checker.directions[&id];
+            let Direction { scid, payee, received_sequence, is_payee_session_from_snapshot, .. } =
+                checker.directions[&id];
+            if is_payee_session_from_snapshot {
+                return false;
+            }
             let has_caught_up = move |switch: &mut Switch| {
                 switch.find_channel(scid).is_some_and(|view| view.is_active)
                     && switch

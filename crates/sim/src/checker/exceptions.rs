@@ -61,15 +61,27 @@ impl Checker {
             payments.map(|id| (id.sender, self.has_lost_data(id.sender).then_some(id))).collect::<BTreeSet<_>>().len()
         };
         let pending_ms = route[0].1.added_at_ms..=route[0].1.removed_at_ms.unwrap_or(u64::MAX);
-        let expiry_times_ms = route.iter().filter_map(|(_, record)| self.tick_times_ms.get(&record.htlc.lock.expiry));
+        let expiries = route.iter().flat_map(|(_, record)| [Some(record.htlc.lock.expiry), record.next_expiry]);
+        let expiry_times_ms = expiries.filter_map(|expiry| self.tick_times_ms.get(&expiry?));
         let has_outage = |(direction, record): &Hop| {
+            let is_last_hop = self.find_htlcs(record.next_onion_id).next().is_none();
+            // After a restart, a retransmitted add waits until a session or the payout has verified its next channel.
+            let awaited_direction = self.directions.values().find(|next| {
+                is_last_hop
+                    && (Some(next.scid), next.payer) == (record.next_scid, direction.payee)
+                    && self.outages.iter().any(|(node, _)| *node == direction.payee)
+            });
             let covers_expiry = self.outages.iter().any(|(node, period_ms)| {
                 let start_ms = period_ms.start().saturating_sub(RECONNECT_MARGIN_MS);
                 let period_ms = start_ms..=period_ms.end() + world.config.lease_ms + RECONNECT_MARGIN_MS;
-                [direction.payer, direction.payee, LEDGER].contains(node)
+                ([direction.payer, direction.payee, LEDGER].contains(node)
+                    || awaited_direction.is_some_and(|next| next.payee == *node))
                     && expiry_times_ms.clone().any(|time_ms| period_ms.contains(time_ms))
             });
             covers_expiry
+                || awaited_direction.is_some_and(|next| !next.submitted_evidence.is_empty())
+                // A rebuild also adopts the adds from after the loss, without their onions, and holds them until the expiry.
+                || (is_last_hop && self.has_lost_writes(direction.payee, 0..=*pending_ms.end()))
                 || direction.submitted_evidence.iter().any(|copy| copy.proof.htlcs.contains(&record.htlc))
                 || [direction.payer, direction.payee].iter().any(|node| self.has_lost_writes(*node, pending_ms.clone()))
         };
@@ -83,6 +95,8 @@ impl Checker {
         self.list_route(hop).iter().any(|(direction, record)| {
             !self.is_hop_reliable((direction, record))
                 || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+                || self.nodes[direction.payer as usize].stale_start_ms >= Some(record.added_at_ms)
+                || self.nodes[direction.payer as usize].unrecovered_start_ms >= Some(record.added_at_ms)
         })
     }
 

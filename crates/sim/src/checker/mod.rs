@@ -64,6 +64,9 @@ struct NodeRecord {
     is_cheater: bool,
     /// The times of the writes that the node has lost.
     lost_periods_ms: Vec<RangeInclusive<u64>>,
+    started_at_ms: u64,
+    /// The start time of the last process that has reported a stale disk.
+    stale_start_ms: Option<u64>,
     /// A second process has been started from a copy of its disk.
     has_had_copy: bool,
     /// The ledger has given the node to such a process.
@@ -79,6 +82,13 @@ struct NodeRecord {
     is_loss_hidden: bool,
     /// The last rollback included the memory, so the process relies on the channels that it had verified.
     is_memory_lost: bool,
+    /// The time of its last start with a hidden loss or a stale channel. Evidence after it can be of a second loss.
+    unrecovered_start_ms: Option<u64>,
+    /// The next call of `record_start` is for a process that resumes from a memory snapshot.
+    is_resume_pending: bool,
+    /// The running process has resumed from a memory snapshot with a stale channel. It attributes the evidence on that
+    /// channel to the earlier data loss, so its `StaleDisk` alert does not reveal the rollback.
+    has_resumed_stale: bool,
     /// The invoices that the node has paid, accepted or reported on.
     handled_hashes: BTreeSet<PaymentHash>,
     /// Those of them from before a hidden loss.
@@ -181,6 +191,11 @@ impl Checker {
         if self.nodes[node as usize].is_loss_hidden && self.nodes[node as usize].is_memory_lost {
             self.record_unreported_results(world, node, switch);
         }
+        let record = &mut self.nodes[node as usize];
+        record.has_resumed_stale = std::mem::take(&mut record.is_resume_pending) && switch.get_info().is_stale;
+        if self.has_lost_data(node) && (self.nodes[node as usize].is_loss_hidden || switch.get_info().is_stale) {
+            self.nodes[node as usize].unrecovered_start_ms = Some(world.now_ms());
+        }
         // A crash can follow the write of a fulfill and precede its message.
         for view in switch.list_htlcs().filter(|view| view.is_incoming && view.state == HtlcState::Fulfilled) {
             let mut directions = self.directions.values_mut();
@@ -190,6 +205,7 @@ impl Checker {
             }
         }
         let record = &mut self.nodes[node as usize];
+        record.started_at_ms = world.now_ms();
         if let Some(loss_ms) =
             record.lost_periods_ms.last().map(|period_ms| *period_ms.end()).filter(|_| !record.has_had_copy)
         {
@@ -216,6 +232,10 @@ impl Checker {
     /// Follows [`Self::record_data_loss`] if the process continues from a snapshot.
     pub fn record_memory_loss(&mut self, node: NodeIndex) {
         self.nodes[node as usize].is_memory_lost = true;
+        self.nodes[node as usize].is_resume_pending = true;
+        for direction in self.directions.values_mut().filter(|direction| direction.payee == node) {
+            direction.is_payee_session_from_snapshot = true;
+        }
     }
 
     pub fn record_restored_write(&mut self, node: NodeIndex, time_ms: u64) {
@@ -252,9 +272,10 @@ impl Checker {
         !self.is_honest(node) || (self.has_lost_data(node) && !self.has_reliable_channels(node))
     }
 
-    /// A cheater's replayed onion passes every node that has lost its replay tags.
+    /// An onion that a cheater or a channel in `lost_scids` replays passes every node that has lost its replay tags.
     fn may_repeat_onions(&self, node: NodeIndex) -> bool {
-        !self.is_honest(node) || (self.has_lost_data(node) && self.nodes.iter().any(|record| record.is_cheater))
+        let has_replay_source = || !self.lost_scids.is_empty() || self.nodes.iter().any(|record| record.is_cheater);
+        !self.is_honest(node) || (self.has_lost_data(node) && has_replay_source())
     }
 
     /// Returns whether both ends are honest, and one of them or the ledger has the newest proofs.

@@ -1,6 +1,6 @@
 //! Compares the status of each payment and invoice with the HTLCs that were paid. These rules hold after a data loss too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
 use sablewire_proto::{PaymentHash, Timestamp, lock::LockKind};
@@ -17,6 +17,8 @@ pub(super) struct PaymentId {
     payment_hash: PaymentHash,
     index: u64,
     created_at: Timestamp,
+    /// Two processes of one node can create different payments with the same `index` and `created_at`.
+    idempotency_key_hash: u64,
 }
 
 struct Report {
@@ -28,7 +30,13 @@ struct Report {
 
 impl PaymentId {
     pub fn new(sender: NodeIndex, view: &PaymentView) -> Self {
-        Self { sender, payment_hash: view.payment_hash, index: view.index, created_at: view.created_at_ms }
+        Self {
+            sender,
+            payment_hash: view.payment_hash,
+            index: view.index,
+            created_at: view.created_at_ms,
+            idempotency_key_hash: foldhash::quality::FixedState::default().hash_one(&view.idempotency_key),
+        }
     }
 }
 

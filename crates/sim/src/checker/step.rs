@@ -274,6 +274,10 @@ impl Checker {
             Payload::Peer(PeerMessage::Release { release, .. }) => self.check_release_is_stored(&release.body),
             Payload::Peer(PeerMessage::Reestablish(message)) => {
                 self.check_fence(source, envelope.target)?;
+                for side in Side::BOTH {
+                    let direction = self.get_direction_mut((message.scid, side));
+                    direction.is_payee_session_from_snapshot &= direction.payee != source;
+                }
                 self.check_sent_evidence(world, envelope.source_host(), &message.evidence)
             }
             &Payload::Peer(PeerMessage::Fulfill { scid, id, .. }) => {
@@ -462,7 +466,8 @@ impl Checker {
         let is_justified = match alert {
             Alert::StaleDisk { .. } => {
                 let record = &mut self.nodes[node as usize];
-                record.is_loss_hidden = false;
+                record.is_loss_hidden &= record.has_resumed_stale;
+                record.stale_start_ms = Some(record.started_at_ms);
                 record.lost_periods_ms.extend(record.was_copy_granted.then(|| world.now_ms()..=world.now_ms()));
                 self.has_lost_data(node) || !self.is_honest(node)
             }

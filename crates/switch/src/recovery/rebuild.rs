@@ -64,8 +64,7 @@ pub(crate) fn plan_rebuild(
         if !is_successor(&current.incoming.proof, &incoming.proof) {
             return Err("the peer's proof contradicts an earlier one");
         }
-        // A peer can cause the start after a rollback, so that start makes the node no more credulous.
-        let is_credible = is_loss_proven && !recovery.is_verified(scid) && !recovery.follows_rollback();
+        let is_credible = is_loss_proven && !recovery.is_verified(scid);
         let release = is_credible.then_some(&incoming.release.body);
         let listed = message.recent_settles.as_deref().unwrap_or_default();
         let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];

@@ -149,9 +149,25 @@ impl Recovery {
     pub fn verify_channel(&mut self, scid: Scid, next_htlc_id: HtlcId, now: Timestamp) {
         self.unverified_scids.remove(&scid);
         if self.is_channel_stale(scid) {
-            self.record.first_new_htlc_ids.extend((next_htlc_id > HtlcId(0)).then_some((scid, next_htlc_id)));
+            if *self.record.first_new_htlc_ids.entry(scid).or_insert(next_htlc_id) == HtlcId(0) {
+                self.record.first_new_htlc_ids.remove(&scid);
+            }
             self.record_mut().stale_scids.remove(&scid);
             self.end_lost_period(now);
+        }
+    }
+
+    /// Stores `next_htlc_id` as the first new outgoing HTLC of `scid`, if that channel is stale and has none yet.
+    pub fn record_first_new_htlc_id(&mut self, scid: Scid, next_htlc_id: HtlcId) {
+        if self.is_channel_stale(scid) && !self.record.first_new_htlc_ids.contains_key(&scid) {
+            self.record_mut().first_new_htlc_ids.insert(scid, next_htlc_id);
+        }
+    }
+
+    /// Removes the first new outgoing HTLC id of `scid`, if that channel is stale.
+    pub fn clear_first_new_htlc_id(&mut self, scid: Scid) {
+        if self.is_channel_stale(scid) {
+            self.record_mut().first_new_htlc_ids.remove(&scid);
         }
     }
 
@@ -160,6 +176,7 @@ impl Recovery {
         let (stale_scids, is_channel_list_stale) = (self.unverified_scids.clone(), !self.has_channel_list);
         self.is_marked_since_start = true;
         let record = self.record_mut();
+        record.first_new_htlc_ids.retain(|scid, _| !stale_scids.contains(scid));
         *record = RecoveryRecord { stale_scids, is_channel_list_stale, may_be_new_node, lost_period, ..take(record) };
     }
 

@@ -12,8 +12,8 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     circuit::{
-        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OWN_PAYMENT, Offer, OutgoingHtlc, Placement, ReleaseDelay,
-        Source, Successor,
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, NO_SOURCE, OWN_PAYMENT, Offer, OutgoingHtlc, OutgoingState,
+        Placement, ReleaseDelay, Source, Successor,
     },
     ledger::Purpose,
     waits::Task,
@@ -36,6 +36,20 @@ impl Switch {
         state.recovery.add_orphan_settle(scid, context.tag_keys.identify_incoming(scid, &settle.to_htlc()), settle);
         context.schedule_after(Task::FinishRecovery, 0);
         self.wake_outgoing_orphans(settle.opening.compute_lock_hash());
+    }
+
+    /// Stores the decision to pay the forward `key`, which a rebuild is about to delete, as an orphan settle. The lost period
+    /// may have forwarded the same incoming HTLC with another id.
+    pub(super) fn retain_settle_decision(&mut self, key: HtlcKey) {
+        if let Some(&OutgoingHtlc { state: OutgoingState::Settling(opening), htlc, tag, .. }) =
+            self.state.circuits.get_outgoing(key)
+        {
+            let source = self.context.tag_keys.read_source(tag, key.scid, &htlc);
+            if tag != CircuitTag::CARRIER && ![OWN_PAYMENT, NO_SOURCE].contains(&source) {
+                self.state.recovery.add_orphan_settle(key.scid, source, SettledHtlc::new(&htlc, opening));
+                self.wake_outgoing_orphans(htlc.lock.hash);
+            }
+        }
     }
 
     /// Pays an outgoing orphan if its tag names an incoming HTLC that was paid.
@@ -150,12 +164,14 @@ impl Switch {
     }
 
     /// Spares the incoming legs on the channel `scid` the wait for their expiry.
+    /// A forward with the same lock belongs to another payment, so only its outgoing HTLC decides its result.
     pub(super) fn apply_own_registrations(&mut self, scid: Scid) {
         let registrations = std::mem::take(&mut self.own_registrations);
         let incoming = self
             .state
             .circuits
             .list_incoming(scid)
+            .filter(|(_, incoming)| !matches!(incoming.successor, Successor::Forward(_)))
             .filter(|(_, incoming)| registrations.contains_key(&incoming.htlc.lock.hash));
         for htlc in incoming.map(|(key, _)| HtlcRef::Incoming(key)).collect::<Vec<_>>() {
             self.apply_registration(htlc, &registrations);

@@ -121,6 +121,7 @@ impl Switch {
             self.report_stale_disk(format!("channel {scid} has a newer signature of this node"));
         }
         self.state.recovery.record_data_loss();
+        self.state.recovery.clear_first_new_htlc_id(scid);
         self.state.links.get_mut(scid).mark_rebuilt();
         self.context.raise_alert(Alert::DataLoss { scid });
     }
@@ -192,6 +193,9 @@ impl Switch {
         for (key, tag) in untagged.filter_map(|(key, _)| Some((key, find_incoming_tag(key.id)?))).collect::<Vec<_>>() {
             self.state.circuits.update_incoming(key, |incoming| incoming.tag = tag);
         }
+        // The session can add HTLCs before the peer's retransmissions verify the channel.
+        let next_htlc_id = self.state.links.get(scid).channel().outgoing.proof.header.body.next_htlc_id;
+        self.state.recovery.record_first_new_htlc_id(scid, next_htlc_id);
         self.register_lost_payments(scid, &message.received_settles);
         // The lost period may have failed the source of an add that the peer has not received.
         let link = self.state.links.get_mut(scid);
@@ -232,6 +236,7 @@ impl Switch {
     }
 
     fn mark_stale(&mut self, may_be_new_node: bool) {
+        self.delay_rejected_swap_legs();
         let Self { context, state, .. } = self;
         let lost_period = LostPeriod {
             end: context.clock.compute_start_time().max(self.predecessor_deadline.unwrap_or_default()),
@@ -312,6 +317,7 @@ impl Switch {
     }
 
     fn forget_outgoing(&mut self, key: HtlcKey) {
+        self.retain_settle_decision(key);
         self.free_slot(key, false);
         match self
             .state

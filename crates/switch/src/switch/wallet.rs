@@ -296,6 +296,20 @@ impl Switch {
         }
     }
 
+    /// Applies the release delay of a stale channel to the last hops that were rejected before the disk was found stale.
+    pub(super) fn delay_rejected_swap_legs(&mut self) {
+        let htlcs = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid()));
+        let rejected = htlcs.filter(|(key, incoming)| {
+            matches!(incoming.state, IncomingState::Rejected(_))
+                && matches!(incoming.successor, Successor::None | Successor::Invoice { .. })
+                && self.find_hold(*key).is_none()
+        });
+        let keys: Vec<_> = rejected.map(|(key, _)| key).collect();
+        for key in keys {
+            self.state.circuits.update_incoming(key, IncomingHtlc::delay_release_if_plain);
+        }
+    }
+
     /// Fails the last hop `key` with `code`. If it `may_be_claimed` in a lost period, the registry is asked first.
     fn reject_incoming(&mut self, key: HtlcKey, code: FailureCode, may_be_claimed: bool) {
         if may_be_claimed {
