@@ -56,6 +56,21 @@ We did not expect the last row. Our untested explanation is that the attacker's 
 Random payments of 10,000, 100,000 and 1,000,000 sat on 2,000 nodes of the Lightning graph of 2021 settled 451, 181 and 65 times of 500 under `none`, and
 the same under the final policy. With another seed both settled 444, 184 and 60.
 
+## Unseen seeds
+
+The whole suite on five topologies. We did not run the earlier version on the new seeds, so the columns differ in their seeds too, and small
+differences mean nothing.
+
+| runs that miss their goal | before, seeds 701 to 705 | after, seeds 1101 to 1103 |
+| --- | ---: | ---: |
+| Unpaid jams, under 90% | 59 of 1,025 | 32 of 615 |
+| Prepayment up to 1x, under 90% | 129 of 900 | 71 of 540 |
+| Of those, `init-hold-at-peer-1x` | 22 of 25 | 2 of 15 |
+| Peacetime, over 0.5 points under `none` | 58 of 325 | 33 of 195 |
+
+We repeated the worst run of seven cases without the hold limit. Five did not change, among them `114-slots-sink-1x` on `ln_50` 1101, whose 41.0
+we have not diagnosed. `init-hold-at-peer-1x` had 2.1 in place of 3.8, and `init-infrequent` on `ln_slow_jam` **94.8 in place of 90.2**.
+
 ## Alerts and limits
 
 - A flood and a jam are separate incidents, because they rank their sources differently. Congestion and held HTLCs are one jam, so its kind changes.
@@ -67,7 +82,7 @@ the same under the final policy. With another seed both settled 444, 184 and 60.
 
 ## Still open
 
-- A hold still costs less than it denies. A stranger can hold 55% of a balance for 500 ticks, and 10% for 2,500.
+- A hold still costs only its upfront fee. A stranger can hold 55% of a balance for 500 ticks, and 10% for 2,500.
 - A peer without any customer has no reserve, because an idle channel must forward its whole balance. Only the alert covers it.
 - Payments in the other direction offset the outflow by their count, so an attacker can buy the limit away.
 - An unendorsed hold does not lower its sender's standing. The incoming peer may be an honest relay that did not endorse it.
