@@ -69,7 +69,7 @@ struct Partition {
 pub(crate) struct History<T> {
     entries: BTreeMap<u64, Box<T>>,
     next_index: u64,
-    /// Entries with a lower index were read from the disk.
+    /// Entries with a lower index were read from the disk, or may be from a memory snapshot.
     first_new_index: u64,
     /// The newest of `entries` for each hash.
     indices_by_hash: foldhash::HashMap<PaymentHash, u64>,

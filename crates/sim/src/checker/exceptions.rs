@@ -29,6 +29,7 @@ impl Checker {
             && (self.may_have_foreign_registration(world, hop)
                 || self.is_route_misled(world, hop)
                 || self.is_registered_unknowingly(world, hop)
+                || self.precedes_forgotten_forward(world, hop)
                 || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, hop, outgoing)))
     }
 
@@ -112,6 +113,50 @@ impl Checker {
         record.is_released_from_snapshot && self.has_lost_writes(node, successor.added_at_ms..=successor.added_at_ms)
     }
 
+    /// Returns whether `hop` was registered in time although its successor was released, because a downstream node has
+    /// released a forwarded HTLC from a memory snapshot.
+    fn precedes_forgotten_forward(&self, world: &World, hop @ (_, record): Hop) -> bool {
+        let route = self.list_route(hop);
+        route[0].1.is_registered_in_time(world)
+            && self.find_htlcs(record.next_onion_id).all(|(_, successor)| successor.is_released)
+            && route.iter().any(|&(direction, other)| {
+                other.htlc.lock.expiry < record.htlc.lock.expiry
+                    && self
+                        .find_htlcs(other.next_onion_id)
+                        .any(|(_, successor)| self.has_forgotten_forward(direction.payee, other, successor))
+            })
+    }
+
+    /// Returns whether `successor` is an undelivered add from an abandoned fork, which the registration of another payment
+    /// has made owed after a different disk released `hop`.
+    pub(super) fn is_abandoned_add_owed(&self, world: &World, hop: Hop, successor: &HtlcRecord) -> bool {
+        let (direction, record) = hop;
+        record.is_released
+            && self.nodes[direction.payee as usize].lost_periods_ms.len() > 1
+            && successor.sent_onion_id == super::direction::ERASED_ONION_ID
+            && successor.is_registered_in_time(world)
+            && self.may_have_foreign_registration(world, hop)
+    }
+
+    /// Returns whether one end of the channel `scid` has refused the other's connections for half of `max_stall_ticks`. The
+    /// start after a rollback does so until the expiry of each stored outgoing HTLC that the lost period has removed.
+    pub(super) fn is_rebuild_delayed(&self, world: &World, scid: sablewire_proto::Scid) -> bool {
+        let first = &self.directions[&(scid, sablewire_proto::Side::First)];
+        let (nodes, margin_ticks) = ([first.payer, first.payee], world.config.switch.get_detach_ticks() / 2);
+        self.list_htlcs().any(|(direction, record)| {
+            let payer = &self.nodes[direction.payer as usize];
+            let is_only_removal_lost = payer.lost_periods_ms.iter().any(|period_ms| {
+                record.added_at_ms <= *period_ms.start() + RECONNECT_MARGIN_MS
+                    && record.removed_at_ms.is_some_and(|time_ms| period_ms.contains(&time_ms))
+            });
+            nodes.contains(&direction.payer)
+                && nodes.contains(&direction.payee)
+                && payer.has_exited_for_rollback
+                && is_only_removal_lost
+                && world.get_ledger_state().tick() < record.htlc.lock.expiry.saturating_add(margin_ticks)
+        })
+    }
+
     /// Returns whether `node` can keep a result for `payment_hash` that it reached from a memory snapshot.
     pub(super) fn may_keep_wrong_result(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
         self.nodes[node as usize].unwithdrawn_hashes.contains(&payment_hash)
@@ -169,6 +214,14 @@ impl Checker {
             !self.is_hop_reliable((direction, other))
                 && (is_registered || other.htlc.lock.expiry >= record.htlc.lock.expiry)
         })
+    }
+
+    /// Returns whether `hop` can be owed again because its payer has lost the release, and its payee has not shown it.
+    pub(super) fn may_have_lost_release(&self, world: &World, hop @ (direction, record): Hop) -> bool {
+        !self.is_hop_reliable(hop)
+            && record.is_released
+            && record.is_registered_in_time(world)
+            && self.has_lost_writes(direction.payer, record.added_at_ms..=record.removed_at_ms.unwrap_or(u64::MAX))
     }
 
     pub(super) fn has_lost_removal(&self, (direction, record): Hop) -> bool {

@@ -82,6 +82,8 @@ struct NodeRecord {
     is_loss_hidden: bool,
     /// The last rollback included the memory, so the process relies on the channels that it had verified.
     is_memory_lost: bool,
+    /// A process has ended with `ExitReason::Rollback`.
+    has_exited_for_rollback: bool,
     /// The time of its last start with a hidden loss or a stale channel. Evidence after it can be of a second loss.
     unrecovered_start_ms: Option<u64>,
     /// The next call of `record_start` is for a process that resumes from a memory snapshot.

@@ -177,6 +177,7 @@ impl Checker {
                     successor.is_paid
                         && (self.is_hop_reliable((outgoing, successor)) || !self.has_lost_data(node))
                         && !self.has_forgotten_forward(node, record, successor)
+                        && !self.is_abandoned_add_owed(world, (direction, record), successor)
                 })
                 .count();
             let received_count = if self.may_repeat_onions(direction.payer) {

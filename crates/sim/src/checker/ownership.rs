@@ -73,6 +73,7 @@ impl Checker {
     }
 
     pub fn check_exit(&mut self, node: NodeIndex, reason: ExitReason) -> CheckResult {
+        self.nodes[node as usize].has_exited_for_rollback |= matches!(reason, ExitReason::Rollback(_));
         let record = &self.nodes[node as usize];
         let is_justified = match reason {
             ExitReason::Superseded => record.has_had_copy || record.is_loss_hidden,

@@ -80,7 +80,7 @@ impl Checker {
 
     /// Records the results in the newly started `switch` that the previous process of `node` stored and did not report.
     pub(super) fn record_unreported_results(&mut self, world: &World, node: NodeIndex, switch: &Switch) {
-        for view in switch.list_payments(0).filter(|view| view.status == PaymentStatus::Failed) {
+        for view in switch.list_payments(0).filter(|view| view.status != PaymentStatus::Pending) {
             if !world.resolved_payments.iter().any(|(_, sender, result)| *sender == node && *result == view) {
                 self.record_action(node, view.payment_hash);
             }
@@ -136,6 +136,9 @@ impl Checker {
         let mut own_attempts = attempts.iter().filter(|(id, _)| *id == payment_id).map(|(_, hop)| *hop);
         // The channel of a lost settle can have returned to an earlier state.
         let is_paid = |hop: &Hop| hop.1.is_paid && (self.is_hop_reliable(*hop) || !self.has_lost_removal(*hop));
+        // A failure is lost together with the release, so it must not be in the final history.
+        let is_final_failure = is_final && view.status == PaymentStatus::Failed;
+        let is_paid = |hop: &Hop| is_paid(hop) && (is_final_failure || !self.may_have_lost_release(world, *hop));
         let paid_count = own_attempts.clone().filter(is_paid).count();
         let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
             && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
@@ -164,10 +167,15 @@ impl Checker {
                     let decision_ms = if time_ms == 0 { record.added_at_ms..=u64::MAX } else { time_ms..=time_ms };
                     !self.is_hop_reliable(hop) || self.may_have_lost_decision(world, hop, decision_ms)
                 };
+                // A hidden rollback has dropped the release that voids the registration.
+                let is_release_hidden = (is_unknowing
+                    || (self.nodes[node as usize].is_loss_hidden
+                        && self.has_repeated_unknowingly(node, view.payment_hash)))
+                    && own_attempts.clone().any(|hop| hop.1.is_released && hop.1.is_registered_in_time(world));
                 let is_unrecorded =
                     self.may_contradict_itself(node) && own_attempts.clone().count() < view.attempt_count as usize;
                 ensure!(
-                    paid_count > 0 || is_unrecorded || own_attempts.any(is_excused),
+                    paid_count > 0 || is_unrecorded || is_release_hidden || own_attempts.any(is_excused),
                     "settled payment is paid",
                     "node {node} reports {view:?}, but paid no attempt"
                 );

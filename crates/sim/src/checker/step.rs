@@ -53,7 +53,8 @@ impl Checker {
             "node {node} went from proof {sequence} to {header:?}"
         );
         let updates = channel.unacknowledged_updates();
-        let known_count = updates.partition_point(|update| direction.contains_update(update));
+        // After a data loss, the same removals in another order lead to a recorded header again.
+        let known_count = updates.iter().take_while(|update| direction.contains_update(update)).count();
         // A stale node that must answer a close cannot know that its final proof reuses a sequence.
         let was_diverged = std::mem::take(&mut self.get_direction_mut(direction_id).is_diverged);
         // A cheating payee can hide the proofs that the node has lost.
@@ -475,6 +476,10 @@ impl Checker {
             Alert::UnprovenDataLoss { scid } => self.has_lost_data(node) || !self.is_reliable(*scid),
             Alert::ProtocolViolation { scid, .. } => !self.is_reliable(*scid),
             Alert::ForceClose { scid, reason } => {
+                // For the peer, a delayed rebuild is an outage.
+                if *reason == CloseReason::SettleOverdue && self.is_rebuild_delayed(world, *scid) {
+                    self.has_long_outage = true;
+                }
                 !self.is_reliable(*scid)
                     || (*reason == CloseReason::OperatorRequest && self.requested_closes.contains(scid))
                     || (*reason == CloseReason::SettleOverdue

@@ -15,8 +15,15 @@ impl Checker {
             let outgoing = list_hops().find(|(direction, record)| {
                 direction.payer == node && record.is_paid && self.payments_by_onion.contains_key(&record.onion_id)
             });
-            let incoming =
-                list_hops().find(|(direction, record)| direction.payee == node && record.next_onion_id.is_none());
+            // A sender that has lost data can add its leg repeatedly. The accepted HTLC precedes `outgoing`, and outlasts
+            // the refused ones.
+            let incoming = list_hops()
+                .filter(|(direction, record)| direction.payee == node && record.next_onion_id.is_none())
+                .max_by_key(|(_, record)| {
+                    let is_earlier = outgoing.is_some_and(|(_, outgoing)| record.added_at_ms <= outgoing.added_at_ms);
+                    let release_tick = record.released_at_tick;
+                    (record.is_paid, !record.is_void, is_earlier, release_tick.is_none(), release_tick)
+                });
             if let (Some(outgoing), Some(incoming @ (_, record))) = (outgoing, incoming)
                 && self.is_hop_reliable(outgoing)
                 && self.is_hop_reliable(incoming)

@@ -163,6 +163,9 @@ pub(crate) struct OutgoingHtlc {
     pub tag: CircuitTag,
     #[borsh(skip)]
     pub is_added_since_start: bool,
+    /// The process may have resumed from a memory snapshot while the HTLC was undecided.
+    #[borsh(skip)]
+    pub may_have_lost_fulfill: bool,
     /// What the fulfill has shown.
     #[borsh(skip)]
     pub queue: Option<RouteQueue>,
@@ -234,6 +237,7 @@ impl OutgoingHtlc {
             source,
             placement: Placement::InChannel,
             is_added_since_start: grant.is_some(),
+            may_have_lost_fulfill: false,
             grant,
             added_at,
             fulfilled_at: None,
@@ -254,6 +258,6 @@ impl OutgoingHtlc {
 
     /// The opening may have travelled upstream. A fulfill is relayed without a write, so a restart can forget one.
     pub fn may_be_relayed(&self) -> bool {
-        self.fulfilled_at.is_some() || !self.is_added_since_start
+        self.fulfilled_at.is_some() || !self.is_added_since_start || self.may_have_lost_fulfill
     }
 }

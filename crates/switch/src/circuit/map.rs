@@ -243,6 +243,15 @@ impl CircuitMap {
         Some(result)
     }
 
+    /// Sets `may_have_lost_fulfill`, which is not stored, on every undecided outgoing HTLC.
+    pub fn mark_fulfills_unknown(&mut self) {
+        for outgoing in self.channels.values_mut().flat_map(|channel| channel.outgoing.values_mut()) {
+            if outgoing.is_undecided() {
+                outgoing.may_have_lost_fulfill = true;
+            }
+        }
+    }
+
     /// Returns the lock of `htlc` and its registry progress, which is not stored.
     pub fn get_progress_mut(&mut self, htlc: HtlcRef) -> Option<(HashLock, &mut RegistryProgress)> {
         match htlc {

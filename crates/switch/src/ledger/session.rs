@@ -126,12 +126,14 @@ impl LedgerSession {
     }
 
     /// Counts a forward step of the wall clock as elapsed time. A virtual machine that was paused sees nothing else.
-    pub fn handle_clock_step(&mut self, context: &mut Context, step_ms: u64) {
+    /// Returns whether `step_ms` is at least `MIN_CLOCK_STEP_MS`.
+    pub fn handle_clock_step(&mut self, context: &mut Context, step_ms: u64) -> bool {
         if step_ms >= MIN_CLOCK_STEP_MS {
             self.has_seen_clock_step = true;
             self.age_heartbeat(context, step_ms);
             self.request_heartbeat(context);
         }
+        step_ms >= MIN_CLOCK_STEP_MS
     }
 
     /// The process may have been resumed from a snapshot.

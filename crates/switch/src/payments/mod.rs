@@ -317,14 +317,21 @@ impl OutboundPayments {
         self.delay_deadlines.keys().for_each(|&index| context.waits.wake(Task::Payment { index }));
     }
 
+    /// Sets `is_provisional` for the payment `index`.
+    pub fn mark_provisional(&mut self, index: u64) {
+        if let Some(record) = self.history.get_mut(index) {
+            record.is_provisional = true;
+        }
+    }
+
     /// Clears every `is_provisional`, and returns the indices that had it.
-    pub fn confirm_failures(&mut self) -> Vec<u64> {
+    pub fn confirm_results(&mut self) -> Vec<u64> {
         self.history.update_matching(|record| record.is_provisional, |record| record.is_provisional = false)
     }
 
-    /// Withdraws the failures that were reported before the disk turned out to be stale.
-    pub fn mark_failures_unknown(&mut self, context: &mut Context) {
-        for index in self.confirm_failures() {
+    /// Withdraws the provisional results that were reported before the disk turned out to be stale.
+    pub fn mark_results_unknown(&mut self, context: &mut Context) {
+        for index in self.confirm_results() {
             self.mark_outcome_unknown(context, index);
         }
     }

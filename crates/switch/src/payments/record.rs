@@ -25,7 +25,7 @@ pub(crate) struct PaymentRecord {
     pub amount: Msat,
     pub invoice_expiry: Timestamp,
     pub state: PaymentState,
-    /// The payment failed while a rollback of the disk could still hide a paid attempt.
+    /// A rollback of the disk can still hide a paid attempt of this failed payment, or a release of this settled one.
     pub is_provisional: bool,
     pub attempt_count: u32,
     /// Of the last attempt.

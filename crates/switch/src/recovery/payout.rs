@@ -10,7 +10,7 @@ use sablewire_proto::{
     proof::{Htlc, SettledHtlc},
 };
 
-use super::rebuild::select_funded_settles;
+use super::rebuild::{is_header_forgotten, select_funded_settles};
 use crate::link::Link;
 
 pub(crate) struct PayoutPlan {
@@ -34,7 +34,9 @@ pub(crate) struct PayoutPlan {
 
 /// Returns whether the peer's evidence has a proof or a release of this node that the disk lacks.
 pub(crate) fn is_loss_proven_by_payout(link: &Link, answer: &PayoutAnswer) -> bool {
+    let paid_header = answer.paid_proofs.as_ref().map(|proofs| &proofs[link.info().side.index()].header);
     answer.peer_state.received_sequence > link.channel().outgoing.sequence()
+        || paid_header.is_some_and(|header| is_header_forgotten(link.channel(), header))
         || answer.peer_state.received_release_rank > link.channel().incoming.release.body.rank()
 }
 

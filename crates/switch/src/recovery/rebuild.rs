@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sablewire_proto::{
     MAX_PROOF_HTLC_COUNT, Msat, Side,
     channel::{Channel, Ordering},
-    proof::{DirectionEvidence, Proof, Release, SettledHtlc},
+    proof::{DirectionEvidence, Proof, ProofHeader, Release, SettledHtlc},
     wire::Reestablish,
 };
 
@@ -145,10 +145,14 @@ fn explain_gap(
 }
 
 fn is_proof_forgotten(current: &Channel, shown: &DirectionEvidence) -> bool {
+    is_header_forgotten(current, &shown.proof.header.body)
+}
+
+/// Returns whether `shown_header` is newer than the outgoing proof of `current`, or conflicts with an unacknowledged one.
+pub(super) fn is_header_forgotten(current: &Channel, shown_header: &ProofHeader) -> bool {
     // A backup can hold updates that were never delivered and were replaced after another loss.
-    let shown_header = &shown.proof.header.body;
     let mut headers = current.unacknowledged_updates().iter().map(|update| &update.delta.header.body);
-    shown.sequence() > current.outgoing.sequence()
+    shown_header.sequence > current.outgoing.sequence()
         || headers.any(|header| header.sequence == shown_header.sequence && header != shown_header)
 }
 

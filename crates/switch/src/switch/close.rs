@@ -40,6 +40,10 @@ impl Switch {
         }
         let link = self.state.links.get_mut(scid);
         link.expect_first_session(self.context.now());
+        // A link that was rebuilt in this cycle has not yet repeated the close agreement of its lost period.
+        if matches!(status, ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }) {
+            link.advance_cooperative_close(&mut self.context);
+        }
         if link.has_submitted() && !link.is_frozen() && !link.has_agreed_to_close() {
             self.record_data_loss(scid);
         }

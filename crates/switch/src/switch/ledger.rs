@@ -37,6 +37,8 @@ impl Switch {
 
     pub fn handle_ledger_disconnected(&mut self) {
         self.ledger.handle_disconnected(&mut self.context);
+        // A return to a memory snapshot resets the ledger connection, even if the wall clock does not step.
+        self.state.circuits.mark_fulfills_unknown();
         self.submissions.set_connected(&mut self.context, false);
         self.registry.requeue_queries();
     }

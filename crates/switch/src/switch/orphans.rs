@@ -1,6 +1,6 @@
 //! Decides the HTLCs whose other half a stale disk has lost.
 
-use sablewire_api::InvoiceView;
+use sablewire_api::{InvoiceView, OUTCOME_UNKNOWN};
 use sablewire_proto::{
     CircuitTag, LockHash, MAX_EXPIRY_TICKS, PaymentHash, Preimage, Scid, Tick,
     ledger::{Claim, MAX_CLAIM_COUNT, Operation},
@@ -139,8 +139,9 @@ impl Switch {
     /// swap, whose incoming leg is then owed, even if its channel is not rebuilt before its expiry.
     pub(super) fn register_lost_payments(&mut self, scid: Scid, settles: &[(SettledHtlc, CircuitTag)]) {
         let (recovery, is_stale) = (&self.state.recovery, self.state.recovery.is_channel_stale(scid));
+        let was_stale = recovery.record().has_lost_data || recovery.lost_period().first_new_payment_index > 0;
         // A restart can interrupt the registration after the channel has ceased to be stale.
-        if !is_stale && (recovery.is_verified(scid) || !recovery.record().has_lost_data) {
+        if !is_stale && (recovery.is_verified(scid) || !was_stale) {
             return;
         }
         let is_known = |preimage: Preimage| {
@@ -152,15 +153,36 @@ impl Switch {
                 && (is_stale || !is_known(settle.opening.preimage))
         });
         let claims: Vec<_> = lost
-            .map(|(settle, _)| Claim {
-                opening: settle.opening,
-                deadline: settle.expiry.saturating_add(MAX_EXPIRY_TICKS),
-            })
+            .map(|(settle, _)| *settle)
+            .chain(self.list_withdrawn_settles(scid))
+            .filter(|settle| !self.own_registrations.contains_key(&settle.opening.compute_lock_hash()))
+            .map(|settle| Claim { opening: settle.opening, deadline: settle.expiry.saturating_add(MAX_EXPIRY_TICKS) })
             .collect();
         for (batch_index, claims) in claims.chunks(MAX_CLAIM_COUNT).enumerate() {
             let purpose = Purpose::LostPayments { scid, batch_index };
             self.submissions.submit(&mut self.context, purpose, Operation::RegisterPreimages(claims.to_vec()));
         }
+    }
+
+    /// Returns the undelivered settles with a plain lock on the channel `scid` whose payment has an unknown outcome, and
+    /// therefore does not show the application its preimage.
+    fn list_withdrawn_settles(&self, scid: Scid) -> Vec<SettledHtlc> {
+        let link = self.state.links.get(scid);
+        let mut settles = link.settle_log().list_settles();
+        settles.retain(|settle| settle.opening.attempt_secret.is_none() && link.has_unacknowledged_removal(settle.id));
+        for (_, outgoing) in self.state.circuits.list_outgoing(scid) {
+            if let OutgoingState::Settling(opening) = outgoing.state
+                && opening.attempt_secret.is_none()
+                && self.context.tag_keys.read_source(outgoing.tag, scid, &outgoing.htlc) == OWN_PAYMENT
+            {
+                settles.push(SettledHtlc::new(&outgoing.htlc, opening));
+            }
+        }
+        settles.retain(|settle| {
+            self.find_payment_by_hash(&settle.opening.preimage.compute_hash())
+                .is_some_and(|view| view.failure_reason.as_deref() == Some(OUTCOME_UNKNOWN))
+        });
+        settles
     }
 
     /// Spares the incoming legs on the channel `scid` the wait for their expiry.

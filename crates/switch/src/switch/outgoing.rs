@@ -139,6 +139,15 @@ impl Switch {
                     state.payments.settle_payment(context, index, &mut self.router, opening.preimage, queue)
                 {
                     state.accounting.book_payment(amount, success_fee);
+                    // A rollback can hide a release, which voids the registration.
+                    if !context.is_disk_verified
+                        && !state.recovery.is_verified(key.scid)
+                        && !state.recovery.is_channel_stale(key.scid)
+                        && let Some(outgoing) = state.circuits.get_outgoing(key)
+                        && matches!(outgoing.registry, RegistryProgress::Owed(_))
+                    {
+                        state.payments.mark_provisional(index);
+                    }
                 }
                 self.wake_orphans(htlc.lock.hash);
             }

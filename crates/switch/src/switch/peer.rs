@@ -136,7 +136,11 @@ impl Switch {
         let shown_sequence = link.channel().outgoing.sequence();
         match plan_rebuild(&self.context, link, &self.state.circuits, &self.state.recovery, &message) {
             Ok(rebuild) => self.rebuild_channel(&message, rebuild),
-            Err(reason) => return self.disconnect_peer(scid, reason),
+            Err(reason) => {
+                // The refusal can outlast the incoming leg of a swap. Openings and tags authenticate themselves.
+                self.register_lost_payments(scid, &message.received_settles);
+                return self.disconnect_peer(scid, reason);
+            }
         }
         let link = self.state.links.get_mut(scid);
         // The peer would wait for the updates that this node has shown and now withdrawn.

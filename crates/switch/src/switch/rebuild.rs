@@ -224,7 +224,7 @@ impl Switch {
             state.recovery.prune_orphan_settles(|hash| state.circuits.find_orphans(hash).next().is_some());
             if !std::mem::replace(&mut context.is_disk_verified, true) {
                 state.invoices.confirm_results();
-                state.payments.confirm_failures();
+                state.payments.confirm_results();
             }
         }
     }
@@ -236,8 +236,14 @@ impl Switch {
     }
 
     fn mark_stale(&mut self, may_be_new_node: bool) {
+        let may_be_resumed = self.ledger.has_seen_clock_step();
         self.delay_rejected_swap_legs();
         let Self { context, state, .. } = self;
+        // A memory snapshot also restores the entries that were created since the start.
+        if may_be_resumed {
+            state.invoices.history_mut().finish_recovery();
+            state.payments.history_mut().finish_recovery();
+        }
         let lost_period = LostPeriod {
             end: context.clock.compute_start_time().max(self.predecessor_deadline.unwrap_or_default()),
             first_new_invoice_index: state.invoices.history().first_new_index(),
@@ -245,7 +251,7 @@ impl Switch {
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
         state.invoices.mark_stored_invoices_unknown(context);
-        state.payments.mark_failures_unknown(context);
+        state.payments.mark_results_unknown(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {
             if let HtlcRef::Incoming(key) = htlc {
                 self.orphan_incoming(key, None);

@@ -78,6 +78,7 @@ impl Link {
     pub fn advance_cooperative_close(&mut self, context: &mut Context) {
         if let LinkPhase::ShuttingDown { is_initiator } = self.info.phase
             && let Session::Active { has_peer_shut_down: true, .. } = self.session
+            && self.has_caught_up()
             && self.channel.incoming.proof.htlcs.is_empty()
             && self.channel.outgoing.proof.htlcs.is_empty()
         {

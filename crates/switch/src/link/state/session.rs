@@ -136,7 +136,7 @@ impl Link {
     pub fn activate_session(&mut self, context: &mut Context, circuits: &CircuitMap, message: &Reestablish) {
         let side = self.info.side;
         let retransmitted_sequence = message.evidence[side.opposite().index()].sequence();
-        self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: false };
+        self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
         self.responsive_since = context.now();
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {
