@@ -23,7 +23,7 @@ impl LedgerState {
         reason: CloseReason,
         evidence: &ChannelEvidence,
         recent_updates: &RecentUpdates,
-        received_tags: &[CircuitTag],
+        circuit_tags: &[CircuitTag],
     ) {
         let dispute_end = self.tick.saturating_add(self.parameters.dispute_window_ticks);
         let (channel, side) = self.get_checked_channel(author, scid);
@@ -46,6 +46,12 @@ impl LedgerState {
             final_state.recent_updates = recent_updates.clone();
         }
         let received = &evidence[side.opposite().index()];
+        let (received_tags, sent_tags) = circuit_tags.split_at(received.proof.htlcs.len().min(circuit_tags.len()));
+        // The author needs `sent_tags` if it loses its disk and the payee misses the dispute window.
+        if !sent_tags.is_empty() && get_sequence(evidence) > get_sequence(stored) {
+            let ids = evidence[side.index()].proof.htlcs.iter().map(|htlc| htlc.id);
+            self.circuit_tags.entry((scid, side)).or_insert_with(|| ids.zip(sent_tags.iter().copied()).collect());
+        }
         if !received_tags.is_empty() && received.sequence() > stored[side.opposite().index()].sequence() {
             let ids = received.proof.htlcs.iter().map(|htlc| htlc.id);
             self.circuit_tags.insert((scid, side.opposite()), ids.zip(received_tags.iter().copied()).collect());

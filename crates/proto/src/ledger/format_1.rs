@@ -163,7 +163,7 @@ impl From<Operation> for super::Operation {
                 reason,
                 evidence,
                 recent_updates: recent_updates.into(),
-                received_tags: Vec::new(),
+                circuit_tags: Vec::new(),
                 is_stale: false,
             },
             Operation::RegisterPreimages(claims) => {

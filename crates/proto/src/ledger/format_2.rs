@@ -25,7 +25,7 @@ fn decode_transaction(bytes: &mut &[u8]) -> io::Result<Transaction> {
     let operation = if let [FORCE_CLOSE_DISCRIMINANT, fields @ ..] = *bytes {
         *bytes = fields;
         let (scid, reason, evidence, recent_updates) = BorshDeserialize::deserialize(bytes)?;
-        Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags: Vec::new(), is_stale: false }
+        Operation::ForceClose { scid, reason, evidence, recent_updates, circuit_tags: Vec::new(), is_stale: false }
     } else {
         Operation::deserialize(bytes)?
     };

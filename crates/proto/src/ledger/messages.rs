@@ -173,8 +173,8 @@ pub enum Operation {
         reason: CloseReason,
         evidence: Box<ChannelEvidence>,
         recent_updates: RecentUpdates,
-        /// One for each HTLC in the peer's proof.
-        received_tags: Vec<CircuitTag>,
+        /// One for each HTLC in the peer's proof, followed by one for each HTLC in the author's proof.
+        circuit_tags: Vec<CircuitTag>,
         /// The author's own proof may be one that it has abandoned. It counts only if the peer submits no current evidence.
         is_stale: bool,
     },

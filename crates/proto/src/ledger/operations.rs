@@ -163,7 +163,7 @@ impl LedgerState {
                 }
                 Ok((!matches!(channel.status, ChannelStatus::Closed { .. })).then_some(base_fee))
             }
-            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags, .. } => {
+            Operation::ForceClose { scid, reason, evidence, recent_updates, circuit_tags, .. } => {
                 if *reason == CloseReason::Cooperative {
                     return Err(format!("the force-close of channel {scid} cannot have the reason cooperative"));
                 }
@@ -174,9 +174,9 @@ impl LedgerState {
                     ));
                 }
                 let (channel, side) = self.find_own_channel(author, *scid)?;
-                let htlc_count = evidence[side.opposite().index()].proof.htlcs.len();
-                if received_tags.len() > htlc_count {
-                    return Err(format!("received_tags has {} entries for {htlc_count} HTLCs", received_tags.len()));
+                let htlc_count: usize = evidence.iter().map(|direction| direction.proof.htlcs.len()).sum();
+                if circuit_tags.len() > htlc_count {
+                    return Err(format!("circuit_tags has {} entries for {htlc_count} HTLCs", circuit_tags.len()));
                 }
                 match channel.status {
                     ChannelStatus::Open => Ok(Some(base_fee + base_fee)),
@@ -395,13 +395,13 @@ impl LedgerState {
                 self.close_channel(agreement.scid, side, CloseReason::Cooperative, agreement.payouts, rule_set);
                 Some(agreement.scid)
             }
-            Operation::ForceClose { scid, reason, evidence, recent_updates, received_tags, is_stale } => {
+            Operation::ForceClose { scid, reason, evidence, recent_updates, circuit_tags, is_stale } => {
                 // A restore after the first submission does not discredit that.
                 let (_, side) = self.get_checked_channel(&author, *scid);
                 if *is_stale && !self.final_states.contains_key(&(*scid, side)) {
                     self.stale_submitters.insert((*scid, side));
                 }
-                self.record_evidence(&author, *scid, *reason, evidence, recent_updates, received_tags);
+                self.record_evidence(&author, *scid, *reason, evidence, recent_updates, circuit_tags);
                 Some(*scid)
             }
             Operation::RegisterPreimages(claims) => {

@@ -159,7 +159,7 @@ pub struct LedgerState {
     pub(super) channel_rules: BTreeMap<NodeId, ChannelRules>,
     pub(super) checkpoints: CheckpointHistory,
     pub(super) grant_table: GrantTable,
-    /// By channel and payer, as the payee has submitted them. The payout drops those of the paid HTLCs.
+    /// By channel and payer, from the payee's evidence, or else the payer's. The payout drops those of the paid HTLCs.
     pub(super) circuit_tags: BTreeMap<(Scid, Side), Vec<(HtlcId, CircuitTag)>>,
     /// The payee and the index of each entry of `late_settles` that a carrier has paid.
     pub(super) carried_settles: BTreeSet<(NodeId, u64)>,

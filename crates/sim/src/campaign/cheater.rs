@@ -124,7 +124,7 @@ pub fn submit_force_close(world: &mut World, node: NodeIndex, evidence: ChannelE
             reason,
             evidence: Box::new(evidence),
             recent_updates,
-            received_tags: Vec::new(),
+            circuit_tags: Vec::new(),
             is_stale: false,
         },
     );

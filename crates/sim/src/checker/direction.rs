@@ -78,6 +78,10 @@ pub struct HtlcRecord {
     pub is_detached: bool,
     /// When the payer stored the update that removed it.
     pub removed_at_ms: Option<u64>,
+    /// A restored disk of the payer holds the removal unacknowledged, so the rebuild drops it from the settle log.
+    pub is_acknowledgement_lost: bool,
+    /// The receiver has fulfilled this hop or an earlier one as an orphan, and has lost data more than once.
+    pub follows_lost_adoption: bool,
     /// It funds a late settle.
     pub is_carrier: bool,
     /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
@@ -311,6 +315,8 @@ impl Direction {
         for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
             self.pending_indices.insert(self.htlcs.len());
             self.htlcs.push(HtlcRecord {
+                is_acknowledgement_lost: false,
+                follows_lost_adoption: false,
                 htlc: add.htlc,
                 payment_hash: peel_payment_hash(world, self.payee, &add.htlc, &routing.onion),
                 upfront_fee: add.upfront_fee,

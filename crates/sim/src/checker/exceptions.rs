@@ -27,6 +27,7 @@ impl Checker {
         // An owed HTLC is never exempt.
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
             && (self.may_have_foreign_registration(world, hop)
+                || record.follows_lost_adoption
                 || self.is_route_misled(world, hop)
                 || self.is_registered_unknowingly(world, hop)
                 || self.precedes_forgotten_forward(world, hop)
@@ -190,6 +191,7 @@ impl Checker {
         let later_settles =
             direction.htlcs.iter().filter(|other| other.is_paid && other.removal_sequence >= record.removal_sequence);
         self.has_lost_removal(hop)
+            || record.is_acknowledgement_lost
             || later_settles.count() > world.config.switch.retained_settle_count
             || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }))
     }

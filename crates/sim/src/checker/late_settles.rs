@@ -3,6 +3,7 @@
 use sablewire_proto::{
     Msat, Side,
     ledger::{ChannelRecord, ChannelStatus, LateSettle},
+    proof::Proof,
 };
 use sablewire_scenario::NodeIndex;
 
@@ -12,6 +13,16 @@ use crate::World;
 fn list_late_settles<'a>(world: &'a World, direction: &Direction) -> impl Iterator<Item = &'a LateSettle> + use<'a> {
     let (scid, payee) = (direction.scid, world.plan.node_ids[direction.payee as usize]);
     world.get_ledger_state().late_settles(payee).iter().filter(move |settle| settle.scid == scid)
+}
+
+/// Sums the HTLCs of `proof` that were registered in time and exist only in an abandoned fork of `direction`.
+fn sum_owed_forked_htlcs(world: &World, direction: &Direction, proof: &Proof) -> Msat {
+    let owed = proof.htlcs.iter().filter(|htlc| {
+        let registration = world.get_ledger_state().get_registration(&htlc.lock.hash);
+        registration.is_some_and(|registration| registration.tick < htlc.lock.expiry)
+            && direction.htlcs.iter().all(|record| record.htlc != **htlc)
+    });
+    owed.map(|htlc| htlc.amount).sum()
 }
 
 impl Checker {
@@ -91,9 +102,12 @@ impl Checker {
                 !settle.is_refund()
                     && record.is_none_or(|record| !record.is_paid && !record.is_registered_in_time(world))
             });
-            let headers = direction.proofs.iter().map(|(header, _)| header);
-            let submitted = direction.submitted_evidence.iter().map(|copy| &copy.proof.header.body);
-            let signed = headers.chain(submitted).map(|header| header.transferred).max().unwrap_or_default();
+            let transferred = direction.proofs.iter().map(|(header, _)| header.transferred);
+            let submitted = direction
+                .submitted_evidence
+                .iter()
+                .map(|copy| copy.proof.header.body.transferred + sum_owed_forked_htlcs(world, direction, &copy.proof));
+            let signed = transferred.chain(submitted).max().unwrap_or_default();
             let max_debt = signed + owed + settled_late.map(|settle| settle.htlc.amount).sum();
             // The payer cannot tell an unacknowledged add from one that never arrived.
             let unanswered = direction.htlcs.iter().filter(|record| record.add_sequence > acknowledged_sequence);

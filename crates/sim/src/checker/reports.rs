@@ -42,15 +42,14 @@ impl PaymentId {
 
 impl Checker {
     /// Marks as a last hop each forward that the payment's own receiver has settled as an orphan. That needs a plain lock,
-    /// a data loss, and a route that visits the receiver twice.
+    /// a data loss, and a route that visits the receiver twice. After another loss, the receiver can pass that settle on.
     pub(super) fn record_shortened_routes(&mut self, world: &World) {
-        let mut onion_ids = Vec::new();
+        let (mut onion_ids, mut downstream_onion_ids) = (Vec::new(), Vec::new());
         for hop @ (direction, record) in self.list_htlcs() {
             if !record.is_paid
                 || record.next_onion_id.is_none()
                 || record.htlc.lock.hash.kind() != LockKind::Plain
                 || !self.has_lost_data(direction.payee)
-                || self.find_htlcs(record.next_onion_id).any(|(_, successor)| successor.is_paid)
             {
                 continue;
             }
@@ -67,11 +66,22 @@ impl Checker {
                     && last.next_onion_id.is_none()
                     && last.is_paid
             });
-            if is_receiver && is_settled && !has_paid_last_hop {
+            let is_adoption_lost = is_receiver
+                && self.nodes[direction.payee as usize].lost_periods_ms.len() > 1
+                && record.is_fulfilled
+                && self.find_htlcs(record.next_onion_id).all(|(_, successor)| !successor.is_fulfilled);
+            if is_adoption_lost {
+                let route = self.list_route(hop);
+                let downstream = route.iter().filter(|(_, other)| other.htlc.lock.expiry <= record.htlc.lock.expiry);
+                downstream_onion_ids.extend(downstream.map(|(_, other)| other.onion_id));
+            }
+            let has_paid_successor = self.find_htlcs(record.next_onion_id).any(|(_, successor)| successor.is_paid);
+            if is_receiver && is_settled && !has_paid_last_hop && (is_adoption_lost || !has_paid_successor) {
                 onion_ids.push(record.onion_id);
             }
         }
         for record in self.directions.values_mut().flat_map(|direction| direction.htlcs.iter_mut()) {
+            record.follows_lost_adoption |= downstream_onion_ids.contains(&record.onion_id);
             if onion_ids.contains(&record.onion_id) {
                 (record.next_onion_id, record.next_scid) = (None, None);
             }

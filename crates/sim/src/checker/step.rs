@@ -61,6 +61,14 @@ impl Checker {
         let may_be_misled = has_lost_data && !self.is_reliable(channel.scid);
         // A resumed process signs until it notices that its connections are closed.
         let is_resumed = self.nodes[node as usize].is_memory_lost && self.nodes[node as usize].is_loss_hidden;
+        let direction = self.get_direction_mut(direction_id);
+        if has_lost_data && (header.sequence < sequence || !direction.contains_header(header)) {
+            let sequences = channel.acknowledged_sequence() + 1..=header.sequence;
+            for record in &mut direction.htlcs {
+                record.is_acknowledgement_lost |=
+                    record.removal_sequence.is_some_and(|sequence| sequences.contains(&sequence));
+            }
+        }
         let may_diverge = was_diverged
             || is_resumed
             || may_be_misled
@@ -272,7 +280,9 @@ impl Checker {
                 Ok(())
             }
             Payload::Peer(PeerMessage::Update(update)) => self.check_header_is_stored(&update.delta.header.body),
-            Payload::Peer(PeerMessage::Release { release, .. }) => self.check_release_is_stored(&release.body),
+            Payload::Peer(PeerMessage::Release { release, .. }) => {
+                self.check_sent_release(world, envelope.source_host(), &release.body)
+            }
             Payload::Peer(PeerMessage::Reestablish(message)) => {
                 self.check_fence(source, envelope.target)?;
                 for side in Side::BOTH {
@@ -343,6 +353,20 @@ impl Checker {
                 record.is_carrier |= *tag == CircuitTag::CARRIER;
             }
         }
+    }
+
+    /// Records the restored ids of `release` first, because a memory snapshot can precede the write of a committed release.
+    fn check_sent_release(&mut self, world: &World, host: HostId, release: &Release) -> CheckResult {
+        if self.nodes[host.node as usize].is_memory_lost
+            && let Some(channel) =
+                world.find_host_switch(host).and_then(|switch| switch.find_channel_state(release.scid))
+        {
+            let direction = &self.directions[&(release.scid, release.payer)];
+            let mut restored_ids = direction.restored_release_ids.clone().unwrap_or_default();
+            restored_ids.retain(|id| release.contains(*id));
+            self.check_releases(world, host.node, channel, &restored_ids)?;
+        }
+        self.check_release_is_stored(release)
     }
 
     fn check_sent_evidence(&mut self, world: &World, host: HostId, evidence: &ChannelEvidence) -> CheckResult {

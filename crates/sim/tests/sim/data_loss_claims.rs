@@ -117,7 +117,7 @@ fn withheld_release_cannot_remove_a_later_htlc_at_a_restart() {
 
 /// B's backup has the incoming leg, and A is silent until that has expired.
 #[test]
-fn swap_that_is_paid_after_a_restore_keeps_its_incoming_leg() {
+fn outgoing_swap_leg_is_not_sent_while_the_incoming_leg_is_unverified() {
     let mut world = start_line();
     let [incoming, outgoing] = [B, C].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
     pay_invoice(&mut world, &[A, B], &incoming, Some(Tick(300)));
@@ -128,9 +128,27 @@ fn swap_that_is_paid_after_a_restore_keeps_its_incoming_leg() {
     world.run_for(7000);
     pay_invoice(&mut world, &[B, C], &outgoing, None);
     world.run_for(100);
+    assert_eq!(get_invoice_status(&world, C, &outgoing), InvoiceStatus::Open);
+    world.run_for(320 * TICK_MS);
+    assert_promises(&mut world);
+    assert_eq!(get_channel(&world, B, BC).outgoing.sequence(), 0);
+    assert_eq!([AB, BC].map(|scid| get_balance(&world, B, scid)), [DEPOSIT; 2]);
+}
+
+/// B's backup has both legs, and A is silent until the incoming one has expired.
+#[test]
+fn swap_that_settles_after_a_restore_keeps_its_incoming_leg() {
+    let mut world = start_line();
+    let [incoming, outgoing] = [B, C].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
+    pay_invoice(&mut world, &[A, B], &incoming, Some(Tick(300)));
+    pay_invoice(&mut world, &[B, C], &outgoing, Some(Tick(200)));
+    world.run_for(20);
+    world.back_up_disk(B);
+    world.partition_hosts(A, B, 320 * TICK_MS);
+    restore_disk(&mut world, B, Restore::Backup, 0);
     for receiver in [C, B] {
+        world.run_for(1000);
         settle_swap_invoice(&mut world, receiver);
-        world.run_for(100);
     }
     world.run_for(320 * TICK_MS);
     assert_promises(&mut world);

@@ -291,6 +291,11 @@ impl OutboundPayments {
         Some((amount, success_fee))
     }
 
+    /// Fails the active payment `index`, which must have no attempt, with `code`.
+    pub fn fail_payment(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64, code: FailureCode) {
+        self.take_step(context, lost_period, index, Step::Fail(code.as_str()));
+    }
+
     /// Gives an active payment its final `state`.
     pub fn resolve_payment(&mut self, context: &mut Context, index: u64, state: PaymentState) {
         let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };

@@ -54,7 +54,8 @@ pub(crate) struct RecoveryRecord {
     /// For channels that were paid out without this node's evidence, what it has received too much and not refunded yet,
     /// in msat. A negative value is what it has received too little.
     pub overpayments: BTreeMap<Scid, i128>,
-    /// The channels that have ended a process. A peer that has withheld a signature can show it any number of times.
+    /// The channels that have ended a process, and have not been rebuilt from a proven loss since. A peer that has withheld
+    /// a signature can show it any number of times until it is adopted.
     pub rollback_scids: BTreeSet<Scid>,
     /// What the last record before each start has made final, until the next grant. A copy can hold that record although a
     /// power loss has dropped it from the original.
@@ -257,6 +258,11 @@ impl Recovery {
     pub fn restore_rollback(&mut self, scid: Scid) {
         self.record.rollback_scids.insert(scid);
         self.follows_rollback = true;
+    }
+
+    /// Lets the channel `scid` end a process again. Call it only after adopting a signature that has proven a loss.
+    pub fn clear_rollback(&mut self, scid: Scid) {
+        self.record_mut().rollback_scids.remove(&scid);
     }
 
     pub fn follows_rollback(&self) -> bool {

@@ -29,12 +29,13 @@ const MAX_PENDING_QUERY_COUNT: usize = 64;
 
 pub(crate) struct Query {
     pub sent_at: NodeTime,
-    pub subjects: Vec<(HtlcRef, HashLock)>,
+    /// Each HTLC with its lock and the tick from which it needs an answer.
+    pub subjects: Vec<(HtlcRef, (HashLock, Tick))>,
 }
 
 #[derive(Default)]
 pub(crate) struct RegistryQueries {
-    due: BTreeMap<HtlcRef, HashLock>,
+    due: BTreeMap<HtlcRef, (HashLock, Tick)>,
     pending: BTreeMap<u64, Query>,
     next_request_id: u64,
     claims: Vec<(HtlcRef, Claim)>,
@@ -70,8 +71,8 @@ impl RegistryProgress {
 }
 
 impl RegistryQueries {
-    pub fn queue_query(&mut self, htlc: HtlcRef, lock: HashLock) {
-        self.due.insert(htlc, lock);
+    pub fn queue_query(&mut self, htlc: HtlcRef, lock: HashLock, due_tick: Tick) {
+        self.due.insert(htlc, (lock, due_tick));
     }
 
     pub fn queue_claim(&mut self, htlc: HtlcRef, claim: Claim) {
@@ -111,7 +112,7 @@ impl RegistryQueries {
                 subjects.push(entry.remove_entry());
             }
             self.next_request_id += 1;
-            let (request_id, locks) = (self.next_request_id, subjects.iter().map(|(_, lock)| *lock).collect());
+            let (request_id, locks) = (self.next_request_id, subjects.iter().map(|(_, (lock, _))| *lock).collect());
             context.outbox.push_immediate(Output::Ledger(LedgerRequest::QueryRegistry { request_id, locks }));
             self.pending.insert(request_id, Query { sent_at: context.now(), subjects });
         }
@@ -123,8 +124,8 @@ impl RegistryQueries {
 
     /// Returns the queries of a lost connection to the queue.
     pub fn requeue_queries(&mut self) {
-        for (htlc, lock) in take(&mut self.pending).into_values().flat_map(|query| query.subjects) {
-            self.due.entry(htlc).or_insert(lock);
+        for (htlc, subject) in take(&mut self.pending).into_values().flat_map(|query| query.subjects) {
+            self.due.entry(htlc).or_insert(subject);
         }
     }
 }

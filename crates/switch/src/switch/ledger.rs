@@ -9,7 +9,7 @@ use sablewire_proto::{
         ChannelRules, Claim, Heartbeat, LedgerEvent, LedgerRequest, MAX_CLAIM_COUNT, Operation, Receipt, Registration,
         RegistryAnswer,
     },
-    lock::Opening,
+    lock::{LockKind, Opening},
 };
 use sablewire_routing::{Graph, Router};
 
@@ -89,7 +89,7 @@ impl Switch {
         if !self.ledger.is_ready() || self.context.tick() < tick {
             self.context.waits.schedule(Task::Htlc(htlc), Deadline::Tick(tick));
         } else if let Some((lock, _)) = self.state.circuits.get_progress_mut(htlc) {
-            self.registry.queue_query(htlc, lock);
+            self.registry.queue_query(htlc, lock, tick);
         }
     }
 
@@ -203,7 +203,16 @@ impl Switch {
         let now = self.context.now();
         self.context.ticks.observe_tick(answer.tick, query.sent_at, now);
         let (registrations, statement) = (index_registrations(answer.registrations), answer.statement.map(Arc::new));
-        for (htlc, queried_lock) in query.subjects {
+        for (htlc, (queried_lock, due_tick)) in query.subjects {
+            // The estimated tick overtakes a paused ledger. Until `due_tick`, a release can still void the registration
+            // of another payment.
+            if answer.tick < due_tick
+                && queried_lock.hash.kind() == LockKind::Plain
+                && registrations.contains_key(&queried_lock.hash)
+            {
+                self.context.waits.wake(Task::Htlc(htlc));
+                continue;
+            }
             self.apply_registration(htlc, &registrations);
             // A rebuild during the request can assign the key to another HTLC.
             let Some((lock, progress)) =

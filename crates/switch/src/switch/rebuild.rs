@@ -161,6 +161,9 @@ impl Switch {
             } else {
                 self.record_unproven_loss(scid);
             }
+            if is_loss_proven && self.state.recovery.is_channel_stale(scid) {
+                self.state.recovery.clear_rollback(scid);
+            }
             let link = self.state.links.get(scid);
             if channel.outgoing.proof != link.channel().outgoing.proof {
                 // The adopted proof may supersede the update that detached an HTLC.

@@ -122,6 +122,9 @@ impl Switch {
 
     /// Starts the next attempt of the payment `index`, if it has none.
     pub(super) fn advance_payment(&mut self, index: u64) {
+        if self.block_outgoing_swap_leg(index) {
+            return;
+        }
         let Self { context, state, .. } = self;
         let (task, lost_period) = (Task::Payment { index }, state.recovery.lost_period());
         // A payment from before the start gives the channels time to come up.
@@ -163,6 +166,40 @@ impl Switch {
             }
             Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),
         }
+    }
+
+    /// Handles the payment `index` if an invoice from before the start has accepted its plain lock. A lost period may have
+    /// released that HTLC, so the payment waits until its channel is verified, and fails if the HTLC can no longer be
+    /// claimed. Returns whether the payment waits or fails.
+    fn block_outgoing_swap_leg(&mut self, index: u64) -> bool {
+        let Self { context, state, .. } = self;
+        let active = state.payments.history().get(index).and_then(|record| record.active());
+        let invoice = active
+            .filter(|active| active.lock_kind == LockKind::Plain && active.attempt.is_none())
+            .filter(|active| active.invoice.receiver != context.node_id)
+            .and_then(|active| state.invoices.history().find_by_hash(&active.invoice.payment_hash))
+            .filter(|record| record.accepted_at.is_some() && record.index < state.invoices.history().first_new_index());
+        match invoice.map(|record| record.state) {
+            Some(InvoiceState::Accepted(key)) => match state.circuits.get_incoming(key) {
+                Some(incoming) if incoming.opening().is_some() => return false,
+                Some(IncomingHtlc {
+                    state: IncomingState::Pending,
+                    placement: crate::circuit::Placement::InChannel,
+                    ..
+                }) => {
+                    let must_wait = !state.recovery.is_verified(key.scid);
+                    if must_wait {
+                        context.schedule_after(Task::Payment { index }, RETRY_INTERVAL_MS);
+                    }
+                    return must_wait;
+                }
+                _ => {}
+            },
+            Some(InvoiceState::OutcomeUnknown) => {}
+            _ => return false,
+        }
+        state.payments.fail_payment(context, state.recovery.lost_period(), index, FailureCode::PaymentRejected);
+        true
     }
 
     /// Matches the last hop's HTLC to an invoice.

@@ -86,7 +86,7 @@ fn create_force_close(evidence: ChannelEvidence) -> Operation {
         reason: CloseReason::OperatorRequest,
         evidence: Box::new(evidence),
         recent_updates: Default::default(),
-        received_tags: Vec::new(),
+        circuit_tags: Vec::new(),
         is_stale: false,
     }
 }

@@ -1,5 +1,5 @@
 use Answer::{Challenge, Contested, Granted, Refused};
-use Step::{Acquire, Connect, Disconnect, Keep, Pause, Reacquire, Renew, Restart, Succeed, Wait};
+use Step::{Acquire, Connect, Disconnect, Keep, Pause, Reacquire, Renew, Replace, Restart, Succeed, Wait};
 
 use super::*;
 use crate::{InstanceId, Timestamp};

@@ -17,7 +17,7 @@ fn create_close_with_settles(evidence: ChannelEvidence, settle_count: usize) -> 
         reason: CloseReason::OperatorRequest,
         evidence: Box::new(evidence),
         recent_updates,
-        received_tags: Vec::new(),
+        circuit_tags: Vec::new(),
         is_stale: false,
     }
 }

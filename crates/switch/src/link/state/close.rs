@@ -114,8 +114,11 @@ impl Link {
             upfront_fees: adds.map(|add| (add.htlc.id, add.upfront_fee)).take(MAX_PROOF_HTLC_COUNT).collect(),
         };
         let evidence = Box::new(self.channel.sign_evidence(&*context.keyring, &context.identity.network_id));
-        let received_tags = self.list_tags(circuits, self.info.side.opposite());
-        Operation::ForceClose { scid: self.scid(), reason, evidence, recent_updates, received_tags, is_stale }
+        let mut circuit_tags = self.list_tags(circuits, self.info.side.opposite());
+        // A tag has the size of an `upfront_fees` entry, so their shared limit keeps the transaction below 1 MiB.
+        let max_sent_tag_count = MAX_PROOF_HTLC_COUNT - recent_updates.upfront_fees.len();
+        circuit_tags.extend(self.list_tags(circuits, self.info.side).into_iter().take(max_sent_tag_count));
+        Operation::ForceClose { scid: self.scid(), reason, evidence, recent_updates, circuit_tags, is_stale }
     }
 
     pub(super) fn resend_close_messages(&self, context: &mut Context) {
