@@ -14,6 +14,7 @@ pub(super) const SWAP_DESCRIPTION: &str = "swap";
 /// No leg expires later.
 const LAST_EXPIRY: Tick = Tick(800);
 const POLL_INTERVAL_MS: u64 = 60;
+const SETTLE_RETRY_INTERVAL_MS: u64 = 500;
 
 /// The first node of `path` knows `preimage` and pays the last one, which pays it back once it has accepted that leg.
 /// The last node settles when its own payment shows it the preimage.
@@ -67,8 +68,25 @@ fn schedule_settle(world: &mut World, node: NodeIndex, preimage: Preimage) {
         let is_unavailable = matches!(result, None | Some(Err(CommandError::Unavailable(_))));
         if (is_unavailable || world.find_secondary(node).is_some()) && world.get_ledger_state().tick() < LAST_EXPIRY {
             schedule_settle(world, node, preimage);
+        } else if matches!(result, Some(Ok(_))) {
+            repeat_settle_after_rollback(world, node, preimage);
         }
     });
+}
+
+/// Repeats the command if a hidden rollback may have undone it. The node must recover from every other fault by itself.
+fn repeat_settle_after_rollback(world: &mut World, node: NodeIndex, preimage: Preimage) {
+    let is_accepted = |switch: &Switch| {
+        switch.find_invoice(&preimage.compute_hash()).is_some_and(|view| view.status == InvoiceStatus::Accepted)
+    };
+    if world.is_rollback_hidden(node) && world.find_switch(node).is_some_and(is_accepted) {
+        send_command(world, node, move |switch| switch.settle_invoice(&preimage.compute_hash(), Some(preimage)));
+    }
+    if world.get_ledger_state().tick() < LAST_EXPIRY {
+        world.schedule_action(SETTLE_RETRY_INTERVAL_MS, move |world| {
+            repeat_settle_after_rollback(world, node, preimage)
+        });
+    }
 }
 
 /// Runs `action` once `condition` holds for the switch of `node`, unless the legs expire first.

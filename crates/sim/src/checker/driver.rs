@@ -36,6 +36,11 @@ impl World {
         }
     }
 
+    /// Returns whether `node` was rolled back, and nothing has revealed that to it.
+    pub fn is_rollback_hidden(&self, node: NodeIndex) -> bool {
+        self.checker.as_ref().is_some_and(|checker| checker.nodes[node as usize].is_loss_hidden)
+    }
+
     /// Declares that `node` has accepted one leg of a swap, and pays the other.
     pub fn expect_swap(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
         self.get_checker_mut().swaps.push((node, payment_hash));

@@ -45,11 +45,13 @@ impl Checker {
     }
 
     /// Returns whether a copy can have brought back a decision to settle the first `hop`, which a power loss had dropped.
-    pub(super) fn may_have_restored_decision(&self, (direction, record): Hop) -> bool {
+    /// A sender can decide after the expiry, until it reports the failure or retries at `abandoned_at_ms`.
+    pub(super) fn may_have_restored_decision(&self, (direction, record): Hop, abandoned_at_ms: u64) -> bool {
         let expired_at_ms =
             self.tick_times_ms.get(&record.htlc.lock.expiry).map_or(u64::MAX, |time_ms| time_ms + RECONNECT_MARGIN_MS);
         let mut times_ms = self.nodes[direction.payer as usize].restored_write_times_ms.iter();
-        record.is_fulfilled && times_ms.any(|time_ms| (record.added_at_ms..=expired_at_ms).contains(time_ms))
+        let decision_ms = record.added_at_ms..=expired_at_ms.max(abandoned_at_ms);
+        record.is_fulfilled && times_ms.any(|time_ms| decision_ms.contains(time_ms))
     }
 
     /// Returns whether `hop` can have been paid because a cheater, or another payment, registered its plain lock. Without
@@ -182,7 +184,8 @@ impl Checker {
         let is_unlisted = self.may_be_unlisted(world, (direction, record));
         let settled_ms = record.removed_at_ms.filter(|_| !record.is_detached);
         (is_unlisted && settled_ms.is_some_and(|time_ms| self.has_lost_writes(direction.payee, time_ms..=u64::MAX)))
-            || (successor.is_detached && self.has_lost_removal((outgoing, successor)))
+            || (successor.is_detached
+                && (successor.is_acknowledgement_lost || self.has_lost_removal((outgoing, successor))))
     }
 
     /// Returns whether the payer of `hop` can be unable to list its settle.
@@ -192,6 +195,7 @@ impl Checker {
             direction.htlcs.iter().filter(|other| other.is_paid && other.removal_sequence >= record.removal_sequence);
         self.has_lost_removal(hop)
             || record.is_acknowledgement_lost
+            || super::outcome::has_missed_window(world, direction)
             || later_settles.count() > world.config.switch.retained_settle_count
             || matches!(status, Some(ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }))
     }

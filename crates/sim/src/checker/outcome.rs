@@ -25,7 +25,7 @@ pub(super) fn get_switch(world: &World, node: NodeIndex) -> &Switch {
 }
 
 /// Returns whether the channel was paid out without the evidence of the payer of `direction`.
-fn has_missed_window(world: &World, direction: &Direction) -> bool {
+pub(super) fn has_missed_window(world: &World, direction: &Direction) -> bool {
     let channel = world.get_ledger_state().get_channel(direction.scid).expect("the channel is in the genesis");
     let side = channel.find_side(&world.plan.node_ids[direction.payer as usize]).expect("the payer is an end");
     matches!(channel.status, ChannelStatus::Closed { has_submitted, .. } if !has_submitted[side.index()])
@@ -135,7 +135,12 @@ impl Checker {
                 (record.is_paid, record.is_detached) = (is_owed || (!is_released && is_settled), true);
                 if is_owed {
                     values[0] += record.htlc.amount;
-                    if forked_proof.is_some_and(|proof| proof.find_htlc(record.htlc.id).is_some()) {
+                    // `forked_proof` can reuse the id for another HTLC. None of its HTLCs counts if a release is newer.
+                    let is_counted = forked_proof.is_some_and(|proof| {
+                        proof.find_htlc(record.htlc.id) == Some(&record.htlc)
+                            && copies.iter().all(|copy| copy.release.body.sequence <= proof.header.body.sequence)
+                    });
+                    if is_counted {
                         values[1] += record.htlc.amount;
                     }
                 }

@@ -54,9 +54,14 @@ impl Checker {
                 continue;
             }
             let payment_id = self.payments_by_onion.get(&self.list_route(hop)[0].1.onion_id).copied();
-            let is_receiver = world.resolved_payments.iter().any(|(_, sender, view)| {
-                Some(PaymentId::new(*sender, view)) == payment_id
-                    && view.receiver == Some(world.plan.node_ids[direction.payee as usize])
+            let is_receiver = payment_id.is_some_and(|id| {
+                let is_match = |view: &PaymentView| {
+                    PaymentId::new(id.sender, view) == id
+                        && view.receiver == Some(world.plan.node_ids[direction.payee as usize])
+                };
+                // A sender that crashes between storing and reporting a result is missing from `resolved_payments`.
+                world.resolved_payments.iter().any(|(_, sender, view)| *sender == id.sender && is_match(view))
+                    || get_switch(world, id.sender).list_payments(0).any(|view| is_match(&view))
             });
             let is_settled = self.nodes[direction.payee as usize].invoice_updates.iter().any(|view| {
                 view.status == InvoiceStatus::Settled && Some(view.invoice.payment_hash) == record.payment_hash
@@ -152,7 +157,12 @@ impl Checker {
         let paid_count = own_attempts.clone().filter(is_paid).count();
         let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
             && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
-        let is_repeated = own_attempts.clone().any(|hop| hop.1.is_paid && self.may_have_restored_decision(hop));
+        let is_lost_failure =
+            !is_final && view.status == PaymentStatus::Failed && self.has_lost_writes(node, time_ms..=time_ms);
+        let last_attempt_ms = own_attempts.clone().map(|hop| hop.1.added_at_ms).max().unwrap_or(0);
+        let abandoned_at_ms = if is_lost_failure { time_ms } else { last_attempt_ms };
+        let is_repeated =
+            own_attempts.clone().any(|hop| hop.1.is_paid && self.may_have_restored_decision(hop, abandoned_at_ms));
         ensure!(paid_count <= 1 + usize::from(is_repeated), "one paid attempt", "node {node} paid {view:?} twice");
         match view.status {
             PaymentStatus::Pending => {
@@ -162,7 +172,9 @@ impl Checker {
                 let mut earlier_hops = attempts.iter().map(|(_, hop)| hop).filter(|hop| hop.1.added_at_ms < time_ms);
                 let is_paid = paid_count > 0
                     || earlier_hops.any(|hop| {
-                        is_paid(hop) && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
+                        is_paid(hop)
+                            && !(is_lost_failure && self.may_have_restored_decision(*hop, time_ms))
+                            && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
                     });
                 ensure!(
                     !is_paid || is_unknowing || (is_repeated && !is_final),

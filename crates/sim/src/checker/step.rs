@@ -69,7 +69,13 @@ impl Checker {
                     record.removal_sequence.is_some_and(|sequence| sequences.contains(&sequence));
             }
         }
+        // An acknowledgement is not durable, so a crash restores the diverged updates that precede a recorded `header`.
+        let has_restored_diverged_updates = direction.contains_header(header)
+            && updates
+                .get(known_count)
+                .is_some_and(|update| direction.diverged_headers.contains(&update.delta.header.body));
         let may_diverge = was_diverged
+            || has_restored_diverged_updates
             || is_resumed
             || may_be_misled
             || (has_lost_data && self.requested_closes.contains(&channel.scid));

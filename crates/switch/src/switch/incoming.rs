@@ -125,6 +125,8 @@ impl Switch {
                     self.state.invoices.mark_paid_invoice_unknown(&mut self.context, opening.preimage, htlc.amount);
                 }
                 self.state.accounting.book_surplus(htlc.amount);
+                // A process that has resumed from a memory snapshot may have forwarded the HTLC in its lost period.
+                self.retain_orphan_settle(key.scid, SettledHtlc::new(&htlc, opening));
             }
         }
     }

@@ -4,7 +4,7 @@ use sablewire_api::{InvoiceView, OUTCOME_UNKNOWN};
 use sablewire_proto::{
     CircuitTag, LockHash, MAX_EXPIRY_TICKS, PaymentHash, Preimage, Scid, Tick,
     ledger::{Claim, MAX_CLAIM_COUNT, Operation},
-    lock::Opening,
+    lock::{LockKind, Opening},
     proof::{Htlc, SettledHtlc},
     wire::MAX_RECEIVED_SETTLE_COUNT,
 };
@@ -16,6 +16,7 @@ use crate::{
         Placement, ReleaseDelay, Source, Successor,
     },
     ledger::Purpose,
+    recovery::LostPeriod,
     waits::Task,
 };
 
@@ -33,6 +34,12 @@ impl Switch {
         if !state.recovery.is_channel_stale(scid) && !state.recovery.record().has_lost_data {
             state.accounting.book_surplus(settle.amount);
         }
+        self.retain_orphan_settle(scid, settle);
+    }
+
+    /// Stores `settle`, received on the channel `scid`, for an outgoing orphan whose tag names its HTLC.
+    pub(super) fn retain_orphan_settle(&mut self, scid: Scid, settle: SettledHtlc) {
+        let Self { context, state, .. } = self;
         state.recovery.add_orphan_settle(scid, context.tag_keys.identify_incoming(scid, &settle.to_htlc()), settle);
         context.schedule_after(Task::FinishRecovery, 0);
         self.wake_outgoing_orphans(settle.opening.compute_lock_hash());
@@ -116,6 +123,20 @@ impl Switch {
     pub(super) fn wake_outgoing_orphans(&mut self, hash: LockHash) {
         for (_, key) in self.state.circuits.find_outgoing_orphans(hash) {
             self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+        }
+    }
+
+    /// Wakes the possible incoming legs of a swap with the lock `hash`. The orphan index lacks one that was rejected
+    /// because its invoice was lost.
+    pub(super) fn wake_swap_legs(&mut self, hash: LockHash) {
+        let Self { context, state, .. } = self;
+        if hash.kind() != LockKind::Plain || state.recovery.lost_period() == LostPeriod::default() {
+            return;
+        }
+        for (key, incoming) in state.links.iter().flat_map(|link| state.circuits.list_incoming(link.scid())) {
+            if incoming.release_delay == ReleaseDelay::SwapLeg && incoming.htlc.lock.hash == hash {
+                context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+            }
         }
     }
 

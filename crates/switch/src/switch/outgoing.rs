@@ -150,6 +150,7 @@ impl Switch {
                     }
                 }
                 self.wake_orphans(htlc.lock.hash);
+                self.wake_swap_legs(htlc.lock.hash);
             }
             Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
             Some((Source::None, ..)) | None => {}
