@@ -50,7 +50,9 @@ all seven had lost a disk. The likely cause is that the wait widens the window i
 yet rebuilt. Victims also kept only 73.5%, against 81 to 85% before.
 
 The scenario was not respaced. Each process now locks a file in tmpfs, named after its data directory, and writes its instance id
-there. Whoever takes that lock knows that the previous holder has ended, whatever happened to the disk.
+there. Whoever takes that lock knows that the previous holder has ended, whatever happened to the disk. The same
+seed then passed: every channel was active within 379 ms, and victims kept 86.5%. A clone of a running virtual machine has a copy of
+that file, so a restart inside the clone skips the lease although the original lives. Peers still fence the original.
 
 The same run had 901 results that were `outcome_unknown` later than the audit allowed. A lost period now lasts until every channel
 is verified, because a superseded process may still be paying, and the audit's limit of 1 s after the restart predates that. It now

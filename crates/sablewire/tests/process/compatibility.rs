@@ -54,6 +54,11 @@ fn htlcs_of_format_2_resolve_with_exact_balances() {
     assert_stored_htlcs_resolve(2);
 }
 
+#[test]
+fn htlcs_of_format_3_resolve_with_exact_balances() {
+    assert_stored_htlcs_resolve(3);
+}
+
 fn assert_stored_htlcs_resolve(format_version: u32) {
     let directory = tempfile::tempdir().unwrap();
     copy_directory(&get_fixture_directory(format_version), directory.path());

@@ -69,6 +69,8 @@ impl Checker {
         let expiry_times_ms = expiries.filter_map(|expiry| self.tick_times_ms.get(&expiry?));
         let has_outage = |(direction, record): &Hop| {
             let is_last_hop = self.find_htlcs(record.next_onion_id).next().is_none();
+            let is_held = is_last_hop
+                && record.released_at_tick.is_none_or(|tick| tick.saturating_add(2) >= record.htlc.lock.expiry);
             // After a restart, a retransmitted add waits until a session or the payout has verified its next channel.
             let awaited_direction = self.directions.values().find(|next| {
                 is_last_hop
@@ -83,9 +85,9 @@ impl Checker {
                     && expiry_times_ms.clone().any(|time_ms| period_ms.contains(time_ms))
             });
             covers_expiry
-                || awaited_direction.is_some_and(|next| !next.submitted_evidence.is_empty())
+                || awaited_direction.is_some_and(|next| is_held && !next.submitted_evidence.is_empty())
                 // A rebuild also adopts the adds from after the loss, without their onions, and holds them until the expiry.
-                || (is_last_hop && self.has_lost_writes(direction.payee, 0..=*pending_ms.end()))
+                || (is_held && self.has_lost_writes(direction.payee, 0..=*pending_ms.end()))
                 || direction.submitted_evidence.iter().any(|copy| copy.proof.htlcs.contains(&record.htlc))
                 || [direction.payer, direction.payee].iter().any(|node| self.has_lost_writes(*node, pending_ms.clone()))
         };
@@ -135,7 +137,7 @@ impl Checker {
     pub(super) fn is_abandoned_add_owed(&self, world: &World, hop: Hop, successor: &HtlcRecord) -> bool {
         let (direction, record) = hop;
         record.is_released
-            && self.nodes[direction.payee as usize].lost_periods_ms.len() > 1
+            && self.nodes[direction.payee as usize].loss_count > 1
             && successor.sent_onion_id == super::direction::ERASED_ONION_ID
             && successor.is_registered_in_time(world)
             && self.may_have_foreign_registration(world, hop)
@@ -160,7 +162,7 @@ impl Checker {
         })
     }
 
-    /// Returns whether `node` can keep a result for `payment_hash` that it reached from a memory snapshot.
+    /// Returns whether `node` can keep a result for `payment_hash` from a memory snapshot or an abandoned fork.
     pub(super) fn may_keep_wrong_result(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
         self.nodes[node as usize].unwithdrawn_hashes.contains(&payment_hash)
     }

@@ -49,7 +49,9 @@ impl Checker {
             }
             for HtlcRecord { htlc, is_paid, .. } in self.directions[&id].htlcs.iter().filter(|record| record.is_carrier)
             {
-                let is_used = self.used_carrier_locks.contains(&htlc.lock.hash);
+                // A block can contain a duplicate late settle, which has no effect and registers no lock.
+                let is_used = self.used_carrier_locks.contains(&htlc.lock.hash)
+                    && world.get_ledger_state().get_registration(&htlc.lock.hash).is_some();
                 ensure!(
                     *is_paid == is_used,
                     "paid once",

@@ -71,6 +71,12 @@ struct NodeRecord {
     has_had_copy: bool,
     /// The ledger has given the node to such a process.
     was_copy_granted: bool,
+    /// No `StaleDisk` alert has followed the last such grant.
+    has_unreported_grant: bool,
+    /// The number of injected data losses and grants to a copy. One of them can add several `lost_periods_ms`.
+    loss_count: u32,
+    /// The length of `invoice_updates` at the last injected data loss.
+    update_count_at_loss: usize,
     /// The times of the unsynced writes that it has lost, and has then got back from a copy.
     restored_write_times_ms: Vec<u64>,
     /// The most that it has lost by missing the dispute window of a stale peer.
@@ -97,7 +103,7 @@ struct NodeRecord {
     rolled_back_hashes: BTreeSet<PaymentHash>,
     /// Those that it handled again while that loss was hidden.
     repeated_hashes: BTreeSet<PaymentHash>,
-    /// Those of them that it handled with the memory of a snapshot, whose results it cannot withdraw.
+    /// Those of them that it handled from a memory snapshot or before restoring an abandoned fork. Their results are final.
     unwithdrawn_hashes: BTreeSet<PaymentHash>,
     /// The invoices with a plain lock that the application asked to settle after their cancellation and a data loss.
     overridden_cancellations: BTreeSet<PaymentHash>,
@@ -126,6 +132,8 @@ pub(crate) struct Checker {
     requested_closes: BTreeSet<Scid>,
     /// The channels whose ends have both lost their data, or that were paid out by stale evidence alone.
     lost_scids: BTreeSet<Scid>,
+    /// The channels that were force-closed during a delayed rebuild.
+    delayed_rebuild_scids: BTreeSet<Scid>,
     /// The locks that a cheater has registered or has sent an HTLC with.
     cheater_locks: BTreeSet<LockHash>,
     /// The locks whose opening an honest node has sent to the ledger, in time or not.
@@ -226,6 +234,8 @@ impl Checker {
     pub fn record_data_loss(&mut self, node: NodeIndex, period_ms: RangeInclusive<u64>, is_hidden: bool) {
         let record = &mut self.nodes[node as usize];
         record.lost_periods_ms.push(period_ms);
+        record.loss_count += 1;
+        record.update_count_at_loss = record.invoice_updates.len();
         record.is_memory_lost = false;
         (record.is_loss_hidden, record.rolled_back_hashes) = (is_hidden, record.handled_hashes.clone());
         self.directions.values_mut().for_each(|direction| direction.record_disk_change(node));
@@ -238,6 +248,12 @@ impl Checker {
         for direction in self.directions.values_mut().filter(|direction| direction.payee == node) {
             direction.is_payee_session_from_snapshot = true;
         }
+    }
+
+    /// Records that `node` restores an abandoned fork, whose results a hidden rollback may have contradicted since.
+    pub fn record_abandoned_fork_restore(&mut self, node: NodeIndex) {
+        let record = &mut self.nodes[node as usize];
+        record.unwithdrawn_hashes.extend(record.repeated_hashes.iter().copied());
     }
 
     pub fn record_restored_write(&mut self, node: NodeIndex, time_ms: u64) {

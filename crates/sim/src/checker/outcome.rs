@@ -167,7 +167,8 @@ impl Checker {
             let (node, scid, htlc) = (direction.payee, direction.scid, record.htlc);
             ensure!(
                 !record.is_void
-                    || (self.has_long_outage && has_missed_window(world, direction))
+                    || ((self.has_long_outage || self.delayed_rebuild_scids.contains(&scid))
+                        && has_missed_window(world, direction))
                     || self.has_lost_data(direction.payer),
                 "upfront fees",
                 "the payout of channel {scid} omits the add of {htlc:?}"

@@ -72,7 +72,7 @@ impl Checker {
                     && last.is_paid
             });
             let is_adoption_lost = is_receiver
-                && self.nodes[direction.payee as usize].lost_periods_ms.len() > 1
+                && self.nodes[direction.payee as usize].loss_count > 1
                 && record.is_fulfilled
                 && self.find_htlcs(record.next_onion_id).all(|(_, successor)| !successor.is_fulfilled);
             if is_adoption_lost {
@@ -208,7 +208,10 @@ impl Checker {
 
     /// Records that the application asks `node` to settle the invoice of `payment_hash`.
     pub fn record_settle_command(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
-        let is_cancelled = self.nodes[node as usize].invoice_updates.iter().any(|view| {
+        let record = &self.nodes[node as usize];
+        // The loss must follow the cancellation. A superseded process can report one after the takeover too.
+        let update_count = if record.was_copy_granted { usize::MAX } else { record.update_count_at_loss };
+        let is_cancelled = record.invoice_updates.iter().take(update_count).any(|view| {
             view.invoice.payment_hash == payment_hash
                 && view.invoice.lock_kind == LockKind::Plain
                 && matches!(view.status, InvoiceStatus::Cancelled)

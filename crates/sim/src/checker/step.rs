@@ -139,9 +139,8 @@ impl Checker {
             sequence > direction.received_sequence || !direction.contains_header(&channel.incoming.proof.header.body);
         if direction.restored_release_ids.is_none() {
             let backup_ms = self.nodes[node as usize].lost_periods_ms.last().map_or(0, |period_ms| *period_ms.start());
-            if is_unknown
-                && self.has_lost_writes(direction.payer, backup_ms.saturating_sub(RECONNECT_MARGIN_MS)..=backup_ms)
-            {
+            // A proof that causes no output can stay unsynced long after the payer's data loss.
+            if is_unknown && self.has_lost_writes(direction.payer, 0..=backup_ms) {
                 self.lost_scids.insert(scid);
             }
             for header in [&channel.outgoing.proof, &channel.incoming.proof].map(|proof| proof.header.body) {
@@ -431,7 +430,9 @@ impl Checker {
 
     pub fn record_block(&mut self, block: &Block, node_indices: &foldhash::HashMap<NodeId, NodeIndex>) {
         for grant in block.grants.iter().filter(|grant| self.copy_instance_ids.contains(&grant.body.instance_id)) {
-            self.nodes[node_indices[&grant.body.node_id] as usize].was_copy_granted = true;
+            let record = &mut self.nodes[node_indices[&grant.body.node_id] as usize];
+            (record.was_copy_granted, record.has_unreported_grant) = (true, true);
+            record.loss_count += 1;
         }
         for transaction in &block.transactions {
             match &transaction.operation {
@@ -470,6 +471,7 @@ impl Checker {
             let is_exempt = !self.is_reliable(scid)
                 || self.has_lost_data(payee)
                 || self.has_long_outage
+                || self.delayed_rebuild_scids.contains(&scid)
                 || self.requested_closes.contains(&scid)
                 || world.now_ms() < record.added_at_ms + RECONNECT_MARGIN_MS
                 || [direction.payer, LEDGER].iter().any(|host| !world.is_stable_since(payee, *host, start_ms));
@@ -499,7 +501,9 @@ impl Checker {
                 let record = &mut self.nodes[node as usize];
                 record.is_loss_hidden &= record.has_resumed_stale;
                 record.stale_start_ms = Some(record.started_at_ms);
-                record.lost_periods_ms.extend(record.was_copy_granted.then(|| world.now_ms()..=world.now_ms()));
+                if std::mem::take(&mut record.has_unreported_grant) {
+                    record.lost_periods_ms.push(world.now_ms()..=world.now_ms());
+                }
                 self.has_lost_data(node) || !self.is_honest(node)
             }
             Alert::DataLoss { .. } => self.has_lost_data(node) || !self.is_honest(node),
@@ -508,12 +512,12 @@ impl Checker {
             Alert::ForceClose { scid, reason } => {
                 // For the peer, a delayed rebuild is an outage.
                 if *reason == CloseReason::SettleOverdue && self.is_rebuild_delayed(world, *scid) {
-                    self.has_long_outage = true;
+                    self.delayed_rebuild_scids.insert(*scid);
                 }
                 !self.is_reliable(*scid)
                     || (*reason == CloseReason::OperatorRequest && self.requested_closes.contains(scid))
                     || (*reason == CloseReason::SettleOverdue
-                        && self.has_long_outage
+                        && (self.has_long_outage || self.delayed_rebuild_scids.contains(scid))
                         && !self.is_knowingly_behind(world, node, *scid))
             }
             Alert::TransactionRejected { .. } => true,

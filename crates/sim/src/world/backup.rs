@@ -137,6 +137,9 @@ impl World {
             self.coverage.add(situation, has_occurred.into());
         }
         (set.lineage, set.restore_count) = (lineage, set.restore_count + 1);
+        if is_abandoned {
+            self.checker.iter_mut().for_each(|checker| checker.record_abandoned_fork_restore(node));
+        }
         self.checker
             .iter_mut()
             .filter(|_| has_unsynced_write)

@@ -17,6 +17,10 @@ use crate::{circuit::Fingerprint, resolver::SyncState};
 /// The orphan settles that one channel may add in one run. A peer can present any number of adds as retransmitted.
 const MAX_ORPHAN_SETTLE_COUNT: usize = 2 * MAX_PROOF_HTLC_COUNT;
 
+/// How often one channel can be removed from `rollback_scids`. Each stale start withdraws the node's release, so a peer
+/// with two releases can always let the node adopt the older one, and then show the newer one.
+const MAX_CLEARED_ROLLBACK_COUNT: u8 = 3;
+
 /// What the driver has found out about the data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskState {
@@ -57,6 +61,8 @@ pub(crate) struct RecoveryRecord {
     /// The channels that have ended a process, and have not been rebuilt from a proven loss since. A peer that has withheld
     /// a signature can show it any number of times until it is adopted.
     pub rollback_scids: BTreeSet<Scid>,
+    /// How often each channel has been removed from `rollback_scids`.
+    pub cleared_rollback_counts: BTreeMap<Scid, u8>,
     /// What the last record before each start has made final, until the next grant. A copy can hold that record although a
     /// power loss has dropped it from the original.
     pub last_results: Vec<ResultIndex>,
@@ -262,7 +268,10 @@ impl Recovery {
 
     /// Lets the channel `scid` end a process again. Call it only after adopting a signature that has proven a loss.
     pub fn clear_rollback(&mut self, scid: Scid) {
-        self.record_mut().rollback_scids.remove(&scid);
+        let count = self.record.cleared_rollback_counts.get(&scid).copied().unwrap_or(0);
+        if count < MAX_CLEARED_ROLLBACK_COUNT && self.record_mut().rollback_scids.remove(&scid) {
+            self.record.cleared_rollback_counts.insert(scid, count + 1);
+        }
     }
 
     pub fn follows_rollback(&self) -> bool {

@@ -6,7 +6,10 @@
 use sablewire_proto::{Msat, ledger::MAX_CLAIM_COUNT, lock::Opening};
 
 use super::Switch;
-use crate::circuit::{HtlcKey, HtlcRef, IncomingState, RegistryProgress};
+use crate::{
+    circuit::{HtlcKey, HtlcRef, IncomingState, RegistryProgress},
+    waits::Task,
+};
 
 impl Switch {
     /// Claims the overdue forwards if they can share a transaction that is due anyway, or together cover their own.
@@ -24,9 +27,22 @@ impl Switch {
         }
     }
 
+    /// Returns the unsent claims of incoming HTLCs to `delay_claim`, which defers them on a stale channel.
+    pub(super) fn withdraw_queued_claims(&mut self) {
+        for (htlc, claim) in self.registry.take_claims() {
+            if matches!(htlc, HtlcRef::Outgoing(_)) {
+                self.registry.queue_claim(htlc, claim);
+            } else if let Some((_, progress @ RegistryProgress::Claimed)) = self.state.circuits.get_progress_mut(htlc) {
+                *progress = RegistryProgress::ClaimDue(self.context.now());
+                self.context.waits.wake(Task::Htlc(htlc));
+            }
+        }
+    }
+
     /// Returns the opening of a forward that can still be claimed, and its success fee net of the fee for one claim.
     fn evaluate_claim(&self, key: HtlcKey) -> Option<(Opening, Msat)> {
-        let incoming = self.state.circuits.get_incoming(key)?;
+        let incoming =
+            self.state.circuits.get_incoming(key).filter(|_| !self.state.recovery.is_channel_stale(key.scid))?;
         let (&IncomingState::Fulfilled(opening), RegistryProgress::ClaimDue(_)) = (&incoming.state, &incoming.registry)
         else {
             return None;

@@ -251,6 +251,9 @@ impl Switch {
         if matches!(incoming.successor, Successor::None | Successor::Unknown { .. })
             && incoming.placement == Placement::InChannel
             && self.context.tick() < lock.expiry
+            // A peer can create an orphan at any time, by skipping updates.
+            && self.state.recovery.lost_period() != LostPeriod::default()
+            && incoming.htlc.amount >= self.ledger.transaction_fee().saturating_add(self.ledger.registration_fee())
             && self.may_be_swap_leg(key, incoming)
             && let Some(preimage) = self.find_payment_by_hash(&PaymentHash(lock.hash.0)).and_then(|view| view.preimage)
         {

@@ -241,6 +241,7 @@ impl Switch {
     fn mark_stale(&mut self, may_be_new_node: bool) {
         let may_be_resumed = self.ledger.has_seen_clock_step();
         self.delay_rejected_swap_legs();
+        self.withdraw_queued_claims();
         let Self { context, state, .. } = self;
         // A memory snapshot also restores the entries that were created since the start.
         if may_be_resumed {

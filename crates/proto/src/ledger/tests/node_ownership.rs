@@ -205,6 +205,11 @@ fn ledger_that_has_lost_grants_continues_after_one_that_it_has_signed() {
         let newest_grant = Some(Signed::new(grant, &Keys::from_seed(&signer_seed), &network_id));
         let acquisition = Acquisition { newest_grant, ..create_acquisition(instance_id) };
         service.handle_request(ConnectionId(10), LedgerRequest::AcquireNode(Box::new(acquisition)));
+        if expected == Granted(8, 8) {
+            // The process of the shown grant may still have its lease.
+            assert_eq!(collect_answers(&mut service), [(10, Contested)]);
+            (0..=LEASE_MS).for_each(|now_ms| service.set_time(now_ms));
+        }
         assert_eq!(collect_answers(&mut service), [(10, expected)]);
     }
 }
