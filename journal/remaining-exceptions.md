@@ -11,7 +11,7 @@ result or misplaces funds, and has no argument that it must. The rows are in the
 
 | row | condition | kind |
 | --- | --- | --- |
-| 1 | Two payments use one plain lock | A trade-off: one registration pays both legs of a swap. The charge after a lost disk and the forwarder's loss after two restores are unfixed defects |
+| 1 | Two payments use one plain lock | A trade-off: one registration pays both legs of a swap. The charge after a lost disk and the forwarder's loss after the restore of an abandoned fork are unfixed defects |
 | 2 | The sender loses its decision | A trade-off for a prompt result |
 | 3 | A copy holds an unsynced decision | A trade-off for one write per result |
 | 4 | A forwarder loses a late settle | The bounded list is a trade-off. The lost detachment and the unacknowledged removal are unfixed defects |
@@ -39,6 +39,8 @@ A force-close has the same effect as an outage. So has a restart, after which a 
 **A second payer after a restore.** A rebuild adopts adds without their onions, and holds one with a plain lock until its expiry,
 because it may be the leg of a swap. The other payment's registration then makes it owed. After two restores, a forwarder can have
 released an HTLC from one disk, and send its successor from an older one. If that becomes owed, the forwarder loses the amount.
+One restore suffices if the copy holds the successor in an unsynced write that the original has lost. The copy cannot withdraw the
+add, because a payee that claims to lack it may hold the signed proof.
 
 **The sender loses its decision.** It reports `settled` after one local write. If that disk is lost before the settle leaves, and
 the payee cannot register before the expiry, no record of the decision exists anywhere. The history equals one in which the

@@ -84,6 +84,11 @@ impl Clock {
         self.now.ms_since(start.max(self.resumed_at))
     }
 
+    /// Converts `time`, which must not precede the process's start, with the current offset of the wall clock.
+    pub fn to_wall_time(&self, time: NodeTime) -> Timestamp {
+        self.compute_start_time().add_ms(time.ms_since(self.started_at))
+    }
+
     pub fn to_monotonic(&self, time: NodeTime) -> Timestamp {
         self.time.monotonic.add_ms(time.ms_since(self.now))
     }

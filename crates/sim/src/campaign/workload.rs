@@ -149,14 +149,21 @@ fn start_payment(
     }
     let send_payment = move |world: &mut World| {
         let (invoice, options) = (view.invoice.clone(), options.clone());
-        send_command(world, sender, |switch| switch.send_payment(invoice, options));
+        send_command(world, sender, |switch| switch.send_payment(invoice, options))
     };
-    send_payment(world);
+    let created_at = send_payment(world).and_then(Result::ok).map(|payment| payment.created_at_ms);
 
     // A client that is unsure whether its request arrived repeats it.
     if world.rng.random_bool(if world.find_secondary(sender).is_some() { 0.8 } else { 0.2 }) {
         let delay_ms = world.rng.random_range(0..4000);
-        world.schedule_action(delay_ms, send_payment);
+        world.schedule_action(delay_ms, move |world| {
+            // Requests to two processes with the same `created_at` would have the same `PaymentId`.
+            if created_at.is_some_and(|time| world.has_wall_time(sender, time)) {
+                world.schedule_action(2, move |world| _ = send_payment(world));
+            } else {
+                send_payment(world);
+            }
+        });
     }
     if action == HoldAction::Wait && world.rng.random_bool(0.6) {
         // The swap settles in the last ticks before its expiry.

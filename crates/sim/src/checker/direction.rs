@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sablewire_proto::{
     HtlcId, MAX_SLOT_COUNT, Msat, PaymentHash, Scid, Side, Tick,
     graph::ChannelPolicy,
-    ledger::ChannelStatus,
+    ledger::{ChannelStatus, RecentUpdates},
     onion::{HopPayload, OnionPacket},
     proof::{DirectionEvidence, Htlc, Proof, ProofHeader, hash_htlcs},
     wire::{ProofDelta, RemovalKind, Update},
@@ -134,6 +134,8 @@ pub struct Direction {
     pub submitted_evidence: Vec<DirectionEvidence>,
     /// The author of each submission, and whether it declared itself stale.
     pub submitters: Vec<(NodeIndex, bool)>,
+    /// The settles and upfront fees that the payer has listed with each of its submissions.
+    pub submitted_updates: Vec<RecentUpdates>,
 }
 
 impl Direction {
@@ -157,6 +159,7 @@ impl Direction {
             restored_release_ids: Some(Vec::new()),
             submitted_evidence: Vec::new(),
             submitters: Vec::new(),
+            submitted_updates: Vec::new(),
         }
     }
 

@@ -135,12 +135,19 @@ impl Checker {
     /// Returns whether `successor` is an undelivered add from an abandoned fork, which the registration of another payment
     /// has made owed after a different disk released `hop`.
     pub(super) fn is_abandoned_add_owed(&self, world: &World, hop: Hop, successor: &HtlcRecord) -> bool {
-        let (direction, record) = hop;
+        self.is_abandoned_add_registered(world, hop, successor) && self.may_have_foreign_registration(world, hop)
+    }
+
+    /// Returns whether `hop` is released, and `successor` is an undelivered add from another fork with a timely registration.
+    fn is_abandoned_add_registered(&self, world: &World, (direction, record): Hop, successor: &HtlcRecord) -> bool {
+        let forwarder = &self.nodes[direction.payee as usize];
+        let pending_ms = record.added_at_ms..=record.removed_at_ms.unwrap_or(u64::MAX);
+        // A power loss that drops a copied write forks the history without incrementing `loss_count`.
+        let has_restored_write = forwarder.restored_write_times_ms.iter().any(|time_ms| pending_ms.contains(time_ms));
         record.is_released
-            && self.nodes[direction.payee as usize].loss_count > 1
+            && (forwarder.loss_count > 1 || has_restored_write)
             && successor.sent_onion_id == super::direction::ERASED_ONION_ID
             && successor.is_registered_in_time(world)
-            && self.may_have_foreign_registration(world, hop)
     }
 
     /// Returns whether one end of the channel `scid` has refused the other's connections for half of `max_stall_ticks`. The

@@ -3,7 +3,7 @@
 use sablewire_proto::{
     Msat, Side,
     ledger::{ChannelRecord, ChannelStatus, LateSettle},
-    proof::Proof,
+    proof::{Htlc, Proof},
 };
 use sablewire_scenario::NodeIndex;
 
@@ -15,14 +15,39 @@ fn list_late_settles<'a>(world: &'a World, direction: &Direction) -> impl Iterat
     world.get_ledger_state().late_settles(payee).iter().filter(move |settle| settle.scid == scid)
 }
 
-/// Sums the HTLCs of `proof` that were registered in time and exist only in an abandoned fork of `direction`.
+/// Sums the HTLCs of `proof` that were registered in time, except those that `direction` records as unpaid.
 fn sum_owed_forked_htlcs(world: &World, direction: &Direction, proof: &Proof) -> Msat {
     let owed = proof.htlcs.iter().filter(|htlc| {
         let registration = world.get_ledger_state().get_registration(&htlc.lock.hash);
         registration.is_some_and(|registration| registration.tick < htlc.lock.expiry)
-            && direction.htlcs.iter().all(|record| record.htlc != **htlc)
+            && direction.htlcs.iter().all(|record| record.htlc != **htlc || record.is_paid)
     });
     owed.map(|htlc| htlc.amount).sum()
+}
+
+/// Returns the `transferred` of the payee's stored proof plus the transfers that only a submitted fork contains, or `None`
+/// if every submitted proof is in the history of `direction`.
+fn compute_debt_with_fork(world: &World, direction: &Direction) -> Option<Msat> {
+    let fork = direction.submitted_evidence.iter().find(|copy| !direction.contains_header(&copy.proof.header.body))?;
+    let received = direction.proofs[direction.received_sequence as usize].0;
+    let find_record = |htlc: Htlc| direction.htlcs.iter().find(|record| record.htlc == htlc);
+    let is_counted = |record: &HtlcRecord| {
+        record.removal_sequence.is_some_and(|sequence| sequence <= received.sequence)
+            || (!record.is_paid && record.is_registered_in_time(world))
+    };
+    let mut debt = received.transferred;
+    for updates in &direction.submitted_updates {
+        let fees = updates.upfront_fees.iter().filter(|(id, _)| *id >= received.next_htlc_id).map(|(_, fee)| *fee);
+        let settles = updates.settles.iter().filter(|settle| !find_record(settle.to_htlc()).is_some_and(is_counted));
+        debt = debt.max(received.transferred + fees.chain(settles.map(|settle| settle.amount)).sum::<Msat>());
+    }
+    for htlc in fork.proof.htlcs.iter().filter(|htlc| find_record(**htlc).is_none()) {
+        let registration = world.get_ledger_state().get_registration(&htlc.lock.hash);
+        if registration.is_some_and(|registration| registration.tick < htlc.lock.expiry) {
+            debt += htlc.amount;
+        }
+    }
+    Some(debt)
 }
 
 impl Checker {
@@ -109,7 +134,8 @@ impl Checker {
                 .submitted_evidence
                 .iter()
                 .map(|copy| copy.proof.header.body.transferred + sum_owed_forked_htlcs(world, direction, &copy.proof));
-            let signed = transferred.chain(submitted).max().unwrap_or_default();
+            let forked_debt = compute_debt_with_fork(world, direction);
+            let signed = transferred.chain(submitted).chain(forked_debt).max().unwrap_or_default();
             let max_debt = signed + owed + settled_late.map(|settle| settle.htlc.amount).sum();
             // The payer cannot tell an unacknowledged add from one that never arrived.
             let unanswered = direction.htlcs.iter().filter(|record| record.add_sequence > acknowledged_sequence);

@@ -75,7 +75,7 @@ struct NodeRecord {
     has_unreported_grant: bool,
     /// The number of injected data losses and grants to a copy. One of them can add several `lost_periods_ms`.
     loss_count: u32,
-    /// The length of `invoice_updates` at the last injected data loss.
+    /// The length of `invoice_updates` at the last injected data loss, plus the updates while that loss was hidden.
     update_count_at_loss: usize,
     /// The times of the unsynced writes that it has lost, and has then got back from a copy.
     restored_write_times_ms: Vec<u64>,
@@ -182,7 +182,11 @@ impl Checker {
     }
 
     pub fn record_invoice_update(&mut self, node: NodeIndex, view: &InvoiceView) {
-        self.nodes[node as usize].invoice_updates.push(view.clone());
+        let record = &mut self.nodes[node as usize];
+        record.invoice_updates.push(view.clone());
+        if record.is_loss_hidden {
+            record.update_count_at_loss = record.invoice_updates.len();
+        }
         self.record_action(node, view.invoice.payment_hash);
     }
 

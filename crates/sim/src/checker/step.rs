@@ -444,10 +444,15 @@ impl Checker {
                 }
                 _ => {}
             }
-            let Operation::ForceClose { scid, evidence, is_stale, .. } = &transaction.operation else { continue };
+            let Operation::ForceClose { scid, evidence, recent_updates, is_stale, .. } = &transaction.operation else {
+                continue;
+            };
             for (side, evidence) in Side::BOTH.into_iter().zip(evidence.iter()) {
                 let direction = self.get_direction_mut((*scid, side));
                 direction.submitted_evidence.push(evidence.clone());
+                if direction.payer == node_indices[&transaction.author] {
+                    direction.submitted_updates.push(recent_updates.clone());
+                }
                 direction.submitters.push((node_indices[&transaction.author], *is_stale));
             }
         }

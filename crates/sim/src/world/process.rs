@@ -139,6 +139,11 @@ impl World {
         };
     }
 
+    /// Returns whether the wall clock of any machine of `node` reads `time`.
+    pub fn has_wall_time(&self, node: NodeIndex, time: Timestamp) -> bool {
+        self.nodes[node as usize].machines.iter().any(|machine| machine.read_time(self.now_us).wall == time)
+    }
+
     /// Steps the wall clock of a node, which keeps the step across restarts.
     pub fn step_wall_clock(&mut self, node: NodeIndex, step_ms: i64) {
         self.trace_event(format_args!("wall clock step of {node} by {step_ms} ms"));

@@ -55,12 +55,12 @@ fn clock_step_changes_no_reputation_and_no_timer() {
         for (action, hold_ms) in [(Settle, 0), (Settle, 1000), (Fail, 1500), (Wait, 0), (Settle, 9000)] {
             send_payment(&mut world, &[A, B, C], action, hold_ms);
         }
-        let rng = world.rng.clone();
+        // Any forward step changes how pending HTLCs are removed, so both runs start with a short one.
+        step_all_clocks(&mut world, 200);
+        step_all_clocks(&mut world, -200);
         step_all_clocks(&mut world, step_ms);
         send_payment(&mut world, &[A, B, C], Settle, 2500);
         world.run_for(2000);
-        // A forward step changes when the failed HTLC is removed, which must not shift the random reconnection delay.
-        world.rng = rng;
         if has_restart {
             world.inject_fault(B, Kill, 0);
         }

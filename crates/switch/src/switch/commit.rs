@@ -35,6 +35,9 @@ impl Switch {
     /// Sets the time of the following inputs. Timeouts run in the next commit, after those inputs.
     pub fn set_time(&mut self, time: Time) {
         let step_ms = self.context.clock.set_time(time, self.context.waits.first_time());
+        if step_ms > 0 {
+            self.extend_lost_period();
+        }
         if self.ledger.handle_clock_step(&mut self.context, step_ms) {
             self.state.circuits.mark_fulfills_unknown();
         }

@@ -30,7 +30,7 @@ pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;
 use sablewire_archive::Directory;
-use sablewire_proto::{InstanceId, Scid, Timestamp, crypto::Keyring};
+use sablewire_proto::{InstanceId, Scid, crypto::Keyring};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
@@ -80,7 +80,7 @@ pub struct Switch {
     /// When the payer of each detached incoming HTLC said that it will not pay.
     notice_times: BTreeMap<HtlcKey, NodeTime>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
-    predecessor_deadline: Option<Timestamp>,
+    predecessor_deadline: Option<NodeTime>,
     exit_reason: Option<ExitReason>,
     /// When the changes on which no message depends are written.
     commit_deadline: Option<NodeTime>,

@@ -249,7 +249,9 @@ impl Switch {
             state.payments.history_mut().finish_recovery();
         }
         let lost_period = LostPeriod {
-            end: context.clock.compute_start_time().max(self.predecessor_deadline.unwrap_or_default()),
+            end: self
+                .predecessor_deadline
+                .map_or(context.clock.compute_start_time(), |deadline| context.clock.to_wall_time(deadline)),
             first_new_invoice_index: state.invoices.history().first_new_index(),
             first_new_payment_index: state.payments.history().first_new_index(),
         };
