@@ -28,6 +28,7 @@ impl Checker {
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
             && (self.may_have_foreign_registration(world, hop)
                 || record.follows_lost_adoption
+                || self.is_abandoned_add_owed_by_retry(world, record)
                 || self.is_route_misled(world, hop)
                 || self.is_registered_unknowingly(world, hop)
                 || self.precedes_forgotten_forward(world, hop)
@@ -133,9 +134,32 @@ impl Checker {
     }
 
     /// Returns whether `successor` is an undelivered add from an abandoned fork, which the registration of another payment
-    /// has made owed after a different disk released `hop`.
+    /// or of the sender's retry has made owed after a different disk released `hop`.
     pub(super) fn is_abandoned_add_owed(&self, world: &World, hop: Hop, successor: &HtlcRecord) -> bool {
-        self.is_abandoned_add_registered(world, hop, successor) && self.may_have_foreign_registration(world, hop)
+        self.is_abandoned_add_registered(world, hop, successor)
+            && (self.has_plain_lock_retry(hop) || self.may_have_foreign_registration(world, hop))
+    }
+
+    /// Returns whether `record` is an undelivered add from an abandoned fork, which the registration for the sender's retry
+    /// can have made owed. Its onion is erased, so its payee keeps the amount.
+    pub(super) fn is_abandoned_add_owed_by_retry(&self, world: &World, record: &HtlcRecord) -> bool {
+        self.list_htlcs().any(|predecessor| {
+            predecessor.1.next_onion_id == Some(record.onion_id)
+                && self.is_abandoned_add_registered(world, predecessor, record)
+                && self.has_plain_lock_retry(predecessor)
+        })
+    }
+
+    /// Returns whether the sender of `hop` has used its plain lock in a later attempt, of any request.
+    fn has_plain_lock_retry(&self, hop: Hop) -> bool {
+        let (first_direction, first) = self.list_route(hop)[0];
+        first.htlc.lock.hash.kind() == LockKind::Plain
+            && self.list_htlcs().any(|(direction, retry)| {
+                (direction.payer, retry.htlc.lock.hash) == (first_direction.payer, first.htlc.lock.hash)
+                    && retry.added_at_ms > first.added_at_ms
+                    && retry.onion_id != first.onion_id
+                    && self.payments_by_onion.contains_key(&retry.onion_id)
+            })
     }
 
     /// Returns whether `hop` is released, and `successor` is an undelivered add from another fork with a timely registration.

@@ -249,13 +249,17 @@ impl Checker {
                             && (self.may_be_unlisted(world, (direction, record))
                                 || record.htlc.lock.hash.kind() == LockKind::Plain)
                     });
+                let count_abandoned_adds = || {
+                    let paid_hops = records.iter().filter(|hop| hop.1.is_paid);
+                    paid_hops.filter(|hop| self.is_abandoned_add_owed_by_retry(world, hop.1)).count()
+                };
                 let is_registered_from_snapshot = self.may_keep_wrong_result(node, payment_hash)
                     && records.iter().any(|hop| self.is_registered_unknowingly(world, *hop));
                 let is_correct = match view.status {
                     InvoiceStatus::Settled => match paid_count {
                         0 => (is_unknowing && !is_final) || is_registered_from_snapshot || may_be_unrecorded,
                         1 => true,
-                        _ => is_unknowing || is_shared(),
+                        _ => is_unknowing || is_shared() || paid_count <= 1 + count_abandoned_adds(),
                     },
                     InvoiceStatus::Cancelled if !is_final && self.is_cancellation_overridden(node, payment_hash) => {
                         true
