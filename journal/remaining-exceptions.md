@@ -72,6 +72,8 @@ say so: its lost period may have queued the late settle, and another backup may 
 **A receiver loses a cancellation.** After a missed grant, a restored node rejects the HTLC of an accepted invoice with an attempt
 lock. It keeps one with a plain lock, because the lost period may have paid the other leg of a swap. `settleinvoice` then pays an invoice
 that was reported `cancelled`. We prefer that to a lost leg. An application avoids it by never settling what it has cancelled.
+A copy of a crashed node's files can also restore an unsynced `settleinvoice` that the original lost before it cancelled the invoice.
+The copy cannot know whether that write became durable. `sablewire backup` holds only durable state.
 
 **A route visits its receiver twice.** With a plain lock, a restored receiver takes the earlier HTLC for the leg of a swap, and settles
 it. A second loss erases that decision, so it passes the settle on, and a later forwarder can keep the amount. This is rare, but not unavoidable.
