@@ -16,11 +16,12 @@ The seed counts are approximate, because each run was ended by a timeout.
 | 5 | 400,000 | 14 | `settleinvoice` refused a paid swap while the ledger was paused. A swap leg without an invoice was not woken. A surplus settle did not pay its orphan |
 | 6 | 380,000 | 4 | A claim that was queued before the grant |
 | 7 | 650,000 | 6 | The lost period's end did not follow a clock step |
+| 8 | 1,000,000 | 9 | None was fixed. [The manual](../docs/testing.md#result) lists them. Exceptions for them would have made the range pass without making any result right |
 
 ## What this shows
 
 - The rate fell about 25 times, and did not reach zero. Nearly every failure needs a plain lock, a memory snapshot, or a fork
-  of a node's history. Four of them had intact disks: two were the checker's, and two were a tick estimate that overtook a paused ledger.
+  of a node's history. Four of them had intact disks and no cheater: two were the checker's, and two were a tick estimate that overtook a paused ledger.
 - The aim was to remove causes instead of fixing seeds, and most of these fixes add a rule. Two causes remain. A plain lock lets one
   payment's registration decide another, and a resumed process believes that its channels are verified. Treating a forward clock step as
   a start would replace several of the new rules; it was not tried.

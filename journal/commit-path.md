@@ -47,6 +47,11 @@ add work.
 The small changes of that column were not timed alone: a timer that is armed again only for an earlier deadline, one pass to
 hash a proof's HTLCs, a reserved record buffer, and replay tags in hash sets instead of a B-tree.
 
+A profile of the saturated hub shows its driver thread at 100%, five workers at about 68% and the WAL thread at 7%. No function of the
+driver has more than about 6%, so the next gain needs proofs that are validated and built on the workers. Sharing each onion between the
+copies of an update removed two allocations per forward. Its gain was within the noise of the
+[final comparison](../docs/performance.md).
+
 ## Wrong guesses
 
 - The allocator was 12% of the hub's driver thread, so mimalloc looked like a free gain. The hub's change was within its noise,

@@ -106,7 +106,16 @@ a second; the minimum window of 16 for local queues covers an idle sender meanwh
 Three pairs of debug runs on 16 nodes, old and first new version side by side on a saturated machine, say little. At three times the capacity,
 goodput was 16 and 18 a second, with a median of 1.0 and 1.3 s. At eight times it was 28 and 25, and 26 and 26, but the new median was worse:
 10.3 against 3.2 s, and 8.8 against 4.7 s. There, one old run and both new ones failed HTLCs after their expiry, against promise 2. That version
-counted a payment without a measurement as fast, which it no longer does; the pairs were not repeated.
+counted a payment without a measurement as fast, which it no longer does.
+
+Release builds then ran `experiment overload --rate 7000 --duration-ms 7000` alternately on a shared 32-core machine, whose speed varied
+between the pairs. No audit found a violation.
+
+| | `b72a641` | `cdc0ba2` |
+| --- | --- | --- |
+| goodput per second | 2,438, 1,049, 1,318 | 3,512, 1,221, 1,575 |
+| median latency | 597, 541, 423 ms | 353, 119, 62 ms |
+| p99 | 4,445, 5,085, 4,098 ms | 1,806, 3,432, 3,192 ms |
 
 A node can lie about its delay, and so shrink the window of a sender that routes most payments through it. It could do that before by
 delaying them.

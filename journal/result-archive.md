@@ -87,6 +87,10 @@ but fills slowly:
 
 - The settle log keeps 512 settles of about 104 bytes for each channel direction. That is 104 bytes per settled hop until it is
   full, and 4 GiB if all 80,000 directions fill. Every snapshot repeats it.
-- Replay tags take 24 bytes per forward until its expiry. Reputation has an entry per pair of channels in use, and the router one per
+- Replay tags stay until their forwards expire. Reputation has an entry per pair of channels in use, and the router one per
   channel direction that it has tried.
 - The archives' filters and block tables take about 5.5 bytes per payment at both ends together, until retention starts.
+
+A mission of 30 minutes on 1,000 nodes, with 7.1 million settled payments, showed that this list matters. The nodes' memory was 3.12 GB
+after 5 minutes, 3.59 after 10, 4.13 after 20 and 4.42 after 30. That is about 125 bytes per settled payment in the last ten minutes, against
+1.7 KB before, but it is not level. The settle logs can explain at most 0.85 GB of it, or more with their spare capacity. The rest was not profiled.
