@@ -50,7 +50,8 @@ hash a proof's HTLCs, a reserved record buffer, and replay tags in hash sets ins
 A profile of the saturated hub shows its driver thread at 100%, five workers at about 68% and the WAL thread at 7%. No function of the
 driver has more than about 6%, so the next gain needs proofs that are validated and built on the workers. Sharing each onion between the
 copies of an update removed two allocations per forward. Its gain was within the noise of the
-[final comparison](../docs/performance.md).
+[final comparison](../docs/performance.md). The duration matters there: the medians differ by 1.43 times over 7 s and 1.81 times over 60 s,
+mostly because the old hub slows down.
 
 ## Wrong guesses
 

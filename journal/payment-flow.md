@@ -72,3 +72,10 @@ the median latency was 1 to 3 s while the nodes got 0.35 cores, and 0.35 s once 
 
 Only that run missed the limit on ledger fees: one forwarder paid for one registration, 1,100 of 74,040 msat. A forwarder needs about 110
 small forwards for a single registration to be under 1%.
+
+## On 100 nodes
+
+Two release runs of `realistic-links` at 400 payments a second. The first, of 150 s with 50 restarts, met every verdict. The second, of 240 s
+with another seed and all 100 restarts, missed two: 12 payments without a healthy route were refused as overloaded, and 24 registrations cost
+two forwarders over 1% of their income, one of them 17,600 of 39,966 msat. Neither is diagnosed. The rule for registrations only requires
+that the fees cover the cost, which does not bound that cost at 1%.
