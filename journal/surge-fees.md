@@ -1,6 +1,6 @@
 # Surge fees
 
-Not in the product. The prototype is on the git branch `surge-fees`.
+Not in the product. The prototype is [a patch](surge-fees.patch) against commit `e57b136`.
 
 ## Problem
 
