@@ -30,6 +30,8 @@ pub enum ErrorCode {
     Internal,
     /// The request had no effect and can succeed later.
     Unavailable,
+    /// The request had no effect. Send it to the other member of the pair.
+    NotPrimary,
 }
 
 /// The body of every response with an error status.

@@ -8,6 +8,7 @@ mod node;
 mod operations;
 mod payments;
 mod requests;
+mod standby;
 
 pub use error::*;
 pub use forwards::*;
@@ -18,3 +19,4 @@ pub use operations::*;
 pub use payments::*;
 pub use requests::*;
 pub use sablewire_admission::Bucket;
+pub use standby::*;

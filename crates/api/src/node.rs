@@ -148,6 +148,8 @@ pub struct NodeInfo {
     pub fee_debt_msat: Msat,
     /// What the node still has to pay its peers through the ledger.
     pub pending_late_settle_msat: Msat,
+    /// `None` if the node has no standby.
+    pub standby: Option<crate::StandbyStatus>,
     pub totals: Totals,
 }
 

@@ -10,6 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     ClientError, Download, EventStream, Pipeline,
     connection::{ConnectionPool, load_tls_connector},
+    failover::MemberPools,
     pinning::load_pinned_connector,
 };
 use sablewire_api::*;
@@ -20,32 +21,53 @@ type Result<T> = std::result::Result<T, ClientError>;
 /// A client of one node. Clones share their connections. Each concurrent call uses one connection.
 ///
 /// Only connecting has a timeout, because a payment can stay pending until its expiry.
+///
+/// If the node has a standby, the client follows the primary. It repeats an interrupted call only if that is a query or
+/// has an idempotency key.
 #[derive(Clone)]
 pub struct Client {
+    /// Of the address that the client was created with.
     pool: Arc<ConnectionPool>,
+    members: Arc<MemberPools>,
 }
 
 impl Client {
     /// `address` is `host:port`. The first call connects.
     pub fn new(address: impl ToString, token: &str) -> Self {
-        Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, None)) }
+        Self::from_pool(ConnectionPool::new(address.to_string(), token, None))
     }
 
     /// Uses TLS, and trusts only the PEM certificates in `certificate_file`.
     pub fn with_tls(address: impl ToString, token: &str, certificate_file: &Path) -> io::Result<Self> {
         let tls = load_tls_connector(certificate_file)?;
-        Ok(Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, Some(tls))) })
+        Ok(Self::from_pool(ConnectionPool::new(address.to_string(), token, Some(tls))))
     }
 
     /// Uses TLS, and accepts only the first PEM certificate in `certificate_file`, even if it does not name `address`.
     pub fn with_pinned_certificate(address: impl ToString, token: &str, certificate_file: &Path) -> io::Result<Self> {
         let tls = load_pinned_connector(certificate_file)?;
-        Ok(Self { pool: Arc::new(ConnectionPool::new(address.to_string(), token, Some(tls))) })
+        Ok(Self::from_pool(ConnectionPool::new(address.to_string(), token, Some(tls))))
+    }
+
+    fn from_pool(pool: ConnectionPool) -> Self {
+        let pool = Arc::new(pool);
+        Self { members: MemberPools::new(Arc::clone(&pool), true), pool }
+    }
+
+    /// Adds the API address of the node's other member. Without it, the client learns that from its first response.
+    pub fn with_partner(self, address: impl ToString) -> Self {
+        self.pool.set_partner_address(address.to_string());
+        self
+    }
+
+    /// Returns a client of the address that this one was created with, which does not follow the primary.
+    pub fn pin_member(&self) -> Self {
+        Self { pool: Arc::clone(&self.pool), members: MemberPools::new(Arc::clone(&self.pool), false) }
     }
 
     /// Frees the file descriptors that keep-alive holds.
     pub fn close_idle_connections(&self) {
-        self.pool.close_idle_connections();
+        self.members.close_idle_connections();
     }
 
     pub async fn get_info(&self) -> Result<NodeInfo> {
@@ -59,7 +81,7 @@ impl Client {
 
     /// Returns once the ledger has opened the channel.
     pub async fn open_channel(&self, request: &OpenChannelRequest) -> Result<ChannelView> {
-        self.post("/v1/channels", request).await
+        self.send_post("/v1/channels", request, request.idempotency_key.is_some()).await
     }
 
     /// Returns once the request is durable. The channel's `state` shows the progress.
@@ -74,7 +96,7 @@ impl Client {
 
     /// Returns once the ledger has confirmed the transfer.
     pub async fn transfer_funds(&self, transfer: &Transfer) -> Result<Transfer> {
-        self.post("/v1/transfers", transfer).await
+        self.send_post("/v1/transfers", transfer, transfer.idempotency_key.is_some()).await
     }
 
     pub async fn list_htlcs(&self) -> Result<Vec<HtlcView>> {
@@ -108,12 +130,12 @@ impl Client {
 
     /// Returns once the payment has settled or failed.
     pub async fn pay(&self, request: &PaymentRequest) -> Result<PaymentView> {
-        self.post("/v1/payments", request).await
+        self.send_post("/v1/payments", request, request.options.idempotency_key.is_some()).await
     }
 
     /// Returns once the payment is durable, usually with the status `pending`.
     pub async fn start_payment(&self, request: &PaymentRequest) -> Result<PaymentView> {
-        self.post("/v1/payments?wait=false", request).await
+        self.send_post("/v1/payments?wait=false", request, request.options.idempotency_key.is_some()).await
     }
 
     pub async fn find_payment(&self, idempotency_key: &str) -> Result<Option<PaymentView>> {
@@ -131,7 +153,7 @@ impl Client {
 
     /// Opens a pipeline, on an idle connection if there is one.
     pub async fn open_pipeline(&self) -> Result<Pipeline> {
-        Pipeline::open(Arc::clone(&self.pool)).await
+        self.members.send_request(true, |pool| Pipeline::open(pool, Arc::clone(&self.members))).await
     }
 
     pub async fn decode_invoice(&self, text: &str) -> Result<Invoice> {
@@ -180,7 +202,12 @@ impl Client {
 
     /// Starts after `cursor`, or at the present.
     pub async fn stream_events(&self, cursor: Option<u64>) -> Result<EventStream> {
-        Ok(self.download(&append_query("/v1/events", &[("cursor", cursor)])).await?.into())
+        let path = &append_query("/v1/events", &[("cursor", cursor)]);
+        let open_stream = |pool: Arc<ConnectionPool>| async move {
+            let response = pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await?;
+            Ok(EventStream::new(response.into_body(), pool, Arc::clone(&self.members)))
+        };
+        self.members.send_request(true, open_stream).await
     }
 
     pub async fn set_draining(&self, is_draining: bool) -> Result<NodeInfo> {
@@ -189,7 +216,27 @@ impl Client {
 
     /// The node exits shortly after the response, without waiting for pending HTLCs.
     pub async fn stop_node(&self) -> Result<NodeInfo> {
-        self.post("/v1/stop", &serde_json::Map::new()).await
+        self.pin_member().post("/v1/stop", &serde_json::Map::new()).await
+    }
+
+    /// Either member answers it.
+    pub async fn get_standby_status(&self) -> Result<StandbyStatus> {
+        self.get("/v1/standby").await
+    }
+
+    /// Returns the status of the former primary, once the standby has the node.
+    pub async fn switch_over(&self) -> Result<StandbyStatus> {
+        self.post("/v1/standby/switchover", &serde_json::Map::new()).await
+    }
+
+    /// Removes a standby that has been stopped.
+    pub async fn remove_standby(&self) -> Result<StandbyStatus> {
+        self.post("/v1/standby/remove", &serde_json::Map::new()).await
+    }
+
+    /// Stops the member at the address that the client was created with, whatever its role.
+    pub async fn stop_member(&self) -> Result<StandbyStatus> {
+        self.pin_member().post("/v1/standby/stop", &serde_json::Map::new()).await
     }
 
     /// Stops or resumes all peer and ledger traffic. Requires `testing.enable_fault_injection`.
@@ -198,15 +245,34 @@ impl Client {
     }
 
     async fn download(&self, path: &str) -> Result<Download> {
-        Ok(Download::new(self.pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await?))
+        let request = |pool: Arc<ConnectionPool>| async move {
+            pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await
+        };
+        self.members.send_request(true, request).await.map(Download::new)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.pool.request_json(Method::GET, path, OutgoingBody::Complete(None)).await
+        let request = |pool: Arc<ConnectionPool>| async move {
+            pool.request_json(Method::GET, path, OutgoingBody::Complete(None)).await
+        };
+        self.members.send_request(true, request).await
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.pool.request_json(Method::POST, path, OutgoingBody::Complete(Some(encode_line(body)))).await
+        self.send_post(path, body, false).await
+    }
+
+    async fn send_post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        is_idempotent: bool,
+    ) -> Result<T> {
+        let body = &encode_line(body);
+        let request = |pool: Arc<ConnectionPool>| async move {
+            pool.request_json(Method::POST, path, OutgoingBody::Complete(Some(body.clone()))).await
+        };
+        self.members.send_request(is_idempotent, request).await
     }
 }
 

@@ -30,6 +30,7 @@ use tokio_rustls::{
 };
 
 use crate::ClientError;
+use sablewire_api::{INCARNATION_HEADER, PARTNER_HEADER};
 use sablewire_http::ndjson::OutgoingBody;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -40,11 +41,19 @@ const MAX_IDLE_CONNECTION_COUNT: usize = 2;
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
 
 pub(crate) struct ConnectionPool {
-    address: String,
+    pub address: String,
     authorization: String,
     tls: Option<TlsConnector>,
     connect_timeout: Duration,
     idle_connections: Mutex<Vec<(Instant, SendRequest<OutgoingBody>)>>,
+    partner: Mutex<PartnerInfo>,
+}
+
+/// What the responses of a pair's member have said.
+#[derive(Default)]
+struct PartnerInfo {
+    new_address: Option<String>,
+    incarnation: u64,
 }
 
 impl ConnectionPool {
@@ -55,7 +64,26 @@ impl ConnectionPool {
             authorization: format!("Bearer {}", token.trim()),
             connect_timeout: CONNECT_TIMEOUT,
             idle_connections: Mutex::default(),
+            partner: Mutex::default(),
         }
+    }
+
+    /// Returns a pool with the same credentials.
+    pub fn clone_for_address(&self, address: String) -> Self {
+        Self { authorization: self.authorization.clone(), ..Self::new(address, "", self.tls.clone()) }
+    }
+
+    pub fn set_partner_address(&self, address: String) {
+        self.partner.lock().unwrap().new_address = Some(address);
+    }
+
+    pub fn take_new_partner_address(&self) -> Option<String> {
+        self.partner.lock().unwrap().new_address.take()
+    }
+
+    /// Returns 0 before the first response.
+    pub fn get_incarnation(&self) -> u64 {
+        self.partner.lock().unwrap().incarnation
     }
 
     pub fn close_idle_connections(&self) {
@@ -103,6 +131,11 @@ impl ConnectionPool {
             .map_err(|error| self.describe_connect_error(error))?
             .map_err(|error| self.describe_connect_error(error))?;
         let response = connection.send_request(request).await?;
+        let get_header = |name| response.headers().get(name)?.to_str().ok();
+        if let Some(address) = get_header(PARTNER_HEADER) {
+            let incarnation = get_header(INCARNATION_HEADER).and_then(|value| value.parse().ok()).unwrap_or(0);
+            *self.partner.lock().unwrap() = PartnerInfo { new_address: Some(address.into()), incarnation };
+        }
         if response.status().is_success() {
             return Ok((connection, response));
         }

@@ -3,6 +3,7 @@
 mod client;
 mod connection;
 mod error;
+mod failover;
 mod pinning;
 mod pipeline;
 mod streams;

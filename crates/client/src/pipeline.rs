@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use hyper::Method;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{ClientError, connection::ConnectionPool};
+use crate::{ClientError, connection::ConnectionPool, failover::MemberPools};
 use sablewire_api::*;
 use sablewire_http::ndjson::{LineReader, MAX_BODY_BYTES, OutgoingBody, encode_line};
 
@@ -35,12 +35,20 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub(crate) async fn open(pool: Arc<ConnectionPool>) -> Result<Self, ClientError> {
+    pub(crate) async fn open(pool: Arc<ConnectionPool>, members: Arc<MemberPools>) -> Result<Self, ClientError> {
         let (request_lines, request_body) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
         let body =
             pool.request_stream(Method::POST, "/v1/pipeline", OutgoingBody::Streamed(request_body)).await?.into_body();
         let pending = Arc::default();
-        tokio::spawn(dispatch_responses(LineReader::new(body, MAX_RESPONSE_LINE_BYTES), Arc::clone(&pending)));
+        let (commands, member): (Arc<Mutex<PendingCommands>>, _) = (Arc::clone(&pending), Arc::clone(&pool));
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = dispatch_responses(LineReader::new(body, MAX_RESPONSE_LINE_BYTES), &commands) => {}
+                _ = members.wait_for_takeover(&member) => {}
+            }
+            *commands.lock().unwrap() = PendingCommands { is_closed: true, ..PendingCommands::default() };
+        });
         Ok(Self { pool, request_lines, pending })
     }
 
@@ -81,7 +89,7 @@ impl Pipeline {
     }
 }
 
-async fn dispatch_responses(mut reader: LineReader, pending: Arc<Mutex<PendingCommands>>) {
+async fn dispatch_responses(mut reader: LineReader, pending: &Mutex<PendingCommands>) {
     while let Ok(Some(line)) = reader.read_line().await
         && let Ok(PipelineResponse { id: Some(id), result }) = serde_json::from_slice(&line)
     {
@@ -90,7 +98,6 @@ async fn dispatch_responses(mut reader: LineReader, pending: Arc<Mutex<PendingCo
             let _ = result_sender.send(result);
         }
     }
-    *pending.lock().unwrap() = PendingCommands { is_closed: true, ..PendingCommands::default() };
 }
 
 fn convert_unexpected_result(result: PipelineResult) -> ClientError {

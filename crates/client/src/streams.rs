@@ -1,10 +1,12 @@
 //! Responses that arrive in parts.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
-use crate::ClientError;
+use crate::{ClientError, connection::ConnectionPool, failover::MemberPools};
 use sablewire_api::Event;
 use sablewire_http::ndjson::{LineReader, MAX_BODY_BYTES, RETENTION_HEADER, WARNING_TRAILER};
 
@@ -35,17 +37,22 @@ impl Download {
 
 pub struct EventStream {
     reader: LineReader,
-}
-
-impl From<Download> for EventStream {
-    fn from(download: Download) -> Self {
-        Self { reader: LineReader::new(download.body, MAX_BODY_BYTES) }
-    }
+    pool: Arc<ConnectionPool>,
+    members: Arc<MemberPools>,
 }
 
 impl EventStream {
+    pub(crate) fn new(body: Incoming, pool: Arc<ConnectionPool>, members: Arc<MemberPools>) -> Self {
+        Self { reader: LineReader::new(body, MAX_BODY_BYTES), pool, members }
+    }
+
     pub async fn read_event(&mut self) -> Result<Event, ClientError> {
-        match self.reader.read_line().await {
+        let line = tokio::select! {
+            biased;
+            line = self.reader.read_line() => line,
+            error = self.members.wait_for_takeover(&self.pool) => return Err(error),
+        };
+        match line {
             Ok(Some(line)) => Ok(serde_json::from_slice(&line)?),
             Ok(None) => Err(ClientError::Interrupted("the event stream ended".to_owned())),
             Err(error) => Err(ClientError::Interrupted(error.to_string())),

@@ -59,6 +59,8 @@ pub struct NodeConfig {
     pub switch: SwitchConfig,
     #[serde(default)]
     pub history: HistoryConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standby: StandbyConfig,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -98,6 +100,13 @@ pub struct TlsConfig {
 pub struct HistoryConfig {
     pub max_size_mib: u32,
     pub max_age_days: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StandbyConfig {
+    /// The standby takes over from a primary that is silent for this long. The primary's value applies.
+    pub failure_timeout_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +164,7 @@ impl NodeConfig {
             api: ApiConfig::default(),
             switch: SwitchConfig::default(),
             history: HistoryConfig::default(),
+            standby: StandbyConfig::default(),
             log: LogConfig::default(),
             testing: TestingConfig::default(),
         }
@@ -218,6 +228,7 @@ impl NodeConfig {
             ("switch.max_unpaid_results_mib", switch.max_unpaid_results_mib.into(), 1..=MAX_COUNT),
             ("history.max_size_mib", self.history.max_size_mib.into(), 1..=MAX_COUNT),
             ("history.max_age_days", self.history.max_age_days.into(), 1..=MAX_COUNT),
+            ("standby.failure_timeout_ms", self.standby.failure_timeout_ms, 50..=MAX_DURATION_MS),
         ] {
             ensure!(range.contains(&value), "{key} {value} is outside {} to {}", range.start(), range.end());
         }
@@ -237,6 +248,12 @@ impl NodeConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self { listen_address: (Ipv4Addr::LOCALHOST, 9736).into(), token_generation: 0, tls: None }
+    }
+}
+
+impl Default for StandbyConfig {
+    fn default() -> Self {
+        Self { failure_timeout_ms: sablewire_standby::Timeouts::DEFAULT.failure_ms }
     }
 }
 

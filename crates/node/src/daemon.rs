@@ -41,6 +41,7 @@ use crate::{
     replay_files::ReplayDirectory,
     results::{ResultDirectory, ResultWriter},
     seed::read_seed_file,
+    standby::{Pair, Replication, apply_inherited_settings},
     termination::TerminationSignals,
     tls::ServerIdentity,
 };
@@ -59,6 +60,8 @@ pub struct Daemon {
     seed: Seed,
     graph: Option<Graph>,
     tls: Option<ServerIdentity>,
+    /// Makes a data directory that belongs to no pair yet the standby of the running node.
+    pub is_standby: bool,
 }
 
 impl Daemon {
@@ -71,6 +74,7 @@ impl Daemon {
             tls: config.api.tls.as_ref().map(ServerIdentity::load).transpose()?,
             config_path: config_path.to_owned(),
             config,
+            is_standby: false,
         })
     }
 
@@ -78,7 +82,7 @@ impl Daemon {
     ///
     /// SIGHUP reloads the configuration. Any other signal may end the node: all that it has acknowledged is durable.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { config_path, config, seed, graph, tls } = self;
+        let Self { config_path, config, seed, graph, tls, is_standby } = self;
         let logger = Logger::install(config.log);
         let descriptor_limit = raise_descriptor_limit()?;
         anyhow::ensure!(
@@ -96,13 +100,18 @@ impl Daemon {
         let terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
+        let pair = Pair::open(&config, Arc::clone(&keyring), is_standby)?;
+        let Some(disk_claim) = pair.wait_until_candidate(&seed)? else { return Ok(()) };
+        let config = apply_inherited_settings(config)?;
+        pair.set_config(&config);
         let mut instance_lock = acquire_instance_lock(&config.data_directory);
         let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);
         let environment = Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), graph) };
         // At the first start only the graph file knows the node's channels.
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
-        let (switch, files) = recover_state(&config, environment, clock.read_time())
+        let (mut switch, files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
+        switch.set_disk_claim(disk_claim);
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
 
         let info = switch.get_info();
@@ -123,9 +132,10 @@ impl Daemon {
         let (call_sender, calls) = mpsc::channel(MAX_CALL_COUNT);
         let handle = DriverHandle { calls: call_sender };
         let results = ResultWriter { driver: handle.clone() };
-        let api =
-            Arc::new(Api::new(&config, keyring.clone(), Credentials::issue(&config, &seed, tls)?, handle.clone()));
-        workers.spawn(terminations.stop_on_signal(handle.clone()));
+        let replication = Replication::new(Arc::clone(&pair), handle.clone());
+        let credentials = Credentials::issue(&config, &seed, tls)?;
+        let api = Arc::new(Api::new(&config, keyring.clone(), credentials, handle.clone(), Arc::clone(&pair)));
+        workers.spawn(terminations.stop_on_signal(handle.clone(), Arc::clone(&pair)));
         let reloader =
             Reloader { config_path, config: config.clone(), seed, logger, api: Arc::clone(&api), driver: handle };
         workers.spawn(reloader.handle_signals(hangups));
@@ -145,7 +155,7 @@ impl Daemon {
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
         let driver = Box::new(Driver::new(
             switch,
-            Storage::new(files, worker_count > 0)?,
+            Storage::new(files, worker_count > 0, replication)?,
             results,
             clock,
             Arc::clone(&network),
@@ -168,7 +178,7 @@ impl Daemon {
         // As a spawned task, the driver is queued behind all connections that became readable together.
         let result = driver_runtime.block_on(driver_runtime.spawn(driver.run(inputs, calls)));
         worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
-        result?
+        pair.finish_process(result?)
     }
 }
 

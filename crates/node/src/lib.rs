@@ -26,6 +26,7 @@ mod reload;
 mod replay_files;
 mod results;
 pub mod seed;
+pub mod standby;
 mod termination;
 pub mod tls;
 pub mod token;

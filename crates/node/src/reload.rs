@@ -70,7 +70,7 @@ impl Reloader {
 
     /// Returns the keys that it has changed. An invalid file changes nothing.
     async fn reload_config(&mut self) -> anyhow::Result<Vec<String>> {
-        let requested = NodeConfig::load(&self.config_path)?;
+        let requested = crate::standby::apply_inherited_settings(NodeConfig::load(&self.config_path)?)?;
         let min_generation = read_generation(&self.config.data_directory).max(self.config.api.token_generation);
         anyhow::ensure!(
             requested.api.token_generation >= min_generation,
@@ -90,6 +90,7 @@ impl Reloader {
         }
         self.logger.set_level(config.log.level);
         self.config = config.clone();
+        self.api.pair.set_config(&config);
         warn_about_policy(&config);
         let call = self.driver.call(move |driver| {
             driver.switch.set_config(config.switch);

@@ -1,6 +1,6 @@
 //! Turns SIGTERM and SIGINT into a planned stop, like that of `sablewire drain --stop`.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use sablewire_api::STOP_GRACE_MS;
 use tokio::{
@@ -8,7 +8,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::driver::{Driver, DriverHandle};
+use crate::{
+    driver::{Driver, DriverHandle},
+    standby::Pair,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -23,21 +26,34 @@ impl TerminationSignals {
         Ok(Self { terminations: signal(SignalKind::terminate())?, interrupts: signal(SignalKind::interrupt())? })
     }
 
-    pub async fn stop_on_signal(mut self, driver: DriverHandle) {
-        let name = tokio::select! {
+    /// Returns the signal's name.
+    pub async fn receive_signal(&mut self) -> &'static str {
+        tokio::select! {
             _ = self.terminations.recv() => "SIGTERM",
             _ = self.interrupts.recv() => "SIGINT",
-        };
-        tracing::info!("stopping on {name}");
-        let grace_end = Instant::now() + Duration::from_millis(STOP_GRACE_MS);
-        let try_stop = move |driver: &mut Driver| {
-            driver.switch.set_draining(true);
-            driver.is_stopping |=
-                Instant::now() >= grace_end || !driver.switch.list_htlcs().any(|htlc| htlc.delays_stop());
-            Ok(driver.is_stopping)
-        };
-        while let Ok(false) = driver.call(try_stop).await {
-            sleep(POLL_INTERVAL).await;
         }
+    }
+
+    pub async fn stop_on_signal(mut self, driver: DriverHandle, pair: Arc<Pair>) {
+        let name = self.receive_signal().await;
+        tracing::info!("stopping on {name}");
+        Box::pin(stop_process(driver, pair)).await;
+    }
+}
+
+/// A primary hands the node over to its standby if it can, and drains otherwise.
+pub async fn stop_process(driver: DriverHandle, pair: Arc<Pair>) {
+    pair.request_stop();
+    if pair.switch_over().await.is_ok() {
+        return;
+    }
+    let grace_end = Instant::now() + Duration::from_millis(STOP_GRACE_MS);
+    let try_stop = move |driver: &mut Driver| {
+        driver.switch.set_draining(true);
+        driver.is_stopping |= Instant::now() >= grace_end || !driver.switch.list_htlcs().any(|htlc| htlc.delays_stop());
+        Ok(driver.is_stopping)
+    };
+    while let Ok(false) = driver.call(try_stop).await {
+        sleep(POLL_INTERVAL).await;
     }
 }

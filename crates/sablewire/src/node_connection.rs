@@ -94,6 +94,11 @@ impl NodeConnection {
             return build_client(address, token_file, self.certificate_file.as_deref());
         }
         let config = NodeConfig::load(&self.config_file.config_path)?;
+        let partner_address = sablewire_node::standby::read_partner_api_address(&config.data_directory);
+        Ok(partner_address.into_iter().fold(self.create_local_client(config)?, Client::with_partner))
+    }
+
+    fn create_local_client(&self, config: NodeConfig) -> anyhow::Result<Client> {
         let mut address = config.api.listen_address;
         if address.ip().is_unspecified() {
             address = SocketAddr::from((Ipv4Addr::LOCALHOST, address.port()));

@@ -19,6 +19,7 @@ pub(crate) enum Task {
     QueryDetached(Scid),
     Submission { nonce: u64 },
     FinishRecovery,
+    EndTakeoverGrace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -145,13 +145,38 @@ impl Collector for Scrape {
     }
 }
 
+#[derive(Debug)]
+struct StandbyScrape(StandbyStatus);
+
+impl Collector for StandbyScrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let StandbyStatus { role, state, incarnation, awaited_record_count, .. } = self.0;
+        let gauges = [
+            ("is_primary", (role == MemberRole::Primary).into(), "1 if this member answers for the node."),
+            ("standby_is_in_sync", (state == StandbyState::InSync).into(), "1 if the standby can take over."),
+            ("standby_awaited_records", awaited_record_count, "Records whose outputs wait for the standby."),
+            ("incarnation", incarnation, "Rises with each start of a primary and each takeover."),
+        ];
+        encode_metrics(&mut encoder, ConstGauge::new, &gauges)
+    }
+}
+
 impl Api {
-    pub(super) async fn render_metrics(&self) -> ApiResult<Response> {
+    async fn collect_scrape(&self) -> ApiResult<Scrape> {
         let (info, mut channels, alerts) = tokio::try_join!(self.get_info(), self.list_channels(), self.list_alerts())?;
         channels.retain(|channel| channel.state != ChannelState::Closed);
         let (admission, peers) = (self.get_admission().await?, self.list_peers().await?);
+        Ok(Scrape { info, channels, alerts, admission, peers })
+    }
+
+    pub(super) async fn render_metrics(&self) -> ApiResult<Response> {
         let (mut registry, mut body) = (Registry::with_prefix("sablewire"), String::new());
-        registry.register_collector(Box::new(Scrape { info, channels, alerts, admission, peers }));
+        if self.is_driver_serving() {
+            registry.register_collector(Box::new(self.collect_scrape().await?));
+        }
+        if self.pair.is_member() {
+            registry.register_collector(Box::new(StandbyScrape(self.pair.get_status())));
+        }
         text::encode(&mut body, &registry).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
         Ok(build_text_response("application/openmetrics-text; version=1.0.0; charset=utf-8", body))
     }

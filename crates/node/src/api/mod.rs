@@ -15,6 +15,7 @@ mod request;
 mod response;
 mod router;
 mod socket;
+mod standby;
 #[cfg(test)]
 mod tests;
 
@@ -43,7 +44,9 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use self::socket::{SharedStream, wait_for_failure};
-use crate::{config::NodeConfig, driver::DriverHandle, limits::*, tls::ServerIdentity, token::TokenVerifier};
+use crate::{
+    config::NodeConfig, driver::DriverHandle, limits::*, standby::Pair, tls::ServerIdentity, token::TokenVerifier,
+};
 
 pub type ApiResult<T> = Result<T, ApiError>;
 
@@ -66,6 +69,7 @@ impl Credentials {
 
 pub struct Api {
     driver: DriverHandle,
+    pub pair: Arc<Pair>,
     keyring: Arc<Keys>,
     network_id: NodeId,
     credentials: RwLock<Credentials>,
@@ -80,9 +84,16 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(config: &NodeConfig, keyring: Arc<Keys>, credentials: Credentials, driver: DriverHandle) -> Self {
+    pub fn new(
+        config: &NodeConfig,
+        keyring: Arc<Keys>,
+        credentials: Credentials,
+        driver: DriverHandle,
+        pair: Arc<Pair>,
+    ) -> Self {
         Self {
             driver,
+            pair,
             keyring,
             network_id: config.ledger.network_id,
             credentials: RwLock::new(credentials),

@@ -13,7 +13,8 @@ use crate::driver::DriverHandle;
 impl Api {
     pub(super) async fn get_info(&self) -> ApiResult<NodeInfo> {
         let (info, warning) = self.driver.call(|driver| Ok((driver.switch.get_info(), driver.check_witness()))).await?;
-        Ok(NodeInfo { witness_warning: DriverHandle::receive_reply(warning).await?, ..info })
+        let standby = self.pair.is_member().then(|| self.pair.get_status());
+        Ok(NodeInfo { witness_warning: DriverHandle::receive_reply(warning).await?, standby, ..info })
     }
 
     pub(super) async fn set_draining(&self, request: DrainRequest) -> ApiResult<NodeInfo> {
@@ -24,7 +25,24 @@ impl Api {
         call.await
     }
 
+    pub(super) fn stop_member(&self) -> ApiResult<StandbyStatus> {
+        if !self.pair.is_member() {
+            return Err(ApiError::new(ErrorCode::NotFound, "the node has no standby"));
+        }
+        tracing::info!("stopping on request");
+        let stop = crate::termination::stop_process(self.driver.clone(), self.pair.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(STOP_DELAY).await;
+            stop.await
+        });
+        Ok(self.pair.get_status())
+    }
+
     pub(super) async fn stop_node(&self) -> ApiResult<NodeInfo> {
+        if self.pair.is_member() {
+            let info = self.get_info().await?;
+            return self.stop_member().map(|_| info);
+        }
         let info = self.set_draining(DrainRequest { is_draining: true }).await?;
         tracing::info!("stopping on request");
         let driver = self.driver.clone();
@@ -38,6 +56,12 @@ impl Api {
     pub(super) async fn set_isolated(&self, isolation: Isolation) -> ApiResult<Isolation> {
         if !self.is_fault_injection_enabled {
             return Err(ApiError::new(ErrorCode::PermissionDenied, "testing.enable_fault_injection is false"));
+        }
+        self.pair.set_isolated(isolation.is_isolated);
+        if self.pair.is_member() {
+            // The reply would wait for the other member.
+            drop(self.driver.enqueue_call(move |driver| driver.set_isolated(isolation.is_isolated)).await);
+            return Ok(isolation);
         }
         let call = self.driver.call(move |driver| {
             driver.set_isolated(isolation.is_isolated);

@@ -36,6 +36,7 @@ impl Api {
         }
         let mut response = match (ASSETS.iter().find(|(path, ..)| *path == request.uri().path()), scope) {
             (Some((_, content_type, content)), _) => build_text_response(content_type, *content),
+            (None, Some(scope)) if self.pair.is_member() => Box::pin(self.route_member_request(request, scope)).await,
             (None, Some(scope)) => self.route_request(request, scope).await.unwrap_or_else(build_error_response),
             (None, None) => build_error_response(ApiError::new(
                 ErrorCode::Unauthenticated,
@@ -58,7 +59,7 @@ impl Api {
             .filter(|_| scheme.eq_ignore_ascii_case("bearer"))
     }
 
-    async fn route_request(self: Arc<Self>, request: Request, scope: Scope) -> ApiResult<Response> {
+    pub(super) async fn route_request(self: Arc<Self>, request: Request, scope: Scope) -> ApiResult<Response> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let segments: Vec<&str> = uri.path().split('/').skip(1).collect();
         // hyper omits the body of a response to `HEAD`.
@@ -86,6 +87,15 @@ impl Api {
             }
             ("POST", ["v1", "faults", "isolation"]) => {
                 build_json_response(self.set_isolated(self.read_json(request).await?).await?)
+            }
+            ("GET", ["v1", "standby"]) => build_json_response(self.pair.get_status()),
+            ("POST", ["v1", "standby", action @ ("switchover" | "remove" | "stop")]) => {
+                self.read_json::<EmptyBody>(request).await?;
+                build_json_response(match *action {
+                    "switchover" => Box::pin(self.pair.switch_over()).await?,
+                    "remove" => Box::pin(self.pair.remove_standby()).await?,
+                    _ => self.stop_member()?,
+                })
             }
             ("GET", ["metrics"]) => self.render_metrics().await?,
 

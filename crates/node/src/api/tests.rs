@@ -22,7 +22,9 @@ fn create_api(directory: &Path, driver: DriverHandle) -> Api {
     let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
     config.data_directory = directory.to_owned();
     std::fs::create_dir_all(crate::get_history_directory(directory)).unwrap();
-    Api::new(&config, Arc::new(Keys::from_seed(&seed)), Credentials::issue(&config, &seed, None).unwrap(), driver)
+    let keyring = Arc::new(Keys::from_seed(&seed));
+    let pair = crate::standby::Pair::open(&config, Arc::clone(&keyring), false).unwrap();
+    Api::new(&config, keyring, Credentials::issue(&config, &seed, None).unwrap(), driver, pair)
 }
 
 fn encode_invoice_command(invoice_count: usize) -> Vec<u8> {

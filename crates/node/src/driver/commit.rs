@@ -13,7 +13,7 @@ const MAX_RECORDS_IN_FLIGHT: u64 = 2;
 
 impl Driver {
     pub(super) fn is_log_full(&self) -> bool {
-        self.storage.count_records_in_flight() >= MAX_RECORDS_IN_FLIGHT
+        self.storage.count_records_in_flight() >= MAX_RECORDS_IN_FLIGHT || self.storage.replication.is_backlog_full()
     }
 
     pub(super) async fn commit_batch(&mut self) -> anyhow::Result<Option<ExitReason>> {

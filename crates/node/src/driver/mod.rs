@@ -245,6 +245,7 @@ impl Driver {
         match event {
             ClientEvent::Connected => self.switch.handle_ledger_connected(),
             ClientEvent::Disconnected => self.switch.handle_ledger_disconnected(),
+            ClientEvent::Event(event) if !self.storage.replication.observe_event(&event, &self.switch) => {}
             ClientEvent::Event(event) => {
                 self.has_topology_changed |= matches!(
                     event,

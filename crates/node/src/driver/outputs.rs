@@ -45,6 +45,10 @@ impl Driver {
         dispatch_time.is_some()
     }
 
+    pub fn publish_warning(&self, message: &str) {
+        self.events.publish(|| EventKind::Warning { message: message.into() });
+    }
+
     pub(super) fn publish_incident(&mut self, incident: &Incident) {
         let Some(alert) = self.describe_incident(incident) else { return };
         let sources: Vec<_> = alert.sources.iter().map(|source| source.peer.to_string()).collect();

@@ -23,6 +23,7 @@ use crate::{
     history::{FRAME_EVENT_COUNT, HistoryWriter},
     replay_files::ReplayDirectory,
     results::ResultDirectory,
+    standby::Replication,
 };
 
 /// A node's open files.
@@ -56,6 +57,7 @@ enum SnapshotState {
 
 pub struct Storage {
     pub wal: Worker<SharedWal>,
+    pub replication: Replication,
     history: Worker<HistoryWriter>,
     results: ResultDirectory,
     replay: ReplayDirectory,
@@ -68,7 +70,11 @@ pub struct Storage {
 }
 
 impl Storage {
-    pub fn new(DataFiles { wal, history, results, replay }: DataFiles, has_threads: bool) -> io::Result<Self> {
+    pub fn new(
+        DataFiles { wal, history, results, replay }: DataFiles,
+        has_threads: bool,
+        replication: Replication,
+    ) -> io::Result<Self> {
         let waker = has_threads.then(Arc::<Notify>::default);
         let (wal, history) = match &waker {
             Some(waker) => {
@@ -79,6 +85,7 @@ impl Storage {
         let (progress, submitted_sequence, unsubmitted_events) = Default::default();
         Ok(Self {
             wal,
+            replication,
             history,
             results,
             replay,
@@ -100,6 +107,7 @@ impl Storage {
             snapshot.bytes.extend_from_slice(&record);
         }
         self.submitted_sequence = sequence;
+        self.replication.submit_record(sequence, &record);
         let (progress, waker) = (Arc::clone(&self.progress), self.waker.clone());
         self.wal.submit_job(move |wal| {
             wal.append(&record).context("cannot append to the WAL")?;
@@ -110,10 +118,10 @@ impl Storage {
         })
     }
 
-    /// Returns the newest submitted record that is durable, or the error of a failed write.
-    pub fn poll_durable(&self) -> anyhow::Result<Sequence> {
+    /// Returns the newest submitted record that is durable, on an in-sync standby too, or the error of a failed write.
+    pub fn poll_durable(&mut self) -> anyhow::Result<Sequence> {
         self.wal.poll_error().and(self.history.poll_error())?;
-        Ok(Sequence(self.progress.durable_sequence.load(Acquire)))
+        self.replication.limit_sequence(Sequence(self.progress.durable_sequence.load(Acquire)))
     }
 
     /// Before the first record is durable, the result is only an upper bound.
@@ -123,11 +131,11 @@ impl Storage {
 
     /// Waits until a job has something to report. Cancellation safe.
     pub fn wait_for_progress(&self) -> impl Future<Output = ()> + use<> {
-        let waker = self.waker.clone();
+        let (waker, replication) = (self.waker.clone(), self.replication.wait_for_progress());
         async move {
             match waker {
-                Some(waker) => waker.notified().await,
-                None => std::future::pending().await,
+                Some(waker) => tokio::select! { biased; () = waker.notified() => {} () = replication => {} },
+                None => replication.await,
             }
         }
     }

@@ -25,6 +25,7 @@ mod writer;
 pub use export::export_csv;
 pub(crate) use layout::DeletedPrefix;
 pub use power_loss::discard_unsynced_writes;
+pub(crate) use power_loss::{POSITION_FILE_NAME, record_synced_position};
 pub use reader::HistoryReader;
 pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list_segments};
 pub(crate) use summary::get_known_outgoing_scid;

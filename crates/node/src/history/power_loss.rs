@@ -14,7 +14,7 @@ use super::{
 use crate::frame::read_frame;
 
 /// An old value is still a lower bound, so the file needs no sync.
-const POSITION_FILE_NAME: &str = "synced-position";
+pub const POSITION_FILE_NAME: &str = "synced-position";
 
 pub fn record_synced_position(directory: &Path, position: HistoryPosition) -> io::Result<()> {
     let file = File::options()

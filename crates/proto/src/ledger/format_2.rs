@@ -17,7 +17,7 @@ pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
 pub fn decode_block(mut bytes: &[u8]) -> io::Result<Block> {
     let (rule_set, new_epoch_id, clock, transaction_count) = BorshDeserialize::deserialize(&mut bytes)?;
     let transactions = (0_u32..transaction_count).map(|_| decode_transaction(&mut bytes)).collect::<Result<_, _>>()?;
-    Ok(Block { rule_set, new_epoch_id, clock, transactions, grants: Vec::new() })
+    Ok(Block { rule_set, new_epoch_id, clock, transactions, ..Block::default() })
 }
 
 fn decode_transaction(bytes: &mut &[u8]) -> io::Result<Transaction> {

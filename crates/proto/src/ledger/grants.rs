@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::LedgerState;
-use crate::{InstanceId, NodeId, crypto::Signable, proof::Signed};
+use super::{DiskClaim, LedgerState, StandbyRecord, Succession};
+use crate::{InstanceId, NodeId, crypto::Signable, graph::GraphUpdate, proof::Signed};
 
 /// The grant is kept for this many of the newest identities, and for every funded one.
 pub(super) const MAX_RECENT_IDENTITY_COUNT: usize = 16_384;
@@ -38,6 +38,9 @@ pub struct Acquisition {
     pub ended_instance_id: Option<InstanceId>,
     /// Lets a ledger that has lost grants continue after them.
     pub newest_grant: Option<Signed<NodeGrant>>,
+    /// The announced address, which tells the members of a [`StandbyRecord`] apart.
+    pub address: String,
+    pub disk_claim: DiskClaim,
 }
 
 pub(super) enum Verdict {
@@ -74,14 +77,21 @@ impl LedgerState {
             _ if acquisition.was_granted => Verdict::Refuse,
             Some(previous) => {
                 let predecessor = acquisition.predecessors.iter().find(|(id, _)| *id == previous.instance_id);
-                let incarnation = previous.incarnation + 1;
-                let base_incarnation = if predecessor.is_some() { previous.base_incarnation } else { incarnation };
+                let (record, claim) = (self.get_standby_record(&node_id), acquisition.disk_claim);
+                let Some(succession) = record.judge_claim(&acquisition.address, claim, predecessor.is_some()) else {
+                    return Verdict::Refuse;
+                };
+                let (incarnation, is_takeover) = (previous.incarnation + 1, succession == Succession::Takeover);
+                let base_incarnation =
+                    if is_takeover || predecessor.is_some() { previous.base_incarnation } else { incarnation };
                 Verdict::Issue {
                     grant: NodeGrant { node_id, instance_id, incarnation, base_incarnation },
-                    must_await_lease: predecessor.is_none_or(|(_, has_ended)| !has_ended)
+                    must_await_lease: !is_takeover
+                        && predecessor.is_none_or(|(_, has_ended)| !has_ended)
                         && acquisition.ended_instance_id != Some(previous.instance_id),
                 }
             }
+            None if matches!(acquisition.disk_claim, DiskClaim::Takeover(_)) => Verdict::Refuse,
             None => Verdict::Issue {
                 grant: NodeGrant { node_id, instance_id, incarnation: 1, base_incarnation: 1 },
                 must_await_lease: false,
@@ -100,6 +110,28 @@ impl LedgerState {
             && !self.is_funded(&node_id)
         {
             self.grant_table.grants.remove(&node_id);
+            self.standby_records.0.remove(&node_id);
+        }
+    }
+
+    /// Returns a record of version 0 for a node that has never had a standby.
+    pub fn get_standby_record(&self, node_id: &NodeId) -> StandbyRecord {
+        let incarnation = self.get_grant(node_id).map_or(0, |grant| grant.body.incarnation);
+        StandbyRecord { incarnation, ..self.standby_records.0.get(node_id).cloned().unwrap_or_default() }
+    }
+
+    /// Also announces the primary's address, for which a transaction would have to wait a tick.
+    pub(super) fn store_standby_record(&mut self, node_id: NodeId, record: &StandbyRecord) {
+        if self.get_grant(&node_id).is_none() {
+            return;
+        }
+        let previous = self.standby_records.0.insert(node_id, record.clone());
+        if previous.is_some_and(|previous| previous.incarnation < record.incarnation)
+            && let Some(node) = self.nodes.get_mut(&node_id).filter(|node| node.address != record.primary.address)
+        {
+            node.address.clone_from(&record.primary.address);
+            let update = GraphUpdate::UpsertNode(node.clone());
+            self.publish_graph_update(update);
         }
     }
 }

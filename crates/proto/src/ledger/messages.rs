@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Acquisition, NodeGrant};
+use super::{Acquisition, NodeGrant, StandbyEvent, StandbyRequest};
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
@@ -262,6 +262,8 @@ pub enum LedgerRequest {
     /// Answered by [`LedgerEvent::Payout`] if the channel is closed and the connection's node is one of its ends. At most
     /// twice `MAX_PROOF_HTLC_COUNT` hashes.
     QueryPayout { scid: Scid, lock_hashes: Vec<LockHash> },
+    /// Answered by [`LedgerEvent::Standby`], without waiting for a tick.
+    Standby(Box<StandbyRequest>),
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -359,4 +361,5 @@ pub enum LedgerEvent {
         version: u64,
         updates: Vec<GraphUpdate>,
     },
+    Standby(Box<StandbyEvent>),
 }

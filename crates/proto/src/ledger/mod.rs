@@ -15,10 +15,12 @@ mod operations;
 mod ownership;
 mod payout;
 mod service;
+mod standby;
 mod state;
 mod storage_fee;
 #[cfg(test)]
 mod tests;
+mod trailing;
 
 pub use checkpoint::{Checkpoint, CheckpointHistory};
 pub use genesis::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
@@ -27,4 +29,6 @@ pub use messages::*;
 pub use ownership::{ConnectionId, DEFAULT_LEASE_MS, MAX_CONNECTIONS_PER_IDENTITY};
 pub use payout::compute_payouts;
 pub use service::LedgerService;
+pub use standby::{DiskClaim, Member, SessionId, StandbyEvent, StandbyRecord, StandbyRequest, Succession};
 pub use state::{AccountRecord, Block, ClockAction, LedgerState, RuleSet, TransactionCounts};
+pub use trailing::Trailing;

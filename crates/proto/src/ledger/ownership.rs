@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::{Acquisition, LedgerEvent, LedgerState, NodeGrant, Ownership, grants::Verdict};
+use super::{Acquisition, LedgerEvent, LedgerState, NodeGrant, Ownership, StandbyRecord, grants::Verdict};
 use crate::{InstanceId, NodeId, proof::Signed};
 
 /// An owner and a candidate, each with a half-open earlier connection.
@@ -99,6 +99,14 @@ impl OwnershipTable {
         }
     }
 
+    pub fn list_connections(&self, node_id: NodeId) -> impl Iterator<Item = ConnectionId> {
+        self.roles.get(&node_id).into_iter().flatten().map(|(id, _)| *id)
+    }
+
+    pub fn find_owner(&self, node_id: NodeId) -> Option<ConnectionId> {
+        self.roles.get(&node_id).and_then(find_owner)
+    }
+
     pub fn is_refused(&self, node_id: NodeId, connection_id: ConnectionId) -> bool {
         self.roles.get(&node_id).is_some_and(|roles| roles.contains(&(connection_id, Role::Refused)))
     }
@@ -161,8 +169,13 @@ impl OwnershipTable {
         }
     }
 
-    /// Returns at most one grant for each identity that has a candidate and no lease to wait for.
-    pub fn take_due_grants(&mut self, state: &LedgerState, events: &mut EventQueue) -> Vec<NodeGrant> {
+    /// Returns at most one grant for each identity that has a candidate and no lease to wait for, each with the
+    /// standby record that it causes.
+    pub fn take_due_grants(
+        &mut self,
+        state: &LedgerState,
+        events: &mut EventQueue,
+    ) -> BTreeMap<NodeId, (NodeGrant, Option<StandbyRecord>)> {
         let mut grants = BTreeMap::new();
         while let Some(&(time_ms, node_id)) = self.examinations.first()
             && time_ms <= self.now_ms
@@ -172,19 +185,25 @@ impl OwnershipTable {
             let renewed_at_ms = self.renewal_times.get(&node_id).copied().max(self.resumed_at_ms);
             let lease_end_ms = renewed_at_ms.unwrap_or_default() + self.lease_ms;
             let verdicts: Vec<_> = list_candidates(roles)
-                .map(|(id, acquisition)| (id, state.judge_acquisition(node_id, acquisition)))
+                .map(|(id, acquisition)| {
+                    (id, acquisition.address.clone(), state.judge_acquisition(node_id, acquisition))
+                })
                 .collect();
-            for (candidate_id, verdict) in verdicts {
+            for (candidate_id, address, verdict) in verdicts {
                 match verdict {
                     Verdict::Issue { must_await_lease: true, .. } if self.now_ms < lease_end_ms => {
                         self.examinations.insert((lease_end_ms, node_id));
                     }
-                    Verdict::Issue { grant, .. } => _ = grants.entry(node_id).or_insert(grant),
+                    Verdict::Issue { grant, .. } => {
+                        let record = state.standby_records.0.get(&node_id);
+                        let record = record.map(|record| record.apply_grant(grant.incarnation, &address));
+                        grants.entry(node_id).or_insert((grant, record));
+                    }
                     Verdict::Resume | Verdict::Refuse => refuse_connection(roles, candidate_id, events),
                 }
             }
         }
-        grants.into_values().collect()
+        grants
     }
 
     /// Makes the process of the durable `grant` the owner, in place of any other.

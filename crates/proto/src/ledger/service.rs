@@ -7,13 +7,14 @@ use std::{
 
 use super::{
     Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, MAX_PREDECESSOR_COUNT, Operation,
-    Receipt, RegistryAnswer, Transaction,
+    Receipt, RegistryAnswer, StandbyEvent, StandbyRecord, StandbyRequest, Transaction,
     mempool::{Mempool, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
 };
 use crate::{
     NodeId, Side, Timestamp,
     crypto::{Keyring, Signable},
+    graph::MAX_ADDRESS_BYTES,
     proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
 };
 
@@ -32,7 +33,8 @@ struct Connection {
 /// [`Self::apply_block`]. Requests are answered from applied blocks only. After a restart, the driver creates a
 /// service from a stored [`LedgerState`] and applies the later blocks again.
 ///
-/// Grants do not wait for a tick. The driver calls [`Self::set_time`] before each batch of requests, and commits the
+/// Grants and standby records do not wait for a tick.
+/// The driver calls [`Self::set_time`] before each batch of requests, and commits the
 /// block of [`Self::propose_grants`] after it and at [`Self::poll_timeout`].
 #[derive(Clone)]
 pub struct LedgerService {
@@ -44,6 +46,8 @@ pub struct LedgerService {
     /// The connections that await the receipt of each pending `(author, nonce)`.
     submitters: BTreeMap<(NodeId, u64), Vec<ConnectionId>>,
     ownership: OwnershipTable,
+    /// The newest update of each connection that the next [`Self::propose_grants`] judges.
+    standby_updates: BTreeMap<ConnectionId, (NodeId, StandbyRecord)>,
     events: EventQueue,
     evicted_connections: VecDeque<ConnectionId>,
     is_start_requested: bool,
@@ -60,6 +64,7 @@ impl LedgerService {
             subscriptions: BTreeSet::new(),
             submitters: BTreeMap::new(),
             ownership: OwnershipTable::new(),
+            standby_updates: BTreeMap::new(),
             events: EventQueue::new(),
             evicted_connections: VecDeque::new(),
             is_start_requested: false,
@@ -87,14 +92,31 @@ impl LedgerService {
 
     /// Returns the time at which [`Self::propose_grants`] is due.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.ownership.poll_timeout()
+        if self.standby_updates.is_empty() { self.ownership.poll_timeout() } else { Some(0) }
     }
 
     /// Returns a block that leaves the tick unchanged. Apply it before the next request.
     pub fn propose_grants(&mut self) -> Option<Block> {
         let sign_grant = |grant| Signed::new(grant, &*self.keyring, &self.keyring.node_id());
         let grants = self.ownership.take_due_grants(&self.state, &mut self.events);
-        (!grants.is_empty()).then(|| Block { grants: grants.into_iter().map(sign_grant).collect(), ..Block::default() })
+        let mut records: BTreeMap<_, _> =
+            grants.iter().filter_map(|(node_id, (_, record))| Some((*node_id, record.clone()?))).collect();
+        for (connection_id, (node_id, update)) in std::mem::take(&mut self.standby_updates) {
+            let record = self.state.get_standby_record(&node_id);
+            if grants.contains_key(&node_id) || records.contains_key(&node_id) {
+                // It is judged against the state after this block.
+                self.standby_updates.insert(connection_id, (node_id, update));
+            } else if record.accepts_update(&update) {
+                records.insert(node_id, update);
+            } else {
+                self.events.push_back((connection_id, build_standby_event(record)));
+            }
+        }
+        (!grants.is_empty() || !records.is_empty()).then(|| Block {
+            grants: grants.into_values().map(|(grant, _)| sign_grant(grant)).collect(),
+            standby_records: super::Trailing(records.into_iter().collect()),
+            ..Block::default()
+        })
     }
 
     pub fn connection_count(&self) -> usize {
@@ -149,6 +171,11 @@ impl LedgerService {
                 });
                 acquisition.predecessors =
                     acquisition.predecessors.iter().copied().take(MAX_PREDECESSOR_COUNT).collect();
+                if acquisition.address.len() > MAX_ADDRESS_BYTES {
+                    acquisition.address = String::new();
+                }
+                let record = self.state.standby_records.0.get(&remote_id).cloned();
+                self.events.extend(record.map(|record| (connection_id, build_standby_event(record))));
                 if let Some(evicted_id) =
                     self.ownership.acquire_node(&self.state, (remote_id, connection_id), acquisition, &mut self.events)
                 {
@@ -190,8 +217,31 @@ impl LedgerService {
             LedgerRequest::QueryPayout { scid, lock_hashes } => {
                 self.state.answer_payout_query(&remote_id, scid, &lock_hashes).map(Box::new).map(LedgerEvent::Payout)
             }
+            LedgerRequest::Standby(request) => self.handle_standby_request(connection_id, remote_id, *request),
         };
         self.events.extend(event.map(|event| (connection_id, event)));
+    }
+
+    fn handle_standby_request(
+        &mut self,
+        connection_id: ConnectionId,
+        node_id: NodeId,
+        request: StandbyRequest,
+    ) -> Option<LedgerEvent> {
+        match request {
+            StandbyRequest::Query => {}
+            StandbyRequest::Offer(member) => {
+                let owner_id = self.ownership.find_owner(node_id).filter(|_| member.is_valid());
+                self.events
+                    .extend(owner_id.map(|id| (id, LedgerEvent::Standby(Box::new(StandbyEvent::Offer(member))))));
+            }
+            StandbyRequest::Update(update) if self.state.get_standby_record(&node_id).accepts_update(&update) => {
+                self.standby_updates.insert(connection_id, (node_id, update));
+                return None;
+            }
+            StandbyRequest::Update(_) => {}
+        }
+        Some(build_standby_event(self.state.get_standby_record(&node_id)))
     }
 
     /// Makes the next block end `wait_for_start`.
@@ -224,6 +274,10 @@ impl LedgerService {
     /// Applies a block that is durable, and emits its channel changes, late settles and receipts, in that order.
     pub fn apply_block(&mut self, block: &Block) {
         let outcome = self.state.apply_block(block);
+        for (node_id, record) in &block.standby_records.0 {
+            let connections = self.ownership.list_connections(*node_id);
+            self.events.extend(connections.map(|id| (id, build_standby_event(record.clone()))));
+        }
         for grant in &block.grants {
             self.ownership.apply_grant(grant, &mut self.events);
             // The peers then refuse the previous process even if the new one cannot reach them.
@@ -362,6 +416,10 @@ impl LedgerService {
         let has_foreign_submission = pending.any(|(_, submitters)| !submitters.contains(&connection_id));
         LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement, has_foreign_submission })
     }
+}
+
+fn build_standby_event(record: StandbyRecord) -> LedgerEvent {
+    LedgerEvent::Standby(Box::new(StandbyEvent::Record(record)))
 }
 
 fn find_subscribers(

@@ -95,6 +95,7 @@ define_commands! {
     Events => events,
     Drain => drain,
     Stop => stop,
+    Standby => standby,
     Backup => backup,
     Verifybackup => verifybackup,
     Restore => restore,

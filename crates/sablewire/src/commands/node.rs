@@ -1,6 +1,6 @@
 use std::{env, os::unix::process::CommandExt, path::PathBuf, process::Command};
 
-use sablewire_node::{Daemon, ExitReason, find_exit_reason};
+use sablewire_node::{Daemon, ExitReason, find_exit_reason, standby::Demoted};
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -12,22 +12,27 @@ use crate::{
 pub struct Arguments {
     /// The same as --config.
     file: Option<PathBuf>,
+    /// Become the standby of the running node that has the same seed. Later starts do not need it: the ledger decides
+    /// which of the two is the primary.
+    #[arg(long)]
+    standby: bool,
     #[command(flatten)]
     config_file: ConfigFile,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let config_path = arguments.file.unwrap_or(arguments.config_file.config_path);
-    let result = Daemon::load(&config_path).map_err(Failure::InvalidInput)?.run();
-    result.map_err(|error| match find_exit_reason(&error) {
+    let mut daemon = Daemon::load(&config_path).map_err(Failure::InvalidInput)?;
+    daemon.is_standby = arguments.standby;
+    daemon.run().map_err(|error| match find_exit_reason(&error) {
         Some(ExitReason::Superseded) => Failure::InvalidInput(error),
-        Some(ExitReason::Rollback(_)) => {
+        None if !error.is::<Demoted>() => error.into(),
+        Some(ExitReason::Rollback(_)) | None => {
             let mut arguments = env::args_os();
             // This path is valid even if the file has been replaced since the start.
             let cause =
                 Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
             error.context(format!("cannot start the node again: {cause}")).into()
         }
-        None => error.into(),
     })
 }

@@ -31,5 +31,6 @@ mod results;
 mod scenarios;
 mod second_copies;
 mod stale_data;
+mod standby;
 mod testbed;
 mod transfers;

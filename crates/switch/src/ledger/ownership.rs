@@ -5,7 +5,7 @@ use std::mem::take;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
     InstanceId, NodeId,
-    ledger::{Acquisition, MAX_PREDECESSOR_COUNT, NodeGrant},
+    ledger::{Acquisition, DiskClaim, MAX_PREDECESSOR_COUNT, NodeGrant},
     proof::Signed,
 };
 
@@ -26,6 +26,7 @@ pub(crate) struct NodeOwnership {
     instance_id: InstanceId,
     ended_instance_id: Option<InstanceId>,
     was_granted: bool,
+    pub disk_claim: DiskClaim,
     /// Not stored, because the ledger lists them before any session starts.
     peer_grants: foldhash::HashMap<NodeId, Signed<NodeGrant>>,
 }
@@ -57,10 +58,12 @@ impl NodeOwnership {
         self.record.newest_grant.as_ref().filter(|grant| self.was_granted && grant.body.instance_id == self.instance_id)
     }
 
-    pub fn build_acquisition(&self) -> Acquisition {
+    pub fn build_acquisition(&self, address: String, is_disk_stale: bool) -> Acquisition {
         let (predecessors, newest_grant) = (self.record.instances.clone(), self.record.newest_grant.clone());
         let Self { instance_id, ended_instance_id, was_granted, .. } = *self;
-        Acquisition { instance_id, was_granted, predecessors, ended_instance_id, newest_grant }
+        let disk_claim =
+            if is_disk_stale && self.disk_claim == DiskClaim::Current { DiskClaim::Stale } else { self.disk_claim };
+        Acquisition { instance_id, was_granted, predecessors, ended_instance_id, newest_grant, address, disk_claim }
     }
 
     /// Handles the ledger's grant to this process. Returns whether a process of another disk has had one in between.

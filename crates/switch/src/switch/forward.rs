@@ -62,7 +62,11 @@ impl Switch {
         };
         let routing = AddRouting { onion: onion.next_packet, ..routing };
         let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
-        if is_new { self.forward_htlc(key, offer) } else { self.orphan_incoming(key, (!is_stale).then_some(offer)) }
+        if is_new && !self.defer_takeover_forward(key, scid) {
+            self.forward_htlc(key, offer)
+        } else {
+            self.orphan_incoming(key, (!is_stale).then_some(offer))
+        }
     }
 
     pub(super) fn forward_htlc(&mut self, key: HtlcKey, offer: Offer) {

@@ -50,6 +50,8 @@ impl Switch {
             LedgerEvent::Challenge { challenger } => {
                 self.context.outbox.push_immediate(Output::Ledger(LedgerRequest::KeepNode { challenger }));
             }
+            // The driver replicates the records.
+            LedgerEvent::Standby(_) => {}
             // An answer to a request of an earlier connection must not make the session ready.
             _ if !self.ledger.is_subscribed() => {}
             LedgerEvent::ChannelRules(rules) => self.publish_channel_rules(&rules),

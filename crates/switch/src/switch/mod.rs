@@ -20,6 +20,7 @@ mod payout;
 mod peer;
 mod rebuild;
 mod results;
+mod takeover;
 mod views;
 mod wallet;
 
@@ -81,6 +82,8 @@ pub struct Switch {
     notice_times: BTreeMap<HtlcKey, NodeTime>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
+    /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
+    takeover_forwards: Option<Vec<HtlcKey>>,
     exit_reason: Option<ExitReason>,
     /// When the changes on which no message depends are written.
     commit_deadline: Option<NodeTime>,
@@ -145,6 +148,7 @@ impl Switch {
             own_registrations: Default::default(),
             notice_times: BTreeMap::new(),
             predecessor_deadline: None,
+            takeover_forwards: None,
             exit_reason: None,
             commit_deadline: Some(context.now()),
             context,
@@ -189,6 +193,7 @@ impl Switch {
                 Task::Heartbeat => self.ledger.request_heartbeat(context),
                 Task::QueryDetached(scid) => self.query_detached_htlcs(scid),
                 Task::Submission { nonce } => self.submissions.send_transaction(context, nonce),
+                Task::EndTakeoverGrace => self.end_takeover_grace(),
                 Task::FinishRecovery => self.finish_recovery(),
             }
         }

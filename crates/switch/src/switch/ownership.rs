@@ -2,7 +2,7 @@
 
 use sablewire_proto::{
     InstanceId, NodeId, Scid,
-    ledger::{NodeGrant, Ownership},
+    ledger::{DiskClaim, NodeGrant, Ownership},
     proof::Signed,
 };
 
@@ -43,13 +43,28 @@ impl Switch {
         self.exit_reason
     }
 
+    /// Sets the claim of a standby that takes over, or of a forced start. Call it before the ledger is connected.
+    pub fn set_disk_claim(&mut self, disk_claim: DiskClaim) {
+        self.state.ownership.disk_claim = disk_claim;
+    }
+
+    /// Returns whether the disk is stale or empty, and no process of it has had a grant since.
+    pub fn is_disk_unconfirmed(&self) -> bool {
+        self.state.recovery.record().is_channel_list_stale
+    }
+
     pub(super) fn acquire_node(&mut self) {
-        self.ledger.acquire_node(&mut self.context, self.state.ownership.build_acquisition());
+        let address = self.context.identity.address.clone();
+        let acquisition = self.state.ownership.build_acquisition(address, self.is_disk_unconfirmed());
+        self.ledger.acquire_node(&mut self.context, acquisition);
     }
 
     pub(super) fn handle_ownership(&mut self, ownership: Ownership) {
         match ownership {
             Ownership::Granted(grant) => {
+                if let DiskClaim::Takeover(_) = std::mem::take(&mut self.state.ownership.disk_claim) {
+                    self.start_takeover_grace();
+                }
                 if self.state.ownership.record_grant(grant) {
                     self.report_stale_disk("another process has run this node since".into());
                     self.withdraw_statements();
@@ -90,14 +105,28 @@ impl Switch {
             _ if grant.body.node_id != peer || !grant.is_signed_by(network_id, keyring, network_id) => {
                 return Err(ConnectError::InvalidGrant);
             }
-            _ => _ = self.state.ownership.record_peer_grant(grant),
+            _ => _ = self.record_peer_grant(grant),
         }
         Ok(())
     }
 
+    /// Returns whether `grant` is the newest of its node.
+    fn record_peer_grant(&mut self, grant: &Signed<NodeGrant>) -> bool {
+        let is_newest = self.state.ownership.record_peer_grant(grant);
+        // The new process has the disk of the old one, or its standby's.
+        if is_newest && grant.body.base_incarnation < grant.body.incarnation {
+            for scid in self.state.links.list_peer_scids(&grant.body.node_id).to_vec() {
+                if self.state.recovery.is_verified(scid) {
+                    self.state.links.get_mut(scid).expect_takeover(self.context.now());
+                }
+            }
+        }
+        is_newest
+    }
+
     pub(super) fn handle_peer_grant(&mut self, grant: &Signed<NodeGrant>) {
         let peer = grant.body.node_id;
-        if self.state.ownership.record_peer_grant(grant) && self.state.links.find_connection_mut(&peer).is_some() {
+        if self.record_peer_grant(grant) && self.state.links.find_connection_mut(&peer).is_some() {
             self.close_connection(peer, format!("incarnation {} has superseded its process", grant.body.incarnation));
         }
     }

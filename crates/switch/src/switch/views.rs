@@ -42,6 +42,7 @@ impl Switch {
             account: self.ledger.account(),
             fee_debt_msat: self.ledger.fee_debt(),
             pending_late_settle_msat: counters.map(|counters| counters.late.amount).sum(),
+            standby: None,
             totals: *self.totals(),
         }
     }

@@ -4,6 +4,7 @@ use crate::{
     failure::CommandResult,
     node_connection::NodeConnection,
     output::{OutputFormat, print_json},
+    stderr::print_warning,
 };
 
 /// Lists possible attacks since the node started: one row for each jammed channel and incoming peer.
@@ -16,7 +17,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let alerts = arguments.node.call_api(async |client| client.list_alerts().await)?;
+    let alerts = arguments.node.call_api(async |client| {
+        client.get_info().await?.standby.and_then(|status| status.warning).iter().for_each(print_warning);
+        client.list_alerts().await
+    })?;
     if arguments.format.json {
         return print_json(&alerts);
     }

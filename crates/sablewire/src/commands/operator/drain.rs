@@ -26,6 +26,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let timeout_seconds = arguments.timeout_seconds;
     let deadline = Deadline::new(timeout_seconds);
     arguments.node.call_api(async |client| {
+        // It must not drain one member of a pair and stop the other.
+        let client = if arguments.stop { client.pin_member() } else { client };
         deadline.limit_request(client.set_draining(!arguments.resume)).await??;
         if arguments.resume {
             return Ok(());

@@ -27,6 +27,7 @@ pub mod paymentstatus;
 pub mod reputation;
 pub mod restore;
 pub mod settleinvoice;
+pub mod standby;
 pub mod stop;
 pub mod transfer;
 pub mod updatechanpolicy;

@@ -1,7 +1,7 @@
 //! Honest nodes lose no funds and report no wrong result, with second processes, lost disks and closed channels.
 
 mod detached_htlcs;
-mod ledger_control;
+pub mod ledger_control;
 mod link_proxy;
 mod old_copies;
 mod stale_closes;

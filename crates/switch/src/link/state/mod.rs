@@ -112,6 +112,8 @@ pub(crate) struct Link {
     responsive_since: NodeTime,
     /// Until when a session is expected. `None` before the ledger has listed the channel.
     connecting_until: Option<NodeTime>,
+    /// Until then, adds are signed without a session, for the peer's next process to receive.
+    takeover_deadline: NodeTime,
     /// The keepalive intervals that have ended since the peer's last message.
     silent_interval_count: u8,
     round_trip: RoundTripEstimator,
@@ -138,6 +140,7 @@ impl Link {
             liveness: Liveness::Idle,
             responsive_since: NodeTime(0),
             connecting_until: None,
+            takeover_deadline: NodeTime(0),
             silent_interval_count: 0,
             round_trip: RoundTripEstimator::default(),
             close_wait: None,

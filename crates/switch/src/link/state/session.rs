@@ -50,14 +50,26 @@ impl Link {
             if self.channel.incoming.sequence() >= retransmitted_sequence)
     }
 
+    /// The peer answers, or its standby is about to.
     pub fn is_responsive(&self, now: NodeTime) -> bool {
+        self.is_answering(now) || (!self.is_active() && now < self.takeover_deadline)
+    }
+
+    /// Reports that a process with the same state replaces the peer's.
+    pub fn expect_takeover(&mut self, now: NodeTime) {
+        if self.is_answering(now) {
+            self.takeover_deadline = now.add_ms(crate::link::TAKEOVER_GRACE_MS);
+        }
+    }
+
+    fn is_answering(&self, now: NodeTime) -> bool {
         self.is_active()
             && !matches!(self.liveness, Liveness::Pinged { timeout_at, .. } if timeout_at <= now)
             && self.channel.unacknowledged_updates().len() < MAX_UNACKNOWLEDGED_UPDATE_COUNT
     }
 
     pub fn is_usable(&self, now: NodeTime) -> bool {
-        self.is_in_service() && self.is_responsive(now)
+        self.is_in_service() && self.is_answering(now)
     }
 
     /// Returns until when a link without a session is likely to get one.
@@ -71,7 +83,7 @@ impl Link {
     }
 
     pub fn was_offline_since(&self, start: NodeTime, now: NodeTime) -> bool {
-        !self.is_responsive(now) || self.responsive_since > start
+        !self.is_answering(now) || self.responsive_since > start
     }
 
     /// Sends `message` after this cycle's record, if the session is active. Otherwise the next session resends it.
@@ -137,7 +149,7 @@ impl Link {
         let side = self.info.side;
         let retransmitted_sequence = message.evidence[side.opposite().index()].sequence();
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
-        self.responsive_since = context.now();
+        (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {
             self.channel.acknowledge_sequence(message.evidence[side.index()].sequence());

@@ -1,0 +1,186 @@
+//! The standby's thread for the files of checkpoints. No step leaves a directory from which it could not take over: a
+//! file appears whole or grows, and none is deleted before the snapshot that makes it obsolete is durable.
+
+use std::{
+    convert::Infallible,
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use sablewire_store::files;
+use sablewire_transport::{Connection, MessageReader};
+use tokio::{
+    runtime,
+    sync::{mpsc, oneshot},
+    task::{self, JoinHandle},
+};
+
+use super::{
+    checkpoint_sender::list_mirrored_files,
+    messages::{CheckpointMessage, CheckpointRequest, Inventory, MIRRORED_DIRECTORIES, Record},
+};
+use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
+
+const PARTIAL_FILE_NAME: &str = "checkpoint.partial";
+/// Bounds the unsynced data behind which a WAL write or a takeover can queue.
+const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+
+/// A snapshot whose files are durable.
+pub struct Checkpoint {
+    pub snapshot: Record,
+    /// Signal it once the snapshot is durable.
+    pub completion: oneshot::Sender<()>,
+}
+
+pub struct CheckpointReceiver {
+    requests: mpsc::UnboundedSender<()>,
+    checkpoints: mpsc::UnboundedReceiver<anyhow::Result<Checkpoint>>,
+    task: JoinHandle<()>,
+}
+
+impl CheckpointReceiver {
+    /// Copies most files, and then signals `ready`.
+    pub fn spawn(mut connection: Connection, data_directory: PathBuf, ready: oneshot::Sender<()>) -> Self {
+        let ((requests, mut request_receiver), (sender, checkpoints)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let task = task::spawn_blocking(move || {
+            let receive_checkpoints = async {
+                connection.writer.send_value(&build_inventory(&data_directory).await?).await?;
+                // A former primary can have history that its successor never confirmed.
+                let (_, file_names) = receive_files(&mut connection, &data_directory, false).await?;
+                delete_other_files(&data_directory, &file_names)?;
+                _ = ready.send(());
+                loop {
+                    request_receiver.recv().await.context("the session has ended")?;
+                    let (snapshot, file_names) = receive_files(&mut connection, &data_directory, true).await?;
+                    let (completion, completed) = oneshot::channel();
+                    _ = sender
+                        .send(Ok(Checkpoint { snapshot: snapshot.context("the snapshot is missing")?, completion }));
+                    completed.await?;
+                    delete_other_files(&data_directory, &file_names)?;
+                }
+            };
+            runtime::Handle::current().block_on(async {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => {}
+                    Err::<Infallible, anyhow::Error>(error) = receive_checkpoints => drop(sender.send(Err(error))),
+                }
+            })
+        });
+        Self { requests, checkpoints, task }
+    }
+
+    pub fn request_checkpoint(&self) {
+        _ = self.requests.send(());
+    }
+
+    /// Cancel-safe.
+    pub async fn receive_checkpoint(&mut self) -> anyhow::Result<Checkpoint> {
+        self.checkpoints.recv().await.context("the checkpoint thread has ended")?
+    }
+
+    /// Returns once the thread changes no further file.
+    pub async fn stop(self) {
+        drop(self.checkpoints);
+        _ = self.task.await;
+    }
+}
+
+async fn build_inventory(data_directory: &Path) -> io::Result<Inventory> {
+    let mut inventory = Inventory::new();
+    for directory in MIRRORED_DIRECTORIES {
+        for name in list_mirrored_files(data_directory, directory)? {
+            // An unreadable file is replaced. The newest history segment of a former primary may not be durable.
+            let mut hasher = blake3::Hasher::new();
+            let file = File::open(data_directory.join(&name));
+            if file.and_then(|file| file.sync_data().and(hasher.update_reader(file).map(drop))).is_ok() {
+                inventory.insert(name, hasher.finalize().into());
+            }
+            task::yield_now().await;
+        }
+    }
+    Ok(inventory)
+}
+
+/// Requests one checkpoint. Returns its snapshot and the sorted names of its files, once these are durable.
+async fn receive_files(
+    Connection { reader, writer, .. }: &mut Connection,
+    data_directory: &Path,
+    has_snapshot: bool,
+) -> anyhow::Result<(Option<Record>, Vec<String>)> {
+    writer.send_value(&CheckpointRequest { has_snapshot }).await?;
+    loop {
+        match reader.receive_value().await? {
+            CheckpointMessage::StartFile { name, offset } => {
+                let result = receive_file(reader, data_directory, &name, offset).await;
+                result.with_context(|| format!("cannot store {name:?} in {}", data_directory.display()))?;
+            }
+            CheckpointMessage::End { snapshot, file_names, history_end } => {
+                if let Some((segment_first_index, segment_length)) = history_end {
+                    let directory = get_history_directory(data_directory);
+                    files::create_private_directory(&directory)?;
+                    record_synced_position(&directory, HistoryPosition { segment_first_index, segment_length })?;
+                }
+                return Ok((snapshot, file_names));
+            }
+            CheckpointMessage::Chunk(_) | CheckpointMessage::EndFile => bail!("the primary sent data outside a file"),
+        }
+    }
+}
+
+async fn receive_file(
+    reader: &mut MessageReader,
+    data_directory: &Path,
+    name: &str,
+    offset: u64,
+) -> anyhow::Result<()> {
+    let is_mirrored = |(directory, file_name): &(&str, &str)| {
+        MIRRORED_DIRECTORIES.contains(directory) && !file_name.contains('/') && !file_name.starts_with('.')
+    };
+    let (directory, _) = name.split_once('/').filter(is_mirrored).context("the name is invalid")?;
+    let (path, partial_path) = (data_directory.join(name), data_directory.join(PARTIAL_FILE_NAME));
+    let mut file = if offset == 0 {
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial_path)?
+    } else {
+        File::options().append(true).open(&path)?
+    };
+    let (length, mut unsynced_bytes) = (file.metadata()?.len(), 0);
+    ensure!(length == offset, "its length is {length}, and the primary appends at {offset}");
+    loop {
+        match reader.receive_value().await? {
+            CheckpointMessage::Chunk(chunk) => {
+                file.write_all(&chunk).map_err(files::explain_write_error)?;
+                unsynced_bytes += chunk.len();
+                if unsynced_bytes >= SYNC_INTERVAL_BYTES {
+                    file.sync_data()?;
+                    unsynced_bytes = 0;
+                }
+                // A takeover can cancel the transfer here.
+                task::yield_now().await;
+            }
+            CheckpointMessage::EndFile => break,
+            _ => bail!("the primary did not end it"),
+        }
+    }
+    file.sync_data()?;
+    if offset == 0 {
+        files::create_private_directory(&data_directory.join(directory))?;
+        fs::rename(&partial_path, &path)?;
+        files::sync_parent_directory(&path)?;
+    }
+    Ok(())
+}
+
+fn delete_other_files(data_directory: &Path, sorted_names: &[String]) -> io::Result<()> {
+    for directory in MIRRORED_DIRECTORIES {
+        let mut names = list_mirrored_files(data_directory, directory)?;
+        names.retain(|name| sorted_names.binary_search(name).is_err());
+        names.iter().try_for_each(|name| fs::remove_file(data_directory.join(name)))?;
+        names.first().map(|name| files::sync_parent_directory(&data_directory.join(name))).transpose()?;
+    }
+    Ok(())
+}

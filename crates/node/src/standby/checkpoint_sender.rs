@@ -1,0 +1,193 @@
+//! Answers a standby's requests for checkpoints: the files that have changed, and a snapshot that refers to them.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    fs::{self, File},
+    io, mem,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::SystemTime,
+};
+
+use sablewire_archive::Segment;
+use sablewire_transport::Connection;
+use tokio::{runtime, sync::oneshot};
+
+use super::messages::{
+    CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, REPLAY_DIRECTORY, RESULT_DIRECTORY,
+};
+use crate::{
+    driver::DriverHandle,
+    history::{HistoryPosition, POSITION_FILE_NAME, get_segment_path},
+};
+
+const CHUNK_BYTES: u64 = 256 << 10;
+
+/// Dropping it ends the thread.
+pub struct CheckpointSender {
+    _close_guard: oneshot::Sender<Infallible>,
+}
+
+/// Tells whether a file has changed since it was sent.
+#[derive(Clone, Copy, PartialEq)]
+struct FileVersion {
+    inode: u64,
+    length: u64,
+    /// `None` for a file that is at most appended to.
+    modified_at: Option<SystemTime>,
+}
+
+struct FileSender {
+    connection: Connection,
+    data_directory: PathBuf,
+    /// The standby's files from earlier sessions that have not been compared yet.
+    inventory: Inventory,
+    /// Of the previous checkpoint and of the current one.
+    versions: [BTreeMap<String, FileVersion>; 2],
+}
+
+impl CheckpointSender {
+    /// The thread blocks on files. The current runtime drives its socket.
+    pub fn spawn(connection: Connection, driver: DriverHandle, data_directory: PathBuf) -> io::Result<Self> {
+        let ((_close_guard, closed), runtime) = (oneshot::channel(), runtime::Handle::current());
+        let mut sender =
+            FileSender { connection, data_directory, inventory: Inventory::new(), versions: Default::default() };
+        thread::Builder::new().name("checkpoints".into()).spawn(move || {
+            runtime.block_on(async {
+                tokio::select! {
+                    _ = closed => {}
+                    Err(error) = sender.serve_requests(&driver) => tracing::info!("checkpoints have ended: {error:#}"),
+                }
+            })
+        })?;
+        Ok(Self { _close_guard })
+    }
+}
+
+impl FileSender {
+    async fn serve_requests(&mut self, driver: &DriverHandle) -> anyhow::Result<Infallible> {
+        self.connection.writer.flush().await?;
+        self.inventory = self.connection.reader.receive_value().await?;
+        loop {
+            let CheckpointRequest { has_snapshot } = self.connection.reader.receive_value().await?;
+            let call = driver.read_committed_state(move |driver| {
+                let switch = &driver.switch;
+                let snapshot = has_snapshot.then(|| (switch.totals().wal_record_count, switch.encode_snapshot()));
+                (snapshot, Vec::from_iter(switch.list_result_segments().cloned()))
+            });
+            let ((snapshot, segments), history_end) = call.await?;
+            let history_end = history_end?;
+            self.send_result_files(segments).await?;
+            // Retention moves forwards to another file, which a listing from before the move lacks.
+            while !self.send_directory(HISTORY_DIRECTORY, history_end).await? {}
+            self.send_directory(REPLAY_DIRECTORY, None).await?;
+            self.versions[0] = mem::take(&mut self.versions[1]);
+            let end = CheckpointMessage::End {
+                snapshot,
+                file_names: self.versions[0].keys().cloned().collect(),
+                history_end: history_end.map(|end| (end.segment_first_index, end.segment_length)),
+            };
+            self.connection.writer.send_value(&end).await?;
+        }
+    }
+
+    /// A segment stays readable after a merge has deleted its file.
+    async fn send_result_files(&mut self, segments: Vec<Arc<Segment>>) -> anyhow::Result<()> {
+        for segment in segments {
+            let name = format!("{RESULT_DIRECTORY}/{}", segment.file_name());
+            let Some((file, length)) = segment.get_file() else { continue };
+            let read_at = |buffer: &mut [u8], offset| {
+                segment.record_damage(file.read_exact_at(buffer, offset));
+                Ok(())
+            };
+            self.send_file(name, FileVersion { inode: 0, length, modified_at: None }, read_at).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends history segments only up to `history_end`. Returns false if a listed file has been deleted since.
+    async fn send_directory(&mut self, directory: &str, history_end: Option<HistoryPosition>) -> anyhow::Result<bool> {
+        let last_segment = get_segment_path(Path::new(directory), history_end.map_or(0, |end| end.segment_first_index));
+        let mut is_complete = true;
+        for name in list_mirrored_files(&self.data_directory, directory)? {
+            let is_segment = Path::new(&name).extension() == last_segment.extension();
+            if is_segment && (history_end.is_none() || Path::new(&name) > last_segment.as_path()) {
+                continue;
+            }
+            let file = match File::open(self.data_directory.join(&name)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    is_complete = false;
+                    continue;
+                }
+                result => result?,
+            };
+            let metadata = file.metadata()?;
+            let max_length =
+                history_end.filter(|_| Path::new(&name) == last_segment).map_or(u64::MAX, |end| end.segment_length);
+            let modified_at = if is_segment { None } else { Some(metadata.modified()?) };
+            let version = FileVersion { inode: metadata.ino(), length: metadata.len().min(max_length), modified_at };
+            self.send_file(name, version, |buffer, offset| file.read_exact_at(buffer, offset)).await?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Sends the part of the file that the standby lacks.
+    async fn send_file(
+        &mut self,
+        name: String,
+        version: FileVersion,
+        read_at: impl Fn(&mut [u8], u64) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let read_chunks = |start_offset| {
+            (start_offset..version.length).step_by(CHUNK_BYTES as usize).map(|offset| {
+                let mut chunk = vec![0; CHUNK_BYTES.min(version.length - offset) as usize];
+                read_at(&mut chunk, offset).map(|()| chunk)
+            })
+        };
+        let previous = self.versions[1].insert(name.clone(), version).or(self.versions[0].get(&name).copied());
+        if previous == Some(version) {
+            return Ok(());
+        }
+        if let Some(hash) = self.inventory.remove(&name) {
+            let mut hasher = blake3::Hasher::new();
+            read_chunks(0).try_for_each(|chunk| chunk.map(|chunk| _ = hasher.update(&chunk)))?;
+            if hasher.finalize() == hash {
+                return Ok(());
+            }
+        }
+        let prefix = previous.filter(|previous| {
+            version.modified_at.is_none() && previous.inode == version.inode && previous.length < version.length
+        });
+        let (offset, writer) = (prefix.map_or(0, |prefix| prefix.length), &mut self.connection.writer);
+        writer.enqueue_value(&CheckpointMessage::StartFile { name, offset });
+        for chunk in read_chunks(offset) {
+            writer.send_value(&CheckpointMessage::Chunk(chunk?)).await?;
+        }
+        writer.enqueue_value(&CheckpointMessage::EndFile);
+        Ok(())
+    }
+}
+
+/// Returns the paths, relative to `data_directory` and in order, of the files in `directory` that both members keep.
+pub fn list_mirrored_files(data_directory: &Path, directory: &str) -> io::Result<Vec<String>> {
+    let entries = match fs::read_dir(data_directory.join(directory)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result?,
+    };
+    let mut names = Vec::new();
+    for entry in entries {
+        let entry = entry?;
+        // A temporary file starts with a dot.
+        if let Some(name) =
+            entry.file_name().to_str().filter(|name| !name.starts_with('.') && *name != POSITION_FILE_NAME)
+            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
+        {
+            names.push(format!("{directory}/{name}"));
+        }
+    }
+    names.sort_unstable();
+    Ok(names)
+}

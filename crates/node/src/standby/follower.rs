@@ -1,0 +1,279 @@
+//! A process while it is the standby. It has no switch: it stores what the primary sends, and watches it.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use sablewire_api::StandbyState;
+use sablewire_proto::{
+    crypto::Seed,
+    ledger::{DiskClaim, StandbyRecord},
+};
+use sablewire_standby::{Decision, Follower, ReplicaState, Timeouts};
+use sablewire_store::{
+    SharedWal,
+    witness::{StaleReason, Verdict},
+};
+use sablewire_switch::{ExitReason, STORAGE_VERSION};
+use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, Transport, bind_listener};
+use tokio::{
+    net::TcpStream,
+    runtime,
+    sync::mpsc,
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::{
+    Pair,
+    ledger::{RecordClient, RecordEvent},
+    messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, create_transport},
+    replica::{ReplicaSession, SessionInput, open_wal, preserve_directory},
+    settings::store_settings,
+};
+use crate::{
+    api::{Api, Credentials},
+    config::NodeConfig,
+    driver::DriverHandle,
+    termination::TerminationSignals,
+    tls::ServerIdentity,
+    token,
+};
+
+/// Of each listener.
+const MAX_CONNECTION_COUNT: usize = 256;
+/// The primary uses its second connection only once the standby has prepared its directory.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Standby<'a> {
+    pair: &'a Pair,
+    config: Arc<NodeConfig>,
+    seed: &'a Seed,
+    api: Arc<Api>,
+    wal: SharedWal,
+    follower: Follower,
+    session: Option<ReplicaSession>,
+    start_time: Instant,
+}
+
+/// Returns the claim with which to start the node, or `None` after a stop request. The sockets and the WAL are then closed.
+pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<DiskClaim>> {
+    let (config, membership) = (pair.get_config(), pair.get_membership());
+    let wal = open_wal(&config)?;
+    // No request passes `Pair::admit_request`, so none needs a driver.
+    let driver = DriverHandle { calls: mpsc::channel(1).0 };
+    let api = Arc::new(Api::new(
+        &config,
+        Arc::clone(&pair.keyring),
+        issue_credentials(&config, seed)?,
+        driver,
+        Arc::clone(pair),
+    ));
+    let replica =
+        ReplicaState { session: membership.session, is_current: wal.witness.get_verdict() == Verdict::Current };
+    let follower = Follower::new(pair.timeouts, pair.member.clone(), replica, membership.was_refused);
+    let mut standby = Standby { pair, config, seed, api, wal, follower, session: None, start_time: Instant::now() };
+
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let decision = runtime.block_on(async {
+        let result = standby.run().await;
+        standby.close_session(&"this member stops following").await;
+        result
+    });
+    runtime.shutdown_background();
+    let decision = decision?;
+    standby.wal.close().context("cannot close the WAL")?;
+    match decision {
+        Some(Decision::Acquire(claim)) => {
+            tracing::warn!(?claim, "asking the ledger for the node");
+            Ok(Some(claim))
+        }
+        Some(Decision::Exit) => {
+            pair.update_membership(|membership| membership.was_refused = false)?;
+            Err(ExitReason::Superseded.into())
+        }
+        None => Ok(None),
+    }
+}
+
+fn issue_credentials(config: &NodeConfig, seed: &Seed) -> anyhow::Result<Credentials> {
+    Credentials::issue(config, seed, config.api.tls.as_ref().map(ServerIdentity::load).transpose()?)
+}
+
+/// Drops the connection of anyone but the node itself, such as a peer that still has this address.
+async fn accept_primary(
+    transport: Transport,
+    stream: TcpStream,
+    slot: ConnectionSlot,
+    connections: mpsc::Sender<(Hello, Connection)>,
+) -> anyhow::Result<()> {
+    let handshake = slot.run_until_evicted(async { anyhow::Ok(transport.accept(stream).await?) });
+    let mut connection = handshake.await?;
+    ensure!(connection.remote_id == transport.keyring.node_id(), "a standby serves no peer");
+    let hello = timeout(HELLO_TIMEOUT, connection.reader.receive_value()).await??;
+    _ = connections.send((hello, connection)).await;
+    Ok(())
+}
+
+impl Standby<'_> {
+    async fn run(&mut self) -> anyhow::Result<Option<Decision>> {
+        let mut connections = self.start_listeners()?;
+        let mut ledger = RecordClient::new(Arc::clone(&self.pair.keyring), &self.config.ledger);
+        let mut terminations = TerminationSignals::install()?;
+        let (mut is_stopping, mut is_isolated) = (self.pair.is_stopping.subscribe(), self.pair.is_isolated.subscribe());
+        tracing::info!(listen_address = %self.config.listen_address, api_address = %self.config.api.listen_address, "standby started");
+        loop {
+            let is_reachable = !*is_isolated.borrow_and_update();
+            let request = self.follower.poll_ledger_request(self.read_time_ms());
+            request.filter(|_| is_reachable).into_iter().for_each(|request| ledger.send_request(request));
+            let deadline = self.start_time + Duration::from_millis(self.follower.poll_timeout());
+            let decision = tokio::select! {
+                input = ReplicaSession::receive_input(self.session.as_mut()), if is_reachable => {
+                    self.handle_session_input(input).await?
+                }
+                event = ledger.receive_event(), if is_reachable => match event {
+                    RecordEvent::Record(record) => self.handle_record(&record)?,
+                    RecordEvent::Connected => {
+                        self.follower.handle_ledger_connected();
+                        ledger.send_request(sablewire_proto::ledger::StandbyRequest::Query);
+                        None
+                    }
+                },
+                Some((hello, connection)) = connections.recv(), if is_reachable => {
+                    self.handle_connection(hello, connection).await.map(|()| None)?
+                }
+                () = sleep_until(deadline) => None,
+                _ = is_isolated.changed() => None,
+                _ = terminations.receive_signal() => return Ok(None),
+                _ = is_stopping.changed() => return Ok(None),
+            };
+            if decision.is_some() {
+                return Ok(decision);
+            }
+        }
+    }
+
+    fn start_listeners(&self) -> anyhow::Result<mpsc::Receiver<(Hello, Connection)>> {
+        let bind =
+            |key: &str, address| bind_listener(address).with_context(|| format!("cannot listen on {key} {address}"));
+        let (api, (sender, connections)) = (Arc::clone(&self.api), mpsc::channel(2));
+        let transport = create_transport(Arc::clone(&self.pair.keyring), self.config.ledger.network_id);
+        tokio::spawn(
+            ConnectionTable::new(MAX_CONNECTION_COUNT)
+                .accept_connections(bind("listen_address", self.config.listen_address)?, move |stream, slot| {
+                    accept_primary(transport.clone(), stream, slot, sender.clone())
+                }),
+        );
+        tokio::spawn(
+            ConnectionTable::new(MAX_CONNECTION_COUNT).accept_connections(
+                bind("api.listen_address", self.config.api.listen_address)?,
+                move |stream, slot| Arc::clone(&api).serve_connection(stream, slot),
+            ),
+        );
+        Ok(connections)
+    }
+
+    fn handle_record(&mut self, record: &StandbyRecord) -> anyhow::Result<Option<Decision>> {
+        if let Some(partner) = record.find_partner(&self.pair.member.address) {
+            self.pair.update_status(|status| {
+                status.partner_address = Some(partner.address.clone());
+                status.partner_api_address.clone_from(&partner.api_address);
+            });
+        }
+        let state = match self.follower.get_session() {
+            None => StandbyState::Disconnected,
+            session if session == record.synced_session => StandbyState::InSync,
+            Some(_) => StandbyState::CatchingUp,
+        };
+        self.pair.update_status(|status| (status.state, status.incarnation) = (state, record.incarnation));
+        Ok(self.follower.handle_record(record, self.read_time_ms()))
+    }
+
+    async fn handle_connection(&mut self, hello: Hello, connection: Connection) -> anyhow::Result<()> {
+        match (hello, &mut self.session) {
+            (Hello::Checkpoints(id), Some(session)) if self.follower.get_session() == Some(id) => {
+                session.start_checkpoints(connection, &self.config.data_directory);
+            }
+            (Hello::Checkpoints(_), _) => {}
+            (Hello::Records(start), _) => {
+                ensure!(
+                    start.storage_version <= STORAGE_VERSION,
+                    "the primary writes format version {}, and this release reads versions up to {STORAGE_VERSION}; upgrade this member",
+                    start.storage_version
+                );
+                let timeouts = Timeouts { failure_ms: start.failure_timeout_ms };
+                if self.follower.accept_session(start.session, timeouts, self.read_time_ms()) {
+                    self.start_session(start, connection).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn start_session(&mut self, start: SessionStart, connection: Connection) -> anyhow::Result<()> {
+        if let Some(session) = self.session.take() {
+            session.close().await;
+        }
+        if self.pair.get_membership().lineage != start.lineage && self.wal.witness.get_verdict() != Verdict::Empty {
+            preserve_directory(&self.config.data_directory).context("cannot keep the previous state")?;
+        }
+        // Until the first checkpoint, the directory mixes two states.
+        self.wal.witness.mark_stale(StaleReason::Restored)?;
+        self.pair.update_membership(|membership| {
+            (membership.session, membership.lineage, membership.was_refused) =
+                (Some(start.session), start.lineage, false);
+            membership.partner_api_address.clone_from(&start.primary.api_address);
+        })?;
+        self.pair.set_partner(&start.primary)?;
+        self.pair.update_status(|status| status.state = StandbyState::CatchingUp);
+        tracing::info!(primary = start.primary.address, start.session.incarnation, "following the primary");
+        self.session
+            .insert(ReplicaSession::new(connection, start.sequence))
+            .write_and_acknowledge(&mut self.wal)
+            .map(drop)
+    }
+
+    async fn handle_session_input(&mut self, input: anyhow::Result<SessionInput>) -> anyhow::Result<Option<Decision>> {
+        let mut is_handover = false;
+        let result = input.and_then(|input| {
+            let SessionInput::Messages(messages) = input else { return Ok(()) };
+            self.follower.handle_message(self.read_time_ms());
+            messages.into_iter().try_for_each(|message| match message {
+                PrimaryMessage::Records(records) => {
+                    self.session.as_mut().expect("it has sent them").add_records(records)
+                }
+                PrimaryMessage::Settings(settings) => self.apply_settings(&settings),
+                PrimaryMessage::Handover => {
+                    is_handover = true;
+                    Ok(())
+                }
+            })
+        });
+        if let Err(error) = result {
+            self.close_session(&format!("{error:#}")).await;
+        } else if self.session.as_mut().expect("it has had input").write_and_acknowledge(&mut self.wal)? {
+            self.follower.complete_checkpoint();
+        }
+        Ok(self.follower.handle_handover().filter(|_| is_handover))
+    }
+
+    fn apply_settings(&self, settings: &SettingsMessage) -> anyhow::Result<()> {
+        let previous_generation = token::read_generation(&self.config.data_directory);
+        store_settings(&self.config, settings).context("cannot store the primary's settings")?;
+        if settings.token_generation > previous_generation {
+            self.api.set_credentials(issue_credentials(&self.config, self.seed)?);
+        }
+        Ok(())
+    }
+
+    async fn close_session(&mut self, reason: &dyn std::fmt::Display) {
+        if let Some(session) = self.session.take() {
+            tracing::warn!(%reason, "the session with the primary has ended");
+            session.close().await;
+            self.follower.end_session();
+            self.pair.update_status(|status| status.state = StandbyState::Disconnected);
+        }
+    }
+
+    fn read_time_ms(&self) -> u64 {
+        self.start_time.elapsed().as_millis() as u64
+    }
+}

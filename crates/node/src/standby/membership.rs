@@ -1,0 +1,82 @@
+//! The file that makes a data directory that of a pair's member.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::ledger::SessionId;
+use sablewire_store::{files, witness::StaleReason};
+
+use super::replica::open_wal;
+use crate::{
+    config::NodeConfig,
+    frame::{encode_frame, read_frame},
+};
+
+const FILE_NAME: &str = "membership";
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Membership {
+    /// The last session that has written to this directory. A grant clears it.
+    pub session: Option<SessionId>,
+    /// The ledger has refused the last process of this directory.
+    pub was_refused: bool,
+    /// The next acquisition accepts the loss of the other member's data.
+    pub is_forced: bool,
+    /// The last incarnation that started from a stale or an empty disk. Within one lineage the primary has all that any
+    /// member has confirmed.
+    pub lineage: u64,
+    pub partner_api_address: Option<String>,
+}
+
+impl Membership {
+    pub fn read_file(data_directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = data_directory.join(FILE_NAME);
+        match File::open(&path).and_then(|mut file| read_frame(&mut file)) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(None),
+            // Opening the WAL reports a directory that cannot be read.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !path.exists() => Ok(None),
+            result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    pub fn write_file(&self, data_directory: &Path) -> anyhow::Result<()> {
+        let path = data_directory.join(FILE_NAME);
+        files::replace_private_file(&path, &encode_frame(self))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn remove_file(data_directory: &Path) -> io::Result<()> {
+        fs::remove_file(data_directory.join(FILE_NAME))
+    }
+}
+
+/// Returns the path of an empty file that outlives the data directory. With it, a member whose directory was lost or
+/// restored answers no request before the ledger has granted it the node.
+pub fn get_marker_path(seed_file: &Path) -> PathBuf {
+    let mut path = seed_file.as_os_str().to_owned();
+    path.push(".paired");
+    path.into()
+}
+
+/// Returns the API address of the other member, as the node last knew it.
+pub fn read_partner_api_address(data_directory: &Path) -> Option<String> {
+    Membership::read_file(data_directory).ok()??.partner_api_address
+}
+
+/// Makes the stopped member of `config` the primary at its next start, although the other one may have newer data.
+pub fn force_promotion(config: &NodeConfig) -> anyhow::Result<()> {
+    sablewire_store::run_as_owner(&config.data_directory, || {
+        let mut wal = open_wal(config).context("stop this member first")?;
+        let membership = Membership::read_file(&config.data_directory)?.unwrap_or_default();
+        if membership.session.is_some() {
+            wal.witness.mark_stale(StaleReason::Restored)?;
+        }
+        Membership { is_forced: true, was_refused: false, ..membership }.write_file(&config.data_directory)?;
+        Ok(wal.close()?)
+    })?
+}

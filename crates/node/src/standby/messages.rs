@@ -1,0 +1,95 @@
+//! What the members exchange. The primary opens two connections for each session, so that files never delay a record.
+//! Both ends authenticate with the node's own key.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_proto::{
+    NodeId,
+    crypto::Keys,
+    ledger::{Member, SessionId},
+};
+use sablewire_transport::Transport;
+
+/// Bounds a snapshot.
+const MAX_MESSAGE_BYTES: usize = u32::MAX as usize;
+/// The standby repeats its offer, so an attempt need not outlast an outage.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The subdirectories of the data directory that a checkpoint copies.
+pub const MIRRORED_DIRECTORIES: [&str; 3] = [HISTORY_DIRECTORY, REPLAY_DIRECTORY, RESULT_DIRECTORY];
+pub const HISTORY_DIRECTORY: &str = "history";
+pub const REPLAY_DIRECTORY: &str = "replay";
+pub const RESULT_DIRECTORY: &str = "results";
+
+/// A WAL record with its sequence.
+pub type Record = (u64, Vec<u8>);
+/// The BLAKE3 hash of each file that the standby has at the start of a session, by its path in the data directory.
+pub type Inventory = std::collections::BTreeMap<String, [u8; 32]>;
+
+/// The first message of a connection.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Hello {
+    /// [`PrimaryMessage`]s follow. The standby answers each batch with its durable sequence, an `Option<u64>`.
+    Records(SessionStart),
+    /// The standby sends an [`Inventory`], and then one [`CheckpointRequest`] at a time.
+    Checkpoints(SessionId),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SessionStart {
+    pub storage_version: u16,
+    pub session: SessionId,
+    pub primary: Member,
+    pub failure_timeout_ms: u64,
+    /// See `Membership::lineage`.
+    pub lineage: u64,
+    /// Of the record before the session's first.
+    pub sequence: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum PrimaryMessage {
+    /// Consecutive records. A heartbeat has none.
+    Records(Vec<Record>),
+    Settings(SettingsMessage),
+    /// Asks the standby to take over.
+    Handover,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct SettingsMessage {
+    pub token_generation: u32,
+    pub toml: String,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointRequest {
+    /// The first request has none, so that the standby buffers no records while it receives most files.
+    pub has_snapshot: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum CheckpointMessage {
+    /// Replaces the file, or appends to it if `offset` is positive.
+    StartFile {
+        name: String,
+        offset: u64,
+    },
+    Chunk(Vec<u8>),
+    EndFile,
+    End {
+        /// The state after one record.
+        snapshot: Option<Record>,
+        /// Once the snapshot is durable, all other files are obsolete.
+        file_names: Vec<String>,
+        /// The first index and the length of the newest history segment.
+        history_end: Option<(u64, u64)>,
+    },
+}
+
+pub fn create_transport(keyring: Arc<Keys>, network_id: NodeId) -> Transport {
+    let mut transport = Transport::new(keyring, network_id, MAX_MESSAGE_BYTES);
+    transport.handshake_timeout = HANDSHAKE_TIMEOUT;
+    transport
+}

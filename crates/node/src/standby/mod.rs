@@ -1,0 +1,25 @@
+//! The hot standby: the I/O around the state machines of `sablewire_standby`. See docs/standby.md.
+//!
+//! A member's process first runs [`Pair::wait_until_candidate`], in which a standby stays for as long as it follows the
+//! primary. It then starts as any node does. A primary that the ledger supersedes ends with [`Demoted`], and is executed again.
+//!
+//! The driver knows only [`Replication`], which takes records and limits the durable sequence. It starts a thread when
+//! the node first has a standby.
+
+mod checkpoint_receiver;
+mod checkpoint_sender;
+mod follower;
+mod ledger;
+mod membership;
+mod messages;
+mod pair;
+mod primary;
+mod replica;
+mod replication;
+mod settings;
+
+pub use membership::{force_promotion, read_partner_api_address};
+pub use pair::Demoted;
+pub(crate) use pair::Pair;
+pub(crate) use replication::Replication;
+pub(crate) use settings::apply_inherited_settings;

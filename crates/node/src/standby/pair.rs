@@ -1,0 +1,275 @@
+//! What the tasks of one process share about its role in the pair.
+
+use std::{
+    fs,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use sablewire_api::{ApiError, ErrorCode, MemberRole, StandbyState, StandbyStatus};
+use sablewire_proto::{
+    crypto::{Keys, Seed},
+    ledger::{DiskClaim, Member},
+};
+use sablewire_standby::Timeouts;
+use sablewire_switch::ExitReason;
+use tokio::{
+    sync::{RwLock, RwLockReadGuard, watch},
+    time::timeout,
+};
+
+use super::{
+    follower::follow_primary,
+    membership::{Membership, get_marker_path},
+    primary::{Command, PrimaryHandle},
+};
+use crate::config::NodeConfig;
+
+/// The longest that a request waits for the ledger to decide whether this process is the primary.
+const DECISION_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest that a switchover delays new requests so that running ones finish.
+const REQUEST_GRACE: Duration = Duration::from_millis(300);
+
+/// The error with which a member's process ends when it must be executed again, to follow the other member.
+#[derive(Debug, thiserror::Error)]
+#[error("the other member is the primary")]
+pub struct Demoted;
+
+pub struct Pair {
+    pub(super) member: Member,
+    pub(super) keyring: Arc<Keys>,
+    pub(super) timeouts: Timeouts,
+    pub(super) primary: OnceLock<Arc<PrimaryHandle>>,
+    pub(super) is_isolated: watch::Sender<bool>,
+    pub(super) is_stopping: watch::Sender<bool>,
+    config: Mutex<Arc<NodeConfig>>,
+    /// `None` while the data directory has no such file.
+    membership: Mutex<Option<Membership>>,
+    is_member: AtomicBool,
+    status: watch::Sender<StandbyStatus>,
+    /// Each running request holds it for reading.
+    requests: RwLock<()>,
+}
+
+impl Pair {
+    /// With `is_joining`, a data directory that belongs to no pair yet becomes a standby.
+    pub fn open(config: &NodeConfig, keyring: Arc<Keys>, is_joining: bool) -> anyhow::Result<Arc<Self>> {
+        let membership = Membership::read_file(&config.data_directory)?;
+        let is_member = is_joining || membership.is_some() || get_marker_path(&config.seed_file).exists();
+        let role = match &membership {
+            Some(Membership { is_forced: false, session, was_refused, .. }) if session.is_some() || *was_refused => {
+                MemberRole::Standby
+            }
+            None if is_joining => MemberRole::Standby,
+            _ => MemberRole::Candidate,
+        };
+        let status = StandbyStatus {
+            role,
+            state: if is_member { StandbyState::Disconnected } else { StandbyState::Absent },
+            partner_api_address: membership.as_ref().and_then(|membership| membership.partner_api_address.clone()),
+            ..StandbyStatus::default()
+        };
+        Ok(Arc::new(Self {
+            member: Member { address: config.get_announced_address(), api_address: find_api_address(config) },
+            keyring,
+            timeouts: Timeouts { failure_ms: config.standby.failure_timeout_ms },
+            primary: OnceLock::new(),
+            is_isolated: watch::Sender::new(false),
+            is_stopping: watch::Sender::new(false),
+            config: Mutex::new(Arc::new(config.clone())),
+            membership: Mutex::new(membership),
+            is_member: is_member.into(),
+            status: watch::Sender::new(status),
+            requests: RwLock::new(()),
+        }))
+    }
+
+    /// Follows the primary for as long as this member is the standby. Returns the claim with which it then asks for the
+    /// node, or `None` after a stop request.
+    pub fn wait_until_candidate(self: &Arc<Self>, seed: &Seed) -> anyhow::Result<Option<DiskClaim>> {
+        if self.status.borrow().role != MemberRole::Standby {
+            return Ok(Some(if self.get_membership().is_forced { DiskClaim::Forced } else { DiskClaim::Current }));
+        }
+        let claim = follow_primary(self, seed)?;
+        self.update_status(|status| (status.role, status.state) = (MemberRole::Candidate, StandbyState::Disconnected));
+        Ok(claim)
+    }
+
+    /// Converts the driver's `result` into that of the process.
+    pub fn finish_process(&self, result: anyhow::Result<()>) -> anyhow::Result<()> {
+        let is_superseded = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&ExitReason::Superseded));
+        if !(is_superseded && self.is_member()) {
+            self.primary.get().into_iter().for_each(|primary| primary.wait_for_standby(self.timeouts));
+            return result;
+        }
+        self.update_membership(|membership| (membership.was_refused, membership.is_forced) = (true, false))?;
+        if *self.is_stopping.borrow() { Ok(()) } else { Err(Demoted.into()) }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.is_member.load(Relaxed)
+    }
+
+    pub fn get_status(&self) -> StandbyStatus {
+        let mut status = self.status.borrow().clone();
+        status.awaited_record_count = self.primary.get().map_or(0, |primary| primary.count_awaited_records());
+        status.warning = describe_risk(&status).map(String::from);
+        status
+    }
+
+    /// Fails unless this process may answer for the node. A switchover waits for the returned guard.
+    pub async fn admit_request(&self) -> Result<RwLockReadGuard<'_, ()>, ApiError> {
+        let guard = self.requests.read().await;
+        let status = self.wait_for_status(DECISION_TIMEOUT, |status| status.role != MemberRole::Candidate).await;
+        let message = match (status.role, status.partner_address) {
+            (MemberRole::Primary, _) => return Ok(guard),
+            (MemberRole::Standby, Some(address)) => format!("this member is the standby of the primary at {address}"),
+            (MemberRole::Standby, None) => "this member is a standby, and has not reached a primary".into(),
+            (MemberRole::Candidate, _) => "the ledger has not confirmed that this member is the primary".into(),
+        };
+        Err(ApiError::new(ErrorCode::NotPrimary, message))
+    }
+
+    /// Returns once the standby has the node.
+    pub async fn switch_over(&self) -> Result<StandbyStatus, ApiError> {
+        let primary = self.get_primary().await?;
+        let refuse = |message| Err(ApiError::new(ErrorCode::Unavailable, message));
+        {
+            // New requests queue behind a waiting writer.
+            let _guard = timeout(REQUEST_GRACE, self.requests.write()).await;
+            if !primary.start_handover(self) {
+                return refuse("the standby is not in sync");
+            }
+        }
+        let max_duration = Duration::from_millis(2 * self.timeouts.session_ms());
+        match self.wait_for_status(max_duration, |status| status.role != MemberRole::Candidate).await.role {
+            MemberRole::Standby => Ok(self.get_status()),
+            MemberRole::Primary => refuse("the standby did not take over, and this member is still the primary"),
+            MemberRole::Candidate => {
+                Err(ApiError::new(ErrorCode::Internal, "the ledger has not confirmed the switchover"))
+            }
+        }
+    }
+
+    /// Makes the node one without a standby.
+    pub async fn remove_standby(&self) -> Result<StandbyStatus, ApiError> {
+        if !self.get_primary().await?.remove_standby(self) {
+            return Err(ApiError::new(
+                ErrorCode::Conflict,
+                "the standby is connected, or the ledger is not; stop the standby first",
+            ));
+        }
+        let max_duration = Duration::from_millis(self.timeouts.session_ms());
+        let status = self.wait_for_status(max_duration, |status| status.role != MemberRole::Candidate).await;
+        let mut membership = self.membership.lock().unwrap();
+        if (status.role, self.status.borrow().state) != (MemberRole::Primary, StandbyState::Disconnected) {
+            return Err(ApiError::new(ErrorCode::Internal, "the ledger has not confirmed the removal"));
+        }
+        let config = self.get_config();
+        Membership::remove_file(&config.data_directory).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        _ = fs::remove_file(get_marker_path(&config.seed_file));
+        *membership = None;
+        self.is_member.store(false, Relaxed);
+        self.status.send_replace(StandbyStatus { incarnation: status.incarnation, ..StandbyStatus::default() });
+        drop(membership);
+        Ok(self.get_status())
+    }
+
+    /// Makes a demotion end the process, and bounds how long a stop waits for the standby and the ledger.
+    pub fn request_stop(&self) {
+        self.is_stopping.send_replace(true);
+    }
+
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.is_isolated.send_replace(is_isolated);
+    }
+
+    /// Reports the configuration in effect, which the standby inherits.
+    pub fn set_config(&self, config: &NodeConfig) {
+        *self.config.lock().unwrap() = Arc::new(config.clone());
+        self.primary.get().into_iter().for_each(|primary| primary.send_command(Command::SendSettings));
+    }
+
+    pub(super) fn get_config(&self) -> Arc<NodeConfig> {
+        Arc::clone(&self.config.lock().unwrap())
+    }
+
+    pub(super) fn get_membership(&self) -> Membership {
+        self.membership.lock().unwrap().clone().unwrap_or_default()
+    }
+
+    /// Durably makes this process a member, and applies `update`.
+    pub(super) fn update_membership(&self, update: impl FnOnce(&mut Membership)) -> anyhow::Result<()> {
+        let (mut stored, config) = (self.membership.lock().unwrap(), self.get_config());
+        let mut membership = stored.clone().unwrap_or_default();
+        update(&mut membership);
+        self.is_member.store(true, Relaxed);
+        if stored.is_none() {
+            self.update_status(|status| status.state = StandbyState::Disconnected);
+            let path = get_marker_path(&config.seed_file);
+            if let Err(error) = sablewire_store::files::replace_private_file(&path, &[]) {
+                tracing::warn!(?path, %error, "cannot create the marker; after a loss of data_directory, start with --standby");
+            }
+        }
+        if stored.as_ref() != Some(&membership) {
+            membership.write_file(&config.data_directory)?;
+            *stored = Some(membership);
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_partner(&self, partner: &Member) -> anyhow::Result<()> {
+        self.update_membership(|membership| membership.partner_api_address.clone_from(&partner.api_address))?;
+        self.update_status(|status| {
+            status.partner_address = Some(partner.address.clone());
+            status.partner_api_address.clone_from(&partner.api_address);
+        });
+        Ok(())
+    }
+
+    pub(super) fn update_status(&self, update: impl FnOnce(&mut StandbyStatus)) {
+        self.status.send_modify(update);
+    }
+
+    async fn get_primary(&self) -> Result<&PrimaryHandle, ApiError> {
+        if self.is_member() {
+            drop(self.admit_request().await?);
+        }
+        let primary = self.primary.get().filter(|_| self.is_member());
+        Ok(primary.ok_or_else(|| ApiError::new(ErrorCode::NotFound, "the node has no standby"))?)
+    }
+
+    /// Returns the status once it satisfies `condition`, or after `max_duration`.
+    async fn wait_for_status(&self, max_duration: Duration, condition: fn(&StandbyStatus) -> bool) -> StandbyStatus {
+        let mut receiver = self.status.subscribe();
+        _ = timeout(max_duration, async { receiver.wait_for(condition).await.is_ok() }).await;
+        self.status.borrow().clone()
+    }
+}
+
+fn describe_risk(status: &StandbyStatus) -> Option<&'static str> {
+    match (status.role, status.state) {
+        (_, StandbyState::Absent) => None,
+        (MemberRole::Candidate, _) => Some("this member serves nothing until the ledger names the primary"),
+        (_, StandbyState::InSync) => None,
+        (_, StandbyState::CatchingUp) => Some("the standby is catching up, and cannot take over yet"),
+        (_, StandbyState::Disconnected) => {
+            Some("the standby is not connected to a primary, so no record is replicated")
+        }
+    }
+}
+
+/// Returns the address at which a client of the other member reaches this one's API.
+fn find_api_address(config: &NodeConfig) -> Option<String> {
+    let (address, announced_address) = (config.api.listen_address, config.get_announced_address());
+    if address.ip().is_unspecified() {
+        return Some(format!("{}:{}", announced_address.rsplit_once(':')?.0, address.port()));
+    }
+    // A loopback address would name another process on the other member's machine.
+    let is_one_machine =
+        announced_address.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback());
+    (is_one_machine || !address.ip().is_loopback()).then(|| address.to_string())
+}

@@ -1,0 +1,122 @@
+//! The driver's end of the replication. It does not depend on how a record becomes durable locally.
+
+use std::sync::Arc;
+
+use sablewire_api::MemberRole;
+use sablewire_proto::ledger::{LedgerEvent, NodeGrant, Ownership, StandbyEvent};
+use sablewire_switch::{Sequence, Switch};
+
+use super::{
+    Pair,
+    primary::{Command, PrimaryHandle},
+};
+use crate::driver::DriverHandle;
+
+/// With this many records awaiting the standby, further input joins one later record.
+const MAX_AWAITED_RECORD_COUNT: u64 = 64;
+
+pub struct Replication {
+    pair: Arc<Pair>,
+    driver: DriverHandle,
+    /// `None` until this process has a grant and a standby.
+    primary: Option<Arc<PrimaryHandle>>,
+    submitted_sequence: Sequence,
+    confirmed_sequence: Sequence,
+    error: Option<anyhow::Error>,
+}
+
+impl Replication {
+    pub fn new(pair: Arc<Pair>, driver: DriverHandle) -> Self {
+        let (primary, submitted_sequence, confirmed_sequence, error) = Default::default();
+        Self { pair, driver, primary, submitted_sequence, confirmed_sequence, error }
+    }
+
+    /// Call it for every record before its local write, which then overlaps the standby's.
+    pub fn submit_record(&mut self, sequence: Sequence, record: &[u8]) {
+        self.submitted_sequence = sequence;
+        self.primary.iter().for_each(|primary| primary.submit_record(sequence.0, record));
+    }
+
+    /// Returns the newest record whose outputs may leave the process, if those through `local_sequence` are durable
+    /// here. Fails with `ExitReason::Superseded` once the standby has taken over.
+    pub fn limit_sequence(&mut self, local_sequence: Sequence) -> anyhow::Result<Sequence> {
+        self.error.take().map_or(Ok(()), Err)?;
+        let sequence = match &self.primary {
+            Some(primary) => Sequence(primary.limit_sequence(local_sequence.0)?),
+            None => local_sequence,
+        };
+        self.confirmed_sequence = self.confirmed_sequence.max(sequence);
+        Ok(self.confirmed_sequence)
+    }
+
+    pub fn is_backlog_full(&self) -> bool {
+        self.primary.as_ref().is_some_and(|primary| primary.count_awaited_records() >= MAX_AWAITED_RECORD_COUNT)
+    }
+
+    /// Waits until [`Self::limit_sequence`] may have another result. Cancellation safe.
+    pub fn wait_for_progress(&self) -> impl Future<Output = ()> + use<> {
+        let primary = self.primary.clone();
+        async move {
+            match primary {
+                Some(primary) => primary.driver_waker.notified().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Call it before `switch` gets `event`. Returns whether it should get it.
+    pub fn observe_event(&mut self, event: &LedgerEvent, switch: &Switch) -> bool {
+        let result = match event {
+            LedgerEvent::Standby(event) => self.handle_standby_event(event, switch),
+            LedgerEvent::Ownership(Ownership::Granted(grant)) if switch.get_grant().is_none() => {
+                self.handle_grant(grant.body, switch)
+            }
+            // The connections stay open until the peers have heard of the new primary.
+            LedgerEvent::Ownership(Ownership::Refused) => {
+                return !self.primary.as_ref().is_some_and(|primary| primary.is_handing_over());
+            }
+            _ => Ok(()),
+        };
+        self.error = self.error.take().or(result.err());
+        true
+    }
+
+    fn handle_standby_event(&mut self, event: &StandbyEvent, switch: &Switch) -> anyhow::Result<()> {
+        match (event, switch.get_grant()) {
+            (StandbyEvent::Record(record), None) => {
+                record.find_partner(&self.pair.member.address).map_or(Ok(()), |partner| self.pair.set_partner(partner))
+            }
+            (StandbyEvent::Offer(standby), Some(grant)) => {
+                self.start_primary(grant.body)?.send_command(Command::Connect(standby.clone()));
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn handle_grant(&mut self, grant: NodeGrant, switch: &Switch) -> anyhow::Result<()> {
+        if self.pair.is_member() {
+            let lineage = if switch.is_disk_unconfirmed() { grant.incarnation } else { grant.base_incarnation };
+            self.pair.update_membership(|membership| {
+                (membership.session, membership.was_refused, membership.is_forced) = (None, false, false);
+                membership.lineage = membership.lineage.max(lineage);
+            })?;
+            self.start_primary(grant)?;
+        }
+        self.pair.update_status(|status| {
+            // The thread may already have seen a newer grant.
+            if status.incarnation <= grant.incarnation {
+                (status.role, status.incarnation) = (MemberRole::Primary, grant.incarnation);
+            }
+        });
+        Ok(())
+    }
+
+    fn start_primary(&mut self, grant: NodeGrant) -> anyhow::Result<&PrimaryHandle> {
+        if self.primary.is_none() {
+            self.primary =
+                Some(PrimaryHandle::spawn(&self.pair, self.driver.clone(), grant, self.submitted_sequence.0)?);
+        }
+        Ok(self.primary.as_ref().expect("it was just started"))
+    }
+}

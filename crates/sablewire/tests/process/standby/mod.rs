@@ -1,0 +1,5 @@
+//! A node with a hot standby: promise 9, and the commands of docs/standby.md.
+
+mod operation;
+mod support;
+mod takeovers;

@@ -1,0 +1,119 @@
+//! The standby's end: which session it follows, and when it asks for the node.
+
+use sablewire_proto::ledger::{DiskClaim, Member, SessionId, StandbyRecord, StandbyRequest};
+
+use crate::Timeouts;
+
+/// What a member's disk says about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ReplicaState {
+    /// The last session that it has accepted. Store it before any data of that session.
+    pub session: Option<SessionId>,
+    /// It has that session's first checkpoint, and nothing suggests that a later write is missing.
+    pub is_current: bool,
+}
+
+/// How a process stops following. It first closes its session, and acknowledges nothing afterwards: that is the fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Start the node from this disk.
+    Acquire(DiskClaim),
+    /// Another process runs the node at this member's address.
+    Exit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Follower {
+    timeouts: Timeouts,
+    member: Member,
+    replica: ReplicaState,
+    /// The ledger has refused this disk, and no session has replaced its content since.
+    was_refused: bool,
+    /// `None` without a connection to the primary.
+    heard_at_ms: Option<u64>,
+    next_request_ms: u64,
+}
+
+impl Follower {
+    pub fn new(timeouts: Timeouts, member: Member, replica: ReplicaState, was_refused: bool) -> Self {
+        Self { timeouts, member, replica, was_refused, heard_at_ms: None, next_request_ms: 0 }
+    }
+
+    /// Returns the session whose connection is open.
+    pub fn get_session(&self) -> Option<SessionId> {
+        self.heard_at_ms.and(self.replica.session)
+    }
+
+    /// Returns whether `session` replaces the current one. A delayed or superseded primary must not overwrite a disk that
+    /// is in sync. The pair uses the primary's `timeouts`.
+    pub fn accept_session(&mut self, session: SessionId, timeouts: Timeouts, now_ms: u64) -> bool {
+        let is_newer = Some(session) > self.replica.session;
+        if is_newer {
+            self.replica = ReplicaState { session: Some(session), is_current: false };
+            (self.timeouts, self.heard_at_ms, self.was_refused) = (timeouts, Some(now_ms), false);
+        }
+        is_newer
+    }
+
+    /// Reports that a checkpoint of the session is durable, together with every record received after it.
+    pub fn complete_checkpoint(&mut self) {
+        self.replica.is_current = true;
+    }
+
+    /// Reports any message of the session.
+    pub fn handle_message(&mut self, now_ms: u64) {
+        self.heard_at_ms = self.heard_at_ms.map(|_| now_ms);
+    }
+
+    /// Reports that the session's connection is closed.
+    pub fn end_session(&mut self) {
+        (self.heard_at_ms, self.next_request_ms) = (None, 0);
+    }
+
+    /// Handles the primary's request to take over.
+    pub fn handle_handover(&self) -> Option<Decision> {
+        let session = self.get_session().filter(|_| self.replica.is_current)?;
+        Some(Decision::Acquire(DiskClaim::Takeover(session)))
+    }
+
+    pub fn handle_ledger_connected(&mut self) {
+        self.next_request_ms = 0;
+    }
+
+    /// Returns when [`Self::poll_ledger_request`] is due.
+    pub fn poll_timeout(&self) -> u64 {
+        self.next_request_ms.max(self.get_failure_time_ms())
+    }
+
+    pub fn poll_ledger_request(&mut self, now_ms: u64) -> Option<StandbyRequest> {
+        (now_ms >= self.poll_timeout()).then(|| {
+            self.next_request_ms = now_ms + self.timeouts.query_interval_ms();
+            StandbyRequest::Offer(self.member.clone())
+        })
+    }
+
+    /// Handles a record from the ledger, of any age. A silent session stays open until one arrives, so that it can
+    /// continue if the ledger is unreachable too.
+    pub fn handle_record(&self, record: &StandbyRecord, now_ms: u64) -> Option<Decision> {
+        let ReplicaState { session, is_current } = self.replica;
+        if now_ms < self.get_failure_time_ms() {
+            return None;
+        }
+        if let Some(synced_session) = record.synced_session {
+            return (is_current && session == Some(synced_session))
+                .then_some(Decision::Acquire(DiskClaim::Takeover(synced_session)));
+        }
+        // This member has had a grant that its disk does not show: it crashed during a takeover, or the disk is old.
+        let is_primary = record.primary.address == self.member.address
+            && session.is_none_or(|session| session.incarnation < record.incarnation);
+        is_primary.then_some(match (self.was_refused, is_current) {
+            (true, _) => Decision::Exit,
+            (false, true) => Decision::Acquire(DiskClaim::Current),
+            (false, false) => Decision::Acquire(DiskClaim::Stale),
+        })
+    }
+
+    fn get_failure_time_ms(&self) -> u64 {
+        self.heard_at_ms.map_or(0, |heard_at_ms| heard_at_ms + self.timeouts.failure_ms)
+    }
+}
