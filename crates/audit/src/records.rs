@@ -41,6 +41,9 @@ pub struct RunInfo {
     pub policy: PolicyKind,
     /// The nodes' setting.
     pub max_stall_ticks: u64,
+    /// Every honest node had a standby, so none may have lost a record.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_standbys: bool,
     /// From the launch to time 0.
     pub startup_ms: u64,
     /// From the end of the last phase to the resolution of the last HTLC.

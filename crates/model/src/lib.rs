@@ -18,6 +18,7 @@ mod processes;
 mod properties;
 mod rules;
 mod situations;
+mod standby;
 mod state;
 mod suites;
 mod transitions;

@@ -84,6 +84,9 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
         Box::new(CarrierModel { is_payer_honest: true, removed_rule: None }),
         Box::new(CarrierModel { is_payer_honest: false, removed_rule: None }),
     ]
+    .into_iter()
+    .chain(crate::standby::list_quick_checks())
+    .collect()
 }
 
 /// Returns the further checks of the default run.
@@ -308,6 +311,9 @@ pub fn list_full_checks() -> Vec<Box<dyn Check>> {
         ),
         check_ownership(4, 1),
     ]
+    .into_iter()
+    .chain(crate::standby::list_full_checks())
+    .collect()
 }
 
 /// Returns the checks that need a machine with many cores.

@@ -10,6 +10,7 @@ mod disk;
 pub mod fuzz;
 mod keyring;
 mod scenario;
+pub mod standby;
 mod world;
 
 pub use checker::Violation;

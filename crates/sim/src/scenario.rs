@@ -163,6 +163,7 @@ impl Player<'_> {
         }
         let run = RunInfo {
             mode: RunMode::Simulation,
+            has_standbys: false,
             policy: world.config.switch.admission.policy,
             max_stall_ticks: world.config.switch.compute_force_close_ticks(world.config.ledger.tick_ms),
             startup_ms: 0,

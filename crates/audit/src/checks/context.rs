@@ -47,7 +47,7 @@ impl<'a> Context<'a> {
         let mut has_lost_history = vec![false; node_count];
         for fault in scenario.faults.iter().filter(|fault| fault.action.loses_history()) {
             if let FaultTarget::Node(node) = fault.target {
-                has_lost_history[node as usize] = true;
+                has_lost_history[node as usize] = !records.run.has_standbys || scenario.attackers.contains(&node);
             }
         }
         let ends = records.channels.iter().map(|end| ((end.scid, end.node), end)).collect();

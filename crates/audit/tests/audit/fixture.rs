@@ -59,6 +59,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
     let records = RunRecords {
         run: RunInfo {
             mode: RunMode::Processes,
+            has_standbys: false,
             policy: Default::default(),
             max_stall_ticks: 2016,
             startup_ms: 100,

@@ -38,6 +38,9 @@ pub struct HubOptions {
     /// The cores of everything else
     #[arg(long, value_name = "LIST")]
     peer_cores: String,
+    /// The cores of the hub's standby [default: those of the peers]
+    #[arg(long, value_name = "LIST", requires = "standby")]
+    standby_cores: Option<String>,
     /// Each peer has one channel with the hub and pays the next peer
     #[arg(long, value_name = "N", default_value_t = 64, value_parser = value_parser!(u16).range(2..=500))]
     peers: u16,
@@ -77,6 +80,7 @@ struct Sample {
     signed_proof_count: u64,
     wal_record_count: u64,
     hub_cpu_time: Duration,
+    standby_cpu_time: Option<Duration>,
     peer_cpu_time: Duration,
 }
 
@@ -105,7 +109,9 @@ fn provision_star(options: &HubOptions, hub_core_count: usize, directory: &Path)
     let layout = Layout::reserve_loopback(scenario.topology.node_count(), settings.select_replica_count(&scenario)?)?;
     let get_address = |node| layout.nodes[node as usize].public.address.clone();
     let plan = NetworkPlan::new(&scenario, settings.policy, Keys::from_seed, get_address);
-    Ok((provision_network(&scenario, &settings, layout, directory)?, plan))
+    let mut network = provision_network(&scenario, &settings, layout, directory)?;
+    network.standbys.retain(|node, _| *node == hub);
+    Ok((network, plan))
 }
 
 async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOptions) -> Result<HubResult> {
@@ -133,6 +139,10 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
     hub.wait_until(|info| info.is_synced && info.channel_count > 0, POLL_INTERVAL, Instant::now() + RESPONSE_TIMEOUT)
         .await?;
     pin_process(hub.daemon.process.pid().context("the hub has exited")?, &options.hub_cores)?;
+    network.start_standbys().await?;
+    if let Some((standby, cores)) = network.standbys.values().next().zip(options.standby_cores.as_ref()) {
+        pin_process(standby.daemon.process.pid().context("the standby has exited")?, cores)?;
+    }
 
     let mut peers = JoinSet::new();
     for (index, channel) in channels.iter().cloned().enumerate() {
@@ -144,19 +154,24 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
         });
     }
     tokio::select! {
-        result = sample_hub(hub, &load, options) => result,
+        result = sample_hub(hub, network.standbys.values().next(), &load, options) => result,
         Some(joined) = peers.join_next() => match joined?.context("a peer failed")? {},
     }
 }
 
-async fn sample_hub(hub: &LocalNode, load: &Load, options: &HubOptions) -> Result<HubResult> {
+async fn sample_hub(
+    hub: &LocalNode,
+    standby: Option<&LocalNode>,
+    load: &Load,
+    options: &HubOptions,
+) -> Result<HubResult> {
     let deadline = Instant::now() + RESPONSE_TIMEOUT;
     hub.wait_until(|info| info.active_channel_count == info.channel_count, POLL_INTERVAL, deadline).await?;
     load.start_signal.set(())?;
     sleep(Duration::from_millis(options.warmup_ms)).await;
-    let first = take_sample(hub, load).await?;
+    let first = take_sample(hub, standby, load).await?;
     let longest_pause = measure_longest_pause(load, Duration::from_millis(options.duration_ms)).await;
-    let last = take_sample(hub, load).await?;
+    let last = take_sample(hub, standby, load).await?;
     load.is_stopping.store(true, Relaxed);
     verify_totals(hub, load).await?;
     ensure!(last.forward_count > first.forward_count, "the hub forwarded nothing in {} ms", options.duration_ms);
@@ -178,8 +193,9 @@ async fn measure_longest_pause(load: &Load, duration: Duration) -> Duration {
     longest_pause
 }
 
-async fn take_sample(hub: &LocalNode, load: &Load) -> Result<Sample> {
-    let totals = hub.client.get_info().await?.totals;
+async fn take_sample(hub: &LocalNode, standby: Option<&LocalNode>, load: &Load) -> Result<Sample> {
+    let sablewire_api::NodeInfo { totals, standby: status, .. } = hub.client.get_info().await?;
+    ensure!(status.as_ref().is_none_or(|status| status.warning.is_none()), "the standby is not in sync: {status:?}");
     Ok(Sample {
         time: Instant::now(),
         forward_count: totals.settled_forward_count,
@@ -188,6 +204,7 @@ async fn take_sample(hub: &LocalNode, load: &Load) -> Result<Sample> {
         signed_proof_count: totals.signed_proof_count,
         wal_record_count: totals.wal_record_count,
         hub_cpu_time: hub.daemon.process.read_cpu_time(),
+        standby_cpu_time: standby.map(|standby| standby.daemon.process.read_cpu_time()),
         peer_cpu_time: read_own_cpu_time(),
     })
 }
@@ -232,8 +249,11 @@ impl fmt::Display for HubResult {
         let seconds = (last.time - first.time).as_secs_f64();
         let forward_count = (last.forward_count - first.forward_count) as f64;
         writeln!(formatter, "forwards per second: {:.0}", forward_count / seconds)?;
+        let standby = last.standby_cpu_time.zip(first.standby_cpu_time).map(|(last, first)| ("standby", last - first));
         for (name, cpu_time) in
             [("hub", last.hub_cpu_time - first.hub_cpu_time), ("peer", last.peer_cpu_time - first.peer_cpu_time)]
+                .into_iter()
+                .chain(standby)
         {
             writeln!(formatter, "{name} CPU per forward: {:.1} us", cpu_time.as_secs_f64() * 1e6 / forward_count)?;
             writeln!(formatter, "{name} cores busy: {:.2}", cpu_time.as_secs_f64() / seconds)?;

@@ -146,7 +146,33 @@ impl Manifest {
             node_counts[host_index] += 1;
             nodes.push(Location { host_index, public: allocate_endpoint(host_index)?, internal });
         }
-        Ok(Layout { host_index: local_host_index, nodes, replicas, _loopback_block: block })
+        Ok(Layout {
+            host_index: local_host_index,
+            nodes,
+            replicas,
+            standbys: Vec::new(),
+            _standby_block: None,
+            _loopback_block: block,
+        })
+    }
+
+    /// Spreads the standbys of each host's nodes over the other hosts. Each takes two ports after those of the nodes.
+    pub(crate) fn assign_standbys(&self, layout: &mut Layout) -> Result<()> {
+        layout.reserve_standbys()?;
+        let mut port_offsets = vec![0; self.hosts.len()];
+        for location in layout.nodes.iter().chain(&layout.replicas).chain(&layout.replicas) {
+            port_offsets[location.host_index] += 1;
+        }
+        for (node, (standby, relay)) in layout.nodes.iter().zip(&mut layout.standbys) {
+            let other_hosts = (0..self.hosts.len()).filter(|index| *index != node.host_index);
+            let host_index = other_hosts.min_by_key(|index| (self.hosts[*index].weight == 0, port_offsets[*index]));
+            standby.host_index = host_index.unwrap_or(node.host_index);
+            let (host, port_offset) = (&self.hosts[standby.host_index], &mut port_offsets[standby.host_index]);
+            (standby.public, *relay) =
+                (host.get_endpoint(*port_offset + 1)?, Some(host.get_endpoint(*port_offset + 2)?));
+            *port_offset += 2;
+        }
+        Ok(())
     }
 }
 
@@ -171,6 +197,19 @@ mod tests {
         assert_eq!([0, 1, 2].map(count_nodes), [1, 2, 6]);
         assert_eq!(layout.replicas[0].public.address, "a:10001");
         assert_eq!(layout.nodes[4].public.address, "a:10003");
+    }
+
+    #[test]
+    fn each_standby_is_on_another_host_and_has_ports_of_its_own() {
+        let manifest = Manifest::parse("host = [{name='a'}, {name='b'}, {name='c'}]").unwrap();
+        let mut layout = manifest.build_layout(&build_ring_topology(9), 0).unwrap();
+        manifest.assign_standbys(&mut layout).unwrap();
+        let mut addresses = HashSet::from([&layout.replicas[0].public.address, &layout.replicas[0].internal.address]);
+        for (node, (standby, relay)) in layout.nodes.iter().zip(&layout.standbys) {
+            assert_ne!(node.host_index, standby.host_index);
+            addresses.extend([&node.public.address, &standby.public.address, &relay.as_ref().unwrap().address]);
+        }
+        assert_eq!(addresses.len(), 2 + 3 * 9);
     }
 
     #[test]

@@ -27,6 +27,9 @@ pub struct Layout {
     pub host_index: usize,
     pub nodes: Vec<Location>,
     pub replicas: Vec<Location>,
+    /// Where each node's standby would run, with the endpoint that relays its API if that is another host.
+    pub standbys: Vec<(Location, Option<Endpoint>)>,
+    pub _standby_block: Option<LoopbackBlock>,
     pub _loopback_block: LoopbackBlock,
 }
 
@@ -47,7 +50,15 @@ impl Layout {
         };
         let nodes = (0..node_count).map(locate_daemon).collect();
         let replicas = (node_count..node_count + replica_count).map(locate_daemon).collect();
-        Ok(Self { host_index: 0, nodes, replicas, _loopback_block: block })
+        Ok(Self { host_index: 0, nodes, replicas, standbys: Vec::new(), _standby_block: None, _loopback_block: block })
+    }
+
+    /// Puts each node's standby on a private loopback address of this machine.
+    pub fn reserve_standbys(&mut self) -> Result<()> {
+        let Self { nodes, _loopback_block, .. } = Self::reserve_loopback(self.nodes.len(), 0)?;
+        self.standbys = nodes.into_iter().map(|location| (location, None)).collect();
+        self._standby_block = Some(_loopback_block);
+        Ok(())
     }
 
     pub fn count_max_nodes_per_host(&self) -> usize {

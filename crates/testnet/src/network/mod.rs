@@ -7,10 +7,11 @@ pub mod options;
 pub mod provision;
 mod proxy;
 pub mod sizing;
+mod standbys;
 pub mod supervisor;
 pub mod usage;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use sablewire_api::{InvoiceStatus, NodeInfo};
@@ -56,6 +57,7 @@ pub struct Availability {
 
 pub struct Node {
     pub host_index: usize,
+    pub has_standby: bool,
     pub availability: watch::Sender<Availability>,
     /// `None` if the node runs on another host.
     pub local: Option<Arc<LocalNode>>,
@@ -76,6 +78,8 @@ pub struct LocalNode {
 pub struct Network {
     pub nodes: Vec<Node>,
     pub node_ids: Vec<NodeId>,
+    /// The members on this host that start as standbys.
+    pub standbys: BTreeMap<NodeIndex, LocalNode>,
     /// `None` for a replica on another host.
     pub replicas: Vec<Option<Daemon>>,
     pub shared_logs: Vec<Process>,
@@ -156,6 +160,7 @@ impl Network {
 
     fn list_processes(&self) -> impl Iterator<Item = &Process> {
         let daemons = self.replicas.iter().flatten().chain(self.list_local_nodes().map(|node| &node.daemon));
+        let daemons = daemons.chain(self.standbys.values().map(|standby| &standby.daemon));
         daemons.map(|daemon| &daemon.process).chain(&self.shared_logs)
     }
 
@@ -171,6 +176,7 @@ impl Network {
             progress.inc(1);
         }
         drop(progress);
+        self.start_standbys().await?;
         let deadline = Instant::now() + RESPONSE_TIMEOUT / 2;
         let wait_for_channels =
             |node: Arc<LocalNode>| async move { node.wait_until(is_usable, READINESS_POLL_INTERVAL, deadline).await };

@@ -21,6 +21,9 @@ pub struct NetworkOptions {
     /// Let groups of nodes share their durable writes, for networks whose writes exceed the disk.
     #[arg(long)]
     pub shared_log: bool,
+    /// Give every honest node a standby, on another host if there is one. A fault then hits its current primary.
+    #[arg(long)]
+    pub standby: bool,
     /// Confine the daemons to this many cores, which leaves the others to the load generator.
     #[arg(long, value_name = "COUNT")]
     pub daemon_cores: Option<std::num::NonZeroUsize>,

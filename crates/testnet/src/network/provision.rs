@@ -20,7 +20,7 @@ use sablewire_scenario::{FaultAction, FaultTarget, NetworkPlan, NodeIndex, Scena
 use super::{
     Daemon, LocalNode, Network, Node, RESPONSE_TIMEOUT,
     directory::{NetworkDirectory, write_private_file},
-    layout::Layout,
+    layout::{Layout, Location},
     options::apply_settings,
     proxy::LedgerProxy,
     sizing::{NodeSize, compute_node_sizes},
@@ -48,9 +48,12 @@ struct Provisioner<'a> {
 pub fn provision_network(
     scenario: &Scenario,
     options: &NetworkOptions,
-    layout: Layout,
+    mut layout: Layout,
     output_directory: &Path,
 ) -> Result<Network> {
+    if options.standby && layout.standbys.is_empty() {
+        layout.reserve_standbys()?;
+    }
     let plan = NetworkPlan::new(scenario, options.policy, Keys::from_seed, |node| {
         layout.nodes[node as usize].public.address.clone()
     });
@@ -92,9 +95,15 @@ pub fn provision_network(
     let ledger_endpoint = LedgerEndpoint { network_id, addresses };
     let mut next_shared_logs = provisioner.shared_log_directories.iter().cycle();
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
+    let mut standbys = std::collections::BTreeMap::new();
     for ((size, location), node) in
         compute_node_sizes(scenario, &layout, options.count_daemon_cores()).iter().zip(&layout.nodes).zip(0..)
     {
+        let standby = layout.standbys.get(node as usize).filter(|_| !scenario.attackers.contains(&node));
+        if let Some((location, _)) = standby.filter(|(location, _)| layout.is_local(location)) {
+            let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
+            standbys.insert(node, provisioner.write_standby(node, config, location)?);
+        }
         let mut local = None;
         if layout.is_local(location) {
             let mut config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
@@ -106,9 +115,18 @@ pub fn provision_network(
             // A MiB holds over 2,048 invoices, and a fault can cause a second invoice for a row.
             let limit_mib = config.switch.max_paid_results_mib.min(config.switch.max_unpaid_results_mib);
             local_node.drops_invoices = size.row_count > 1024 * limit_mib as usize;
+            if let Some((location, relay)) = standby {
+                local_node.client =
+                    local_node.client.with_partner(&relay.as_ref().unwrap_or(&location.internal).address);
+            }
             local = Some(Arc::new(local_node));
         }
-        nodes.push(Node { host_index: location.host_index, availability: Default::default(), local });
+        nodes.push(Node {
+            host_index: location.host_index,
+            has_standby: standby.is_some(),
+            availability: Default::default(),
+            local,
+        });
     }
 
     let Provisioner { plan, ledger_proxy, supervisor, shared_log_directories, .. } = provisioner;
@@ -121,6 +139,7 @@ pub fn provision_network(
     ledger.timeout = RESPONSE_TIMEOUT;
     Ok(Network {
         nodes,
+        standbys,
         node_ids: plan.node_ids,
         shared_logs: shared_log_directories.iter().map(define_shared_log).collect(),
         replicas,
@@ -201,6 +220,23 @@ impl Provisioner<'_> {
         let daemon = self.write_daemon(name, "node", directory, &config.to_toml()?, &config.data_directory)?;
         let token = derive_token(seed, Scope::Admin, config.api.token_generation);
         Ok(LocalNode::new(node, daemon, config.api.listen_address, token))
+    }
+
+    fn write_standby(&self, node: NodeIndex, mut config: NodeConfig, location: &Location) -> Result<LocalNode> {
+        (config.listen_address, config.api.listen_address) =
+            (location.public.listen_address, location.internal.listen_address);
+        config.announced_address = Some(location.public.address.clone());
+        let directory = self.directory.get_node_path(node, &config.alias).join("standby");
+        let (seed, name) = (&self.plan.node_seeds[node as usize], format!("the standby of node {:?}", config.alias));
+        write_seed(&directory, &config.seed_file, seed)?;
+        let mut daemon = self.write_daemon(name, "node", directory, &config.to_toml()?, &config.data_directory)?;
+        daemon.process.arguments.push("--standby".into());
+        Ok(LocalNode::new(
+            node,
+            daemon,
+            config.api.listen_address,
+            derive_token(seed, Scope::Admin, config.api.token_generation),
+        ))
     }
 
     fn write_daemon(

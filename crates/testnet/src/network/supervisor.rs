@@ -107,7 +107,7 @@ struct ProcessState {
 pub struct Process {
     supervisor: Supervisor,
     name: String,
-    arguments: Vec<OsString>,
+    pub arguments: Vec<OsString>,
     log_path: PathBuf,
     /// Added to the launcher's own nice value at each start.
     pub nice_increment: i32,

@@ -21,7 +21,7 @@ use crate::network::{Daemon, LocalNode, Network, RESPONSE_TIMEOUT, directory::co
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CHANNEL_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// How long after a node's return its channels are polled. One that has lost its disk first waits for its lease.
-const RECOVERY_OBSERVATION_MS: u64 = 5000 + sablewire_proto::ledger::DEFAULT_LEASE_MS;
+pub(super) const RECOVERY_OBSERVATION_MS: u64 = 5000 + sablewire_proto::ledger::DEFAULT_LEASE_MS;
 /// A ledger fault that starts this soon after another has ended hits the same replica, which keeps a majority intact.
 const REPLICA_RECOVERY_MS: u64 = 3000;
 
@@ -31,7 +31,8 @@ enum Target {
     Replica(usize),
 }
 
-/// A node's return after one fault, or after several that overlap.
+/// A node's return after one fault, or after several that overlap. With a standby, all times count from the first
+/// fault's start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recovery {
     /// When the last fault ended.
@@ -97,9 +98,11 @@ fn get_backup_path(daemon: &Daemon) -> PathBuf {
 /// Copies the data directory of each daemon that has a `stale_disk` fault. The daemon is stopped meanwhile.
 pub async fn back_up_disks(network: &Network, faults: &[Fault]) -> Result<()> {
     for (target, faults) in group_faults(faults, network.replicas.len()) {
-        if let Some(daemon) = target.find_daemon(network)
-            && faults.iter().any(|fault| fault.action == FaultAction::StaleDisk)
-        {
+        if faults.iter().all(|fault| fault.action != FaultAction::StaleDisk) {
+            continue;
+        }
+        let standby = if let Target::Node(node) = target { network.standbys.get(&node) } else { None };
+        for daemon in target.find_daemon(network).into_iter().chain(standby.map(|standby| &standby.daemon)) {
             daemon.process.pause().await?;
             copy_directory(&daemon.data_directory, &get_backup_path(daemon))
                 .with_context(|| format!("cannot copy {}", daemon.data_directory.display()))?;
@@ -127,14 +130,14 @@ pub async fn inject_faults(network: &Arc<Network>, faults: &[Fault], clock: Scen
 
 /// The combined effect of the faults that are active at one time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct FaultState {
-    is_killed: bool,
-    is_paused: bool,
-    is_isolated: bool,
+pub(super) struct FaultState {
+    pub is_killed: bool,
+    pub is_paused: bool,
+    pub is_isolated: bool,
 }
 
 impl FaultState {
-    fn compute(faults: &[Fault], time_ms: u64) -> Self {
+    pub fn compute(faults: &[Fault], time_ms: u64) -> Self {
         let active_faults = faults.iter().filter(|fault| (fault.time_ms..fault.compute_end_ms()).contains(&time_ms));
         let actions: Vec<_> = active_faults.map(|fault| fault.action).collect();
         Self {
@@ -145,19 +148,24 @@ impl FaultState {
     }
 }
 
-fn kills_process(action: FaultAction) -> bool {
+pub(super) fn kills_process(action: FaultAction) -> bool {
     !matches!(action, FaultAction::Pause | FaultAction::Isolate)
 }
 
-struct FaultInjector {
-    network: Arc<Network>,
+pub(super) struct FaultInjector {
+    pub network: Arc<Network>,
     all_faults: Arc<[Fault]>,
     target: Target,
-    clock: ScenarioClock,
+    pub clock: ScenarioClock,
 }
 
 impl FaultInjector {
     async fn run_schedule(self, faults: Vec<Fault>) -> Result<Vec<Recovery>> {
+        if let Target::Node(node) = self.target
+            && self.network.get_node(node).has_standby
+        {
+            return self.run_pair_schedule(node, &faults).await;
+        }
         let mut times_ms: Vec<_> = faults.iter().flat_map(|fault| [fault.time_ms, fault.compute_end_ms()]).collect();
         times_ms.sort_unstable();
         times_ms.dedup();
@@ -192,10 +200,7 @@ impl FaultInjector {
     async fn kill_daemon(&self, action: FaultAction) -> Result<()> {
         self.set_down(true);
         if let Some(daemon) = self.target.find_daemon(&self.network) {
-            daemon.process.kill().await?;
-            let (data_directory, backup_path) = (daemon.data_directory.clone(), get_backup_path(daemon));
-            (spawn_blocking(move || apply_disk_fault(action, data_directory, backup_path)).await?)
-                .with_context(|| format!("cannot apply {action:?} to {}", daemon.data_directory.display()))?;
+            kill_and_replace_disk(daemon, action).await?;
         }
         if let (Target::Node(node), true) = (self.target, action.loses_history()) {
             self.network.get_node(node).availability.send_modify(|availability| availability.disk_generation += 1);
@@ -222,7 +227,7 @@ impl FaultInjector {
     }
 
     /// Waits for the channels to all peers that have no fault of their own around `time_ms`.
-    async fn wait_for_channels(&self, node: &LocalNode, time_ms: u64) {
+    pub async fn wait_for_channels(&self, node: &LocalNode, time_ms: u64) {
         let find_faulty_node = |fault: &Fault| match fault.target {
             FaultTarget::Node(peer)
                 if fault.time_ms < time_ms + RECOVERY_OBSERVATION_MS && time_ms < fault.compute_end_ms() =>
@@ -273,6 +278,13 @@ fn has_recent_ledger_fault(faults: &[Fault], time_ms: u64) -> bool {
     faults.iter().any(|fault| {
         fault.target == FaultTarget::Ledger && (fault.time_ms..fault.compute_end_ms() + 1000).contains(&time_ms)
     })
+}
+
+pub(super) async fn kill_and_replace_disk(daemon: &Daemon, action: FaultAction) -> Result<()> {
+    daemon.process.kill().await?;
+    let (data_directory, backup_path) = (daemon.data_directory.clone(), get_backup_path(daemon));
+    (spawn_blocking(move || apply_disk_fault(action, data_directory, backup_path)).await?)
+        .with_context(|| format!("cannot apply {action:?} to {}", daemon.data_directory.display()))
 }
 
 fn apply_disk_fault(action: FaultAction, data_directory: PathBuf, backup_path: PathBuf) -> io::Result<()> {

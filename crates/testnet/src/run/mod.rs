@@ -8,6 +8,7 @@ pub mod merge;
 mod records;
 pub(crate) mod restarts;
 mod sampling;
+mod standby_faults;
 
 use std::{io::Write, path::PathBuf, sync::Arc, time::Duration};
 
@@ -91,10 +92,13 @@ impl Run {
             options.ledger_replicas = Some(deployment.manifest.count_replicas());
         }
         let replica_count = options.select_replica_count(&self.scenario)?;
-        let layout = match deployment {
+        let mut layout = match deployment {
             Some(Deployment { manifest, host_index }) => manifest.build_layout(&self.scenario.topology, *host_index)?,
             None => Layout::reserve_loopback(self.scenario.topology.node_count(), replica_count)?,
         };
+        if let Some(Deployment { manifest, .. }) = deployment.filter(|_| options.standby) {
+            manifest.assign_standbys(&mut layout)?;
+        }
         options.shared_log |= crate::network::sizing::needs_shared_log(&self.scenario, &layout);
         let network = provision_network(&self.scenario, &options, layout, &self.output_directory)?;
         remove_reports(&self.output_directory)?;
@@ -162,6 +166,7 @@ impl Run {
                 mode: if network.shared_logs.is_empty() { RunMode::Processes } else { RunMode::ProcessesWithSharedLog },
                 policy: self.options.policy,
                 max_stall_ticks: network.max_stall_ticks,
+                has_standbys: self.options.standby,
                 startup_ms,
                 drain_ms: end_ms - duration_ms,
                 core_count: count_cores(),

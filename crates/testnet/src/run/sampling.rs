@@ -92,7 +92,8 @@ impl Sampler {
 }
 
 fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> ResourceSample {
-    let list_nodes = || network.list_local_nodes().map(|node| &node.daemon);
+    let list_nodes =
+        || network.list_local_nodes().map(Arc::as_ref).chain(network.standbys.values()).map(|node| &node.daemon);
     let mut sample = ResourceSample {
         time_ms,
         node_cpu_ms: sum_cpu_ms(list_nodes().map(|daemon| &daemon.process).chain(&network.shared_logs)),
