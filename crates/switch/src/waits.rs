@@ -16,7 +16,7 @@ pub(crate) enum Task {
     Invoice { index: u64 },
     Payment { index: u64 },
     Heartbeat,
-    QueryDetached(Scid),
+    QueryPeer(Scid),
     Submission { nonce: u64 },
     FinishRecovery,
     EndTakeoverGrace,
