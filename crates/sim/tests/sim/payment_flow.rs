@@ -125,6 +125,24 @@ fn queues_at_every_channel_of_one_forwarder_do_not_limit_another_peer() {
     assert!(!failures.is_empty() && failures.iter().all(|view| view.receiver != Some(fast_peer)));
 }
 
+/// Most of the sender's payments are fast, so its window stays open.
+#[test]
+fn queue_of_a_slow_link_stays_shorter_than_the_registration_timeout() {
+    let mut world = start_default_network(&[[A, B], [B, C], [A, D]]);
+    replace_link(&mut world, [A, B], 0, Some(16));
+    for index in 0..1200 {
+        start_payment(&mut world, [A, if index % 5 == 0 { C } else { D }]);
+        world.run_for(50);
+    }
+    let (failures, slow_receiver) = (collect_failures(&mut world, 1200), Some(world.plan.node_ids[C as usize]));
+    assert!(failures.len() < 160, "the link carries 100 payments, and {} of 240 failed", failures.len());
+    assert!(failures.iter().all(|view| view.receiver == slow_receiver && view.attempt_count == 0));
+    let latencies_ms =
+        world.resolved_payments.iter().map(|(_, _, view)| view.resolved_at_ms.unwrap().ms_since(view.created_at_ms));
+    let max_latency_ms = latencies_ms.max().unwrap();
+    assert!((4000..20_000).contains(&max_latency_ms), "max_latency_ms {max_latency_ms}");
+}
+
 #[test]
 fn sender_routes_around_a_queue() {
     let mut world = start_network_with_two_routes();

@@ -180,7 +180,7 @@ impl ActivePayment {
         if self.invoice.lock_kind == LockKind::Plain { Step::Fail(reason) } else { self.exclude_channel(*scid, reason) }
     }
 
-    fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {
+    pub(super) fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {
         self.last_failure = Some(reason.into());
         self.excluded_channels.push(scid);
         let is_exhausted = self.terms.route.is_some() || self.excluded_channels.len() > MAX_ATTEMPT_COUNT as usize;

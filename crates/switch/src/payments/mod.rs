@@ -203,8 +203,12 @@ impl OutboundPayments {
                 .hops
                 .iter()
                 .scan(context.node_id, |payer, hop| Some([std::mem::replace(payer, hop.payee), hop.payee]));
-            if is_windowed && !self.window.admit_payment(context.now(), index, is_endorsed, hops) {
-                return Err(Step::Fail(FailureCode::NodeOverloaded.as_str()));
+            if is_windowed && let Err(hop_index) = self.window.admit_payment(context.now(), index, is_endorsed, hops) {
+                let (active, reason) = (self.get_active_mut(index), FailureCode::NodeOverloaded.as_str());
+                let avoid_hop = |(active, hop_index): (&mut ActivePayment, usize)| {
+                    active.exclude_channel(route.hops[hop_index].scid, reason)
+                };
+                return Err(active.zip(hop_index).map_or(Step::Fail(reason), avoid_hop));
             }
             self.get_active_mut(index).expect("the route was just planned").build_attempt(context, route)
         });

@@ -41,31 +41,34 @@ pub(crate) struct SendWindow {
 }
 
 impl SendWindow {
-    /// Returns whether the payment may start on `route`. Unendorsed payments get half of the window.
+    /// Fails if the payment may not start on `route`, with the index of the queued hop if another route could avoid it.
+    /// Unendorsed payments get half of the window.
     pub fn admit_payment(
         &mut self,
         now: NodeTime,
         payment_index: u64,
         is_endorsed: bool,
         mut route: impl Iterator<Item = Hop>,
-    ) -> bool {
+    ) -> Result<(), Option<usize>> {
         while self.in_flight.first_key_value().is_some_and(|(_, start)| now.ms_since(*start) > MAX_COUNTED_AGE_MS) {
             self.in_flight.pop_first();
         }
         self.limit.take_if(|(_, reduced_at)| now.ms_since(*reduced_at) > MAX_COUNTED_AGE_MS);
         self.queued_hops.retain(|(_, reported_at)| now.ms_since(*reported_at) <= MAX_COUNTED_AGE_MS);
         let is_queued = |hop| self.queued_hops.iter().any(|(queued_hop, _)| *queued_hop == hop);
-        let limit = match self.limit {
-            Some((limit, _)) if self.has_widespread_queues() => limit,
-            Some((limit, _)) if route.any(is_queued) => limit.max(MIN_LOCAL_WINDOW),
-            _ => f32::INFINITY,
+        let (limit, hop_index) = match self.limit {
+            Some((limit, _)) if self.has_widespread_queues() => (limit, None),
+            Some((limit, _)) => route
+                .position(is_queued)
+                .map_or((f32::INFINITY, None), |index| (limit.max(MIN_LOCAL_WINDOW), Some(index))),
+            None => (f32::INFINITY, None),
         };
         let is_admitted = (self.in_flight.len() as f32) < if is_endorsed { limit } else { limit / 2.0 }
             || self.in_flight.contains_key(&payment_index);
         if is_admitted {
             self.in_flight.insert(payment_index, now);
         }
-        is_admitted
+        is_admitted.then_some(()).ok_or(hop_index)
     }
 
     pub fn finish_payment(&mut self, payment_index: u64) {
@@ -113,7 +116,7 @@ mod tests {
     }
 
     fn admit_payment(window: &mut SendWindow, time_ms: u64, index: u64, is_endorsed: bool, hop: [u8; 2]) -> bool {
-        window.admit_payment(NodeTime(time_ms), index, is_endorsed, [build_hop(hop)].into_iter())
+        window.admit_payment(NodeTime(time_ms), index, is_endorsed, [build_hop(hop)].into_iter()).is_ok()
     }
 
     /// Returns a window with 40 payments in flight that has seen slow ones at `times_ms`, on `hops` in turn.

@@ -114,6 +114,8 @@ pub(crate) struct Link {
     /// The `Ack` messages that must still arrive to show that the session has outlasted the last clock step.
     awaited_ack_count: u32,
     liveness: Liveness,
+    /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
+    add_deadlines: VecDeque<(u64, NodeTime)>,
     /// The end of the peer's last disconnection or timeout.
     responsive_since: NodeTime,
     /// Until when a session is expected. `None` before the ledger has listed the channel.
@@ -147,6 +149,7 @@ impl Link {
             session_start_count: 0,
             awaited_ack_count: 0,
             liveness: Liveness::Idle,
+            add_deadlines: VecDeque::new(),
             responsive_since: NodeTime(0),
             connecting_until: None,
             takeover_deadline: NodeTime(0),

@@ -109,6 +109,7 @@ impl Link {
         self.is_active()
             && !matches!(self.liveness, Liveness::Pinged { timeout_at, .. } if timeout_at <= now)
             && self.channel.unacknowledged_updates().len() < MAX_UNACKNOWLEDGED_UPDATE_COUNT
+            && self.add_deadlines.front().is_none_or(|(_, deadline)| now < *deadline)
     }
 
     pub fn is_usable(&self, now: NodeTime) -> bool {
@@ -191,6 +192,7 @@ impl Link {
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
         (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
         self.session_start_count = context.clock.start_count();
+        self.add_deadlines.clear();
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {
             self.channel.acknowledge_sequence(message.evidence[side.index()].sequence());
@@ -272,9 +274,19 @@ impl Link {
         self.round_trip.record_fulfill(now, added_at, timing)
     }
 
+    fn compute_path_allowance_ms(&self) -> u64 {
+        (2 * self.round_trip.get_minimum_ms()).min(MAX_PATH_ALLOWANCE_MS)
+    }
+
+    /// Bounds the queue of a slow connection, which acknowledges often enough but ever later. Settles wait in it too.
+    pub(super) fn set_add_deadline(&mut self, context: &Context, sequence: u64) {
+        let timeout_ms = 2 * context.config.peer_timeout_ms + self.compute_path_allowance_ms();
+        self.add_deadlines.push_back((sequence, context.now().add_ms(timeout_ms)));
+    }
+
     fn send_ping(&mut self, context: &mut Context, is_keepalive: bool) {
-        let path_allowance_ms = (2 * self.round_trip.get_minimum_ms()).min(MAX_PATH_ALLOWANCE_MS);
-        let timeout_at = context.now().add_ms(context.config.peer_timeout_ms * 3 / 4 + path_allowance_ms);
+        let timeout_at =
+            context.now().add_ms(context.config.peer_timeout_ms * 3 / 4 + self.compute_path_allowance_ms());
         self.liveness = Liveness::Pinged { timeout_at, is_keepalive };
         self.round_trip.record_ping(context.now());
         let message = PeerMessage::Ping { scid: self.scid() };
@@ -336,6 +348,10 @@ impl Link {
         let (previous_sequence, was_responsive) =
             (self.channel.acknowledged_sequence(), self.is_responsive(context.now()));
         apply(&mut self.channel);
+        while self.add_deadlines.front().is_some_and(|(sequence, _)| *sequence <= self.channel.acknowledged_sequence())
+        {
+            self.add_deadlines.pop_front();
+        }
         self.silent_interval_count = 0;
         if self.channel.acknowledged_sequence() > previous_sequence
             || matches!(self.liveness, Liveness::Pinged { is_keepalive: true, .. })

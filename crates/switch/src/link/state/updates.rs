@@ -89,6 +89,9 @@ impl Link {
         staged.added_amount = Msat::ZERO;
         let delta = self.channel.build_delta(removals.clone(), take(&mut staged.adds));
         let update = Update { delta, routing: take(&mut staged.routing), statements, tags: Vec::new() };
+        if !update.routing.is_empty() {
+            self.set_add_deadline(context, update.delta.header.body.sequence);
+        }
         self.send_update(context, circuits, &update);
         self.log_event(LinkEvent::UpdateSent { update, acknowledged_sequence: self.channel.acknowledged_sequence() });
         self.settle_log.prune_settles(context.config.retained_settle_count, self.channel.acknowledged_sequence());
