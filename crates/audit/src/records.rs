@@ -32,6 +32,7 @@ pub struct RunRecords {
 pub enum RunMode {
     Processes,
     ProcessesWithSharedLog,
+    ProcessesWithHostDaemon,
     Simulation,
 }
 

@@ -27,9 +27,7 @@ pub struct Clock {
 impl Clock {
     pub fn new() -> io::Result<Self> {
         let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
-        // SAFETY: the `AsyncFd` owns the `OwnedFd`, which keeps one descriptor open until it is dropped.
-        #[allow(unsafe_code)]
-        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        let timer = register_descriptor(timer, Interest::READABLE)?;
         Ok(Self { boot_time_at_start: read_boot_time(), wall_time_at_start: read_wall_time(), timer, deadline: None })
     }
 
@@ -62,6 +60,12 @@ impl Clock {
         self.deadline = None;
         Ok(())
     }
+}
+
+#[allow(unsafe_code)]
+pub fn register_descriptor(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: the `AsyncFd` owns the `OwnedFd`, which keeps one descriptor open until it is dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, interest) }?)
 }
 
 fn read_wall_time() -> Duration {

@@ -8,12 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use sablewire_host::HostClient;
 use sablewire_proto::{
     MAX_EXPIRY_TICKS, NodeId,
     graph::{ChannelPolicy, MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
     ledger::MAX_ALLOWED_PEER_COUNT,
 };
 pub use sablewire_store::SyncMode;
+use sablewire_store::shared::TailServer;
 pub use sablewire_switch::config::SwitchConfig;
 use serde::{Deserialize, Serialize};
 
@@ -35,9 +37,11 @@ pub struct NodeConfig {
     pub seed_file: PathBuf,
     #[serde(default = "default_data_directory")]
     pub data_directory: PathBuf,
-    /// The directory of a `sablewire sharedlog` process, which makes many nodes' records durable in one write. It is off by
-    /// default because those nodes then fail together. Set it where their writes exceed one disk. See journal/shared-log.md.
-    pub shared_log_directory: Option<PathBuf>,
+    /// The directory of a `sablewire host` process, which commits the records of many nodes in one write and delivers
+    /// their messages. It is off by default because those nodes then stop together. Set it where hundreds of nodes share
+    /// a machine. See journal/host-daemon.md.
+    #[serde(alias = "shared_log_directory")]
+    pub host_directory: Option<PathBuf>,
     /// `buffered` takes a page for each record, nearly tripling a small node's WAL. Select it where direct I/O is slow.
     /// See journal/wal.md.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -48,8 +52,8 @@ pub struct NodeConfig {
     /// follows the channel count at startup.
     pub worker_threads: Option<usize>,
     /// A busy node handles its input at most once in this interval, which saves CPU time and writes. It is 0 by default
-    /// because it adds up to twice the interval to each payment. Set it where many nodes share a machine, as
-    /// `sablewire run` does. See journal/batching.md.
+    /// because it adds up to twice the interval to each payment. Set it where many nodes share a machine
+    /// without a host daemon. See journal/batching.md.
     #[serde(default)]
     pub batch_interval_ms: u8,
     pub ledger: LedgerEndpoint,
@@ -155,7 +159,7 @@ impl NodeConfig {
             announced_address: None,
             seed_file: default_seed_file(),
             data_directory: default_data_directory(),
-            shared_log_directory: None,
+            host_directory: None,
             wal_sync_mode: SyncMode::default(),
             graph_file: None,
             worker_threads: None,
@@ -176,7 +180,7 @@ impl NodeConfig {
         let mut config = read_config().with_context(|| path.display().to_string())?;
         let directory = crate::files::get_parent_directory(path)?;
         let tls_paths = config.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        let optional_paths = tls_paths.chain(&mut config.graph_file).chain(&mut config.shared_log_directory);
+        let optional_paths = tls_paths.chain(&mut config.graph_file).chain(&mut config.host_directory);
         for path in optional_paths.chain([&mut config.seed_file, &mut config.data_directory]) {
             *path = directory.join(&path);
         }
@@ -188,6 +192,10 @@ impl NodeConfig {
         let config: Self = serde_path_to_error::deserialize(deserializer)?;
         config.validate()?;
         Ok(config)
+    }
+
+    pub(crate) fn create_tail_server(&self) -> Option<Box<dyn TailServer>> {
+        Some(Box::new(HostClient::new(self.host_directory.clone()?)))
     }
 
     pub fn get_announced_address(&self) -> String {

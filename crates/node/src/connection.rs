@@ -1,6 +1,7 @@
 //! Peer connections: the handshake, and the task that verifies incoming messages and signs outgoing ones.
 //!
-//! Either end may dial, and each first sends its grant. The end with the lower node id adopts every new connection in
+//! Either end may dial, and each first sends its grant and any [`HostRoute`].
+//! The end with the lower node id adopts every new connection in
 //! place of the previous one, and sends its [`Generation`].
 //! The other end adopts the connection with the newest generation, so
 //! both converge on one connection in whatever order simultaneous dials complete.
@@ -15,6 +16,8 @@ use std::{
 };
 
 use anyhow::Context;
+use borsh::BorshDeserialize;
+use sablewire_host::HostAddress;
 use sablewire_proto::{
     NodeId,
     ledger::NodeGrant,
@@ -31,7 +34,7 @@ use tokio::{
 };
 
 use crate::{
-    input::{Candidate, Generation, Input},
+    input::{Candidate, Generation, HostRoute, Input},
     limits::{DELIVERY_TIMEOUT, MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
 };
@@ -45,6 +48,7 @@ pub struct PeerAccess {
     pub grant: Option<Signed<NodeGrant>>,
     /// The nodes that may connect, in order.
     pub peers: Vec<NodeId>,
+    pub host_address: Option<HostAddress>,
 }
 
 /// What the driver shares with the connection tasks.
@@ -92,21 +96,35 @@ impl Network {
     async fn offer_connection(&self, mut connection: Connection) -> anyhow::Result<()> {
         connection.writer.set_delivery_timeout(DELIVERY_TIMEOUT)?;
         let Connection { remote_id, reader, writer } = &mut connection;
-        let own_grant = {
+        let (own_grant, host_address) = {
             let access = self.access.lock().unwrap();
             let grant = access.grant.clone().filter(|_| access.peers.binary_search(remote_id).is_ok());
-            grant.context("the remote node has no channel, or this process has no grant")?
+            (grant.context("the remote node has no channel, or this process has no grant")?, access.host_address)
         };
-        reader.set_max_message_bytes(size_of::<Signed<NodeGrant>>());
+        // Only the connection's task can slow a link down.
+        let host_address = host_address.filter(|_| self.link_delay.is_zero() && self.link_time_per_byte.is_none());
+        let own_route = host_address.map(|address| HostRoute { address, route_id: rand::random::<u64>() >> 1 });
+        reader.set_max_message_bytes(size_of::<(Signed<NodeGrant>, HostRoute)>());
         let exchange = async {
-            writer.send_value(&own_grant).await?;
-            let grant = reader.receive_value().await?;
+            match own_route {
+                Some(route) => writer.send_value(&(own_grant, route)).await?,
+                None => writer.send_value(&own_grant).await?,
+            }
+            let mut bytes = reader.receive().await?;
+            let grant = Signed::deserialize(&mut bytes)?;
+            let route = (!bytes.is_empty()).then(|| borsh::from_slice(bytes)).transpose()?;
             let is_assigned_by_peer = *remote_id < self.transport.keyring.node_id();
-            anyhow::Ok((grant, if is_assigned_by_peer { Some(reader.receive_value().await?) } else { None }))
+            anyhow::Ok((grant, route, if is_assigned_by_peer { Some(reader.receive_value().await?) } else { None }))
         };
-        let (grant, generation) = time::timeout(self.transport.handshake_timeout, exchange).await??;
+        let (grant, route, generation) = time::timeout(self.transport.handshake_timeout, exchange).await??;
         reader.set_max_message_bytes(MAX_MESSAGE_BYTES);
-        self.send_input(Input::PeerConnected(Box::new(Candidate { connection, grant, generation }))).await;
+        self.send_input(Input::PeerConnected(Box::new(Candidate {
+            connection,
+            grant,
+            generation,
+            host_routes: [own_route, route],
+        })))
+        .await;
         Ok(())
     }
 
@@ -159,7 +177,7 @@ impl Network {
             }
             let queued_at = Instant::now();
             let charged_bytes = byte_count.min(MIN_INPUT_BUDGET_BYTES) as u32;
-            let _permits = [read_permit, Arc::clone(&self.input_budget).acquire_many_owned(charged_bytes).await?];
+            let _permits = Some([read_permit, Arc::clone(&self.input_budget).acquire_many_owned(charged_bytes).await?]);
             let messages =
                 messages.into_iter().map(|message| self.codec.verify(peer, message)).collect::<Result<_, _>>()?;
             self.send_input(Input::PeerMessages { peer, connection_id, messages, queued_at, _permits }).await;

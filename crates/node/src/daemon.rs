@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
+
 use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
     InstanceId,
@@ -32,7 +33,7 @@ use crate::{
     clock::Clock,
     config::NodeConfig,
     connection::Network,
-    driver::{DataFiles, Driver, DriverHandle, Pacer, ResumeTime, Storage},
+    driver::{DataFiles, Driver, DriverHandle, HostLog, Pacer, ResumeTime, Storage},
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
@@ -109,7 +110,7 @@ impl Daemon {
         let environment = Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), graph) };
         // At the first start only the graph file knows the node's channels.
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
-        let (mut switch, files) = recover_state(&config, environment, clock.read_time())
+        let (mut switch, mut files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
         switch.set_disk_claim(disk_claim);
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
@@ -117,6 +118,7 @@ impl Daemon {
         let info = switch.get_info();
         let worker_count =
             config.worker_threads.unwrap_or_else(|| choose_worker_count(info.channel_count.max(graph_channel_count)));
+
         let worker_runtime = (worker_count > 0)
             .then(|| build_runtime(runtime::Builder::new_multi_thread().worker_threads(worker_count)))
             .transpose()?;
@@ -153,9 +155,11 @@ impl Daemon {
             is_isolated: false.into(),
         });
         let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
+        let open_host_log = |directory| driver_runtime.block_on(async { HostLog::open(directory, &mut files.wal) });
+        let host_log = config.host_directory.clone().map(open_host_log).transpose()?;
         let driver = Box::new(Driver::new(
             switch,
-            Storage::new(files, worker_count > 0, replication)?,
+            Storage::new(files, host_log, worker_count > 0, replication)?,
             results,
             clock,
             Arc::clone(&network),
@@ -191,7 +195,7 @@ fn acquire_instance_lock(data_directory: &Path) -> Option<InstanceLock> {
 fn recover_state(config: &NodeConfig, environment: Environment, time: Time) -> anyhow::Result<(Switch, DataFiles)> {
     let (mut wal, recovered) = SharedWal::open(
         &config.data_directory,
-        config.shared_log_directory.as_deref(),
+        config.create_tail_server(),
         Some(&get_counter_directory()),
         WalOptions { sync_mode: config.wal_sync_mode, ..WalOptions::default() },
     )?;

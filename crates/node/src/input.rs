@@ -1,6 +1,7 @@
 //! What the connection tasks and the ledger client pass to the driver.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_host::HostAddress;
 use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
 use sablewire_switch::VerifiedMessage;
@@ -15,7 +16,7 @@ pub enum Input {
         messages: Vec<VerifiedMessage>,
         queued_at: Instant,
         /// Count against the peer's `MAX_QUEUED_READ_COUNT` and the node's `Network::input_budget`.
-        _permits: [OwnedSemaphorePermit; 2],
+        _permits: Option<[OwnedSemaphorePermit; 2]>,
     },
     PeerDisconnected {
         peer: NodeId,
@@ -52,6 +53,14 @@ impl Generation {
     }
 }
 
+/// Where a node with a host daemon receives the messages of one connection.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct HostRoute {
+    pub address: HostAddress,
+    /// 63 random bits.
+    pub route_id: u64,
+}
+
 /// An authenticated connection that the driver may adopt.
 pub struct Candidate {
     pub connection: Connection,
@@ -59,4 +68,6 @@ pub struct Candidate {
     pub grant: Signed<NodeGrant>,
     /// `None` if this node assigns the generation.
     pub generation: Option<Generation>,
+    /// Of this node and of the peer.
+    pub host_routes: [Option<HostRoute>; 2],
 }

@@ -53,6 +53,9 @@ impl Report {
     pub(crate) fn describe_run(&self) -> String {
         let mode = match self.run.mode {
             RunMode::Processes => format!("Real processes on {} cores", self.run.core_count),
+            RunMode::ProcessesWithHostDaemon => {
+                format!("Real processes with a host daemon on {} cores", self.run.core_count)
+            }
             RunMode::ProcessesWithSharedLog => {
                 format!("Real processes with shared logs on {} cores", self.run.core_count)
             }

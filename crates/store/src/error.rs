@@ -7,10 +7,10 @@ use crate::Segment;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    #[error("the shared log failed: {0}")]
-    SharedLog(std::io::Error),
+    #[error("a request to the host daemon failed: {0}")]
+    Host(std::io::Error),
     #[error(
-        "the newest records are in a shared log that is not the configured one; set shared_log_directory to it, or, if it is lost, delete {marker_path} to recover as from a backup"
+        "the newest records are with a host daemon that is not the configured one; set host_directory to its directory, or, if it is lost, delete {marker_path} to recover as from a backup"
     )]
     MissingTail { marker_path: PathBuf },
     #[error("cannot open {path}: {error}")]

@@ -29,7 +29,7 @@ pub enum SyncMode {
 #[derive(Debug)]
 pub struct FileStorage {
     directory: PathBuf,
-    _directory_lock: File,
+    directory_lock: File,
     files: [File; 2],
     /// `None` for buffered I/O.
     direct_alignment: Option<usize>,
@@ -75,7 +75,25 @@ impl FileStorage {
             }
         }
         // The previous process may have been killed between a write and its sync.
-        Ok(Self { directory, _directory_lock: directory_lock, files, direct_alignment, needs_sync: [true; 2] })
+        Ok(Self { directory, directory_lock, files, direct_alignment, needs_sync: [true; 2] })
+    }
+
+    /// Durably replaces the file of `segment` with one of `length` zeros.
+    pub(crate) fn replace_file(&mut self, segment: Segment, length: usize) -> io::Result<()> {
+        let new_path = self.directory.join("wal.new");
+        let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&new_path)?;
+        match rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, length as u64) {
+            Err(Errno::OPNOTSUPP) => file.set_len(length as u64)?,
+            result => result?,
+        }
+        file.sync_all()?;
+        fs::rename(new_path, self.directory.join(segment.get_file_name()))?;
+        self.directory_lock.sync_all()?;
+        if self.direct_alignment.is_some() {
+            rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)?;
+        }
+        self.files[segment as usize] = file;
+        Ok(())
     }
 }
 

@@ -35,6 +35,21 @@ impl Default for WalOptions {
     }
 }
 
+/// The newest snapshot of a log, and the records after it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogSize {
+    pub snapshot_bytes: usize,
+    pub record_bytes: usize,
+    pub record_count: u64,
+}
+
+impl LogSize {
+    pub fn is_snapshot_due(self, options: &WalOptions) -> bool {
+        self.record_bytes >= options.min_log_bytes.max(2 * self.snapshot_bytes)
+            && (self.record_count >= options.min_record_count || self.record_bytes >= options.max_log_bytes)
+    }
+}
+
 /// The end of a log. It increases with every record and snapshot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct WalPosition {
@@ -66,11 +81,12 @@ pub struct Wal<S = FileStorage> {
     options: WalOptions,
     pub(crate) next_id: FrameId,
     /// Since the snapshot.
-    pub(crate) record_count: u64,
+    record_count: u64,
     next_offset: usize,
     snapshot_length: usize,
     segment_lengths: [usize; 2],
     buffer: Vec<u8>,
+    max_retained_buffer_bytes: usize,
     is_poisoned: bool,
 }
 
@@ -78,6 +94,17 @@ impl Wal {
     /// Opens or creates the log in `directory`, which stays locked until the log is dropped.
     pub fn open(directory: impl AsRef<Path>, options: WalOptions) -> Result<(Self, Recovered), StoreError> {
         Self::open_storage(FileStorage::open(directory.as_ref(), options.sync_mode)?, options, rand::random())
+    }
+
+    /// Gives the next generation a new file of at least `length` bytes, so that it overwrites nothing.
+    pub(crate) fn replace_unused_file(&mut self, length: usize) -> Result<(), StoreError> {
+        let segment = Segment::from_generation(self.next_id.generation + 1);
+        let length = length.next_multiple_of(self.storage.get_alignment());
+        self.segment_lengths[segment as usize] = length;
+        self.max_retained_buffer_bytes = MAX_GROWTH_BYTES;
+        self.poison_on_error(|wal| {
+            wal.storage.replace_file(segment, length).map_err(StoreError::wrap_io("replace", segment))
+        })
     }
 }
 
@@ -99,6 +126,7 @@ impl<S: Storage> Wal<S> {
             snapshot_length: 0,
             segment_lengths: contents.each_ref().map(Vec::len),
             buffer: Vec::new(),
+            max_retained_buffer_bytes: MAX_RETAINED_BUFFER_BYTES,
             is_poisoned: false,
         };
         let mut recovered = Recovered::default();
@@ -128,9 +156,16 @@ impl<S: Storage> Wal<S> {
 
     /// Returns whether the log is long enough for [`Self::write_snapshot`] to be worth its cost.
     pub fn should_snapshot(&self) -> bool {
-        let log_bytes = self.next_offset - self.snapshot_length;
-        log_bytes >= self.options.min_log_bytes.max(2 * self.snapshot_length)
-            && (self.record_count >= self.options.min_record_count || log_bytes >= self.options.max_log_bytes)
+        self.get_size().is_snapshot_due(&self.options)
+    }
+
+    pub fn get_size(&self) -> LogSize {
+        let record_bytes = self.next_offset - self.snapshot_length;
+        LogSize { snapshot_bytes: self.snapshot_length, record_bytes, record_count: self.record_count }
+    }
+
+    pub(crate) fn get_next_payload_offset(&self) -> usize {
+        self.next_offset + HEADER_LENGTH
     }
 
     /// Atomically replaces the previous snapshot and all records with `snapshot`, which is durable on return.
@@ -215,7 +250,7 @@ impl<S: Storage> Wal<S> {
         bytes[header.len() + payload.len()..].fill(0);
         self.storage.write_at(segment, offset, bytes).map_err(StoreError::wrap_io("write", segment))?;
         self.storage.sync_segment(segment).map_err(StoreError::wrap_io("sync", segment))?;
-        if self.buffer.len() > MAX_RETAINED_BUFFER_BYTES {
+        if self.buffer.len() > self.max_retained_buffer_bytes {
             self.buffer = Vec::new();
         }
         Ok(())

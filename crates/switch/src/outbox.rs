@@ -160,6 +160,31 @@ impl Outbox {
         }
     }
 
+    /// Removes the messages to the `is_selected` peers that await only committed records, and appends them to `messages`.
+    pub fn take_committed_messages(
+        &mut self,
+        is_selected: impl Fn(&NodeId) -> bool,
+        messages: &mut Vec<(NodeId, PeerMessage)>,
+    ) {
+        let is_message = |output: &Output| matches!(output, Output::Message { .. });
+        if self.find_awaited_sequence(is_message).is_none() {
+            return;
+        }
+        for _ in 0..self.queued.len() {
+            match self.queued.pop_front().expect("each output is visited once") {
+                (awaited, Output::Message { peer, message }) if awaited <= self.last_sequence && is_selected(&peer) => {
+                    messages.push((peer, message));
+                }
+                entry => self.queued.push_back(entry),
+            }
+        }
+    }
+
+    pub fn find_awaited_sequence(&self, is_selected: impl Fn(&Output) -> bool) -> Option<Sequence> {
+        let mut committed = self.queued.iter().take_while(|(awaited, _)| *awaited <= self.last_sequence);
+        committed.find(|(_, output)| is_selected(output)).map(|(awaited, _)| *awaited)
+    }
+
     fn discard_outputs(&mut self, is_discarded: impl Fn(&Output) -> bool) {
         self.immediate.retain(|output| !is_discarded(output));
         self.queued.retain(|(_, output)| !is_discarded(output));

@@ -4,6 +4,8 @@
 //! key. Messages are length-prefixed in a byte stream that is cut into Noise frames, so one frame can carry many
 //! messages and one message can span many frames.
 
+mod decoder;
+mod encoder;
 mod handshake;
 mod listener;
 mod primitives;
@@ -13,6 +15,8 @@ mod writer;
 
 use std::time::Duration;
 
+pub use decoder::MessageDecoder;
+pub use encoder::MessageEncoder;
 pub use handshake::Transport;
 pub use listener::{ConnectionSlot, ConnectionTable, MIN_EVICTION_AGE};
 pub use reader::MessageReader;

@@ -6,22 +6,23 @@ use borsh::BorshSerialize;
 use snow::StatelessTransportState;
 use tokio::net::tcp::OwnedWriteHalf;
 
-use crate::{FRAME_HEADER_BYTES, MAX_FRAME_PAYLOAD_BYTES, MESSAGE_HEADER_BYTES, TAG_BYTES, TransportError};
+use crate::{MessageDecoder, MessageEncoder, TransportError};
+
+const SIDE_STREAM_NONCES: [u64; 2] = [1 << 62, 2 << 62];
 
 /// Sends all enqueued messages in as few frames and system calls as possible, and holds no memory once flushed.
 /// The caller bounds what it enqueues between flushes.
 pub struct MessageWriter {
     stream: OwnedWriteHalf,
-    cipher: Arc<StatelessTransportState>,
-    nonce: u64,
-    plaintext: Vec<u8>,
+    encoder: MessageEncoder,
+    has_side_streams: bool,
     ciphertext: Vec<u8>,
     written_bytes: usize,
 }
 
 impl MessageWriter {
     pub(crate) fn new(stream: OwnedWriteHalf, cipher: Arc<StatelessTransportState>, ciphertext: Vec<u8>) -> Self {
-        Self { stream, cipher, nonce: 0, plaintext: Vec::new(), ciphertext, written_bytes: 0 }
+        Self { stream, encoder: MessageEncoder::new(cipher, 0), has_side_streams: true, ciphertext, written_bytes: 0 }
     }
 
     /// Makes the connection fail if the remote kernel acknowledges nothing, or has no room, for `timeout`. Otherwise it
@@ -33,26 +34,30 @@ impl MessageWriter {
 
     /// Appends `message` to the queue without sending it.
     pub fn enqueue(&mut self, message: &[u8]) {
-        self.plaintext.reserve(MESSAGE_HEADER_BYTES + message.len());
-        self.plaintext.extend_from_slice(&encode_message_header(message.len()));
-        self.plaintext.extend_from_slice(message);
+        self.encoder.enqueue(message);
     }
 
     /// Encodes `value` directly into the queue as one message.
     pub fn enqueue_value(&mut self, value: &impl BorshSerialize) {
-        let offset = self.plaintext.len();
-        self.plaintext.reserve(MESSAGE_HEADER_BYTES + borsh::object_length(value).expect("counting bytes cannot fail"));
-        self.plaintext.extend_from_slice(&[0; MESSAGE_HEADER_BYTES]);
-        value.serialize(&mut self.plaintext).expect("serialization into a Vec cannot fail");
-        let (header, message) = self.plaintext[offset..].split_at_mut(MESSAGE_HEADER_BYTES);
-        header.copy_from_slice(&encode_message_header(message.len()));
+        self.encoder.enqueue_value(value);
+    }
+
+    /// Returns the ends of two more streams under this connection's keys, for bytes that travel another way. Each has
+    /// its own nonces, so they can overtake each other. Only the first call returns them.
+    pub fn take_side_streams(&mut self, max_message_bytes: usize) -> Option<[(MessageEncoder, MessageDecoder); 2]> {
+        let open_stream = |first_nonce| {
+            let cipher = &self.encoder.cipher;
+            let decoder = MessageDecoder::new(Arc::clone(cipher), first_nonce, max_message_bytes);
+            (MessageEncoder::new(Arc::clone(cipher), first_nonce), decoder)
+        };
+        mem::take(&mut self.has_side_streams).then(|| SIDE_STREAM_NONCES.map(open_stream))
     }
 
     /// Writes as much as the socket accepts without blocking. Returns whether the queue is now empty.
     pub fn try_flush(&mut self) -> Result<bool, TransportError> {
         loop {
             if self.written_bytes == self.ciphertext.len() {
-                self.encrypt_queue()?;
+                (self.ciphertext, self.written_bytes) = (self.encoder.encrypt_queue()?, 0);
                 if self.ciphertext.is_empty() {
                     return Ok(true);
                 }
@@ -83,24 +88,4 @@ impl MessageWriter {
         self.enqueue_value(value);
         self.flush().await
     }
-
-    /// Replaces `ciphertext`, which is fully written, with the frames of `plaintext`.
-    fn encrypt_queue(&mut self) -> Result<(), TransportError> {
-        const OVERHEAD_BYTES: usize = FRAME_HEADER_BYTES + TAG_BYTES;
-        let plaintext = mem::take(&mut self.plaintext);
-        let payloads = plaintext.chunks(MAX_FRAME_PAYLOAD_BYTES);
-        let mut ciphertext = vec![0; plaintext.len() + payloads.len() * OVERHEAD_BYTES];
-        for (payload, frame) in payloads.zip(ciphertext.chunks_mut(MAX_FRAME_PAYLOAD_BYTES + OVERHEAD_BYTES)) {
-            let (header, body) = frame.split_at_mut(FRAME_HEADER_BYTES);
-            let length = self.cipher.write_message(self.nonce, payload, body)?;
-            header.copy_from_slice(&(length as u16).to_be_bytes());
-            self.nonce += 1;
-        }
-        (self.ciphertext, self.written_bytes) = (ciphertext, 0);
-        Ok(())
-    }
-}
-
-fn encode_message_header(length: usize) -> [u8; MESSAGE_HEADER_BYTES] {
-    u32::try_from(length).expect("a message is shorter than 4 GiB").to_be_bytes()
 }

@@ -17,25 +17,6 @@ pub struct WaitQuery {
     wait: Option<bool>,
 }
 
-enum PaymentReply {
-    Current(Box<PaymentView>),
-    Awaited(oneshot::Receiver<PaymentView>),
-}
-
-impl PaymentReply {
-    fn new(driver: &mut Driver, payment: PaymentView, wait: bool) -> Self {
-        let receiver = if wait { driver.watch_payment(&payment) } else { None };
-        receiver.map_or_else(|| Self::Current(Box::new(payment)), Self::Awaited)
-    }
-
-    async fn into_payment(self) -> ApiResult<PaymentView> {
-        match self {
-            Self::Current(payment) => Ok(*payment),
-            Self::Awaited(receiver) => DriverHandle::receive_reply(receiver).await,
-        }
-    }
-}
-
 /// serde loses the names of flattened fields, so an error is looked for among the options first.
 fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
@@ -65,23 +46,32 @@ impl Api {
             InvoiceSource::Text(text) => self.decode_invoice(&text)?,
             InvoiceSource::Fields(invoice) => invoice,
         };
-        let call = self.driver.enqueue_call(move |driver| {
-            let result = driver.switch.send_payment(invoice, request.options);
-            result.map(|payment| PaymentReply::new(driver, payment, wait))
-        });
-        let reply = call.await;
-        Ok(async move { DriverHandle::receive_reply(reply).await??.into_payment().await })
+        let reply = self.watch_payment(wait, |driver| Ok(driver.switch.send_payment(invoice, request.options)?)).await;
+        Ok(async move { DriverHandle::receive_reply(reply).await? })
     }
 
     pub(super) async fn get_payment(&self, idempotency_key: String, query: WaitQuery) -> ApiResult<PaymentView> {
-        let call = self.driver.call(move |driver| match driver.switch.find_payment(&idempotency_key) {
-            Some(payment) => Ok(PaymentReply::new(driver, payment, query.wait.unwrap_or(false))),
-            None => Err(build_not_found_error(
-                format!("no payment has idempotency_key {idempotency_key:?}"),
-                driver.switch.list_payment_damage(),
-            )),
+        let reply = self.watch_payment(query.wait.unwrap_or(false), move |driver| {
+            driver.switch.find_payment(&idempotency_key).ok_or_else(|| {
+                let message = format!("no payment has idempotency_key {idempotency_key:?}");
+                build_not_found_error(message, driver.switch.list_payment_damage())
+            })
         });
-        call.await?.into_payment().await
+        DriverHandle::receive_reply(reply.await).await?
+    }
+
+    async fn watch_payment(
+        &self,
+        wait: bool,
+        find_payment: impl FnOnce(&mut Driver) -> ApiResult<PaymentView> + Send + 'static,
+    ) -> oneshot::Receiver<ApiResult<PaymentView>> {
+        let (sender, receiver) = oneshot::channel();
+        let call = move |driver: &mut Driver| {
+            let result = find_payment(driver);
+            driver.report_payment(result, wait, sender);
+        };
+        let _ = self.driver.calls.send(Box::new(call)).await;
+        receiver
     }
 
     pub(super) async fn list_payments(&self, query: PageQuery) -> ApiResult<Page<PaymentView>> {

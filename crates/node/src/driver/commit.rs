@@ -7,18 +7,10 @@ use tokio::task;
 
 use super::Driver;
 
-/// One is being written, and one follows it without a pause. Further input joins a later record, so batches grow with
-/// the load and with the disk's latency.
-const MAX_RECORDS_IN_FLIGHT: u64 = 2;
-
 impl Driver {
-    pub(super) fn is_log_full(&self) -> bool {
-        self.storage.count_records_in_flight() >= MAX_RECORDS_IN_FLIGHT || self.storage.replication.is_backlog_full()
-    }
-
     pub(super) async fn commit_batch(&mut self) -> anyhow::Result<Option<ExitReason>> {
         let has_outputs = self.dispatch_durable_outputs()?;
-        if !self.is_log_full() {
+        if !self.storage.is_log_full() {
             let Commit { record, sequence } = self.switch.commit(!self.replies.is_empty() || !self.readers.is_empty());
             let (exit_reason, has_record) = (self.switch.get_exit_reason(), record.is_some());
             if let Some(record) = record {
@@ -54,7 +46,7 @@ impl Driver {
     }
 
     /// Returns whether the switch had any.
-    fn dispatch_durable_outputs(&mut self) -> anyhow::Result<bool> {
+    pub(super) fn dispatch_durable_outputs(&mut self) -> anyhow::Result<bool> {
         let (durable_sequence, mut has_outputs) = (self.storage.poll_durable()?, false);
         loop {
             // A reply precedes the outputs of later records, so that a backup's history ends with its snapshot.

@@ -17,6 +17,16 @@ pub struct DriverHandle {
     pub calls: mpsc::Sender<Call>,
 }
 
+impl Driver {
+    /// Sends `result` once every change so far is durable.
+    pub(super) fn queue_reply<T: Send + 'static>(&mut self, sender: oneshot::Sender<T>, result: T) {
+        self.replies.push(Box::new(move |_| {
+            let _ = sender.send(result);
+            Ok(())
+        }));
+    }
+}
+
 impl DriverHandle {
     /// Returns the result of `function` once all that it changed or saw is durable.
     pub async fn call<T: Send + 'static>(
@@ -34,10 +44,7 @@ impl DriverHandle {
         let (sender, receiver) = oneshot::channel();
         let call: Call = Box::new(move |driver| {
             let result = function(driver);
-            driver.replies.push(Box::new(move |_| {
-                let _ = sender.send(result);
-                Ok(())
-            }));
+            driver.queue_reply(sender, result);
         });
         let _ = self.calls.send(call).await;
         receiver

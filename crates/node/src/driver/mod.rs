@@ -2,6 +2,8 @@
 
 mod commit;
 mod handle;
+mod host_log;
+mod hosted_peers;
 mod load;
 mod outputs;
 mod pacing;
@@ -16,8 +18,9 @@ use std::{collections::VecDeque, mem, sync::Arc};
 use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
+pub use host_log::HostLog;
 pub use pacing::{Pacer, ResumeTime};
-use sablewire_api::{ChannelState, PaymentView};
+use sablewire_api::ChannelState;
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
 use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
 use sablewire_switch::{ExitReason, Sequence, Switch};
@@ -28,7 +31,10 @@ use tokio::{
     time::Instant,
 };
 
-use self::{handle::Reply, load::LoadEstimator, peers::PeerTable, receipts::ReceiptWaiters};
+use self::{
+    handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, outputs::PaymentWaiter, peers::PeerTable,
+    receipts::ReceiptWaiters,
+};
 use crate::{
     alerts::AttackDetector,
     clock::Clock,
@@ -53,6 +59,7 @@ pub struct Driver {
     clock: Clock,
     network: Arc<Network>,
     peers: PeerTable,
+    hosted: HostedPeers,
     ledger: LedgerClient,
     load: LoadEstimator,
     pacer: Pacer,
@@ -68,7 +75,7 @@ pub struct Driver {
     /// Calls that need a switch without unsaved changes.
     readers: Vec<Call>,
     /// By payment index.
-    payment_waiters: HashMap<u64, Vec<oneshot::Sender<PaymentView>>>,
+    payment_waiters: HashMap<u64, Vec<PaymentWaiter>>,
     pub receipts: ReceiptWaiters,
 }
 
@@ -95,6 +102,7 @@ impl Driver {
             clock,
             network,
             peers: PeerTable::new(),
+            hosted: HostedPeers::default(),
             ledger,
             load: LoadEstimator::default(),
             pacer,
@@ -118,8 +126,9 @@ impl Driver {
         self.replies
             .push(Box::new(|driver| driver.storage.wal.submit_job(|wal| Ok(wal.witness.acknowledge_verdict()?))));
         let (mut first_input, mut first_call, mut deferred_count) = (None, None, 0);
+        let mut batch = Vec::new();
         loop {
-            let mut batch: Vec<_> = first_input.take().into_iter().collect();
+            batch.extend(first_input.take());
             // Deadlines depend on the ledger's answers, so they do not wait for a backlog of peer messages.
             while matches!(batch.first(), Some(Input::Ledger(_)))
                 && batch.len() < MAX_INPUT_COUNT
@@ -136,32 +145,29 @@ impl Driver {
                     Ok(())
                 })?;
             }
+            self.receive_hosted_messages(&mut batch)?;
             let input_count = batch.len();
-            self.handle_batch(batch, ready_calls.take(MAX_CALL_COUNT));
+            self.handle_batch(&mut batch, ready_calls.take(MAX_CALL_COUNT));
             loop {
                 if let Some(reason) = self.commit_batch().await? {
                     tracing::warn!("{reason}");
-                    return self.storage.wal.finish_jobs().and(Err(reason.into()));
+                    return self.storage.finish_records().await.and(Err(reason.into()));
                 }
                 if self.is_stopping && self.replies.is_empty() && self.committed_replies.is_empty() {
                     return self.storage.close();
                 }
+                let is_stuck = self.is_stopping && self.storage.has_host() && self.storage.get_host_session().is_none();
+                anyhow::ensure!(!is_stuck, "the host daemon does not run; the next start needs it to recover");
                 // Input must not accumulate without bound while the disk is stalled.
-                deferred_count = if self.is_log_full() { deferred_count + input_count.max(1) } else { 0 };
+                deferred_count = if self.storage.is_log_full() { deferred_count + input_count.max(1) } else { 0 };
                 if !self.is_stopping && deferred_count < MAX_INPUT_COUNT {
                     break;
                 }
-                self.storage.wait_for_progress().await;
+                self.request_host_wake(None);
+                self.storage.wait_for_progress().await?;
             }
 
-            if let Some(deadline) = self.switch.poll_timeout().into_iter().chain(self.peers.get_next_dial_time()).min()
-                // The timeouts run in the next commit, for which the log wakes the driver.
-                && !self.is_log_full()
-                // A node that batches runs a cycle anyway, so an early expiry costs it less than the system call.
-                && !(self.pacer.is_active() && self.clock.is_armed_before(deadline))
-            {
-                self.clock.set_deadline(deadline)?;
-            }
+            self.schedule_next_cycle()?;
             if !inputs.is_empty() || !calls.is_empty() {
                 // A runtime that never idles would not notice that the ledger's socket is readable.
                 task::yield_now().await;
@@ -172,7 +178,7 @@ impl Driver {
                 event = self.ledger.receive_event(), if !self.network.is_isolated() => {
                     first_input = Some(Input::Ledger(Box::new(event)));
                 }
-                () = self.storage.wait_for_progress() => {}
+                result = self.storage.wait_for_progress() => result?,
                 Some(input) = inputs.recv() => first_input = Some(input),
                 Some(call) = calls.recv() => first_call = Some(call),
                 result = self.clock.wait_for_deadline() => result?,
@@ -185,7 +191,24 @@ impl Driver {
         }
     }
 
-    fn handle_batch(&mut self, inputs: Vec<Input>, calls: impl Iterator<Item = Call>) {
+    fn schedule_next_cycle(&mut self) -> std::io::Result<()> {
+        // With a full log, the timeouts run in the next commit, for which the log wakes the driver.
+        let deadline = self.switch.poll_timeout().into_iter().chain(self.peers.get_next_dial_time()).min();
+        match deadline.filter(|_| !self.storage.is_log_full()) {
+            // The host daemon's timer costs no system call, and shares a wake-up with messages.
+            deadline if self.storage.has_host() => {
+                self.request_host_wake(deadline.map(|deadline| deadline.ms_since(self.now)))
+            }
+            // A node that batches runs a cycle anyway, so an early expiry costs it less than the system call.
+            Some(deadline) if !(self.pacer.is_active() && self.clock.is_armed_before(deadline)) => {
+                self.clock.set_deadline(deadline)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_batch(&mut self, inputs: &mut Vec<Input>, calls: impl Iterator<Item = Call>) {
         let time = self.clock.read_time();
         (self.now, self.wall_time) = (time.monotonic, time.wall);
         self.switch.set_time(time);
@@ -197,7 +220,7 @@ impl Driver {
         let queue_length = inputs.iter().map(Input::count_adds).sum::<usize>().max(inputs.len());
         self.switch.set_load(self.load.estimate_load(self.now, queue_delay.unwrap_or_default(), queue_length));
         let input_count = inputs.len();
-        inputs.into_iter().for_each(|input| self.handle_input(input));
+        inputs.drain(..).for_each(|input| self.handle_input(input));
         let call_count = calls.map(|call| call(self)).count();
         self.pacer.record_cycle(start_time.into_std(), input_count + call_count);
         if mem::take(&mut self.has_topology_changed) || self.switch.get_grant().is_none() {

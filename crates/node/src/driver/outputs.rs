@@ -8,24 +8,32 @@ use tokio::{
 };
 
 use super::Driver;
-use crate::{alerts::Incident, events::EventBuffer};
+use crate::{alerts::Incident, api::ApiResult, events::EventBuffer};
+
+pub type PaymentWaiter = oneshot::Sender<ApiResult<PaymentView>>;
 
 impl Driver {
     /// Returns whether there were any.
     pub(super) fn dispatch_outputs(&mut self) -> bool {
-        let mut dispatch_time = None;
+        self.send_committed_messages();
+        let (mut dispatch_time, mut has_outputs) = (None, false);
         while let Some(output) = self.switch.poll_output() {
-            let queued_at = *dispatch_time.get_or_insert_with(Instant::now);
+            has_outputs = true;
             match output {
                 Output::Message { .. } | Output::Disconnect { .. } | Output::Ledger(_)
                     if self.network.is_isolated() => {}
-                Output::Message { peer, message } => self.send_to_peer(peer, (queued_at, message)),
+                Output::Message { peer, message } if self.hosted.contains(&peer) => {
+                    self.send_hosted_message(peer, message, self.storage.replication.is_active())
+                }
+                Output::Message { peer, message } => {
+                    self.send_to_peer(peer, (*dispatch_time.get_or_insert_with(Instant::now), message))
+                }
                 Output::Disconnect { peer, reason } => self.disconnect_peer(peer, &reason),
                 Output::Ledger(request) => self.ledger.send_request(&request),
                 Output::Receipt { nonce, receipt } => self.receipts.add_receipt(nonce, &receipt),
                 Output::PaymentResolved(payment) => {
                     for waiter in self.payment_waiters.remove(&payment.index).unwrap_or_default() {
-                        let _ = waiter.send(PaymentView::clone(&payment));
+                        let _ = waiter.send(Ok(PaymentView::clone(&payment)));
                     }
                     self.events.publish(|| EventKind::Payment(payment));
                 }
@@ -42,7 +50,7 @@ impl Driver {
                 }
             }
         }
-        dispatch_time.is_some()
+        has_outputs
     }
 
     pub fn publish_warning(&self, message: &str) {
@@ -57,15 +65,16 @@ impl Driver {
         self.events.publish(|| EventKind::Attack(Box::new(alert)));
     }
 
-    /// Returns a receiver of the final state of `payment`, unless it is already resolved.
-    pub fn watch_payment(&mut self, payment: &PaymentView) -> Option<oneshot::Receiver<PaymentView>> {
-        payment.resolved_at_ms.is_none().then(|| {
-            let (sender, receiver) = oneshot::channel();
-            let waiters = self.payment_waiters.entry(payment.index).or_default();
-            waiters.retain(|waiter| !waiter.is_closed());
-            waiters.push(sender);
-            receiver
-        })
+    /// Sends `result` once it is durable. With `wait`, it sends the final state of a pending payment instead.
+    pub fn report_payment(&mut self, result: ApiResult<PaymentView>, wait: bool, sender: PaymentWaiter) {
+        match result {
+            Ok(payment) if wait && payment.resolved_at_ms.is_none() => {
+                let waiters = self.payment_waiters.entry(payment.index).or_default();
+                waiters.retain(|waiter| !waiter.is_closed());
+                waiters.push(sender);
+            }
+            result => self.queue_reply(sender, result),
+        }
     }
 
     pub fn subscribe_to_events(&mut self) -> watch::Receiver<EventBuffer> {

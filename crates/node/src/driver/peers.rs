@@ -109,8 +109,10 @@ impl PeerTable {
 impl Driver {
     pub(super) fn update_peer_table(&mut self) {
         let channel_peers = self.switch.list_channel_peers();
+        let host_address = self.hosted.get_address();
+        let grant = self.switch.get_grant().filter(|_| host_address.is_some() || !self.storage.has_host()).cloned();
         *self.network.access.lock().unwrap() =
-            PeerAccess { grant: self.switch.get_grant().cloned(), peers: channel_peers.keys().copied().collect() };
+            PeerAccess { grant, peers: channel_peers.keys().copied().collect(), host_address };
         let former_peers =
             self.peers.peers.iter().filter(|(node_id, peer)| channel_peers.get(node_id) < Some(&peer.is_needed));
         for node_id in former_peers.map(|(node_id, _)| *node_id).collect::<Vec<_>>() {
@@ -170,7 +172,9 @@ impl Driver {
         let Some(peer) = self.peers.peers.get_mut(&node_id) else {
             return tracing::debug!(peer = %node_id, "refused a connection from a node without a channel");
         };
-        if candidate.generation.zip(peer.generation).is_some_and(|(offered, current)| offered.is_older_than(current)) {
+        if candidate.generation.zip(peer.generation).is_some_and(|(offered, current)| offered.is_older_than(current))
+            || candidate.host_routes[0].is_some_and(|route| Some(route.address) != self.hosted.get_address())
+        {
             return;
         }
         if let Err(error) = self.switch.handle_peer_connected(node_id, &candidate.grant) {
@@ -187,7 +191,9 @@ impl Driver {
             candidate.connection.writer.enqueue_value(&self.peers.last_generation);
         }
         (peer.generation, peer.connected_at) = (candidate.generation, self.now);
+        self.add_hosted_peer(&mut candidate, connection_id);
         let serve = |outbox| Arc::clone(&self.network).serve_peer(candidate, connection_id, outbox);
+        let peer = self.peers.peers.get_mut(&node_id).expect("the peer was just found");
         peer.connection = Some(ConnectionHandle::spawn(connection_id, &self.network.workers, serve));
         self.peers.cancel_scheduled_dial(node_id);
         tracing::info!(peer = %node_id, "peer connected");
@@ -198,6 +204,7 @@ impl Driver {
         if peer.connection.take().is_none() {
             return;
         }
+        self.hosted.remove_peer(&node_id);
         peer.disconnected_at = self.now;
         let duration_ms = self.now.ms_since(peer.connected_at);
         if duration_ms >= STABLE_CONNECTION_MS || self.switch.has_active_session(&node_id) {

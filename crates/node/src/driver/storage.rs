@@ -14,17 +14,24 @@ use std::{
 use anyhow::Context;
 use sablewire_api::ForwardEvent;
 use sablewire_proto::Tick;
-use sablewire_store::SharedWal;
+use sablewire_store::{SharedWal, witness::StaleReason};
 use sablewire_switch::{Sequence, Snapshot};
 use tokio::sync::Notify;
 
-use super::worker::Worker;
+use super::{
+    host_log::{HostLog, RecordsLost},
+    worker::Worker,
+};
 use crate::{
     history::{FRAME_EVENT_COUNT, HistoryWriter},
     replay_files::ReplayDirectory,
     results::ResultDirectory,
     standby::Replication,
 };
+
+/// One is being written, and one follows it without a pause. Further input joins a later record, so batches grow with
+/// the load and with the disk's latency.
+const MAX_RECORDS_IN_FLIGHT: u64 = 2;
 
 /// A node's open files.
 pub struct DataFiles {
@@ -58,6 +65,8 @@ enum SnapshotState {
 pub struct Storage {
     pub wal: Worker<SharedWal>,
     pub replication: Replication,
+    /// Takes the records in place of `wal`, which then gets only the snapshots.
+    host: Option<HostLog>,
     history: Worker<HistoryWriter>,
     results: ResultDirectory,
     replay: ReplayDirectory,
@@ -72,6 +81,7 @@ pub struct Storage {
 impl Storage {
     pub fn new(
         DataFiles { wal, history, results, replay }: DataFiles,
+        host: Option<HostLog>,
         has_threads: bool,
         replication: Replication,
     ) -> io::Result<Self> {
@@ -86,6 +96,7 @@ impl Storage {
         Ok(Self {
             wal,
             replication,
+            host,
             history,
             results,
             replay,
@@ -99,7 +110,29 @@ impl Storage {
 
     /// Returns whether `submit_record` blocks until its record is durable.
     pub fn is_blocking(&self) -> bool {
-        self.waker.is_none()
+        self.waker.is_none() && self.host.is_none()
+    }
+
+    pub fn has_host(&self) -> bool {
+        self.host.is_some()
+    }
+
+    pub fn get_host_session(&mut self) -> Option<&mut sablewire_host::Session> {
+        self.host.as_mut()?.get_session()
+    }
+
+    /// As [`HostLog::request_wake`].
+    pub fn request_host_wake(&mut self, awaited: Option<Sequence>, timeout_ms: Option<u64>) {
+        let snapshot_sequence =
+            if let SnapshotState::Encoded(sequence, _) = self.snapshot { Some(sequence) } else { None };
+        if let Some(host) = &mut self.host {
+            let awaited = match self.replication.is_active() {
+                // The standby's acknowledgement wakes the driver by itself.
+                true => Some(self.submitted_sequence).filter(|sequence| *sequence > host.get_durable_sequence()),
+                false => awaited.into_iter().chain(snapshot_sequence).min(),
+            };
+            host.request_wake(awaited, timeout_ms);
+        }
     }
 
     pub fn submit_record(&mut self, sequence: Sequence, record: Vec<u8>) -> anyhow::Result<()> {
@@ -108,6 +141,10 @@ impl Storage {
         }
         self.submitted_sequence = sequence;
         self.replication.submit_record(sequence, &record);
+        if let Some(host) = &mut self.host {
+            host.submit_record(sequence, record);
+            return Ok(());
+        }
         let (progress, waker) = (Arc::clone(&self.progress), self.waker.clone());
         self.wal.submit_job(move |wal| {
             wal.append(&record).context("cannot append to the WAL")?;
@@ -121,23 +158,53 @@ impl Storage {
     /// Returns the newest submitted record that is durable, on an in-sync standby too, or the error of a failed write.
     pub fn poll_durable(&mut self) -> anyhow::Result<Sequence> {
         self.wal.poll_error().and(self.history.poll_error())?;
-        self.replication.limit_sequence(Sequence(self.progress.durable_sequence.load(Acquire)))
+        self.replication.limit_sequence(match &mut self.host {
+            Some(host) => host.poll_durable(),
+            None => Sequence(self.progress.durable_sequence.load(Acquire)),
+        })
     }
 
-    /// Before the first record is durable, the result is only an upper bound.
-    pub fn count_records_in_flight(&self) -> u64 {
-        self.submitted_sequence.0 - self.progress.durable_sequence.load(Acquire)
+    pub fn is_log_full(&self) -> bool {
+        self.replication.is_backlog_full()
+            || match &self.host {
+                Some(host) => host.is_full(),
+                None => {
+                    self.submitted_sequence.0 - self.progress.durable_sequence.load(Acquire) >= MAX_RECORDS_IN_FLIGHT
+                }
+            }
     }
 
-    /// Waits until a job has something to report. Cancellation safe.
-    pub fn wait_for_progress(&self) -> impl Future<Output = ()> + use<> {
-        let (waker, replication) = (self.waker.clone(), self.replication.wait_for_progress());
-        async move {
-            match waker {
+    /// Waits until a job, the standby or the host daemon has something to report. Cancellation safe.
+    pub async fn wait_for_progress(&mut self) -> anyhow::Result<()> {
+        let replication = self.replication.wait_for_progress();
+        let job_report = async {
+            match &self.waker {
                 Some(waker) => tokio::select! { biased; () = waker.notified() => {} () = replication => {} },
                 None => replication.await,
             }
+            Ok(())
+        };
+        let Some(host) = &mut self.host else { return job_report.await };
+        let result = tokio::select! {
+            biased;
+            result = host.wait_for_wake() => result,
+            result = job_report => result,
+        };
+        if result.as_ref().is_err_and(|error| error.is::<RecordsLost>()) {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            self.wal.submit_job(move |wal| Ok(sender.send(wal.witness.mark_stale(StaleReason::RecordsMissing))?))?;
+            receiver.recv()??;
         }
+        result
+    }
+
+    /// Waits until every submitted record is durable.
+    pub async fn finish_records(mut self) -> anyhow::Result<()> {
+        while self.host.as_mut().is_some_and(|host| host.poll_durable() < self.submitted_sequence) {
+            self.request_host_wake(Some(self.submitted_sequence), None);
+            self.wait_for_progress().await?;
+        }
+        self.wal.finish_jobs().map(drop)
     }
 
     pub fn append_event(&mut self, event: ForwardEvent) {
@@ -163,7 +230,9 @@ impl Storage {
 
     /// `is_useful` asks for a snapshot although the WAL is still short.
     pub fn should_start_snapshot(&self, is_useful: impl FnOnce() -> bool) -> bool {
-        matches!(self.snapshot, SnapshotState::Idle) && (self.progress.should_snapshot.load(Acquire) || is_useful())
+        let is_due =
+            self.host.as_ref().map_or_else(|| self.progress.should_snapshot.load(Acquire), HostLog::should_snapshot);
+        matches!(self.snapshot, SnapshotState::Idle) && (is_due || is_useful())
     }
 
     /// Takes the state after the last submitted record.
@@ -201,6 +270,7 @@ impl Storage {
                 SnapshotState::Preparing(Snapshot { bytes, obsolete_files, .. })
                     if progress.is_snapshot_prepared.swap(false, Acquire) =>
                 {
+                    self.host.iter_mut().for_each(|host| host.start_snapshot(bytes.len()));
                     self.wal.submit_job(move |wal| {
                         wal.write_snapshot(&bytes).context("cannot write a snapshot")?;
                         progress.should_snapshot.store(false, Release);
@@ -210,6 +280,7 @@ impl Storage {
                     SnapshotState::Writing { obsolete_files }
                 }
                 SnapshotState::Writing { obsolete_files } if progress.is_snapshot_durable.swap(false, Acquire) => {
+                    self.host.iter_mut().for_each(HostLog::finish_snapshot);
                     self.results.delete_files_in_background(obsolete_files);
                     SnapshotState::Idle
                 }

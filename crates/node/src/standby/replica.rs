@@ -28,8 +28,9 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<SharedWal> {
         min_record_count: defaults.min_record_count * LOG_LENGTH_FACTOR as u64,
         ..defaults
     };
-    let shared_directory = config.shared_log_directory.as_deref();
-    let result = SharedWal::open(&config.data_directory, shared_directory, Some(&get_counter_directory()), options);
+
+    let result =
+        SharedWal::open(&config.data_directory, config.create_tail_server(), Some(&get_counter_directory()), options);
     Ok(result.with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?.0)
 }
 

@@ -49,6 +49,11 @@ impl Replication {
         Ok(self.confirmed_sequence)
     }
 
+    /// Returns whether an output can have to wait for a standby.
+    pub fn is_active(&self) -> bool {
+        self.primary.is_some()
+    }
+
     pub fn is_backlog_full(&self) -> bool {
         self.primary.as_ref().is_some_and(|primary| primary.count_awaited_records() >= MAX_AWAITED_RECORD_COUNT)
     }

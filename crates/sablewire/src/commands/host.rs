@@ -1,20 +1,31 @@
-use std::path::PathBuf;
+use std::{num::NonZeroU8, path::PathBuf, time::Duration};
 
-use sablewire_node::{SharedLogServer, files::raise_descriptor_limit};
+use sablewire_host::{HostOptions, HostServer};
+use sablewire_node::files::raise_descriptor_limit;
 
 use crate::failure::CommandResult;
 
-/// Makes the records of many nodes on this machine durable in shared writes.
+/// Commits the records of many nodes on this machine in shared writes, and delivers their messages.
 #[derive(clap::Args)]
+#[command(alias = "sharedlog")]
 pub struct Arguments {
-    /// The `shared_log_directory` of those nodes.
+    /// The `host_directory` of those nodes.
     directory: PathBuf,
+    /// One serves about 400 busy nodes. The default is a quarter of the cores.
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroU8>,
+    /// On a saturated machine, a node is woken at most once in this interval. The default is 16.
+    #[arg(long, value_name = "MS")]
+    max_batch_interval_ms: Option<u8>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    sablewire_node::Logger::install(Default::default());
     raise_descriptor_limit()?;
-    let mut server = SharedLogServer::open(&arguments.directory)?;
-    loop {
-        server.serve_batch()?;
+    let mut options = HostOptions::default();
+    options.thread_count = arguments.threads.map_or(options.thread_count, |count| count.get().into());
+    if let Some(interval_ms) = arguments.max_batch_interval_ms {
+        options.max_batch_interval = Duration::from_millis(interval_ms.into());
     }
+    Err(HostServer::start(&arguments.directory, options)?.wait_for_failure().into())
 }

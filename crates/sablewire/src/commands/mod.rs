@@ -11,13 +11,13 @@ mod completions;
 mod demo;
 mod experiment;
 mod generate;
+mod host;
 mod import;
 mod ledger;
 mod merge;
 mod node;
 mod operator;
 mod run;
-mod sharedlog;
 mod simulate;
 
 use operator::*;
@@ -64,7 +64,7 @@ define_commands! {
     // Daemons.
     Ledger => ledger,
     Node => node,
-    Sharedlog => sharedlog,
+    Host => host,
 
     // Operator commands.
     Init => init,

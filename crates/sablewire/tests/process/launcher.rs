@@ -109,11 +109,25 @@ fn every_fault_of_a_forwarder_keeps_exact_balances() {
 }
 
 #[test]
-fn every_fault_of_a_forwarder_keeps_exact_balances_with_a_shared_log() {
-    let directory = write_scenario(&build_scenario(&FaultAction::ALL.map(|action| (action, FaultTarget::Node(1)))));
-    run_command(directory.path(), &[&RUN_ARGUMENTS[..], &["--shared-log"]].concat());
+fn nodes_outlast_crashes_and_pauses_of_their_host_daemon() {
+    let mut scenario = build_scenario(&[(FaultAction::Kill, FaultTarget::Ledger); 4]);
+    scenario.faults.clear();
+    let directory = write_scenario(&scenario);
+    run_command(directory.path(), &[&RUN_ARGUMENTS[..], &["--host-daemon", "--host-fault-interval-ms=1900"]].concat());
     let records = read_checked_records(&directory.path().join("output"));
-    assert_eq!(records.run.mode, sablewire_audit::RunMode::ProcessesWithSharedLog);
+    assert!(!records.nodes.iter().any(|node| node.has_lost_data));
+    assert!(records.results.iter().rev().take(10).any(|result| result.is_settled()));
+    let alias = scenario.topology.get_alias(1);
+    let log = fs::read_to_string(directory.path().join(format!("output/network/nodes/{alias}/node.log"))).unwrap();
+    assert_eq!(["node started", "connected to the host daemon"].map(|text| log.matches(text).count()), [1, 3]);
+}
+
+#[test]
+fn every_fault_of_a_forwarder_keeps_exact_balances_with_a_host_daemon() {
+    let directory = write_scenario(&build_scenario(&FaultAction::ALL.map(|action| (action, FaultTarget::Node(1)))));
+    run_command(directory.path(), &[&RUN_ARGUMENTS[..], &["--host-daemon"]].concat());
+    let records = read_checked_records(&directory.path().join("output"));
+    assert_eq!(records.run.mode, sablewire_audit::RunMode::ProcessesWithHostDaemon);
     assert_eq!(list_daemons(directory.path()), []);
 }
 

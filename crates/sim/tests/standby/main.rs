@@ -12,7 +12,9 @@ fn schedules_lose_no_confirmed_record() {
 
 #[test]
 fn schedules_find_each_planted_bug() {
-    for bug in [PlantedBug::ConfirmWithoutStandby, PlantedBug::ConfirmBeforeFlagIsCleared, PlantedBug::AcknowledgeBeforeWrite] {
+    for bug in
+        [PlantedBug::ConfirmWithoutStandby, PlantedBug::ConfirmBeforeFlagIsCleared, PlantedBug::AcknowledgeBeforeWrite]
+    {
         let violation = (0..200).find_map(|seed| run_standby_schedule(seed, Some(bug), false).err());
         println!("{bug:?}: {}", violation.unwrap_or_else(|| panic!("no schedule finds {bug:?}")));
     }

@@ -1,180 +1,190 @@
-//! A node's log, with or without a shared log in front of it.
+//! A node's own log, and the recovery of the tail that continues it.
 
 use std::{
+    fmt::Debug,
     fs, io,
-    os::fd::OwnedFd,
     path::{Path, PathBuf},
-    time::{Duration, Instant},
 };
 
-use borsh::BorshDeserialize;
-use rustix::{
-    io::retry_on_intr,
-    net::{self, RecvFlags, SendFlags, SocketFlags},
-};
+use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{
-    MAX_MESSAGE_BYTES, MAX_TAIL_BYTES, Request, Tail, create_socket,
-    marker::{MARKER_FILE_NAME, Marker, get_directory_id},
-};
+use super::marker::{LEGACY_MARKER_VERSION, MARKER_FILE_NAME, MARKER_VERSION, Marker, get_directory_id};
 use crate::{
     Recovered, StoreError, Wal, WalOptions, WalPosition, files,
+    frame::{COMMIT_MARKER_INDEX, FrameId},
     witness::{StaleReason, Witness},
 };
 
-/// How long a client waits for a server that is still starting.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The first byte of a tail's entry that holds a record.
+pub const RECORD_TAG: u8 = 0;
+const CHECKPOINT_TAG: u8 = 1;
 
-/// A [`Wal`] whose consecutive records may be recovered as one concatenated record. After an error, drop it.
+/// The requests to the process that holds the tails. A change is durable on return.
+pub trait TailServer: Debug + Send {
+    /// Returns a value that is random for each directory of a server.
+    fn get_server_id(&self) -> io::Result<u64>;
+    /// Returns the id of a new, empty tail.
+    fn create_tail(&self) -> io::Result<u64>;
+    /// Revokes the tail's writer first.
+    fn read_tail(&self, tail_id: u64) -> io::Result<Option<TailContent>>;
+    fn delete_tail(&self, tail_id: u64) -> io::Result<()>;
+}
+
+#[derive(Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TailContent {
+    /// The server's disk may have lost later entries.
+    pub is_stale: bool,
+    pub entries: Vec<Vec<u8>>,
+}
+
+/// An end of a node's own log. A tail starts with one, and has another where each snapshot was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checkpoint(pub(super) FrameId);
+
+impl Checkpoint {
+    /// Returns the end of the log after its next snapshot.
+    pub fn compute_next(self) -> Self {
+        Self(FrameId { generation: self.0.generation + 1, index: COMMIT_MARKER_INDEX + 1, ..self.0 })
+    }
+
+    pub fn encode_entry(self) -> Vec<u8> {
+        borsh::to_vec(&(CHECKPOINT_TAG, self.0)).expect("serialization into a Vec cannot fail")
+    }
+
+    fn decode_entry(entry: &[u8]) -> Option<Self> {
+        borsh::from_slice(entry.strip_prefix(&[CHECKPOINT_TAG])?).ok().map(Self)
+    }
+}
+
+impl TailContent {
+    /// Returns the concatenated records that follow `log_end`. Without that checkpoint, none does.
+    fn join_records(&self, log_end: FrameId) -> Vec<u8> {
+        let entries =
+            self.entries.iter().skip_while(|entry| Checkpoint::decode_entry(entry) != Some(Checkpoint(log_end)));
+        entries.filter_map(|entry| entry.strip_prefix(&[RECORD_TAG])).collect::<Vec<_>>().concat()
+    }
+
+    /// Returns whether the tail continues a later version of the log that ends at `log_end`.
+    fn starts_after(&self, log_end: FrameId) -> bool {
+        let start = self.entries.first().and_then(|entry| Checkpoint::decode_entry(entry));
+        start.is_some_and(|Checkpoint(start)| start != log_end && !start.is_before(log_end))
+    }
+}
+
+/// A [`Wal`] with its witness, whose consecutive records may be recovered as one. After an error, drop it.
 #[derive(Debug)]
 pub struct SharedWal {
     /// Advanced by every write.
     pub witness: Witness,
     wal: Wal,
     marker_path: PathBuf,
-    socket: Option<OwnedFd>,
-    tail_id: u64,
-    tail: Vec<u8>,
-}
-
-fn connect_to_server(directory: &Path) -> io::Result<OwnedFd> {
-    let deadline = Instant::now() + CONNECT_TIMEOUT;
-    loop {
-        match create_socket(directory, SocketFlags::empty(), |socket, address| net::connect(socket, address)) {
-            Err(_) if Instant::now() < deadline => std::thread::sleep(CONNECT_RETRY_INTERVAL),
-            result => return result,
-        }
-    }
-}
-
-fn send_request<T: BorshDeserialize>(
-    socket: &OwnedFd,
-    request: &Request,
-    response_buffer: &mut [u8],
-) -> Result<T, StoreError> {
-    let mut exchange_messages = || {
-        let message = borsh::to_vec(request)?;
-        retry_on_intr(|| net::send(socket, &message, SendFlags::NOSIGNAL))?;
-        match retry_on_intr(|| net::recv(socket, &mut *response_buffer, RecvFlags::empty()))? {
-            (0, _) => Err(io::ErrorKind::ConnectionReset.into()),
-            (length, _) => borsh::from_slice(&response_buffer[..length]),
-        }
-    };
-    exchange_messages().map_err(StoreError::SharedLog)
-}
-
-/// Returns once the change that `request` makes is durable.
-fn send_change(socket: &OwnedFd, request: &Request) -> Result<(), StoreError> {
-    send_request::<Option<Tail>>(socket, request, &mut [0]).map(drop)
-}
-
-/// Returns the server's socket and id.
-fn open_session(shared_directory: &Path) -> Result<(OwnedFd, u64), StoreError> {
-    let socket = connect_to_server(shared_directory)
-        .map_err(|error| StoreError::Open { path: shared_directory.join(super::SOCKET_FILE_NAME), error })?;
-    let server_id = send_request(&socket, &Request::GetServerId, &mut [0; size_of::<u64>()])?;
-    Ok((socket, server_id))
+    tail: Option<(Box<dyn TailServer>, u64)>,
 }
 
 impl SharedWal {
-    /// `shared_directory` is that of a [`crate::SharedLogServer`]. Without one, each record goes to `directory` at once.
-    /// `counter_directory` is as in [`Witness::open`].
+    /// With a `server`, the caller appends its records to the tail that [`Self::start_tail`] names. `counter_directory` is
+    /// as in [`Witness::open`].
     pub fn open(
         directory: &Path,
-        shared_directory: Option<&Path>,
+        server: Option<Box<dyn TailServer>>,
         counter_directory: Option<&Path>,
         options: WalOptions,
     ) -> Result<(Self, Recovered), StoreError> {
+        // A log that holds only snapshots needs no room for records.
+        let options =
+            if server.is_some() { WalOptions { min_log_bytes: 0, min_growth_bytes: 0, ..options } } else { options };
         let (mut wal, mut recovered) = Wal::open(directory, options)?;
+        recovered.records.retain(|record| !record.is_empty());
         let marker_path = directory.join(MARKER_FILE_NAME);
         let wrap_marker_error = |error| StoreError::Open { path: marker_path.clone(), error };
         let marker = Marker::read_file(&marker_path).map_err(wrap_marker_error)?;
-        let session = shared_directory.map(open_session).transpose()?;
-        let old_tail: Option<Tail> = match (&marker, &session) {
+        let server_id = server.as_ref().map(|server| server.get_server_id()).transpose().map_err(StoreError::Host)?;
+        let old_tail = match (&marker, &server) {
             (None, _) => None,
-            (Some(marker), Some((socket, server_id))) if marker.server_id == *server_id => {
-                send_request(socket, &Request::Read { tail_id: marker.tail_id }, &mut vec![0; MAX_MESSAGE_BYTES])?
+            (Some(marker), Some(server)) if Some(marker.server_id) == server_id => {
+                server.read_tail(marker.tail_id).map_err(StoreError::Host)?
             }
             _ => return Err(StoreError::MissingTail { marker_path }),
         };
-        let old_frame_id = old_tail.as_ref().map(|tail| tail.frame_id);
-        let last_record = old_tail.filter(|tail| tail.frame_id == wal.next_id).map(|tail| tail.bytes);
+        let last_record = old_tail.as_ref().map(|tail| tail.join_records(wal.next_id)).unwrap_or_default();
+        let is_log_outdated = old_tail.as_ref().is_some_and(|tail| tail.starts_after(wal.next_id));
 
         // The verdict must be durable before the append, whose position exceeds that of a tail of any length.
-        let tail_length = last_record.as_ref().map_or(0, |record| record.len() as u64);
-        let position = WalPosition { tail_length, ..wal.get_position() };
+        let position = WalPosition { tail_length: last_record.len() as u64, ..wal.get_position() };
         let mut witness = Witness::open_at(directory, counter_directory, wal.next_id.log_id, position)?;
-        if witness.has_shared_tail() && marker.is_none() {
+        if is_log_outdated || old_tail.as_ref().is_some_and(|tail| tail.is_stale) {
+            witness.mark_stale(StaleReason::RecordsMissing)?;
+        } else if old_tail.is_none()
+            && marker.as_ref().map_or(witness.has_shared_tail(), |marker| marker.version != LEGACY_MARKER_VERSION)
+        {
             witness.mark_stale(StaleReason::SharedTailMissing)?;
         }
-        if let Some(record) = last_record {
-            wal.append(&record)?;
-            recovered.records.push(record);
-        }
-
-        let tail_id = rand::random();
-        if let Some((socket, server_id)) = &session {
-            let directory_id = get_directory_id(directory).map_err(wrap_marker_error)?;
-            // Neither a copy nor an older version of the directory may delete what the original still needs.
-            if let Some(marker) = marker.filter(|marker| marker.directory_id == directory_id)
-                && old_frame_id.is_some_and(|frame_id| frame_id.is_before(wal.next_id))
-            {
-                send_change(socket, &Request::Delete { tail_id: marker.tail_id })?;
+        let mut tail = None;
+        if let Some((server, server_id)) = server.zip(server_id) {
+            if !last_record.is_empty() {
+                wal.append(&last_record)?;
+                recovered.records.push(last_record);
             }
-            let marker = Marker { server_id: *server_id, tail_id, directory_id };
-            marker.write_file(&marker_path).map_err(wrap_marker_error)?;
+            let directory_id = get_directory_id(directory).map_err(wrap_marker_error)?;
+            let tail_id = server.create_tail().map_err(StoreError::Host)?;
+            Marker { server_id, tail_id, directory_id, version: MARKER_VERSION }
+                .write_file(&marker_path)
+                .inspect_err(|_| _ = server.delete_tail(tail_id))
+                .map_err(wrap_marker_error)?;
+
+            // Neither a copy nor an older version of the directory may delete what the original still needs.
+            if let Some(marker) = marker.filter(|marker| marker.directory_id == directory_id && !is_log_outdated) {
+                server.delete_tail(marker.tail_id).map_err(StoreError::Host)?;
+            }
+            tail = Some((server, tail_id));
         }
-        witness.set_shared_tail(session.is_some())?;
-        let socket = session.map(|(socket, _)| socket);
-        Ok((Self { witness, wal, marker_path, socket, tail_id, tail: Vec::new() }, recovered))
+        witness.set_shared_tail(tail.is_some())?;
+        Ok((Self { witness, wal, marker_path, tail }, recovered))
     }
 
-    fn get_position(&self) -> WalPosition {
-        WalPosition { tail_length: self.tail.len() as u64, ..self.wal.get_position() }
+    /// Returns the id of the tail, and the checkpoint that must be its next entry.
+    pub fn start_tail(&mut self) -> Result<Option<(u64, Checkpoint)>, StoreError> {
+        let Some((_, tail_id)) = self.tail else { return Ok(None) };
+        self.witness.advance(self.wal.get_position());
+        // The witness must reveal a return to the directory of before this tail. An empty log reveals itself.
+        if !self.wal.get_position().is_initial() {
+            self.append(&[])?;
+        }
+        Ok(Some((tail_id, Checkpoint(self.wal.next_id))))
     }
 
-    /// Appends `record`, which is durable on return.
+    /// Appends `record`, which is durable on return. It replaces any records in the tail.
     pub fn append(&mut self, record: &[u8]) -> Result<(), StoreError> {
-        self.write_record(record)?;
-        self.witness.advance(self.get_position());
+        self.wal.append(record)?;
+        self.witness.advance(self.wal.get_position());
         Ok(())
-    }
-
-    fn write_record(&mut self, record: &[u8]) -> Result<(), StoreError> {
-        let Some(socket) = &self.socket else { return self.wal.append(record) };
-        self.tail.extend_from_slice(record);
-        if self.tail.len() > MAX_TAIL_BYTES {
-            return self.wal.append(&std::mem::take(&mut self.tail));
-        }
-        self.wal.record_count += 1;
-        let request = Request::Append {
-            tail_id: self.tail_id,
-            addition: Tail { frame_id: self.wal.next_id, bytes: record.to_vec() },
-        };
-        send_change(socket, &request)
     }
 
     pub fn should_snapshot(&self) -> bool {
         self.wal.should_snapshot()
     }
 
+    pub fn get_size(&self) -> crate::LogSize {
+        self.wal.get_size()
+    }
+
     pub fn write_snapshot(&mut self, snapshot: &[u8]) -> Result<(), StoreError> {
-        self.tail.clear();
         self.wal.write_snapshot(snapshot)?;
-        self.witness.advance(self.get_position());
+        self.witness.advance(self.wal.get_position());
         Ok(())
     }
 
-    /// Leaves the directory complete, so that it can be moved, and opens without the shared log.
+    /// Leaves the directory complete, so that it can be moved, and opens without the host daemon.
     pub fn close(mut self) -> Result<(), StoreError> {
-        if !self.tail.is_empty() {
-            self.wal.append(&self.tail)?;
-        }
+        let Some((server, tail_id)) = self.tail.take() else {
+            return self.witness.record_clean_stop(self.wal.get_position());
+        };
+        let tail = server.read_tail(tail_id).map_err(StoreError::Host)?.filter(|tail| !tail.is_stale);
+        let tail = tail.ok_or_else(|| StoreError::Host(io::Error::other("it has lost records of this node")))?;
+        self.append(&tail.join_records(self.wal.next_id))?;
         self.witness.record_clean_stop(self.wal.get_position())?;
-        let Some(socket) = &self.socket else { return Ok(()) };
-        send_change(socket, &Request::Delete { tail_id: self.tail_id })?;
         (fs::remove_file(&self.marker_path).and_then(|()| files::sync_parent_directory(&self.marker_path)))
-            .map_err(StoreError::SharedLog)
+            .map_err(|error| StoreError::Write { path: self.marker_path, error })?;
+        server.delete_tail(tail_id).map_err(StoreError::Host)
     }
 }

@@ -36,7 +36,9 @@ pub fn collect_garbage(counter_directory: &Path) -> io::Result<()> {
 
 fn collect_counter(path: &Path, counter_id: u64) -> io::Result<()> {
     let file = File::open(path)?;
-    let has_log = Origin::read_file(&read_log_directory(path)?).is_ok_and(|origin| origin.counter_id == counter_id);
+    let directory = read_log_directory(path)?;
+    let has_log = Origin::read_file(&directory).is_ok_and(|origin| origin.counter_id == counter_id)
+        || crate::shared::is_tail_log(&directory);
     // The log of a process in another mount namespace is not visible, but its lock is.
     if has_log || file.try_lock().is_err() {
         file.set_modified(SystemTime::now())

@@ -20,19 +20,19 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use counter::Counter;
 pub use counter::{DIRECTORY_VARIABLE, get_counter_directory};
 pub use instance_lock::InstanceLock;
 pub use verdict::{StaleReason, Verdict};
 
 use self::{
-    counter::Counter,
     origin::{ORIGIN_FILE_NAME, Origin, read_file_ids},
     verdict::CounterFault,
 };
 use crate::{StoreError, Wal, WalPosition};
 
 /// How often [`Witness::poll_warning`] examines the counter's file.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Witness {

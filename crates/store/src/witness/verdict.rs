@@ -21,7 +21,7 @@ pub enum StaleReason {
     Copied,
     #[error("wal.origin is damaged or belongs to another WAL")]
     InvalidOrigin,
-    #[error("the newest records were in a shared log that is no longer in use")]
+    #[error("the newest records were with a host daemon that no longer has them")]
     SharedTailMissing,
     #[error("the directory was restored from a backup")]
     Restored,

@@ -8,11 +8,11 @@ use std::{
 };
 
 use sablewire_store::{
-    SharedWal, StoreError, Wal, WalOptions,
+    StoreError, Wal, WalOptions,
     witness::{StaleReason::*, Verdict, Verdict::*},
 };
 
-use crate::shared::start_server;
+use crate::shared::{NodeLog, copy_files, start_server};
 
 /// Holds named log directories, and one machine's counters.
 struct Machine {
@@ -34,22 +34,21 @@ impl Machine {
         self.root.path().join(name)
     }
 
-    fn open_log(&self, name: &str) -> Result<SharedWal, StoreError> {
+    fn open_log(&self, name: &str) -> Result<NodeLog, StoreError> {
         let (directory, counter_directory) = (self.get_path(name), self.get_path("counters"));
-        SharedWal::open(&directory, self.shared_directory.as_deref(), Some(&counter_directory), WalOptions::default())
-            .map(|(log, _)| log)
+        NodeLog::open(&directory, self.shared_directory.as_deref(), Some(&counter_directory)).map(|(log, _)| log)
     }
 
     /// Dropping the result is a crash.
-    fn append_record(&self, name: &str) -> SharedWal {
+    fn append_record(&self, name: &str) -> NodeLog {
         let mut log = self.open_log(name).unwrap();
         log.append(b"record").unwrap();
-        log.witness.acknowledge_verdict().unwrap();
+        log.wal.witness.acknowledge_verdict().unwrap();
         log
     }
 
     fn get_verdict(&self, name: &str) -> Verdict {
-        self.open_log(name).unwrap().witness.get_verdict()
+        self.open_log(name).unwrap().wal.witness.get_verdict()
     }
 
     /// Files that exist keep their inodes, as in the rollback of a file system snapshot.
@@ -140,7 +139,7 @@ fn copy_does_not_open_while_the_original_is_open() {
     let machine = Machine::new();
     let log = machine.append_record("node");
     machine.copy_files("node", "copy");
-    let error = machine.open_log("copy").unwrap_err();
+    let error = machine.open_log("copy").err().unwrap();
     assert!(matches!(error, StoreError::CopyInUse { other_directory, .. } if other_directory.ends_with("node")));
     drop(log);
     assert_eq!(machine.get_verdict("node"), Current);
@@ -172,7 +171,7 @@ fn damaged_origin_is_stale_and_deleted_log_is_empty() {
 fn old_or_abandoned_shared_log_is_stale() {
     let mut machine = Machine::with_shared_log();
     let mut log = machine.append_record("node");
-    machine.copy_files("shared", "old");
+    copy_files(&machine.get_path("shared"), machine.get_path("old"));
     log.append(b"lost").unwrap();
     drop(log);
     machine.shared_directory = Some(start_server(machine.get_path("old")));
@@ -303,7 +302,7 @@ fn copy_that_never_wrote_does_not_outrank_the_original() {
 
 #[test]
 fn predecessor_has_ended_after_a_clean_stop_or_with_its_counter() {
-    type Scenario = fn(&Machine, SharedWal);
+    type Scenario = fn(&Machine, NodeLog);
     let crash: Scenario = |_, log| drop(log);
     let stop: Scenario = |_, log| log.close().unwrap();
     type Event = fn(&Machine);
@@ -335,7 +334,7 @@ fn predecessor_has_ended_after_a_clean_stop_or_with_its_counter() {
         for machine in [Machine::new(), Machine::with_shared_log()] {
             end_process(&machine, machine.append_record("node"));
             apply_event(&machine);
-            let mut witness = machine.open_log("node").unwrap().witness;
+            let mut witness = machine.open_log("node").unwrap().wal.witness;
             assert_eq!(witness.has_predecessor_ended(), expected, "{case_name}");
             witness.mark_stale(Restored).unwrap();
             witness.acknowledge_verdict().unwrap();
@@ -377,10 +376,10 @@ fn each_fault_of_the_counter_is_reported_once() {
     for (inject_fault, expected) in cases {
         let machine = Machine::new();
         for _ in 0..2 {
-            assert_eq!(machine.append_record("node").witness.check_counter(), None);
+            assert_eq!(machine.append_record("node").wal.witness.check_counter(), None);
         }
         inject_fault(&machine);
-        let mut witness = machine.open_log("node").unwrap().witness;
+        let mut witness = machine.open_log("node").unwrap().wal.witness;
         let warning = witness.poll_warning().unwrap();
         assert!(warning.contains(expected), "{warning}");
         assert_eq!((witness.check_counter(), witness.poll_warning()), (Some(warning), None));
@@ -394,7 +393,7 @@ fn counter_that_is_deleted_while_open_is_written_and_locked_again() {
     machine.copy_files("node", "old");
     let mut log = machine.append_record("node");
     fs::remove_dir_all(machine.get_path("counters")).unwrap();
-    assert!(log.witness.check_counter().unwrap().contains("written again"));
+    assert!(log.wal.witness.check_counter().unwrap().contains("written again"));
     assert!(matches!(machine.open_log("old"), Err(StoreError::CopyInUse { .. })));
     drop(log);
     assert_eq!(machine.get_verdict("old"), Stale(RecordsMissing));

@@ -16,6 +16,10 @@ pub(crate) struct SettleLog(VecDeque<(u64, SettledHtlc)>);
 
 impl SettleLog {
     pub fn append_settle(&mut self, sequence: u64, settle: SettledHtlc, acknowledged_sequence: u64) {
+        // One entry beyond the retained ones would double the capacity.
+        if self.0.len() == RETAINED_SETTLE_COUNT {
+            self.prune_settles(RETAINED_SETTLE_COUNT - 1, acknowledged_sequence);
+        }
         self.0.push_back((sequence, settle));
         self.prune_settles(RETAINED_SETTLE_COUNT, acknowledged_sequence);
     }

@@ -1,6 +1,9 @@
 //! Group commit: turns the staged changes of a cycle into one proof and one release per channel, and one WAL record.
 
-use sablewire_proto::{Scid, Tick, Timestamp, wire::RemovalKind};
+use sablewire_proto::{
+    NodeId, Scid, Tick, Timestamp,
+    wire::{PeerMessage, RemovalKind},
+};
 
 use super::{ExitReason, Switch};
 use crate::{
@@ -104,6 +107,23 @@ impl Switch {
     /// Returns the next output that depends on no record, or only on durable ones.
     pub fn poll_output(&mut self) -> Option<Output> {
         if self.exit_reason.is_some() { None } else { self.context.outbox.pop_output() }
+    }
+
+    /// Moves the messages to the `is_selected` peers that await only committed records to `messages`. The caller must
+    /// deliver them in order, and only once every record so far is durable. Call it before [`Self::poll_output`].
+    pub fn take_committed_messages(
+        &mut self,
+        is_selected: impl Fn(&NodeId) -> bool,
+        messages: &mut Vec<(NodeId, PeerMessage)>,
+    ) {
+        if self.exit_reason.is_none() {
+            self.context.outbox.take_committed_messages(is_selected, messages);
+        }
+    }
+
+    /// Returns the first committed record that an `is_selected` output awaits.
+    pub fn find_awaited_sequence(&self, is_selected: impl Fn(&Output) -> bool) -> Option<Sequence> {
+        self.context.outbox.find_awaited_sequence(is_selected)
     }
 
     /// Returns what can replace every record so far. Call it as [`Self::encode_snapshot`].

@@ -82,7 +82,7 @@ pub struct Network {
     pub standbys: BTreeMap<NodeIndex, LocalNode>,
     /// `None` for a replica on another host.
     pub replicas: Vec<Option<Daemon>>,
-    pub shared_logs: Vec<Process>,
+    pub host_daemon: Option<Process>,
     pub ledger: AdminClient,
     pub ledger_endpoint: LedgerEndpoint,
     pub ledger_parameters: LedgerParameters,
@@ -161,13 +161,13 @@ impl Network {
     fn list_processes(&self) -> impl Iterator<Item = &Process> {
         let daemons = self.replicas.iter().flatten().chain(self.list_local_nodes().map(|node| &node.daemon));
         let daemons = daemons.chain(self.standbys.values().map(|standby| &standby.daemon));
-        daemons.map(|daemon| &daemon.process).chain(&self.shared_logs)
+        daemons.map(|daemon| &daemon.process).chain(&self.host_daemon)
     }
 
     /// Starts this host's daemons and waits until all their channels are usable. The ledger stays at tick 0.
     pub async fn start(&self) -> Result<()> {
         let progress = create_progress_bar("Starting nodes", self.list_local_nodes().count());
-        for process in self.replicas.iter().flatten().map(|replica| &replica.process).chain(&self.shared_logs) {
+        for process in self.replicas.iter().flatten().map(|replica| &replica.process).chain(&self.host_daemon) {
             process.start().await?;
         }
         self.ledger.get_status().await?;

@@ -18,12 +18,19 @@ pub struct NetworkOptions {
     /// 1, 3 or 5. The default is 1, or 3 if a fault replaces the ledger's disk.
     #[arg(long, value_name = "COUNT")]
     pub ledger_replicas: Option<usize>,
-    /// Let groups of nodes share their durable writes, for networks whose writes exceed the disk.
-    #[arg(long)]
-    pub shared_log: bool,
+
     /// Give every honest node a standby, on another host if there is one. A fault then hits its current primary.
     #[arg(long)]
     pub standby: bool,
+    /// Run the nodes under a host daemon. The default is to do so if their load would keep the machine busy.
+    #[arg(long, alias = "shared-log")]
+    pub host_daemon: bool,
+    /// Let each node write its own log and use TCP, whatever the load.
+    #[arg(long, conflicts_with = "host_daemon")]
+    pub no_host_daemon: bool,
+    /// Kill and pause the host daemon in turn, each for 300 ms, once in this interval.
+    #[arg(long, value_name = "MS", requires = "host_daemon")]
+    pub host_fault_interval_ms: Option<std::num::NonZeroU64>,
     /// Confine the daemons to this many cores, which leaves the others to the load generator.
     #[arg(long, value_name = "COUNT")]
     pub daemon_cores: Option<std::num::NonZeroUsize>,

@@ -30,7 +30,8 @@ use crate::NetworkOptions;
 
 const GRAPH_FILE_NAME: &str = "graph.bin";
 const GENESIS_FILE_NAME: &str = "genesis.json";
-const MAX_NODES_PER_SHARED_LOG: usize = 250;
+const HOST_DIRECTORY_NAME: &str = "host";
+const MAX_NODES_PER_HOST_THREAD: usize = 500;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
@@ -41,7 +42,7 @@ struct Provisioner<'a> {
     plan: NetworkPlan,
     supervisor: Supervisor,
     ledger_proxy: Option<LedgerProxy>,
-    shared_log_directories: Vec<PathBuf>,
+    host_directory: Option<PathBuf>,
 }
 
 /// Returns a network in which no process runs yet.
@@ -63,14 +64,16 @@ pub fn provision_network(
     let isolates_ledger =
         scenario.faults.iter().any(|fault| (fault.target, fault.action) == (FaultTarget::Ledger, FaultAction::Isolate));
     let local_node_count = layout.nodes.iter().filter(|location| layout.is_local(location)).count();
-    let descriptors_per_node = if isolates_ledger { 1 + 2 * layout.replicas.len() } else { 1 };
+    let descriptors_per_node = if isolates_ledger { 1 + 2 * layout.replicas.len() } else { 2 };
     raise_descriptor_limit((local_node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT) as u64)?;
 
     let directory = NetworkDirectory::create(output_directory)?;
     (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(directory.path.join(GRAPH_FILE_NAME)))
         .and_then(|()| fs::write(directory.path.join(GENESIS_FILE_NAME), serde_json::to_vec(&plan.genesis)?))
         .with_context(|| format!("cannot write to {}", directory.path.display()))?;
-    let shared_log_count = if options.shared_log { local_node_count.div_ceil(MAX_NODES_PER_SHARED_LOG) } else { 0 };
+    let sizes = compute_node_sizes(scenario, &layout, options.count_daemon_cores());
+    let is_busy = sizes.iter().any(|size| size.batch_interval_ms > 0);
+    let has_host_daemon = options.host_daemon || (is_busy && !options.no_host_daemon);
     let mut provisioner = Provisioner {
         scenario,
         options,
@@ -79,9 +82,7 @@ pub fn provision_network(
         plan,
         supervisor: Supervisor::new(std::env::current_exe()?, options.count_daemon_cores())?,
         ledger_proxy: isolates_ledger.then(|| LedgerProxy::new(layout.replicas.len())),
-        shared_log_directories: (0..shared_log_count)
-            .map(|index| directory.path.join(format!("shared-log-{index}")))
-            .collect(),
+        host_directory: has_host_daemon.then(|| directory.path.join(HOST_DIRECTORY_NAME)),
     };
 
     let (mut replicas, mut addresses, mut ledger_parameters) = (Vec::new(), Vec::new(), Default::default());
@@ -93,12 +94,9 @@ pub fn provision_network(
         addresses.push(provisioner.route_to_replica(&location.public.address, [replica_index; 2])?);
     }
     let ledger_endpoint = LedgerEndpoint { network_id, addresses };
-    let mut next_shared_logs = provisioner.shared_log_directories.iter().cycle();
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
     let mut standbys = std::collections::BTreeMap::new();
-    for ((size, location), node) in
-        compute_node_sizes(scenario, &layout, options.count_daemon_cores()).iter().zip(&layout.nodes).zip(0..)
-    {
+    for ((size, location), node) in sizes.iter().zip(&layout.nodes).zip(0..) {
         let standby = layout.standbys.get(node as usize).filter(|_| !scenario.attackers.contains(&node));
         if let Some((location, _)) = standby.filter(|(location, _)| layout.is_local(location)) {
             let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
@@ -106,12 +104,11 @@ pub fn provision_network(
         }
         let mut local = None;
         if layout.is_local(location) {
-            let mut config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
-            config.shared_log_directory = next_shared_logs.next().cloned().or(config.shared_log_directory);
+            let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
             max_stall_ticks = config.switch.get_detach_ticks();
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment =
-                if config.batch_interval_ms > 0 { size.nice_increment } else { 0 };
+                if has_host_daemon || config.batch_interval_ms > 0 { size.nice_increment } else { 0 };
             // A MiB holds over 2,048 invoices, and a fault can cause a second invoice for a row.
             let limit_mib = config.switch.max_paid_results_mib.min(config.switch.max_unpaid_results_mib);
             local_node.drops_invoices = size.row_count > 1024 * limit_mib as usize;
@@ -129,10 +126,11 @@ pub fn provision_network(
         });
     }
 
-    let Provisioner { plan, ledger_proxy, supervisor, shared_log_directories, .. } = provisioner;
-    let define_shared_log = |path: &PathBuf| {
-        let name = format!("shared log {}", path.display());
-        supervisor.define_process(name, vec!["sharedlog".into(), path.into()], path.with_extension("log"))
+    let Provisioner { plan, ledger_proxy, supervisor, host_directory, .. } = provisioner;
+    let define_host_daemon = |path: PathBuf| {
+        let threads = format!("--threads={}", local_node_count.div_ceil(MAX_NODES_PER_HOST_THREAD).max(1));
+        let arguments = vec!["host".into(), path.clone().into(), threads.into()];
+        supervisor.define_process("host daemon".into(), arguments, path.with_extension("log"))
     };
     let direct_addresses = layout.replicas.iter().map(|location| location.public.address.clone()).collect();
     let mut ledger = AdminClient::new(ledger_keys, network_id, direct_addresses);
@@ -141,7 +139,7 @@ pub fn provision_network(
         nodes,
         standbys,
         node_ids: plan.node_ids,
-        shared_logs: shared_log_directories.iter().map(define_shared_log).collect(),
+        host_daemon: host_directory.map(define_host_daemon),
         replicas,
         ledger,
         ledger_endpoint,
@@ -193,7 +191,8 @@ impl Provisioner<'_> {
         config.announced_address = Some(location.public.address.clone());
         config.graph_file = Some(self.directory.path.join(GRAPH_FILE_NAME));
         config.worker_threads = Some(size.worker_threads);
-        config.batch_interval_ms = size.batch_interval_ms;
+        config.host_directory.clone_from(&self.host_directory);
+        config.batch_interval_ms = if self.host_directory.is_some() { 0 } else { size.batch_interval_ms };
         config.api.listen_address = location.internal.listen_address;
         config.history.max_size_mib = size.history_size_mib;
         config.switch.admission.policy = self.plan.node_policies[node as usize];

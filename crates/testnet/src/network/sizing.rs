@@ -31,6 +31,7 @@ const MAX_NICE_INCREMENT: f64 = 12.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NodeSize {
     pub worker_threads: usize,
+    /// Without a host daemon. It is 0 unless the machine is busy.
     pub batch_interval_ms: u8,
     /// On a busy machine, it gives each node a share of the cores in proportion to its traffic.
     pub nice_increment: i32,
@@ -41,12 +42,6 @@ pub struct NodeSize {
 
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Returns whether the local nodes' own logs would exceed a typical disk, even with the longest batch interval.
-pub fn needs_shared_log(scenario: &Scenario, layout: &Layout) -> bool {
-    let (loads, _) = estimate_loads(scenario, layout);
-    loads.iter().sum::<f64>() * compute_peak_share(scenario) > DISK_LOAD_PER_BATCH_MS * BATCH_INTERVALS_MS.end()
 }
 
 /// Returns each local node's work in forwards, and the rows that each node sends or receives.

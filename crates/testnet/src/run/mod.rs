@@ -3,6 +3,7 @@
 mod clock;
 mod drain;
 mod faults;
+mod host_faults;
 pub mod load;
 pub mod merge;
 mod records;
@@ -25,6 +26,7 @@ use self::{
     clock::ScenarioClock,
     drain::{compute_drain_timeout, wait_until_drained},
     faults::{back_up_disks, inject_faults},
+    host_faults::inject_host_faults,
     load::{LoadGenerator, LoadProgress},
     merge::{merge_hosts, remove_reports},
     records::{read_ledger, read_nodes, watch_invoices},
@@ -99,7 +101,7 @@ impl Run {
         if let Some(Deployment { manifest, .. }) = deployment.filter(|_| options.standby) {
             manifest.assign_standbys(&mut layout)?;
         }
-        options.shared_log |= crate::network::sizing::needs_shared_log(&self.scenario, &layout);
+
         let network = provision_network(&self.scenario, &options, layout, &self.output_directory)?;
         remove_reports(&self.output_directory)?;
         Ok(network)
@@ -140,9 +142,10 @@ impl Run {
         let drain_timeout = self.drain_timeout.unwrap_or_else(|| compute_drain_timeout(scenario, network));
         let last_event_ms = scenario.faults.iter().map(Fault::compute_end_ms).fold(duration_ms, u64::max);
         let deadline = clock.to_instant(last_event_ms) + drain_timeout;
-        let (recoveries, restarts, (), ()) = tokio::try_join!(
+        let (recoveries, restarts, (), (), ()) = tokio::try_join!(
             inject_faults(network, &scenario.faults, clock),
             restart_nodes(network, &self.restarts, clock),
+            inject_host_faults(network, self.options.host_fault_interval_ms, duration_ms, clock),
             self.request_force_closes(network, clock),
             self.wait_for_rows(&generator, clock, deadline),
         )?;
@@ -163,7 +166,7 @@ impl Run {
             recoveries,
             restarts,
             run: RunInfo {
-                mode: if network.shared_logs.is_empty() { RunMode::Processes } else { RunMode::ProcessesWithSharedLog },
+                mode: if network.host_daemon.is_none() { RunMode::Processes } else { RunMode::ProcessesWithHostDaemon },
                 policy: self.options.policy,
                 max_stall_ticks: network.max_stall_ticks,
                 has_standbys: self.options.standby,

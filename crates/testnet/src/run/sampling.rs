@@ -96,7 +96,7 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
         || network.list_local_nodes().map(Arc::as_ref).chain(network.standbys.values()).map(|node| &node.daemon);
     let mut sample = ResourceSample {
         time_ms,
-        node_cpu_ms: sum_cpu_ms(list_nodes().map(|daemon| &daemon.process).chain(&network.shared_logs)),
+        node_cpu_ms: sum_cpu_ms(list_nodes().map(|daemon| &daemon.process).chain(&network.host_daemon)),
         ledger_cpu_ms: sum_cpu_ms(network.replicas.iter().flatten().map(|daemon| &daemon.process)),
         launcher_cpu_ms: read_cpu_time(std::process::id()).unwrap_or_default().as_millis() as u64,
         ..ResourceSample::default()

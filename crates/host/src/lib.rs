@@ -1,0 +1,15 @@
+//! The host daemon, which commits the records of many nodes in one write and then delivers their messages.
+//!
+//! A node hands over a record together with the encrypted messages that depend on it, and does not wake for the write.
+//! The daemon holds no keys, interprets neither records nor messages, and trusts no node. See docs/host.md.
+
+mod client;
+mod protocol;
+mod ring;
+mod server;
+mod session;
+
+pub use client::HostClient;
+pub use protocol::{Delivery, HostAddress, read_clock_ms};
+pub use server::{HostOptions, HostServer};
+pub use session::Session;

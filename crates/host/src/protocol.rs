@@ -1,0 +1,95 @@
+//! What a node and the daemon exchange: one request on each socket connection, and frames in shared memory.
+
+use std::{
+    fs::File,
+    io::{self, Read, Write},
+    os::fd::AsRawFd,
+    path::Path,
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Precedes each request. It covers the layout of the shared memory too.
+pub const PROTOCOL_VERSION: u16 = 1;
+pub const SOCKET_FILE_NAME: &str = "socket";
+pub const MAX_ENTRY_BYTES: usize = 64 << 20;
+/// A longer message is split, so that a busy node's senders take turns in portions of this size.
+pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
+
+/// Each is answered by a `Result<T, String>`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    GetServerId,
+    Create,
+    Read {
+        tail_id: u64,
+    },
+    Delete {
+        tail_id: u64,
+    },
+    /// Makes the connection the tail's only writer, and is answered by a [`HostAddress`]. A byte with three descriptors
+    /// follows the request: the shared memory, and the eventfds that wake the node and the daemon.
+    Attach {
+        tail_id: u64,
+    },
+}
+
+/// Where other nodes of the same daemon send messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HostAddress {
+    /// Random for each process of a daemon.
+    pub process_id: u64,
+    pub session_id: u64,
+}
+
+/// The header of a frame from a node.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// The payload is the tail's next entry.
+    Append,
+    Trim {
+        first_index: u64,
+    },
+    /// If `is_ordered`, the payload is delivered once every earlier entry is durable. Otherwise it can overtake those.
+    Send {
+        destination: u64,
+        stream_id: u64,
+        is_ordered: bool,
+    },
+}
+
+/// The header of a frame to a node.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    /// The sender's session, which the daemon vouches for.
+    pub source: u64,
+    pub stream_id: u64,
+    pub queued_at_ms: u64,
+    /// The node has read too slowly, and the daemon has dropped frames from `source`.
+    pub is_reset: bool,
+}
+
+/// Reads the clock that the daemon and its nodes share.
+pub fn read_clock_ms() -> u64 {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("CLOCK_BOOTTIME is not negative").as_millis() as u64
+}
+
+/// Calls `open` with a short path of the socket: an address holds 108 bytes, and `directory` may be longer.
+pub fn open_socket<T>(directory: &Path, open: impl FnOnce(String) -> io::Result<T>) -> io::Result<T> {
+    let directory = File::open(directory)?;
+    open(format!("/proc/self/fd/{}/{SOCKET_FILE_NAME}", directory.as_raw_fd()))
+}
+
+pub fn write_message(mut stream: impl Write, message: &impl BorshSerialize) -> io::Result<()> {
+    stream.write_all(&borsh::to_vec(&(borsh::object_length(message)? as u64, message))?)
+}
+
+/// Reads nothing beyond the message.
+pub fn read_message<T: BorshDeserialize>(mut stream: impl Read, max_bytes: u64) -> io::Result<T> {
+    let (mut header, mut bytes) = ([0; size_of::<u64>()], Vec::new());
+    stream.read_exact(&mut header)?;
+    stream.take(u64::from_le_bytes(header).min(max_bytes)).read_to_end(&mut bytes)?;
+    borsh::from_slice(&bytes)
+}

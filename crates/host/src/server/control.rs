@@ -1,0 +1,188 @@
+//! Answers the requests on the socket, each on a thread of its own, so that a slow node holds up no other.
+
+use std::{
+    convert::Infallible,
+    io::{self, IoSliceMut},
+    mem::MaybeUninit,
+    net::Shutdown,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::net::{UnixListener, UnixStream},
+    },
+    sync::Mutex,
+    thread,
+    time::Duration,
+};
+
+use borsh::BorshSerialize;
+use foldhash::HashMap;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, sockopt::socket_peercred};
+use sablewire_store::shared::{SharedDirectory, TailContent};
+
+use super::{mailbox::Mailbox, shard::ShardHandle};
+use crate::{
+    protocol::{HostAddress, PROTOCOL_VERSION, Request, read_message, write_message},
+    ring::Region,
+};
+
+/// These two limits apply to each user but the daemon's own, which could stop the daemon anyway.
+const MAX_USER_TAIL_COUNT: usize = 16;
+const MAX_USER_REQUEST_COUNT: usize = 2;
+const MAX_REQUEST_BYTES: u64 = 64;
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+struct TailOwner {
+    shard_index: usize,
+    user_id: u32,
+}
+
+pub struct Control {
+    directory: SharedDirectory,
+    process_id: u64,
+    shards: Vec<ShardHandle>,
+    /// A tail's id is secret, and is all that a request needs.
+    tails: Mutex<HashMap<u64, TailOwner>>,
+    /// The requests in progress, by user.
+    request_counts: Mutex<HashMap<u32, usize>>,
+}
+
+fn is_limited(user_id: u32) -> bool {
+    user_id != rustix::process::geteuid().as_raw()
+}
+
+fn send_response(socket: &UnixStream, result: io::Result<impl BorshSerialize>) -> io::Result<()> {
+    write_message(socket, &result.map_err(|error| error.to_string()))
+}
+
+impl Control {
+    pub fn new(directory: SharedDirectory) -> Self {
+        let (shards, tails, request_counts) = Default::default();
+        Self { directory, process_id: rand::random(), shards, tails, request_counts }
+    }
+
+    /// `tails` has the id and the user of each tail of the shard.
+    pub fn add_shard(&mut self, shard: ShardHandle, tails: Vec<(u64, u32)>) {
+        let shard_index = self.shards.len();
+        self.shards.push(shard);
+        let owners = tails.into_iter().map(|(tail_id, user_id)| (tail_id, TailOwner { shard_index, user_id }));
+        self.tails.get_mut().unwrap().extend(owners);
+    }
+
+    pub fn accept_connections(&self, listener: &UnixListener) -> anyhow::Result<Infallible> {
+        thread::scope(|scope| {
+            loop {
+                let result = listener.accept().and_then(|(socket, _)| {
+                    thread::Builder::new().spawn_scoped(scope, move || self.serve_connection(socket)).map(drop)
+                });
+                if let Err(error) = result {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    thread::sleep(ACCEPT_RETRY_DELAY);
+                }
+            }
+        })
+    }
+
+    fn serve_connection(&self, socket: UnixStream) -> io::Result<()> {
+        let user_id = socket_peercred(&socket)?.uid.as_raw();
+        let count = *self.request_counts.lock().unwrap().entry(user_id).and_modify(|count| *count += 1).or_insert(1);
+        let is_refused = is_limited(user_id) && count > MAX_USER_REQUEST_COUNT;
+        let result = if is_refused { Ok(()) } else { self.answer_request(&socket, user_id) };
+        self.request_counts.lock().unwrap().entry(user_id).and_modify(|count| *count -= 1);
+        result
+    }
+
+    fn answer_request(&self, socket: &UnixStream, user_id: u32) -> io::Result<()> {
+        socket.set_read_timeout(Some(SOCKET_TIMEOUT))?;
+        socket.set_write_timeout(Some(SOCKET_TIMEOUT))?;
+        let (version, request): (u16, Vec<u8>) = read_message(socket, MAX_REQUEST_BYTES)?;
+        if version != PROTOCOL_VERSION {
+            let message = format!("the node has protocol version {version}, and the daemon {PROTOCOL_VERSION}");
+            return send_response(socket, Err::<(), _>(io::Error::other(message)));
+        }
+        match borsh::from_slice(&request)? {
+            Request::GetServerId => send_response(socket, Ok(self.directory.get_server_id())),
+            Request::Create => send_response(socket, self.create_tail(user_id)),
+            Request::Read { tail_id } => send_response(socket, self.read_tail(tail_id)),
+            Request::Delete { tail_id } => send_response(socket, self.delete_tail(tail_id)),
+            Request::Attach { tail_id } => send_response(socket, self.attach_session(socket, tail_id)),
+        }
+    }
+
+    fn find_shard(&self, tail_id: u64) -> Option<&ShardHandle> {
+        self.tails.lock().unwrap().get(&tail_id).map(|owner| &self.shards[owner.shard_index])
+    }
+
+    fn create_tail(&self, user_id: u32) -> io::Result<u64> {
+        let (tail_id, mut tails) = (rand::random(), self.tails.lock().unwrap());
+        if is_limited(user_id) && tails.values().filter(|owner| owner.user_id == user_id).count() >= MAX_USER_TAIL_COUNT
+        {
+            return Err(io::Error::other(format!("user {user_id} already has {MAX_USER_TAIL_COUNT} logs")));
+        }
+        let mut tail_counts = vec![0; self.shards.len()];
+        tails.values().for_each(|owner| tail_counts[owner.shard_index] += 1);
+        let shard_index = (0..self.shards.len()).min_by_key(|index| tail_counts[*index]).expect("a daemon has a shard");
+        tails.insert(tail_id, TailOwner { shard_index, user_id });
+        drop(tails);
+        self.shards[shard_index].run_job(move |shard| shard.log.create_tail(tail_id, user_id))?;
+        Ok(tail_id)
+    }
+
+    fn read_tail(&self, tail_id: u64) -> io::Result<Option<TailContent>> {
+        let Some(shard) = self.find_shard(tail_id) else { return Ok(None) };
+        let tail = shard.run_job(move |shard| {
+            shard.revoke_writer(tail_id);
+            shard.log.open_tail(tail_id)
+        });
+        let Some((is_stale, entries)) = tail?? else { return Ok(None) };
+        Ok(Some(TailContent { is_stale, entries: entries.collect::<io::Result<_>>()? }))
+    }
+
+    fn delete_tail(&self, tail_id: u64) -> io::Result<()> {
+        let Some(shard) = self.find_shard(tail_id) else { return Ok(()) };
+        shard.run_job(move |shard| {
+            shard.revoke_writer(tail_id);
+            shard.log.delete_tail(tail_id);
+        })?;
+        self.tails.lock().unwrap().remove(&tail_id);
+        Ok(())
+    }
+
+    fn attach_session(&self, socket: &UnixStream, tail_id: u64) -> io::Result<Option<HostAddress>> {
+        let [memory, node_signal, daemon_signal] = receive_descriptors(socket)?;
+        // Closing a descriptor that the node has queued could block, so none may remain for the shard's thread.
+        socket.shutdown(Shutdown::Read)?;
+        io::copy(&mut &*socket, &mut io::sink())?;
+        let (mailbox, daemon_signal) = (
+            Mailbox::new(Region::map_file(&memory.into())?, require_eventfd(node_signal)?)?,
+            require_eventfd(daemon_signal)?,
+        );
+        let Some(shard) = self.find_shard(tail_id) else { return Ok(None) };
+        // Only a node's peers learn this id, so no other node can send to it.
+        let (session_id, socket) = (rand::random_range(1..=u64::MAX), socket.try_clone()?);
+        let is_attached =
+            shard.run_job(move |shard| shard.add_session(session_id, tail_id, mailbox, (socket, daemon_signal)))??;
+        Ok(is_attached.then_some(HostAddress { process_id: self.process_id, session_id }))
+    }
+}
+
+fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 3]> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    rustix::io::retry_on_intr(|| {
+        rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
+    })?;
+    let descriptors = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(descriptors) => Vec::from_iter(descriptors).try_into().ok(),
+        _ => None,
+    });
+    descriptors.ok_or_else(|| io::Error::other("the request does not have 3 descriptors"))
+}
+
+fn require_eventfd(descriptor: OwnedFd) -> io::Result<OwnedFd> {
+    match std::fs::read_link(format!("/proc/self/fd/{}", descriptor.as_raw_fd()))? {
+        target if target.as_os_str() == "anon_inode:[eventfd]" => Ok(descriptor),
+        target => Err(io::Error::other(format!("{} is not an eventfd", target.display()))),
+    }
+}

@@ -1,0 +1,339 @@
+//! One thread of the daemon. Each cycle collects its nodes' frames, writes once, delivers and wakes.
+
+use std::{
+    convert::Infallible,
+    io,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    sync::{Arc, RwLock, atomic::Ordering::SeqCst, mpsc},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use rustix::{
+    buffer::spare_capacity,
+    event::{EventfdFlags, epoll, eventfd},
+    io::Errno,
+};
+use sablewire_store::shared::{Compaction, TailLog};
+
+use super::{mailbox::Mailbox, pacing::Pacing};
+use crate::{
+    protocol::{Command, Delivery, MAX_PAYLOAD_BYTES, read_clock_ms},
+    ring::{Direction, FrameReader, build_data_error},
+};
+
+/// A node takes a snapshot long before its tail has this many bytes or entries.
+const MAX_TAIL_SIZE: (u64, usize) = (512 << 20, 1 << 20);
+/// Once a batch is this large, the other nodes wait for the next one.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+/// The cycles of a busy shard in one batch interval.
+const CYCLES_PER_INTERVAL: u32 = 4;
+/// Below this cycle time, the shard waits for its nodes instead of polling them.
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(250);
+const SLOW_CYCLE_TIME: Duration = Duration::from_millis(250);
+const MAX_WAIT_MS: u64 = 60_000;
+/// What a compaction adds to one batch.
+const MOVED_BYTES_PER_BATCH: usize = 1 << 20;
+const MAX_EVENT_COUNT: usize = 1024;
+/// No session has this id.
+const SIGNAL_EVENT_ID: u64 = 0;
+
+/// The mailboxes of all shards, by session id.
+pub type Routes = RwLock<HashMap<u64, Arc<Mailbox>>>;
+/// Returns what runs once its changes are durable.
+type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
+
+#[derive(Clone)]
+pub struct ShardHandle {
+    jobs: mpsc::Sender<Job>,
+    job_signal: Arc<OwnedFd>,
+}
+
+impl ShardHandle {
+    /// Runs `job` between two cycles, and returns its result once every change before it is durable.
+    pub fn run_job<T: Send + 'static>(&self, job: impl FnOnce(&mut Shard) -> T + Send + 'static) -> io::Result<T> {
+        let (sender, receiver) = mpsc::channel();
+        _ = self.jobs.send(Box::new(move |shard| {
+            let result = job(shard);
+            Box::new(move || _ = sender.send(result))
+        }));
+        rustix::io::write(&self.job_signal, &1_u64.to_ne_bytes())?;
+        receiver.recv().map_err(|_| io::Error::other("the daemon is stopping"))
+    }
+}
+
+struct Session {
+    id: u64,
+    tail_id: u64,
+    entry_count: u64,
+    reader: FrameReader,
+    mailbox: Arc<Mailbox>,
+    socket: UnixStream,
+    signal: OwnedFd,
+}
+
+/// A frame of this cycle, whose payload is in `Shard::payloads`.
+struct Frame {
+    tail_id: u64,
+    destination: u64,
+    delivery: Delivery,
+    is_ordered: bool,
+    payload_range: std::ops::Range<usize>,
+}
+
+pub struct Shard {
+    pub log: TailLog,
+    sessions: Vec<Session>,
+    routes: Arc<Routes>,
+    pacing: Arc<Pacing>,
+    poller: OwnedFd,
+    jobs: mpsc::Receiver<Job>,
+    handle: ShardHandle,
+    compaction: Option<JoinHandle<()>>,
+    frames: Vec<Frame>,
+    payloads: Vec<u8>,
+    /// The mailboxes with entries in the batch, and their entry counts.
+    writers: Vec<(Arc<Mailbox>, u64)>,
+    recipients: Vec<Arc<Mailbox>>,
+    buffer: Vec<u8>,
+}
+
+/// Each write to the eventfd `signal` is one event, so it is never read.
+fn watch_signal(poller: &OwnedFd, signal: &OwnedFd) -> rustix::io::Result<()> {
+    epoll::add(
+        poller,
+        signal,
+        epoll::EventData::new_u64(SIGNAL_EVENT_ID),
+        epoll::EventFlags::IN | epoll::EventFlags::ET,
+    )
+}
+
+impl Shard {
+    pub fn new(log: TailLog, routes: Arc<Routes>, pacing: Arc<Pacing>) -> io::Result<Self> {
+        let (poller, (job_sender, jobs)) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, mpsc::channel());
+        let job_signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
+        watch_signal(&poller, &job_signal)?;
+        let handle = ShardHandle { jobs: job_sender, job_signal };
+        let (sessions, compaction, frames, payloads, writers, recipients, buffer) = Default::default();
+        Ok(Self {
+            log,
+            sessions,
+            routes,
+            pacing,
+            poller,
+            jobs,
+            handle,
+            compaction,
+            frames,
+            payloads,
+            writers,
+            recipients,
+            buffer,
+        })
+    }
+
+    pub fn get_handle(&self) -> ShardHandle {
+        self.handle.clone()
+    }
+
+    /// Replaces the writer of a tail. Returns false if the tail is missing or stale.
+    pub fn add_session(
+        &mut self,
+        id: u64,
+        tail_id: u64,
+        mailbox: Arc<Mailbox>,
+        (socket, signal): (UnixStream, OwnedFd),
+    ) -> io::Result<bool> {
+        self.revoke_writer(tail_id);
+        let Some(entry_count) = self.log.find_next_index(tail_id) else { return Ok(false) };
+        epoll::add(&self.poller, &socket, epoll::EventData::new_u64(id), epoll::EventFlags::HUP)?;
+        watch_signal(&self.poller, &signal)?;
+        mailbox.region.get_header().durable_count.store(entry_count, SeqCst);
+        self.routes.write().unwrap().insert(id, Arc::clone(&mailbox));
+        let reader = FrameReader::new(Arc::clone(&mailbox.region), Direction::ToDaemon);
+        self.sessions.push(Session { id, tail_id, entry_count, reader, mailbox, socket, signal });
+        Ok(true)
+    }
+
+    /// Discards what the writer of a tail has left in its ring, entries and frames alike.
+    pub fn revoke_writer(&mut self, tail_id: u64) {
+        if let Some(index) = self.sessions.iter().position(|session| session.tail_id == tail_id) {
+            let session = self.sessions.swap_remove(index);
+            self.routes.write().unwrap().remove(&session.id);
+            _ = epoll::delete(&self.poller, &session.socket);
+            _ = epoll::delete(&self.poller, &session.signal);
+        }
+    }
+
+    pub fn run(mut self) -> anyhow::Result<Infallible> {
+        let mut events = Vec::with_capacity(MAX_EVENT_COUNT);
+        loop {
+            let (start_time, interval) = (Instant::now(), self.pacing.get_interval());
+            let is_polling = interval / CYCLES_PER_INTERVAL >= MIN_POLL_INTERVAL;
+            let interval_ms = interval.as_millis() as u64;
+            let jobs: Vec<_> = self.jobs.try_iter().collect();
+            let completions: Vec<_> = jobs.into_iter().map(|job| job(&mut self)).collect();
+            self.collect_frames();
+            let is_busy = !self.frames.is_empty() || !self.writers.is_empty();
+            self.deliver_frames(false);
+            if !is_polling {
+                self.wake_recipients(interval_ms);
+            }
+
+            let write_start_time = Instant::now();
+            self.log.write_batch()?;
+            let write_time = write_start_time.elapsed();
+            for (mailbox, entry_count) in self.writers.drain(..) {
+                mailbox.region.get_header().durable_count.store(entry_count, SeqCst);
+            }
+            self.deliver_frames(true);
+            self.wake_recipients(interval_ms);
+            completions.into_iter().for_each(|complete| complete());
+
+            let is_waiting = !is_polling || !is_busy;
+            let next_cycle_ms = self.wake_sessions(interval_ms, is_waiting);
+            if let Some(compaction) = self.log.rotate_if_full()? {
+                self.start_compaction(compaction)?;
+            }
+            if start_time.elapsed() > SLOW_CYCLE_TIME {
+                tracing::warn!(cycle_time = ?start_time.elapsed(), ?write_time, "a cycle was slow");
+            }
+            if is_polling {
+                thread::sleep((interval / CYCLES_PER_INTERVAL).saturating_sub(start_time.elapsed()));
+            }
+            self.poll_sockets(&mut events, if is_waiting { next_cycle_ms.saturating_sub(read_clock_ms()) } else { 0 })?;
+        }
+    }
+
+    fn collect_frames(&mut self) {
+        let Self { log, sessions, frames, payloads, writers, buffer, .. } = self;
+        frames.clear();
+        payloads.clear();
+        let (queued_at_ms, mut invalid_tail_ids, mut served_count) = (read_clock_ms(), Vec::new(), 0);
+        for Session { id, tail_id, entry_count, reader, mailbox, .. } in sessions.iter_mut() {
+            let previous_count = *entry_count;
+            let result = reader.read_frames(buffer, |command, payload| {
+                match command {
+                    Command::Append => {
+                        let (byte_count, length) = log.measure_tail(*tail_id);
+                        if byte_count >= MAX_TAIL_SIZE.0 || length >= MAX_TAIL_SIZE.1 {
+                            return Err(build_data_error(format!(
+                                "its tail has {byte_count} bytes in {length} entries"
+                            )));
+                        }
+                        log.append_entry(*tail_id, payload);
+                        *entry_count += 1;
+                    }
+                    Command::Trim { first_index } => log.trim_tail(*tail_id, first_index),
+                    Command::Send { .. } if payload.len() > MAX_PAYLOAD_BYTES => {
+                        return Err(build_data_error(format!(
+                            "a payload of {} bytes exceeds {MAX_PAYLOAD_BYTES}",
+                            payload.len()
+                        )));
+                    }
+                    Command::Send { destination, stream_id, is_ordered } => {
+                        let delivery = Delivery { source: *id, stream_id, queued_at_ms, is_reset: false };
+                        let payload_range = payloads.len()..payloads.len() + payload.len();
+                        payloads.extend_from_slice(payload);
+                        frames.push(Frame { tail_id: *tail_id, destination, delivery, is_ordered, payload_range });
+                    }
+                }
+                Ok(())
+            });
+            match result {
+                Ok(false) => {}
+                Ok(true) => mailbox.cancel_pause(),
+                Err(error) => {
+                    tracing::warn!(session_id = *id, %error, "ending the session of a node");
+                    invalid_tail_ids.push(*tail_id);
+                }
+            }
+            if *entry_count > previous_count {
+                writers.push((Arc::clone(mailbox), *entry_count));
+            }
+            served_count += 1;
+            if log.count_batch_bytes() > MAX_BATCH_BYTES {
+                break;
+            }
+        }
+        sessions.rotate_left(served_count);
+        invalid_tail_ids.into_iter().for_each(|tail_id| self.revoke_writer(tail_id));
+    }
+
+    /// A frame to a session that has ended is dropped. Its sender learns that from its own connection to that node.
+    fn deliver_frames(&mut self, is_ordered: bool) {
+        let routes = self.routes.read().unwrap();
+        for frame in self.frames.iter().filter(|frame| frame.is_ordered == is_ordered) {
+            if let Some(mailbox) = routes.get(&frame.destination) {
+                mailbox.deliver_frame(frame.tail_id, frame.delivery, &self.payloads[frame.payload_range.clone()]);
+                self.recipients.push(Arc::clone(mailbox));
+            }
+        }
+    }
+
+    fn wake_recipients(&mut self, interval_ms: u64) {
+        let now_ms = read_clock_ms();
+        for mailbox in self.recipients.drain(..) {
+            // Only a shard that polls would end the pause.
+            let is_polled = mailbox.region.get_header().is_daemon_waiting.load(SeqCst) == 0;
+            mailbox.wake_if_due(now_ms, if is_polled { interval_ms } else { 0 });
+        }
+    }
+
+    /// Returns the time of the next cycle if no node asks for one. With `is_waiting`, each is told to ask.
+    fn wake_sessions(&self, interval_ms: u64, is_waiting: bool) -> u64 {
+        let now_ms = read_clock_ms();
+        self.sessions.iter().fold(now_ms + MAX_WAIT_MS, |next_ms, Session { mailbox, reader, .. }| {
+            let header = mailbox.region.get_header();
+            if header.is_daemon_waiting.load(SeqCst) != u32::from(is_waiting) {
+                header.is_daemon_waiting.store(is_waiting.into(), SeqCst);
+            }
+            mailbox.refill_ring();
+            let due_ms = mailbox.wake_if_due(now_ms, interval_ms).unwrap_or(u64::MAX);
+            if reader.has_unread_bytes() { 0 } else { next_ms.min(due_ms) }
+        })
+    }
+
+    fn poll_sockets(&mut self, events: &mut Vec<epoll::Event>, timeout_ms: u64) -> anyhow::Result<()> {
+        let timeout = Duration::from_millis(timeout_ms).try_into()?;
+        match epoll::wait(&self.poller, spare_capacity(events), Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+        for id in events.drain(..).map(|event| event.data.u64()).filter(|id| *id != SIGNAL_EVENT_ID) {
+            if let Some(session) = self.sessions.iter().find(|session| session.id == id) {
+                self.revoke_writer(session.tail_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// If the previous compaction still runs, this one only deletes files. The next one lists the same entries again.
+    fn start_compaction(&mut self, Compaction { obsolete_paths, keys, entries }: Compaction) -> io::Result<()> {
+        let (handle, is_moving) = (self.get_handle(), self.compaction.as_ref().is_none_or(JoinHandle::is_finished));
+        let compact = move || {
+            obsolete_paths.iter().try_for_each(std::fs::remove_file)?;
+            let mut moves = keys.into_iter().take_while(|_| is_moving).zip(entries?).peekable();
+            while moves.peek().is_some() {
+                let (mut portion, mut byte_count) = (Vec::new(), 0);
+                while let Some((key, entry)) = moves.next_if(|_| byte_count < MOVED_BYTES_PER_BATCH) {
+                    // A damaged entry stays where it is, and fails the start of its node alone.
+                    let Ok(entry) = entry.inspect_err(|error| tracing::warn!("{error}")) else { continue };
+                    byte_count += entry.len();
+                    portion.push((key, entry));
+                }
+                handle
+                    .run_job(move |shard| portion.iter().for_each(|(key, entry)| shard.log.move_entry(*key, entry)))?;
+            }
+            io::Result::Ok(())
+        };
+        let report = |error| tracing::warn!(%error, "cannot free the files of old generations");
+        let thread =
+            thread::Builder::new().name("compaction".into()).spawn(move || compact().unwrap_or_else(report))?;
+        if is_moving {
+            self.compaction = Some(thread);
+        }
+        Ok(())
+    }
+}
