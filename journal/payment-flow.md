@@ -77,5 +77,9 @@ small forwards for a single registration to be under 1%.
 
 Two release runs of `realistic-links` at 400 payments a second. The first, of 150 s with 50 restarts, met every verdict. The second, of 240 s
 with another seed and all 100 restarts, missed two: 12 payments without a healthy route were refused as overloaded, and 24 registrations cost
-two forwarders over 1% of their income, one of them 17,600 of 39,966 msat. Neither is diagnosed. The rule for registrations only requires
-that the fees cover the cost, which does not bound that cost at 1%.
+two forwarders over 1% of their income, one of them 17,600 of 39,966 msat. We first suspected the rule for registrations, which
+does not bound their cost at 1%. Three other seeds were clean, and a repeat of this one made 528 registrations, mostly at receivers.
+
+On this seed the node with links of 64 kbit/s also sends 15 payments a second. Most were fast, so its window stayed open while one link's queue grew to
+115 s. Each late acknowledgement restarted the peer's timeout, and the settles waited in the same queue. A link now gets no add while its oldest
+unacknowledged one is 4 s old. The refusals were that node's too. A full window for one queued hop now excludes that hop, and refuses only if no other route exists.

@@ -1,5 +1,7 @@
 # A shared log for the nodes of one machine
 
+[The host daemon](host-daemon.md) has replaced it.
+
 ## Problem
 
 After [batching](batching.md), a 32-core machine still missed the 250 ms limit at 800 nodes (p99 570 ms; 102 ms at 600), with over half of its CPU idle. With the

@@ -64,7 +64,7 @@ pub fn provision_network(
     let isolates_ledger =
         scenario.faults.iter().any(|fault| (fault.target, fault.action) == (FaultTarget::Ledger, FaultAction::Isolate));
     let local_node_count = layout.nodes.iter().filter(|location| layout.is_local(location)).count();
-    let descriptors_per_node = if isolates_ledger { 1 + 2 * layout.replicas.len() } else { 2 };
+    let descriptors_per_node = if isolates_ledger { 3 + 2 * layout.replicas.len() } else { 3 };
     raise_descriptor_limit((local_node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT) as u64)?;
 
     let directory = NetworkDirectory::create(output_directory)?;
