@@ -45,26 +45,33 @@ impl MemberPools {
         is_idempotent: bool,
         request: impl Fn(Arc<ConnectionPool>) -> F,
     ) -> Result<T, ClientError> {
-        let mut deadline = None;
+        let (mut deadline, mut interruption) = (None, None);
         loop {
             let pool = self.get_primary();
-            let result = tokio::select! {
+            let error = tokio::select! {
                 biased;
-                result = request(Arc::clone(&pool)) => result,
-                error = self.wait_for_takeover(&pool) => Err(error),
+                result = request(Arc::clone(&pool)) => match result {
+                    Ok(value) => return Ok(value),
+                    Err(error) => error,
+                },
+                error = self.wait_for_takeover(&pool) => error,
             };
-            let is_repeatable = match &result {
-                Err(
-                    ClientError::NotConnected { .. } | ClientError::Api(ApiError { code: ErrorCode::NotPrimary, .. }),
-                ) => true,
-                Err(error) => is_idempotent && error.may_have_executed(),
-                Ok(_) => false,
+            let is_repeatable = match &error {
+                ClientError::NotConnected { .. } | ClientError::Api(ApiError { code: ErrorCode::NotPrimary, .. }) => {
+                    true
+                }
+                error => is_idempotent && error.may_have_executed(),
             };
-            if !is_repeatable || self.find_partner(&pool).is_none() {
-                return result;
+            // A later refusal does not show that an earlier attempt had no effect.
+            let error = interruption.take().unwrap_or(error);
+            if !is_repeatable
+                || self.find_partner(&pool).is_none()
+                || deadline.is_some_and(|deadline| Instant::now() >= deadline)
+            {
+                return Err(error);
             }
+            interruption = Some(error).filter(ClientError::may_have_executed);
             match deadline {
-                Some(deadline) if Instant::now() >= deadline => return result,
                 Some(_) => sleep(RETRY_INTERVAL).await,
                 None => deadline = Some(Instant::now() + FAILOVER_TIMEOUT),
             }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use sablewire_proto::ledger::{DiskClaim, Member, SessionId, StandbyRecord, StandbyRequest};
-use sablewire_standby::{Decision, Follower, ReplicaState, ReplicationState, Replicator, Timeouts};
+use sablewire_standby::{Follower, ReplicaState, ReplicationState, Replicator, Timeouts};
 use stateright::{Model, Property};
 
 use crate::check::{Check, Specification};
@@ -70,7 +70,6 @@ enum Process {
         replicator: Replicator,
         log: Vec<u8>,
     },
-    Exited,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -137,7 +136,7 @@ fn create_member(index: usize) -> Member {
 /// Restates `Pair::open`.
 fn start_process(index: usize, disk: &Disk) -> Process {
     if disk.replica.session.is_some() || disk.was_refused {
-        return Process::Standby(Follower::new(TIMEOUTS, create_member(index), disk.replica, disk.was_refused));
+        return Process::Standby(Follower::new(TIMEOUTS, create_member(index), disk.replica));
     }
     Process::Candidate {
         claim: if disk.replica.is_current { DiskClaim::Current } else { DiskClaim::Stale },
@@ -207,21 +206,18 @@ impl StandbyModel {
                 }
             }
             (Step::ReceiveRecord { is_delayed }, Process::Standby(follower)) => {
-                *process = match follower.handle_record(if is_delayed { previous_record } else { record }, 0)? {
-                    Decision::Acquire(claim) => Process::Candidate { claim, grant: None },
-                    // An answer to a refused process is never older than its refusal.
-                    Decision::Exit => (!is_delayed).then_some(Process::Exited)?,
-                };
+                let claim = follower.handle_record(if is_delayed { previous_record } else { record }, 0)?;
+                *process = Process::Candidate { claim, grant: None };
             }
             // More than a primary does: it asks only a standby that is in sync.
             (Step::ReceiveHandover, Process::Standby(follower)) => {
-                let Decision::Acquire(claim) = follower.handle_handover()? else { return None };
+                let claim = follower.handle_handover()?;
                 *process = Process::Candidate { claim, grant: None };
             }
             (Step::AcceptSession(session), Process::Standby(follower)) => {
                 connections.get_mut(&session)?.is_delivered = true;
                 if self.has_mutation(Mutation::AcceptOlderSession) {
-                    *follower = Follower::new(TIMEOUTS, create_member(index), ReplicaState::default(), false);
+                    *follower = Follower::new(TIMEOUTS, create_member(index), ReplicaState::default());
                 }
                 if follower.accept_session(session, TIMEOUTS, 0) {
                     (disk.replica, disk.was_refused) =
@@ -328,7 +324,7 @@ impl StandbyModel {
         let sessions = state.machines.each_ref().map(|machine| match &machine.process {
             Process::Standby(follower) => follower.get_session(),
             Process::Primary { replicator, .. } => replicator.get_session(),
-            Process::Candidate { .. } | Process::Exited => None,
+            Process::Candidate { .. } => None,
         });
         state.connections.retain(|session, connection| !connection.is_delivered || sessions.contains(&Some(*session)));
     }
@@ -376,7 +372,6 @@ impl Model for StandbyModel {
                 }
                 Process::Standby(_) => &[StoreReplicatedData, ReceiveHandover, current, delayed],
                 Process::Candidate { .. } => &[JudgeAcquisition, ReceiveGrant, SubmitRecord, StoreReplicatedData],
-                Process::Exited => &[],
             };
             let pending = state
                 .connections
@@ -432,8 +427,13 @@ impl Model for StandbyModel {
             }));
         }
         if self.mutation.is_none() {
-            properties.push(Property::always("no member exits", |_, state: &State| {
-                state.machines.iter().all(|machine| machine.process != Process::Exited)
+            properties.push(Property::always("a member can get the node", |model: &Self, state: &State| {
+                state.machines.iter().enumerate().any(|(index, Machine { disk, process, .. })| {
+                    let Process::Standby(follower) = process else { return true };
+                    follower
+                        .handle_record(&state.record, 0)
+                        .is_some_and(|claim| model.is_granted(&state.record, index, claim, disk))
+                })
             }));
         }
         if self.budget.sessions > 1 {

@@ -236,7 +236,7 @@ impl NodeConfig {
             ("switch.max_unpaid_results_mib", switch.max_unpaid_results_mib.into(), 1..=MAX_COUNT),
             ("history.max_size_mib", self.history.max_size_mib.into(), 1..=MAX_COUNT),
             ("history.max_age_days", self.history.max_age_days.into(), 1..=MAX_COUNT),
-            ("standby.failure_timeout_ms", self.standby.failure_timeout_ms, 50..=MAX_DURATION_MS),
+            ("standby.failure_timeout_ms", self.standby.failure_timeout_ms, 50..=10_000),
         ] {
             ensure!(range.contains(&value), "{key} {value} is outside {} to {}", range.start(), range.end());
         }

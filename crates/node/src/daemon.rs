@@ -113,6 +113,7 @@ impl Daemon {
         let (mut switch, mut files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
         switch.set_disk_claim(disk_claim);
+        pair.record_disk_proof(files.wal.witness.has_predecessor_ended());
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
 
         let info = switch.get_info();

@@ -13,30 +13,21 @@ pub struct ReplicaState {
     pub is_current: bool,
 }
 
-/// How a process stops following. It first closes its session, and acknowledges nothing afterwards: that is the fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Decision {
-    /// Start the node from this disk.
-    Acquire(DiskClaim),
-    /// Another process runs the node at this member's address.
-    Exit,
-}
-
+/// A returned [`DiskClaim`] ends it. The process first closes its session and acknowledges nothing afterwards, which is
+/// the fence, and then starts the node with that claim.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Follower {
     timeouts: Timeouts,
     member: Member,
     replica: ReplicaState,
-    /// The ledger has refused this disk, and no session has replaced its content since.
-    was_refused: bool,
     /// `None` without a connection to the primary.
     heard_at_ms: Option<u64>,
     next_request_ms: u64,
 }
 
 impl Follower {
-    pub fn new(timeouts: Timeouts, member: Member, replica: ReplicaState, was_refused: bool) -> Self {
-        Self { timeouts, member, replica, was_refused, heard_at_ms: None, next_request_ms: 0 }
+    pub fn new(timeouts: Timeouts, member: Member, replica: ReplicaState) -> Self {
+        Self { timeouts, member, replica, heard_at_ms: None, next_request_ms: 0 }
     }
 
     /// Returns the session whose connection is open.
@@ -50,7 +41,7 @@ impl Follower {
         let is_newer = Some(session) > self.replica.session;
         if is_newer {
             self.replica = ReplicaState { session: Some(session), is_current: false };
-            (self.timeouts, self.heard_at_ms, self.was_refused) = (timeouts, Some(now_ms), false);
+            (self.timeouts, self.heard_at_ms) = (timeouts, Some(now_ms));
         }
         is_newer
     }
@@ -71,9 +62,9 @@ impl Follower {
     }
 
     /// Handles the primary's request to take over.
-    pub fn handle_handover(&self) -> Option<Decision> {
+    pub fn handle_handover(&self) -> Option<DiskClaim> {
         let session = self.get_session().filter(|_| self.replica.is_current)?;
-        Some(Decision::Acquire(DiskClaim::Takeover(session)))
+        Some(DiskClaim::Takeover(session))
     }
 
     pub fn handle_ledger_connected(&mut self) {
@@ -94,23 +85,18 @@ impl Follower {
 
     /// Handles a record from the ledger, of any age. A silent session stays open until one arrives, so that it can
     /// continue if the ledger is unreachable too.
-    pub fn handle_record(&self, record: &StandbyRecord, now_ms: u64) -> Option<Decision> {
+    pub fn handle_record(&self, record: &StandbyRecord, now_ms: u64) -> Option<DiskClaim> {
         let ReplicaState { session, is_current } = self.replica;
         if now_ms < self.get_failure_time_ms() {
             return None;
         }
         if let Some(synced_session) = record.synced_session {
-            return (is_current && session == Some(synced_session))
-                .then_some(Decision::Acquire(DiskClaim::Takeover(synced_session)));
+            return (is_current && session == Some(synced_session)).then_some(DiskClaim::Takeover(synced_session));
         }
         // This member has had a grant that its disk does not show: it crashed during a takeover, or the disk is old.
         let is_primary = record.primary.address == self.member.address
             && session.is_none_or(|session| session.incarnation < record.incarnation);
-        is_primary.then_some(match (self.was_refused, is_current) {
-            (true, _) => Decision::Exit,
-            (false, true) => Decision::Acquire(DiskClaim::Current),
-            (false, false) => Decision::Acquire(DiskClaim::Stale),
-        })
+        is_primary.then_some(if is_current { DiskClaim::Current } else { DiskClaim::Stale })
     }
 
     fn get_failure_time_ms(&self) -> u64 {

@@ -7,7 +7,7 @@
 mod follower;
 mod replicator;
 
-pub use follower::{Decision, Follower, ReplicaState};
+pub use follower::{Follower, ReplicaState};
 pub use replicator::{ReplicationState, Replicator};
 
 /// The timeouts of a pair, all derived from how long a standby tolerates a silent primary.

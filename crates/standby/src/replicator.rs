@@ -122,9 +122,11 @@ impl Replicator {
 
     /// Handles the failure of the session's connection.
     pub fn end_session(&mut self, session: SessionId) {
-        // A standby that takes over closes the connection.
-        if self.get_session() == Some(session) && !matches!(self.state, HandingOver { .. }) {
-            self.abandon_session();
+        match &mut self.state {
+            _ if self.session != session => {}
+            // A standby that takes over closes the connection, and then only has to replay its WAL.
+            HandingOver { deadline_ms } => *deadline_ms = self.heard_at_ms + 3 * self.timeouts.failure_ms,
+            _ => self.abandon_session(),
         }
     }
 

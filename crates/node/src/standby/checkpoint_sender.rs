@@ -98,12 +98,20 @@ impl FileSender {
     async fn send_result_files(&mut self, segments: Vec<Arc<Segment>>) -> anyhow::Result<()> {
         for segment in segments {
             let name = format!("{RESULT_DIRECTORY}/{}", segment.file_name());
-            let Some((file, length)) = segment.get_file() else { continue };
+            let version =
+                FileVersion { inode: 0, length: segment.get_file().map_or(0, |file| file.1), modified_at: None };
+            // The standby may have the only intact copy.
+            let is_damaged = self.inventory.contains_key(&name) && segment.scan_for_damage().is_some();
+            let Some((file, _)) = segment.get_file().filter(|_| !is_damaged) else {
+                self.inventory.remove(&name);
+                self.versions[1].insert(name, version);
+                continue;
+            };
             let read_at = |buffer: &mut [u8], offset| {
                 segment.record_damage(file.read_exact_at(buffer, offset));
                 Ok(())
             };
-            self.send_file(name, FileVersion { inode: 0, length, modified_at: None }, read_at).await?;
+            self.send_file(name, version, read_at).await?;
         }
         Ok(())
     }

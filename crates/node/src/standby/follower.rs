@@ -8,12 +8,12 @@ use sablewire_proto::{
     crypto::Seed,
     ledger::{DiskClaim, StandbyRecord},
 };
-use sablewire_standby::{Decision, Follower, ReplicaState, Timeouts};
+use sablewire_standby::{Follower, ReplicaState, Timeouts};
 use sablewire_store::{
     SharedWal,
     witness::{StaleReason, Verdict},
 };
-use sablewire_switch::{ExitReason, STORAGE_VERSION};
+use sablewire_switch::STORAGE_VERSION;
 use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, Transport, bind_listener};
 use tokio::{
     net::TcpStream,
@@ -57,7 +57,13 @@ struct Standby<'a> {
 /// Returns the claim with which to start the node, or `None` after a stop request. The sockets and the WAL are then closed.
 pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<DiskClaim>> {
     let (config, membership) = (pair.get_config(), pair.get_membership());
-    let wal = open_wal(&config)?;
+    let mut wal = open_wal(&config)?;
+    pair.record_disk_proof(wal.witness.has_predecessor_ended());
+    // The directory must be complete whenever `preserve_directory` copies it.
+    if config.host_directory.is_some() {
+        wal.close()?;
+        wal = open_wal(&NodeConfig { host_directory: None, ..NodeConfig::clone(&config) })?;
+    }
     // No request passes `Pair::admit_request`, so none needs a driver.
     let driver = DriverHandle { calls: mpsc::channel(1).0 };
     let api = Arc::new(Api::new(
@@ -69,7 +75,7 @@ pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<Di
     ));
     let replica =
         ReplicaState { session: membership.session, is_current: wal.witness.get_verdict() == Verdict::Current };
-    let follower = Follower::new(pair.timeouts, pair.member.clone(), replica, membership.was_refused);
+    let follower = Follower::new(pair.timeouts, pair.member.clone(), replica);
     let mut standby = Standby { pair, config, seed, api, wal, follower, session: None, start_time: Instant::now() };
 
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
@@ -81,17 +87,7 @@ pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<Di
     runtime.shutdown_background();
     let decision = decision?;
     standby.wal.close().context("cannot close the WAL")?;
-    match decision {
-        Some(Decision::Acquire(claim)) => {
-            tracing::warn!(?claim, "asking the ledger for the node");
-            Ok(Some(claim))
-        }
-        Some(Decision::Exit) => {
-            pair.update_membership(|membership| membership.was_refused = false)?;
-            Err(ExitReason::Superseded.into())
-        }
-        None => Ok(None),
-    }
+    Ok(decision.inspect(|claim| tracing::warn!(?claim, "asking the ledger for the node")))
 }
 
 fn issue_credentials(config: &NodeConfig, seed: &Seed) -> anyhow::Result<Credentials> {
@@ -114,7 +110,7 @@ async fn accept_primary(
 }
 
 impl Standby<'_> {
-    async fn run(&mut self) -> anyhow::Result<Option<Decision>> {
+    async fn run(&mut self) -> anyhow::Result<Option<DiskClaim>> {
         let mut connections = self.start_listeners()?;
         let mut ledger = RecordClient::new(Arc::clone(&self.pair.keyring), &self.config.ledger);
         let mut terminations = TerminationSignals::install()?;
@@ -171,7 +167,7 @@ impl Standby<'_> {
         Ok(connections)
     }
 
-    fn handle_record(&mut self, record: &StandbyRecord) -> anyhow::Result<Option<Decision>> {
+    fn handle_record(&mut self, record: &StandbyRecord) -> anyhow::Result<Option<DiskClaim>> {
         if let Some(partner) = record.find_partner(&self.pair.member.address) {
             self.pair.update_status(|status| {
                 status.partner_address = Some(partner.address.clone());
@@ -212,7 +208,11 @@ impl Standby<'_> {
         if let Some(session) = self.session.take() {
             session.close().await;
         }
-        if self.pair.get_membership().lineage != start.lineage && self.wal.witness.get_verdict() != Verdict::Empty {
+        let membership = self.pair.get_membership();
+        // The verdict describes the WAL at its opening.
+        let has_data = membership.session.is_some() || self.wal.witness.get_verdict() != Verdict::Empty;
+        self.pair.may_be_rolled_back.store(false, std::sync::atomic::Ordering::Relaxed);
+        if membership.lineage != start.lineage && has_data {
             preserve_directory(&self.config.data_directory).context("cannot keep the previous state")?;
         }
         // Until the first checkpoint, the directory mixes two states.
@@ -231,7 +231,7 @@ impl Standby<'_> {
             .map(drop)
     }
 
-    async fn handle_session_input(&mut self, input: anyhow::Result<SessionInput>) -> anyhow::Result<Option<Decision>> {
+    async fn handle_session_input(&mut self, input: anyhow::Result<SessionInput>) -> anyhow::Result<Option<DiskClaim>> {
         let mut is_handover = false;
         let result = input.and_then(|input| {
             let SessionInput::Messages(messages) = input else { return Ok(()) };

@@ -27,8 +27,8 @@ pub struct Membership {
     pub was_refused: bool,
     /// The next acquisition accepts the loss of the other member's data.
     pub is_forced: bool,
-    /// The last incarnation that started from a stale or an empty disk. Within one lineage the primary has all that any
-    /// member has confirmed.
+    /// The last incarnation that started from a disk that may have lacked a write. Within one lineage the primary has all
+    /// that any member has confirmed.
     pub lineage: u64,
     pub partner_api_address: Option<String>,
 }

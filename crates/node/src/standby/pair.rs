@@ -49,6 +49,10 @@ pub struct Pair {
     /// `None` while the data directory has no such file.
     membership: Mutex<Option<Membership>>,
     is_member: AtomicBool,
+    /// The witness could not prove that the data directory has all its writes, as after a power loss.
+    pub(super) may_be_rolled_back: AtomicBool,
+    /// Another process at this member's address has kept the node.
+    pub(super) is_second_copy: AtomicBool,
     status: watch::Sender<StandbyStatus>,
     /// Each running request holds it for reading.
     requests: RwLock<()>,
@@ -82,6 +86,8 @@ impl Pair {
             config: Mutex::new(Arc::new(config.clone())),
             membership: Mutex::new(membership),
             is_member: is_member.into(),
+            may_be_rolled_back: false.into(),
+            is_second_copy: false.into(),
             status: watch::Sender::new(status),
             requests: RwLock::new(()),
         }))
@@ -101,12 +107,17 @@ impl Pair {
     /// Converts the driver's `result` into that of the process.
     pub fn finish_process(&self, result: anyhow::Result<()>) -> anyhow::Result<()> {
         let is_superseded = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&ExitReason::Superseded));
-        if !(is_superseded && self.is_member()) {
+        if !is_superseded || !self.is_member() || self.is_second_copy.load(Relaxed) {
             self.primary.get().into_iter().for_each(|primary| primary.wait_for_standby(self.timeouts));
             return result;
         }
         self.update_membership(|membership| (membership.was_refused, membership.is_forced) = (true, false))?;
         if *self.is_stopping.borrow() { Ok(()) } else { Err(Demoted.into()) }
+    }
+
+    /// Reports whether the witness has proved, at an opening of the WAL, that no write is missing.
+    pub fn record_disk_proof(&self, is_proven: bool) {
+        self.may_be_rolled_back.fetch_or(!is_proven, Relaxed);
     }
 
     pub fn is_member(&self) -> bool {

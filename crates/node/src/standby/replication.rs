@@ -1,6 +1,6 @@
 //! The driver's end of the replication. It does not depend on how a record becomes durable locally.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use sablewire_api::MemberRole;
 use sablewire_proto::ledger::{LedgerEvent, NodeGrant, Ownership, StandbyEvent};
@@ -23,12 +23,24 @@ pub struct Replication {
     submitted_sequence: Sequence,
     confirmed_sequence: Sequence,
     error: Option<anyhow::Error>,
+    is_contested: bool,
+    /// The ledger's record names another address as the primary.
+    is_partner_primary: bool,
 }
 
 impl Replication {
     pub fn new(pair: Arc<Pair>, driver: DriverHandle) -> Self {
         let (primary, submitted_sequence, confirmed_sequence, error) = Default::default();
-        Self { pair, driver, primary, submitted_sequence, confirmed_sequence, error }
+        Self {
+            pair,
+            driver,
+            primary,
+            submitted_sequence,
+            confirmed_sequence,
+            error,
+            is_contested: false,
+            is_partner_primary: false,
+        }
     }
 
     /// Call it for every record before its local write, which then overlaps the standby's.
@@ -76,8 +88,14 @@ impl Replication {
             LedgerEvent::Ownership(Ownership::Granted(grant)) if switch.get_grant().is_none() => {
                 self.handle_grant(grant.body, switch)
             }
-            // The connections stay open until the peers have heard of the new primary.
+            LedgerEvent::Ownership(Ownership::Contested) => {
+                self.is_contested = true;
+                Ok(())
+            }
             LedgerEvent::Ownership(Ownership::Refused) => {
+                let has_other_owner = self.is_contested || switch.get_grant().is_some();
+                self.pair.is_second_copy.store(has_other_owner && !self.is_partner_primary, Relaxed);
+                // The connections stay open until the peers have heard of the new primary.
                 return !self.primary.as_ref().is_some_and(|primary| primary.is_handing_over());
             }
             _ => Ok(()),
@@ -87,6 +105,9 @@ impl Replication {
     }
 
     fn handle_standby_event(&mut self, event: &StandbyEvent, switch: &Switch) -> anyhow::Result<()> {
+        if let StandbyEvent::Record(record) = event {
+            self.is_partner_primary = record.primary.address != self.pair.member.address;
+        }
         match (event, switch.get_grant()) {
             (StandbyEvent::Record(record), None) => {
                 record.find_partner(&self.pair.member.address).map_or(Ok(()), |partner| self.pair.set_partner(partner))
@@ -101,7 +122,8 @@ impl Replication {
 
     fn handle_grant(&mut self, grant: NodeGrant, switch: &Switch) -> anyhow::Result<()> {
         if self.pair.is_member() {
-            let lineage = if switch.is_disk_unconfirmed() { grant.incarnation } else { grant.base_incarnation };
+            let may_lack_writes = switch.is_disk_unconfirmed() || self.pair.may_be_rolled_back.load(Relaxed);
+            let lineage = if may_lack_writes { grant.incarnation } else { grant.base_incarnation };
             self.pair.update_membership(|membership| {
                 (membership.session, membership.was_refused, membership.is_forced) = (None, false, false);
                 membership.lineage = membership.lineage.max(lineage);

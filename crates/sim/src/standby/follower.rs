@@ -1,7 +1,7 @@
 //! A process while it is the standby.
 
-use sablewire_proto::ledger::{LedgerEvent, LedgerRequest, StandbyEvent};
-use sablewire_standby::{Decision, Follower, ReplicaState, Timeouts};
+use sablewire_proto::ledger::{DiskClaim, LedgerEvent, LedgerRequest, StandbyEvent};
+use sablewire_standby::{Follower, ReplicaState, Timeouts};
 
 use super::{Disk, MachineIndex, Message, PlantedBug, Process, Simulation, create_member};
 
@@ -16,7 +16,7 @@ pub(super) struct StandbyProcess {
 
 impl StandbyProcess {
     pub fn start(machine: MachineIndex, disk: &Disk) -> Process {
-        let follower = Follower::new(Timeouts::DEFAULT, create_member(machine), disk.replica, disk.was_refused);
+        let follower = Follower::new(Timeouts::DEFAULT, create_member(machine), disk.replica);
         let (ledger_connection, session_connection, received_sequence, unwritten_records) = Default::default();
         Process::Standby(Box::new(Self {
             follower,
@@ -38,14 +38,10 @@ impl Simulation {
             process.follower.handle_ledger_connected();
         }
         for (id, message) in self.network.receive_messages(machine) {
-            match self.handle_standby_input(machine, &mut process, Some(id), message) {
-                Some(Decision::Acquire(claim)) => {
-                    self.network.close_all_connections(machine);
-                    self.machines[machine].disk.records.append(&mut process.unwritten_records);
-                    return Ok(Some(self.start_node(machine, claim)));
-                }
-                Some(Decision::Exit) => return Err(format!("machine {machine} exits as a second copy")),
-                None => {}
+            if let Some(claim) = self.handle_standby_input(machine, &mut process, Some(id), message) {
+                self.network.close_all_connections(machine);
+                self.machines[machine].disk.records.append(&mut process.unwritten_records);
+                return Ok(Some(self.start_node(machine, claim)));
             }
         }
         if let Some(request) = process.follower.poll_ledger_request(self.network.now_ms) {
@@ -61,7 +57,7 @@ impl Simulation {
         process: &mut StandbyProcess,
         id: Option<u64>,
         message: Message,
-    ) -> Option<Decision> {
+    ) -> Option<DiskClaim> {
         let (now_ms, disk, follower) = (self.network.now_ms, &mut self.machines[machine].disk, &mut process.follower);
         match message {
             Message::Event(LedgerEvent::Standby(event)) => {

@@ -125,3 +125,19 @@ fn stop_hands_over_and_removal_ends_the_warnings() {
     chain.primary.restart();
     assert_eq!(chain.primary.get("/v1/getinfo")["standby"], json!(null));
 }
+
+#[test]
+fn interrupted_payment_has_an_unknown_outcome_if_no_member_takes_over() {
+    let mut chain = PairedChain::start();
+    chain.standby.kill_process();
+    chain.primary.wait_for_role("primary", "disconnected");
+    let client = chain.primary.create_client().with_partner(chain.standby.config.api.listen_address);
+    let (invoice, runtime) = (chain.carol.create_hold_invoice(60_000), tokio::runtime::Runtime::new().unwrap());
+    let options = PaymentOptions { idempotency_key: Some("key".into()), ..PaymentOptions::default() };
+    let request = PaymentRequest { invoice: InvoiceSource::Text(invoice.text.clone()), options };
+    let payment = runtime.spawn(async move { client.pay(&request).await });
+    chain.carol.wait_for_invoice_status(&invoice, "accepted");
+    chain.primary.kill_process();
+    let error = runtime.block_on(payment).unwrap().unwrap_err();
+    assert!(error.may_have_executed(), "{error}");
+}

@@ -120,3 +120,17 @@ fn empty_primary_waits_for_an_in_sync_standby_that_was_down_too() {
     assert_status(&chain.alice.pay_invoice(&invoice), "settled");
     chain.wait_until_in_sync();
 }
+
+#[test]
+fn standby_keeps_its_data_when_the_primary_has_lost_its_own() {
+    let mut chain = PairedChain::start();
+    chain.assert_forwards();
+    chain.standby.pause_process();
+    chain.primary.wait_for_role("primary", "disconnected");
+    chain.primary.delete_data();
+    chain.standby.resume_process();
+    chain.primary.spawn_process(&["node"]);
+    chain.wait_until_in_sync();
+    let mut paths = fs::read_dir(&chain.standby.config.data_directory).unwrap().map(|entry| entry.unwrap().path());
+    assert!(paths.any(|path| path.file_stem().unwrap() == "replaced"));
+}
