@@ -10,7 +10,7 @@ use sablewire_api::{
 use sablewire_proto::{Msat, PaymentHash, invoice::Invoice};
 use sablewire_switch::{Output, Switch};
 
-use super::{MachineIndex, NODE_COUNT, STEP_MS, Simulation};
+use super::{MachineIndex, PAIR_COUNT, STEP_MS, Simulation};
 
 const MEAN_PAYMENT_INTERVAL_MS: u32 = 60;
 /// A client repeats a request that has had no answer for this long, at either member.
@@ -85,8 +85,8 @@ impl Simulation {
         if !self.rng.random_ratio(STEP_MS as u32, MEAN_PAYMENT_INTERVAL_MS) {
             return;
         }
-        let sender = self.rng.random_range(0..NODE_COUNT);
-        let receiver = (sender + [1, 2, 2, 3][self.rng.random_range(0..4)]) % NODE_COUNT;
+        let sender = self.rng.random_range(0..PAIR_COUNT);
+        let receiver = (sender + [1, 2, 2, 3][self.rng.random_range(0..4)]) % PAIR_COUNT;
         let action = if self.rng.random() { HoldAction::Settle } else { HoldAction::Fail };
         let hold = self.rng.random_bool(0.3).then(|| Hold { duration_ms: self.rng.random_range(1..1500), action });
         let request =
@@ -133,13 +133,13 @@ impl Simulation {
                 .then(|| format!("{info:?}"))
         };
         let unsent_index = self.observations.rows.iter().position(|row| row.payment.is_none());
-        (0..NODE_COUNT).find_map(describe_node).or(unsent_index.map(|index| format!("row {index} has not started")))
+        (0..PAIR_COUNT).find_map(describe_node).or(unsent_index.map(|index| format!("row {index} has not started")))
     }
 
     pub(super) fn check_final_state(&mut self) -> Result<(), String> {
-        let switches: [_; NODE_COUNT] =
+        let switches: [_; PAIR_COUNT] =
             std::array::from_fn(|node| &self.find_synced_primary(node).expect("it is idle").switch);
-        let mut net_received_msat = [0; NODE_COUNT];
+        let mut net_received_msat = [0; PAIR_COUNT];
         let mut settled_count = 0;
         for (row_index, row) in self.observations.rows.iter().enumerate() {
             let payment = switches[row.sender].find_payment(&row_index.to_string());

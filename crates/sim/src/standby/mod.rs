@@ -31,9 +31,9 @@ use self::{
 };
 use crate::HashKeyring;
 
-const NODE_COUNT: usize = 4;
+const PAIR_COUNT: usize = 4;
 /// Node `n` runs on the machines `2 * n` and `2 * n + 1`.
-const LEDGER: MachineIndex = 2 * NODE_COUNT;
+const LEDGER: MachineIndex = 2 * PAIR_COUNT;
 const STEP_MS: u64 = 5;
 const TICK_MS: u64 = 100;
 const FAULT_PERIOD_MS: std::ops::Range<u64> = 1000..9000;
@@ -101,11 +101,11 @@ pub fn run_standby_schedule(
     is_traced: bool,
 ) -> Result<StandbyCoverage, String> {
     let mut scenario = Scenario { seed, tick_ms: TICK_MS, ..Scenario::default() };
-    scenario.topology.aliases = (0..NODE_COUNT).map(|node| format!("n{node}")).collect();
-    for node in 0..NODE_COUNT {
+    scenario.topology.aliases = (0..PAIR_COUNT).map(|node| format!("n{node}")).collect();
+    for node in 0..PAIR_COUNT {
         scenario
             .topology
-            .connect_nodes([node, (node + 1) % NODE_COUNT].map(|node| node as NodeIndex), Msat(10_000_000_000));
+            .connect_nodes([node, (node + 1) % PAIR_COUNT].map(|node| node as NodeIndex), Msat(10_000_000_000));
     }
     let get_address = |node| create_member(2 * node as usize).address;
     let plan = NetworkPlan::new(&scenario, PolicyKind::default(), HashKeyring::from_seed, get_address);
