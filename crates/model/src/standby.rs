@@ -59,6 +59,7 @@ struct Disk {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(clippy::large_enum_variant, reason = "a box would add an allocation to each state")]
 enum Process {
     Standby(Follower),
     /// `grant` is the incarnation that the ledger has issued, and that the process has yet to hear of.
