@@ -9,7 +9,7 @@ from availability_checks import check_ledger_outages, check_restart_times, count
 from close_checks import check_channel_states, check_force_close, check_payouts
 from coverage_counts import count_events
 from durability_checks import check_disk_recovery, check_durability, check_idempotency, check_ledger
-from event_checks import check_events
+from event_checks import check_event_sequences, check_events
 from fencing_checks import check_exits, check_fencing
 from history_checks import check_forward_history, check_income_reports
 from outage_checks import check_delivery, check_final_results, check_funds, check_income, count_outage_events
@@ -23,6 +23,7 @@ from ownership_checks import (
 )
 from record import Record
 from restore_checks import check_restores
+from standby_checks import check_known_outcomes, check_resumption, check_single_primary, count_standby_events
 from timeout_checks import check_acknowledged_payments, check_free_timeouts
 from verdicts import Check, CheckSuite
 
@@ -68,11 +69,23 @@ OWNERSHIP_CHECKS: dict[str, Check] = {
     "ledger": check_ledger,
 }
 AVAILABILITY_CHECKS: dict[str, Check] = {"restart_times": check_restart_times, "ledger_outages": check_ledger_outages}
+STANDBY_CHECKS: dict[str, Check] = {
+    **{
+        name: check
+        for name, check in FAULT_CHECKS.items()
+        if name not in ("channel_limits", "jamming_resistance", "restores", "force_close")
+    },
+    "events": check_event_sequences,
+    "known_outcomes": check_known_outcomes,
+    "resumption": check_resumption,
+    "single_primary": check_single_primary,
+}
 SUITES = {
     "faults": CheckSuite(FAULT_CHECKS, count_events),
     "outages": CheckSuite(OUTAGE_CHECKS, count_outage_events),
     "ownership": CheckSuite(OWNERSHIP_CHECKS, count_ownership_events),
     "availability": CheckSuite(AVAILABILITY_CHECKS, count_availability_events),
+    "standby": CheckSuite(STANDBY_CHECKS, count_standby_events),
 }
 
 

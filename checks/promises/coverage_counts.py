@@ -7,6 +7,7 @@ from event_checks import find_required_events, split_at_gaps
 from faults import DISK_ACTIONS, PROCESS_ACTIONS
 from record import Record
 from restore_checks import get_restored_views
+from topology import HOST_DAEMON
 
 
 def count_events(record: Record) -> dict[str, int]:
@@ -25,6 +26,11 @@ def count_events(record: Record) -> dict[str, int]:
     for name in ("process_faults", "disk_faults"):
         intents = record.filter_by_interval(name, record.intents)
         counts[f"payments settled in {name}"] = sum(map(checkpoint.is_settled, intents))
+    if "host_faults" in record.checkpoints:
+        actions = [fault["action"] for fault in record.entries["fault"] if fault["daemon"] == HOST_DAEMON]
+        counts |= {f"{action} faults of the host daemon": actions.count(action) for action in ("kill", "pause")}
+        intents = record.filter_by_interval("host_faults", record.intents)
+        counts["payments settled in host_faults"] = sum(map(checkpoint.is_settled, intents))
     for name in ("repeated", "held", "near_expiry"):
         intents = [intent for intent in record.intents if intent["payment_class"] == name]
         counts[f"{name} payments settled"] = sum(map(checkpoint.is_settled, intents))

@@ -61,6 +61,12 @@ def check_sequence(record: Record, events: list[JsonObject]) -> Iterator[str]:
                 yield f"{node} sent the event {view}, but lists {expected}"
 
 
+def check_event_sequences(record: Record) -> Iterator[str]:
+    """Unlike `check_events`, allow any number of gaps, because a takeover needs no restart."""
+    for events in split_at_gaps(record):
+        yield from check_sequence(record, events)
+
+
 def check_events(record: Record) -> Iterator[str]:
     kills = [fault for fault in record.entries["fault"] if fault["action"] not in ("pause", "isolate")]
     restarts = [fault for fault in record.entries["fault_end"] if fault["action"] not in ("pause", "isolate")]

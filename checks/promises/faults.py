@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from client import Client
-from topology import HUBS, LEDGER
+from topology import HOST_DAEMON, HUBS, LEDGER, NODES
 
 PROCESS_ACTIONS = ("kill", "pause", "isolate")
 DISK_ACTIONS = ("stale_disk", "empty_disk")
@@ -46,6 +46,18 @@ def plan_process_faults(generator: random.Random, duration_seconds: float) -> li
             start_seconds = end_seconds + generator.uniform(0.5, max_gap_seconds)
             index += 1
     return faults
+
+
+def plan_host_faults(generator: random.Random) -> list[list[Fault]]:
+    """Plan groups of overlapping faults: the host daemon alone, with one node, and with all of its nodes."""
+    groups = [[Fault(action, HOST_DAEMON, 0, seconds)] for action in ("kill", "pause") for seconds in (0.05, 0.5, 3.0)]
+    for action in ("kill", "pause"):
+        for node in (generator.choice(HUBS), generator.choice(("alice", "carol"))):
+            groups.append([Fault(action, HOST_DAEMON, 0, 0.5), Fault("kill", node, 0.3, 0.6)])
+    groups.append([Fault("pause", generator.choice(HUBS), 0, 1.5), Fault("kill", HOST_DAEMON, 0.3, 0.6)])
+    groups.append([Fault("kill", HOST_DAEMON, 0, 0.2), *(Fault("kill", node, 0, 0.3) for node in NODES)])
+    generator.shuffle(groups)
+    return groups
 
 
 def plan_disk_faults(generator: random.Random, duration_seconds: float) -> list[Fault]:

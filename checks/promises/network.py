@@ -12,7 +12,7 @@ from pathlib import Path
 import topology
 from links import Address, LinkTable
 from relay import Relay
-from topology import LEDGER, NODES
+from topology import HOST_DAEMON, LEDGER, NODES, STANDBY_HOST_DAEMON
 
 COMMAND_TIMEOUT_SECONDS = 30
 MAX_REPLICA_COUNT = 5
@@ -37,7 +37,7 @@ def format_settings(settings: dict[str, object]) -> str:
 
 @dataclass(frozen=True)
 class Machine:
-    """A directory of `node`, with its own ports. A copy also has its own witness directory."""
+    """A directory of `node`, with its own ports. A copy or a standby also has its own witness directory."""
 
     node: str
     index: int
@@ -53,14 +53,18 @@ class Machine:
 
 
 class Network:
-    def __init__(self, binary: Path, directory: Path, replica_count: int, has_peer_relays: bool) -> None:
+    def __init__(
+        self, binary: Path, directory: Path, replica_count: int, has_peer_relays: bool, has_host_daemon: bool
+    ) -> None:
         self.binary = binary  # For the next command or start.
         self.directory = directory
         self.replicas = [f"{LEDGER}{index}" for index in range(replica_count)]
+        self.host_daemons = [HOST_DAEMON] if has_host_daemon else []
         self.node_ids: dict[str, str] = {}
         # By machine name, and by alias for the machine to which clients send a node's requests.
         self.machines: dict[str, Machine] = {}
         self.second_machines: dict[str, Machine] = {}  # By alias, while a node has two processes.
+        self.members: dict[str, tuple[Machine, Machine]] = {}  # By alias: the original, and the first standby.
         self.retired_machines: set[str] = set()  # They never start again.
         self.links = LinkTable()
         self.processes: dict[str, subprocess.Popen[bytes]] = {}  # A second process has the name of its machine.
@@ -109,6 +113,8 @@ class Network:
             "listen_address": self._format_address(peer_port),
             "api.listen_address": self._format_address(FIRST_API_PORT + machine.index),
         }
+        if self.host_daemons:
+            settings["host_directory"] = str(self.directory / (STANDBY_HOST_DAEMON if machine.is_copy else HOST_DAEMON))
         if self._has_peer_relays:
             self._start_relay(relay_port, peer_port, machine.name)
             settings["announced_address"] = self._format_address(relay_port)
@@ -120,6 +126,16 @@ class Network:
         directory = self.directory / f"{node}-copy-{len(set(self.machines.values()))}"
         shutil.copytree(self.get_directory(node), directory, ignore=shutil.ignore_patterns("witness"))
         return self._add_machine(node, directory)
+
+    def add_standby(self, node: str) -> Machine:
+        """Create a directory with only the seed of `node`. Both processes then have the names of their machines."""
+        original, directory = self.machines[node], self.directory / f"{node}-standby"
+        directory.mkdir(mode=0o700)
+        shutil.copy(original.directory / "seed", directory)
+        standby = self._add_machine(node, directory)
+        self.members[node] = original, standby
+        self.processes[original.name] = self.processes.pop(node)
+        return standby
 
     def swap_machines(self, node: str) -> None:
         """Direct the clients of `node` to its second process, and make the first one the second."""
@@ -175,10 +191,13 @@ class Network:
             (self.directory / f"{replica}.toml").write_text(format_settings(settings) + accounts_text)
 
     def start_daemon(self, name: str) -> None:
-        """Start the replica, the node or the machine `name`. Call this only from the main thread."""
+        """Start the replica, host daemon, node or machine `name`. Call this only from the main thread."""
         machine, directory, environment = self.machines.get(name), self.get_directory(name), dict(os.environ)
         arguments = ["node", "-c", f"{directory}/node.toml"] if machine else ["ledger", "-c", f"{name}.toml"]
+        if name in self.host_daemons:
+            arguments = ["host", str(directory)]
         if machine and machine.is_copy:
+            arguments += ["--standby"] if machine.node in self.members else []
             environment["SABLEWIRE_WITNESS_DIRECTORY"] = str(directory / "witness")
         with (self.directory / f"{directory.name}.log").open("ab") as log_file:
             self._log_offsets[name] = log_file.tell()

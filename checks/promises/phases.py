@@ -102,6 +102,18 @@ def run_process_fault_phase(client: Client, generator: random.Random, duration_s
         faults.inject_faults(client, faults.plan_process_faults(generator, duration_seconds))
 
 
+def run_host_fault_phase(client: Client, generator: random.Random) -> None:
+    with (
+        client.recorder.record_interval("host_faults"),
+        generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS),
+        generate_load(client, generator.random(), 8, ["quick_jam", "timeout"], ATTACK_PAIRS),
+    ):
+        for group in faults.plan_host_faults(generator):
+            client.wait_until(partial(is_route_usable, client, "alice", "carol"), "a route from alice to carol")
+            time.sleep(generator.uniform(0.3, 1))
+            faults.inject_faults(client, group)
+
+
 def run_disk_fault_phase(client: Client, generator: random.Random, duration_seconds: float) -> None:
     with (
         client.recorder.record_interval("disk_faults"),
@@ -124,6 +136,9 @@ def run_phases(client: Client, seed: int, duration_seconds: float) -> None:
     record_checkpoint(client, "limits")
     run_process_fault_phase(client, generator, 0.6 * duration_seconds)
     record_checkpoint(client, "process_faults")
+    if client.network.host_daemons:
+        run_host_fault_phase(client, generator)
+        record_checkpoint(client, "host_faults")
     run_disk_fault_phase(client, generator, 0.4 * duration_seconds)
     record_checkpoint(client, "disk_faults")
     if len(client.network.replicas) > 1:

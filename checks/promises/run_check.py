@@ -12,6 +12,7 @@ from ownership_phases import MAX_STALL_TICKS, OWNERSHIP_PHASES, run_ownership_ph
 from phases import run_phases
 from record import Record
 from runner import parse_binary, parse_output_directory, record_run
+from standby_phases import FAILURE_TIMEOUT_MS, STANDBY_PHASES, run_standby_phases
 from topology import DISPUTE_WINDOW_TICKS
 
 
@@ -21,6 +22,7 @@ class Scenario:
     dispute_window_ticks: int = DISPUTE_WINDOW_TICKS
     selectable_phases: tuple[str, ...] = ()
     has_peer_relays: bool = False
+    supports_host_daemon: bool = True
     node_settings: dict[str, object] = field(default_factory=dict)
 
 
@@ -31,9 +33,15 @@ SCENARIOS = {
         run_ownership_phases,
         selectable_phases=tuple(OWNERSHIP_PHASES),
         has_peer_relays=True,
+        supports_host_daemon=False,  # A copy of a running node's directory lacks the records in the daemon's log.
         node_settings={"switch.max_stall_ticks": MAX_STALL_TICKS},
     ),
     "availability": Scenario(run_availability_phases, LONG_DISPUTE_WINDOW_TICKS, tuple(AVAILABILITY_PHASES)),
+    "standby": Scenario(
+        run_standby_phases,
+        selectable_phases=tuple(STANDBY_PHASES),
+        node_settings={"standby.failure_timeout_ms": FAILURE_TIMEOUT_MS},
+    ),
 }
 
 
@@ -47,14 +55,18 @@ def main() -> int:
     parser.add_argument("--output-directory", type=parse_output_directory, required=True, help="new or empty")
     parser.add_argument("--policy", default="headroom", help="the honest nodes' admission policy (default: headroom)")
     parser.add_argument("--ledger-replicas", type=int, choices=(1, 3, 5), default=1, help="(default: 1)")
+    parser.add_argument("--host-daemon", action="store_true", help="run the nodes under a host daemon")
     arguments = parser.parse_args()
     if not 0 < arguments.duration <= 3600:
         parser.error(f"--duration {arguments.duration} is outside 0 to 3600")
     selectable_phases = SCENARIOS[arguments.scenario].selectable_phases if arguments.scenario else ()
     for phase in set(arguments.phase) - set(selectable_phases):
         parser.error(f"--phase {phase} is not among those of --scenario {arguments.scenario}: {selectable_phases}")
+    names = [name for name, scenario in SCENARIOS.items() if scenario.supports_host_daemon or not arguments.host_daemon]
+    if arguments.scenario and arguments.scenario not in names:
+        parser.error(f"--scenario {arguments.scenario} does not support --host-daemon")
     exit_status = 0
-    for name in [arguments.scenario] if arguments.scenario else SCENARIOS:
+    for name in [arguments.scenario] if arguments.scenario else names:
         scenario = SCENARIOS[name]
         options = {"phase_names": arguments.phase} if arguments.phase else {}
         record_file = record_run(
@@ -67,6 +79,7 @@ def main() -> int:
             policy=arguments.policy,
             dispute_window_ticks=scenario.dispute_window_ticks,
             has_peer_relays=scenario.has_peer_relays,
+            has_host_daemon=arguments.host_daemon,
             node_settings=scenario.node_settings,
         )
         exit_status |= SUITES[name].check_record(Record(record_file))

@@ -37,7 +37,7 @@ def run_with_samplers(client: Client, run_phases: Callable[[Client], None]) -> N
     for sampler in samplers:
         sampler.start()
     try:
-        for name in (*client.network.replicas, *NODES):
+        for name in (*client.network.replicas, *client.network.host_daemons, *NODES):
             client.network.start_daemon(name)
         run_phases(client)
         client.recorder.write_entry("end")
@@ -63,13 +63,14 @@ def record_run(
     policy: str = "headroom",
     dispute_window_ticks: int = DISPUTE_WINDOW_TICKS,
     has_peer_relays: bool = False,
+    has_host_daemon: bool = False,
     node_settings: dict[str, object] | None = None,
 ) -> Path:
     """Run `run_phases` on a new network in `output_directory / scenario`, and return the path of the record."""
     print(f"scenario {scenario}, seed {seed}", flush=True)
     directory = output_directory / scenario
     directory.mkdir(parents=True)
-    network = Network(binary, directory / "network", replica_count, has_peer_relays)
+    network = Network(binary, directory / "network", replica_count, has_peer_relays, has_host_daemon)
     try:
         network.write_configuration(policy, dispute_window_ticks, node_settings or {})
     except subprocess.CalledProcessError as error:

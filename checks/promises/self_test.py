@@ -14,6 +14,7 @@ from outage_checks import Reports
 from ownership_history import History
 from record import Record
 from recorder import JsonObject
+from standby_checks import list_outdated_responses
 from topology import MAX_IN_FLIGHT_MSAT, SLOT_COUNT
 
 
@@ -276,6 +277,36 @@ def generate_availability_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("coverage", "restarts after stop", stops, "action", "kill")
 
 
+def generate_standby_mutations(record: Record) -> Iterator[Mutation]:
+    checkpoint = record.get_last_checkpoint()
+    hold = next(item for item in record.intents if item["payment_class"] == "held" and checkpoint.is_settled(item))
+    payment, invoice = checkpoint.get_payment(hold), checkpoint.invoices[hold["payment_hash"]]
+    forward = checkpoint.get_forwards(record.hops[hold["key"]][1])[-1]
+    channel, resumption = checkpoint.channels["hub2", "hub3"], record.entries["resumption"][0]
+    events = [event for event in record.entries["event"] if event["node"] == "alice" and event["type"] == "payment"]
+    statuses = [request["response"] for request in record.successful_requests if request["path"] == "/v1/standby"]
+    yield build_increment("capacity", "do not sum", channel, "in_flight_msat")
+    yield build_increment("balances", "balance of hub2", channel, "local_balance_msat")
+    yield build_increment("upfront_fees", "upfront fee earned", forward, "upfront_fee_msat")
+    yield build_increment("forward_history", "fee total", checkpoint.fee_reports["hub2"]["total"], "success_fee_msat")
+    yield build_increment("idempotency", "several", payment, "created_at_ms")
+    yield build_increment("payouts", "ledger balance of hub2", record.accounts["hub2"], "balance_msat")
+    yield Mutation("acknowledged_payments", "was lost", [payment], "status", "failed")
+    yield Mutation("free_timeouts", "is closing", [channel], "state", "closing")
+    yield Mutation("atomicity", "settled forwards at hub2", [forward], "status", "failed")
+    yield Mutation("durability", "invoice of", [invoice], "status", "absent")
+    yield Mutation("durability", f"payment {hold['key']}", [payment], "status", "absent")
+    yield Mutation("disk_recovery", "has_lost_data", [checkpoint.node_info["hub2"]], "has_lost_data", True)
+    yield Mutation("events", "omitted the event", events[::2], "type", "subscribed")
+    yield Mutation("ledger", "tick decreased", [checkpoint.ledger_status], "tick", 0)
+    yield Mutation("known_outcomes", "outcome_unknown", [payment], "failure_reason", "outcome_unknown")
+    yield Mutation("known_outcomes", "outcome_unknown", [invoice], "status", "outcome_unknown")
+    yield Mutation("resumption", "took", [resumption], "start_time", resumption["start_time"] - 11)
+    yield Mutation("single_primary", "is not the primary", list_outdated_responses(record), "status", 404)
+    yield Mutation("single_primary", "several primaries", statuses, "incarnation", 1)
+    yield Mutation("coverage", "of the standby", record.entries["resumption"], "role", "primary")
+
+
 def is_mutation_detected(record: Record, mutation: Mutation, known_violations: set[str]) -> bool:
     for target in mutation.targets:
         patch.dict(target, {mutation.field_name: mutation.value}).start()
@@ -299,6 +330,7 @@ def main() -> int:
         "outages": generate_outage_mutations,
         "ownership": generate_ownership_mutations,
         "availability": generate_availability_mutations,
+        "standby": generate_standby_mutations,
     }[record.scenario]
     mutations = list(generate_mutations(record))
     assert {mutation.check_name for mutation in mutations} == set(checks), "every check needs a mutation"

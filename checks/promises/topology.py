@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 
 LEDGER = "ledger"
+HOST_DAEMON = "host"
+STANDBY_HOST_DAEMON = "standby-host"
 BASE_FEE_MSAT = {"hub1": 1000, "hub2": 1300, "hub3": 1700}
 HUBS = tuple(BASE_FEE_MSAT)
 NODES = ("alice", "bob", "mallory", *HUBS, "carol", "dave", "sink")
