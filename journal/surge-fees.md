@@ -56,3 +56,5 @@ defence against a node that always quotes, and runs on real processes.
 - Charging the protected bucket too gains nothing against these jams, which are unfunded. We did not run prepaid ones.
 - In the first runs, a payment with a given route did not repeat its attempt. `peacetime-30-slots` then fell to 89 to 90% in `congestion`. That is what
   senders without surge fees would see.
+
+The patch has since grown to surge fees with a simpler default policy. It has had no campaign and no review, and is not applied.

@@ -203,7 +203,7 @@ impl Channel {
         self.outgoing.release = release;
     }
 
-    /// Adopts the peer's copy of this end's proof, in place of the updates of a stale disk.
+    /// Adopts a proof of this end that is newer than its disk.
     pub fn restore_outgoing_proof(&mut self, proof: Proof) {
         // They may stem from updates that `proof` supersedes.
         self.removed_releases.clear();

@@ -1,13 +1,11 @@
 //! Payment requests and their text form.
 
-use std::io;
-
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Msat, NodeId, PaymentHash, PaymentSecret, Tick, Timestamp,
+    Msat, NodeId, PaymentHash, PaymentSecret, Timestamp,
     crypto::{Keyring, Signable},
     encode,
     lock::LockKind,
@@ -17,10 +15,9 @@ use crate::{
 /// The longest description, which keeps the text within the length that the Bech32m checksum protects.
 pub const MAX_DESCRIPTION_BYTES: usize = 400;
 const PREFIX: Hrp = Hrp::parse_unchecked("sw");
-/// The first byte of the encoded data is the format version. The first two select the lock, and have no tick.
+/// The first byte of the encoded data is the format version, which selects the lock.
 const PLAIN_LOCK_VERSION: u8 = 1;
 const ATTEMPT_LOCK_VERSION: u8 = 2;
-const CURRENT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,33 +31,10 @@ pub struct Invoice {
     /// How long the receiver intends to hold the payment. The sender's default expiry allows for it.
     pub hold_ms: u64,
     pub description: String,
-    /// The derived encoding omits this field and the next. [`Self::serialize_extended`] has them.
+    /// The binary encoding omits it. The text has it in its format version, and the signature in its domain.
     #[borsh(skip)]
     #[serde(default)]
     pub lock_kind: LockKind,
-    /// A tick that the ledger had reached at the creation. A payer that has lost data compares it with its lost period.
-    #[borsh(skip)]
-    #[serde(default)]
-    pub created_at_tick: Tick,
-}
-
-/// What follows the derived encoding of an [`Invoice`]. Earlier storage formats have only a [`LockKind`] there.
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Extension {
-    PlainLock,
-    AttemptLock,
-    WithTick(LockKind, Tick),
-}
-
-/// The content of the current text format.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct ExtendedInvoice(
-    #[borsh(serialize_with = "Invoice::serialize_extended", deserialize_with = "Invoice::deserialize_extended")]
-    Invoice,
-);
-
-impl Signable for ExtendedInvoice {
-    const DOMAIN: &'static str = "invoice with tick";
 }
 
 impl Signable for Invoice {
@@ -78,7 +52,7 @@ impl Signable for Invoice {
 pub enum InvoiceError {
     #[error("invoice is malformed: {0}")]
     Malformed(String),
-    #[error("invoice has format version {0}, and this release reads versions up to {CURRENT_VERSION}")]
+    #[error("invoice has format version {0}, and this release reads versions up to {ATTEMPT_LOCK_VERSION}")]
     UnsupportedVersion(u8),
     #[error("invoice signature is invalid, or the invoice belongs to another network")]
     InvalidSignature,
@@ -87,24 +61,10 @@ pub enum InvoiceError {
 }
 
 impl Invoice {
-    pub fn serialize_extended(&self, writer: &mut impl io::Write) -> io::Result<()> {
-        borsh::to_writer(writer, &(self, Extension::WithTick(self.lock_kind, self.created_at_tick)))
-    }
-
-    pub fn deserialize_extended(reader: &mut impl io::Read) -> io::Result<Self> {
-        Ok(match BorshDeserialize::deserialize_reader(reader)? {
-            (invoice, Extension::PlainLock) => invoice,
-            (invoice, Extension::AttemptLock) => Self { lock_kind: LockKind::Attempt, ..invoice },
-            (invoice, Extension::WithTick(lock_kind, created_at_tick)) => {
-                Self { lock_kind, created_at_tick, ..invoice }
-            }
-        })
-    }
-
     /// Returns the signed Bech32m text. `keyring` must be the receiver's.
     pub fn encode(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Result<String, InvoiceError> {
-        let signed = Signed::new(ExtendedInvoice(self.clone()), keyring, network_id);
-        bech32::encode::<Bech32m>(PREFIX, &encode(&(CURRENT_VERSION, signed)))
+        let version = if self.lock_kind == LockKind::Plain { PLAIN_LOCK_VERSION } else { ATTEMPT_LOCK_VERSION };
+        bech32::encode::<Bech32m>(PREFIX, &encode(&(version, Signed::new(self.clone(), keyring, network_id))))
             .map_err(|_| InvoiceError::DescriptionTooLong(self.description.len()))
     }
 
@@ -115,22 +75,19 @@ impl Invoice {
         if checked.hrp() != PREFIX {
             return Err(InvoiceError::Malformed(format!("prefix is {}, expected {PREFIX}", checked.hrp())));
         }
-        let bytes: Vec<_> = checked.byte_iter().collect();
-        let wrap_error = |error: io::Error| InvoiceError::Malformed(error.to_string());
-        let (is_signed, invoice) = match bytes.split_first() {
-            Some((&CURRENT_VERSION, bytes)) => {
-                let signed: Signed<ExtendedInvoice> = borsh::from_slice(bytes).map_err(wrap_error)?;
-                (signed.is_signed_by(&signed.body.0.receiver, keyring, network_id), signed.body.0)
-            }
-            Some((&version @ (PLAIN_LOCK_VERSION | ATTEMPT_LOCK_VERSION), bytes)) => {
-                let mut signed: Signed<Self> = borsh::from_slice(bytes).map_err(wrap_error)?;
-                signed.body.lock_kind = if version == PLAIN_LOCK_VERSION { LockKind::Plain } else { LockKind::Attempt };
-                (signed.is_signed_by(&signed.body.receiver, keyring, network_id), signed.body)
-            }
-            Some((&version, _)) => return Err(InvoiceError::UnsupportedVersion(version)),
-            None => return Err(InvoiceError::Malformed("it has no data".into())),
+        let mut bytes = checked.byte_iter();
+        let lock_kind = match bytes.next() {
+            Some(PLAIN_LOCK_VERSION) | None => LockKind::Plain,
+            Some(ATTEMPT_LOCK_VERSION) => LockKind::Attempt,
+            Some(version) => return Err(InvoiceError::UnsupportedVersion(version)),
         };
-        if is_signed { Ok(invoice) } else { Err(InvoiceError::InvalidSignature) }
+        let mut invoice: Signed<Self> = borsh::from_slice(&bytes.collect::<Vec<_>>())
+            .map_err(|error| InvoiceError::Malformed(error.to_string()))?;
+        invoice.body.lock_kind = lock_kind;
+        if !invoice.is_signed_by(&invoice.body.receiver, keyring, network_id) {
+            return Err(InvoiceError::InvalidSignature);
+        }
+        Ok(invoice.body)
     }
 }
 
@@ -141,7 +98,7 @@ mod tests {
 
     #[test]
     fn decode_reports_an_unsupported_version() {
-        let (keys, text) = (Keys::from_seed(&[0; 32]), bech32::encode::<Bech32m>(PREFIX, &[4]).unwrap());
-        assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()), Err(InvoiceError::UnsupportedVersion(4)));
+        let (keys, text) = (Keys::from_seed(&[0; 32]), bech32::encode::<Bech32m>(PREFIX, &[3]).unwrap());
+        assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()), Err(InvoiceError::UnsupportedVersion(3)));
     }
 }

@@ -94,8 +94,7 @@ pub struct Update {
     /// One entry for each add.
     pub routing: Vec<AddRouting>,
     pub statements: Vec<Arc<Signed<ExpiryStatement>>>,
-    /// One entry for each add, and then one for each detached HTLC. A node stores them
-    /// with its HTLCs, so only a [`PeerMessage`] encodes them.
+    /// One entry for each add. A node stores them with its HTLCs, so only a [`PeerMessage`] encodes them.
     #[borsh(skip)]
     pub tags: Vec<CircuitTag>,
 }
@@ -172,8 +171,7 @@ pub enum PeerMessage {
     /// Asks the payer about detached HTLCs. It needs no session, so it also works for a closed channel.
     QueryDetached {
         scid: Scid,
-        /// Each with the tag of its removal, by which a payer that has lost its disk can still pay it.
-        htlcs: Vec<(Htlc, CircuitTag)>,
+        ids: Vec<HtlcId>,
     },
     /// The queried HTLCs that the sender will never pay, unless the ledger already has their late settle.
     Abandoned {
@@ -182,14 +180,6 @@ pub enum PeerMessage {
     },
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
     Superseded(Box<Signed<NodeGrant>>),
-    /// Asks for the [`Reestablish::received_settles`] of a channel that can have no session any more.
-    QuerySettles {
-        scid: Scid,
-    },
-    ReceivedSettles {
-        scid: Scid,
-        settles: Vec<(SettledHtlc, CircuitTag)>,
-    },
 }
 
 fn serialize_update(update: &Update, writer: &mut impl io::Write) -> io::Result<()> {
@@ -226,10 +216,7 @@ impl PeerMessage {
             Self::CloseSigned(agreement) => agreement.body.scid,
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::Superseded(_) => Scid::default(),
-            Self::QueryDetached { scid, .. }
-            | Self::Abandoned { scid, .. }
-            | Self::QuerySettles { scid }
-            | Self::ReceivedSettles { scid, .. } => *scid,
+            Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,
             Self::Fulfill { scid, .. } | Self::Ping { scid } | Self::Ack { scid, .. } | Self::Shutdown { scid } => {
                 *scid
             }

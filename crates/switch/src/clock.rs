@@ -19,8 +19,6 @@ pub(crate) struct Clock {
     time: Time,
     now: NodeTime,
     started_at: NodeTime,
-    /// Counts the start of the process, and each later moment at which it may have resumed from a memory snapshot.
-    start_count: u32,
     /// The end of the node's last known downtime: its start, or a pause of the process.
     resumed_at: NodeTime,
 }
@@ -48,7 +46,7 @@ impl Clock {
 
     pub fn new(time: Time, stored_time: Option<NodeTime>) -> Self {
         let now = stored_time.unwrap_or(NodeTime(time.wall.0));
-        Self { time, now, started_at: now, start_count: 1, resumed_at: now }
+        Self { time, now, started_at: now, resumed_at: now }
     }
 
     /// `first_timeout` is the time at which the node had asked to run. Returns the milliseconds by which the wall clock
@@ -63,14 +61,6 @@ impl Clock {
         step_ms
     }
 
-    pub fn record_start(&mut self) {
-        (self.started_at, self.start_count) = (self.now, self.start_count + 1);
-    }
-
-    pub fn start_count(&self) -> u32 {
-        self.start_count
-    }
-
     pub fn now(&self) -> NodeTime {
         self.now
     }
@@ -79,8 +69,9 @@ impl Clock {
         self.time.wall
     }
 
-    pub fn started_at(&self) -> NodeTime {
-        self.started_at
+    /// Returns when the process started, as the wall clock now has it.
+    pub fn compute_start_time(&self) -> Timestamp {
+        Timestamp(self.time.wall.0.saturating_sub(self.now.ms_since(self.started_at)))
     }
 
     /// The time by which expired data is deleted. It ignores a forward step of the wall clock.
@@ -91,6 +82,11 @@ impl Clock {
     /// Returns the milliseconds since `start`, or since the node's last downtime if that is later.
     pub fn measure_uptime_since(&self, start: NodeTime) -> u64 {
         self.now.ms_since(start.max(self.resumed_at))
+    }
+
+    /// Converts `time`, which must not precede the process's start, with the current offset of the wall clock.
+    pub fn to_wall_time(&self, time: NodeTime) -> Timestamp {
+        self.compute_start_time().add_ms(time.ms_since(self.started_at))
     }
 
     pub fn to_monotonic(&self, time: NodeTime) -> Timestamp {

@@ -27,8 +27,6 @@ pub(crate) struct Context {
     pub waits: WaitQueue,
     /// Every channel has been verified since the start, so none can reveal a rollback any more.
     pub is_disk_verified: bool,
-    /// Of the first heartbeat since the start.
-    pub start_tick: Option<Tick>,
     /// Until then, the ledger gives the node to no other process.
     pub lease_end: NodeTime,
 }

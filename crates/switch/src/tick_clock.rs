@@ -10,17 +10,11 @@ pub(crate) struct TickClock {
     ledger_ms: u64,
     reference_time: NodeTime,
     is_running: bool,
-    confirmed_tick: Tick,
 }
 
 impl TickClock {
     pub fn new() -> Self {
-        Self { tick_ms: 1, ledger_ms: 0, reference_time: NodeTime(0), is_running: false, confirmed_tick: Tick(0) }
-    }
-
-    /// The last tick that the ledger has stated.
-    pub fn confirmed_tick(&self) -> Tick {
-        self.confirmed_tick
+        Self { tick_ms: 1, ledger_ms: 0, reference_time: NodeTime(0), is_running: false }
     }
 
     pub fn estimate_tick(&self, now: NodeTime) -> Tick {
@@ -44,7 +38,6 @@ impl TickClock {
 
     /// Corrects the estimate with an answer that the ledger gave at `tick`, between `requested_at` and `now`.
     pub fn observe_tick(&mut self, tick: Tick, requested_at: NodeTime, now: NodeTime) {
-        self.confirmed_tick = tick;
         let earliest_ms = self.to_ms(tick.0);
         // Half a tick, so that a query that came too early is repeated no sooner than half a tick later.
         let latest_ms = earliest_ms.saturating_add(now.ms_since(requested_at) + self.tick_ms / 2);

@@ -16,7 +16,7 @@ pub(crate) enum Task {
     Invoice { index: u64 },
     Payment { index: u64 },
     Heartbeat,
-    QueryPeer(Scid),
+    QueryDetached(Scid),
     Submission { nonce: u64 },
     FinishRecovery,
     EndTakeoverGrace,

@@ -8,8 +8,6 @@ use super::{Context, RowRecord, Violations};
 
 /// The longest that the load generator creates an invoice before its row.
 const MAX_INVOICE_LEAD_MS: u64 = 5000;
-/// An invoice has the tick of its receiver's last heartbeat. This is the default interval and one tick of 1 s.
-const MAX_INVOICE_TICK_AGE_MS: u64 = 5000;
 const MAX_RESTART_MS: u64 = 1000;
 
 pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
@@ -82,7 +80,7 @@ fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
         && context.scenario.faults.iter().any(|fault| {
             fault.target == FaultTarget::Node(payment.sender)
                 && fault.action.loses_history()
-                && payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS + MAX_INVOICE_TICK_AGE_MS)
+                && payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS)
                     <= compute_lost_period_end_ms(context, payment.sender, fault)
                 && fault.time_ms <= payment.time_ms.saturating_add(result.latency_ms)
         })

@@ -50,8 +50,6 @@ pub(super) enum Verdict {
     Issue {
         grant: NodeGrant,
         must_await_lease: bool,
-        /// A cloned machine has a copy of the proof that a process has ended, so the owner's open connection outweighs it.
-        must_await_connected_owner: bool,
     },
 }
 
@@ -75,9 +73,7 @@ impl LedgerState {
         // Of equal elements, `max_by_key` returns the last.
         match shown.into_iter().chain(stored).max_by_key(|grant| grant.incarnation) {
             Some(grant) if grant.instance_id == instance_id && stored == Some(grant) => Verdict::Resume,
-            Some(grant) if grant.instance_id == instance_id => {
-                Verdict::Issue { grant, must_await_lease: false, must_await_connected_owner: false }
-            }
+            Some(grant) if grant.instance_id == instance_id => Verdict::Issue { grant, must_await_lease: false },
             _ if acquisition.was_granted => Verdict::Refuse,
             Some(previous) => {
                 let predecessor = acquisition.predecessors.iter().find(|(id, _)| *id == previous.instance_id);
@@ -90,7 +86,6 @@ impl LedgerState {
                     if is_takeover || predecessor.is_some() { previous.base_incarnation } else { incarnation };
                 Verdict::Issue {
                     grant: NodeGrant { node_id, instance_id, incarnation, base_incarnation },
-                    must_await_connected_owner: !is_takeover,
                     must_await_lease: !is_takeover
                         && predecessor.is_none_or(|(_, has_ended)| !has_ended)
                         && acquisition.ended_instance_id != Some(previous.instance_id),
@@ -100,7 +95,6 @@ impl LedgerState {
             None => Verdict::Issue {
                 grant: NodeGrant { node_id, instance_id, incarnation: 1, base_incarnation: 1 },
                 must_await_lease: false,
-                must_await_connected_owner: false,
             },
         }
     }

@@ -94,9 +94,6 @@ impl OwnershipTable {
     pub fn remove_connection(&mut self, node_id: NodeId, connection_id: ConnectionId) {
         let roles = self.roles.entry(node_id).or_default();
         roles.retain(|(id, _)| *id != connection_id);
-        if list_candidates(roles).next().is_some() {
-            self.examinations.insert((self.now_ms, node_id));
-        }
         if roles.is_empty() {
             self.roles.remove(&node_id);
         }
@@ -140,8 +137,8 @@ impl OwnershipTable {
         match verdict {
             Verdict::Resume => self.apply_grant(state.get_grant(&node_id).expect("the grant is stored"), events),
             Verdict::Refuse => refuse_connection(roles, connection_id, events),
-            Verdict::Issue { must_await_lease, must_await_connected_owner, .. } => {
-                if must_await_lease || (must_await_connected_owner && find_owner(roles).is_some()) {
+            Verdict::Issue { must_await_lease, .. } => {
+                if must_await_lease {
                     events.push_back((connection_id, LedgerEvent::Ownership(Ownership::Contested)));
                     if let Some(owner_id) = find_owner(roles) {
                         // A connected owner has a whole lease to answer.
@@ -194,10 +191,7 @@ impl OwnershipTable {
                 .collect();
             for (candidate_id, address, verdict) in verdicts {
                 match verdict {
-                    Verdict::Issue { must_await_lease, must_await_connected_owner, .. }
-                        if self.now_ms < lease_end_ms
-                            && (must_await_lease || (must_await_connected_owner && find_owner(roles).is_some())) =>
-                    {
+                    Verdict::Issue { must_await_lease: true, .. } if self.now_ms < lease_end_ms => {
                         self.examinations.insert((lease_end_ms, node_id));
                     }
                     Verdict::Issue { grant, .. } => {

@@ -280,17 +280,6 @@ impl LedgerService {
         }
         for grant in &block.grants {
             self.ownership.apply_grant(grant, &mut self.events);
-            // The new process may lack that close and use the channel. It submits the close again if its disk has it.
-            let node_id = grant.body.node_id;
-            if self.submitters.range((node_id, 0)..=(node_id, u64::MAX)).next().is_some() {
-                let is_close = |pending: &Transaction| {
-                    pending.author == node_id && matches!(pending.operation, Operation::ForceClose { .. })
-                };
-                for close in self.mempool.extract_general(is_close) {
-                    let reason = format!("incarnation {} has superseded its submitter", grant.body.incarnation);
-                    self.deliver_receipt(node_id, close.nonce, Receipt::Rejected(reason));
-                }
-            }
             // The peers then refuse the previous process even if the new one cannot reach them.
             if grant.body.incarnation > 1 {
                 let peers = self.state.list_peers(grant.body.node_id);

@@ -315,7 +315,6 @@ fn send_payment_for_replay(world: &mut World, node: NodeIndex, peer: NodeIndex, 
         hold_ms: 0,
         description: String::new(),
         lock_kind: LockKind::Plain,
-        created_at_tick: Tick(0),
     };
     let options = PaymentOptions {
         fee_limit_msat: Some(MAX_AMOUNT),

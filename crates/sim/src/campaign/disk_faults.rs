@@ -3,22 +3,15 @@
 use std::ops::Range;
 
 use rand::Rng;
-use sablewire_api::ChannelState;
 use sablewire_scenario::{Channel, FaultAction, NodeIndex, Topology};
-use sablewire_switch::Switch;
 
 use super::{
     FAULT_END_MS, choose_value,
-    faults::{compute_round_trip_ms, limit_duration_ms, poll_world, sample_delay_ms, sample_duration_ms},
+    faults::{compute_round_trip_ms, limit_duration_ms, sample_delay_ms, sample_duration_ms},
     swap::SWAP_DESCRIPTION,
     workload::send_command,
 };
 use crate::{LEDGER, World};
-
-const CLOCK_CORRECTION_DELAY_MS: u64 = 1000;
-/// Exceeds the age of any snapshot.
-const CLOCK_LAG_MS: i64 = 60_000;
-const CRASH_TIMEOUT_MS: u64 = 6000;
 
 /// Backs up `node` at the start of `period_ms`, and replaces its disk at the end.
 pub(super) fn schedule_data_loss(world: &mut World, node: NodeIndex, period_ms: Range<u64>) {
@@ -76,30 +69,6 @@ pub(super) fn schedule_fork(world: &mut World, path: &[NodeIndex]) {
             schedule_return(world);
         }
     });
-}
-
-/// Makes `node` lose its next write, which is likely a decision to settle, and return to a copy of that write. Meanwhile
-/// the HTLC expires, and the rest of `path` is down.
-pub(super) fn abandon_next_write(world: &mut World, node: NodeIndex, path: Vec<NodeIndex>) {
-    let index = world.count_backups(node);
-    world.back_up_unsynced_write(node);
-    poll_world(
-        world,
-        CRASH_TIMEOUT_MS,
-        move |world| world.count_backups(node) > index,
-        move |world| {
-            let outage_ms = limit_duration_ms(world, u64::MAX);
-            if world.count_backups(node) == index || outage_ms == 0 {
-                return;
-            }
-            for other in path {
-                let (action, duration_ms) =
-                    if other == node { (FaultAction::Kill, outage_ms / 2) } else { (FaultAction::Isolate, outage_ms) };
-                world.inject_fault(other, action, duration_ms);
-            }
-            world.schedule_action(outage_ms * 9 / 10, move |world| restore_beside_silent_neighbor(world, node, index));
-        },
-    );
 }
 
 /// Starts a copy of `node`. Usually the original cannot renew its lease, and some peers cannot reach the copy.
@@ -186,9 +155,6 @@ fn restore_beside_silent_neighbor(world: &mut World, node: NodeIndex, index: usi
     let (neighbors, outage_ms) = (world.list_neighbors(node).to_vec(), sample_duration_ms(world));
     if world.config.snapshot_nodes.contains(&node) {
         world.resume_from_backup(node, index, outage_ms);
-        if let Some(peer) = find_witness_of_idle_snapshot(world, node).filter(|_| world.rng.random()) {
-            return delay_clock_correction(world, node, peer, outage_ms);
-        }
     } else if world.rng.random() {
         world.roll_back_to_backup(node, index, outage_ms);
     } else {
@@ -200,39 +166,6 @@ fn restore_beside_silent_neighbor(world: &mut World, node: NodeIndex, index: usi
     if world.rng.random_bool(0.25) {
         let delay_ms = outage_ms + 1 + sample_delay_ms(world, &[1, world.config.lease_ms + 1000]);
         world.schedule_action(delay_ms, move |world| cancel_invoices(world, node));
-    }
-}
-
-/// Returns a peer that has a newer proof of the resumed `node`, if that node has no HTLC.
-fn find_witness_of_idle_snapshot(world: &World, node: NodeIndex) -> Option<NodeIndex> {
-    let switch = world
-        .find_switch(node)
-        .filter(|switch| switch.list_htlcs().next().is_none() && switch.get_info().unconfirmed_channel_count == 0)?;
-    let is_behind = |other: &Switch| {
-        switch.list_channels().filter(|view| view.is_active).any(|view| {
-            let ends = switch.find_channel_state(view.scid).zip(other.find_channel_state(view.scid));
-            ends.is_some_and(|(own, peer)| own.outgoing.sequence() < peer.incoming.sequence())
-                && other.find_channel(view.scid).is_some_and(|view| view.state == ChannelState::Open)
-        })
-    };
-    world
-        .list_neighbors(node)
-        .iter()
-        .copied()
-        .find(|peer| *peer != LEDGER && world.find_switch(*peer).is_some_and(is_behind))
-}
-
-/// Keeps the wall clock of the resumed `node` behind for a while, during which it reaches only `peer`.
-fn delay_clock_correction(world: &mut World, node: NodeIndex, peer: NodeIndex, outage_ms: u64) {
-    let duration_ms = outage_ms + CLOCK_CORRECTION_DELAY_MS;
-    world.step_wall_clock(node, -CLOCK_LAG_MS);
-    world.set_clock_uncorrected(node, true);
-    world.schedule_action(duration_ms, move |world| {
-        world.step_wall_clock(node, CLOCK_LAG_MS);
-        world.set_clock_uncorrected(node, false);
-    });
-    for neighbor in world.list_neighbors(node).to_vec().into_iter().filter(|neighbor| *neighbor != peer) {
-        world.partition_hosts(node, neighbor, duration_ms);
     }
 }
 

@@ -112,26 +112,18 @@ pub(super) fn schedule_late_settle(world: &mut World, path: Vec<NodeIndex>, kind
     let delay_ms = world.rng.random_range(max_delay_ms / 3..=max_delay_ms);
     let (result_count, is_exact) = (world.resolved_payments.len(), kind.has_long_outages || world.rng.random());
     if is_exact {
-        let sender = path[0];
-        let has_result =
-            move |world: &World| world.resolved_payments[result_count..].iter().any(|(_, node, _)| *node == sender);
-        poll_world(world, 2 * max_delay_ms, has_result, move |world| stop_route(world, &path, kind));
+        poll_for_settle(world, path, kind, result_count, 2 * max_delay_ms);
     } else {
         world.schedule_action(delay_ms, move |world| stop_route(world, &path, kind));
     }
 }
 
-/// Runs `action` in the first millisecond in which `condition` holds, or after `timeout_ms`.
-pub(super) fn poll_world(
-    world: &mut World,
-    timeout_ms: u64,
-    condition: impl Fn(&World) -> bool + 'static,
-    action: impl FnOnce(&mut World) + 'static,
-) {
-    if timeout_ms == 0 || condition(world) {
-        action(world);
+/// Calls [`stop_route`] as soon as the sender has a result after the first `result_count`, or after `timeout_ms`.
+fn poll_for_settle(world: &mut World, path: Vec<NodeIndex>, kind: ScheduleKind, result_count: usize, timeout_ms: u64) {
+    if timeout_ms == 0 || world.resolved_payments[result_count..].iter().any(|(_, sender, _)| *sender == path[0]) {
+        stop_route(world, &path, kind);
     } else {
-        world.schedule_action(1, move |world| poll_world(world, timeout_ms - 1, condition, action));
+        world.schedule_action(1, move |world| poll_for_settle(world, path, kind, result_count, timeout_ms - 1));
     }
 }
 
@@ -145,10 +137,6 @@ fn stop_route(world: &mut World, path: &[NodeIndex], kind: ScheduleKind) {
     // The settle then arrives after the nodes behind have detached their HTLCs.
     if kind.has_long_outages && world.rng.random_bool(0.85) {
         world.partition_hosts(path[first_index - 1], path[first_index], max_outage_ms);
-        // That payee then hears of the late settle from its payer first.
-        if let Some(&payee) = path.get(first_index + 1).filter(|_| !kind.has_closes && world.rng.random_bool(0.3)) {
-            world.schedule_action(max_outage_ms, move |world| world.partition_hosts(payee, LEDGER, 2500));
-        }
     }
     for &node in &path[first_index..] {
         // A channel without slots takes no carrier, so the late settle has to wait for funds.
@@ -163,10 +151,7 @@ fn stop_route(world: &mut World, path: &[NodeIndex], kind: ScheduleKind) {
     }
     let node = choose_value(&mut world.rng, path);
     if kind.disk_fault == Some(DiskFault::Loss) && kind.cheat.is_none() {
-        // The later loss follows the detachment.
-        let is_late = kind.has_long_outages && world.rng.random();
-        let (node, delay_ms) =
-            if is_late { (path[first_index], max_outage_ms - 1) } else { (node, world.rng.random_range(0..2000)) };
+        let delay_ms = world.rng.random_range(0..2000);
         world.schedule_action(delay_ms, move |world| inject_data_loss(world, node));
     }
     for &node in path.iter().filter(|_| kind.has_closes) {

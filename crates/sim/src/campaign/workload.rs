@@ -10,8 +10,8 @@ use super::{
     DiskFault, LOAD_DURATION_MS, ScheduleKind,
     cheater::Cheat,
     choose_value,
-    disk_faults::{abandon_next_write, schedule_fork, schedule_hidden_data_loss},
-    faults::{poll_world, schedule_late_settle},
+    disk_faults::{schedule_fork, schedule_hidden_data_loss},
+    faults::schedule_late_settle,
     swap::start_swap,
 };
 use crate::{LEDGER, World};
@@ -41,19 +41,10 @@ pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u6
             let path = generate_path(world);
             let is_late = preimage.0[0] == late_payment_index;
             let (sender, receiver) = (path[0], path[path.len() - 1]);
-            let is_decision_abandoned =
-                has_data_loss && kind.disk_fault == Some(DiskFault::Fork) && world.rng.random_bool(0.1);
-            if sender != receiver
-                && !is_late
-                && !is_decision_abandoned
-                && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.08 })
-            {
+            if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.08 }) {
                 start_swap(world, path.clone(), preimage);
             } else {
-                start_payment(world, kind, &path, preimage, has_data_loss, is_late, is_decision_abandoned);
-            }
-            if is_decision_abandoned {
-                return;
+                start_payment(world, kind, &path, preimage, has_data_loss, is_late);
             }
             if has_data_loss && kind.disk_fault == Some(DiskFault::Fork) {
                 schedule_fork(world, &path);
@@ -75,9 +66,6 @@ pub(super) fn send_command<R>(
     node: NodeIndex,
     command: impl FnOnce(&mut Switch) -> R + Clone + 'static,
 ) -> Option<R> {
-    if world.is_clock_uncorrected(node) {
-        return None;
-    }
     let host = world.find_secondary(node).filter(|_| world.rng.random()).unwrap_or(world.get_primary(node));
     world.execute_logged_command(host, command)
 }
@@ -118,7 +106,6 @@ fn start_payment(
     swap_preimage: Preimage,
     has_data_loss: bool,
     is_prompt: bool,
-    is_decision_abandoned: bool,
 ) {
     let (sender, receiver, rng) = (path[0], path[path.len() - 1], &mut world.rng);
     let max_hold_ms = choose_value(rng, &[0, 0, 300, 5000]);
@@ -166,14 +153,6 @@ fn start_payment(
     };
     let created_at = send_payment(world).and_then(Result::ok).map(|payment| payment.created_at_ms);
 
-    if is_decision_abandoned && action == HoldAction::Settle {
-        let (node, path) = (if duration_ms == 0 { sender } else { receiver }, path.to_vec());
-        let is_accepted = move |world: &World| {
-            let view = world.find_switch(receiver).and_then(|switch| switch.find_invoice(&payment_hash));
-            view.is_some_and(|view| view.accepted_at_ms.is_some())
-        };
-        poll_world(world, 1000, is_accepted, move |world| abandon_next_write(world, node, path));
-    }
     // A client that is unsure whether its request arrived repeats it.
     if world.rng.random_bool(if world.find_secondary(sender).is_some() { 0.8 } else { 0.2 }) {
         let delay_ms = world.rng.random_range(0..4000);
@@ -189,12 +168,8 @@ fn start_payment(
     if action == HoldAction::Wait && world.rng.random_bool(0.6) {
         // The swap settles in the last ticks before its expiry.
         let expiry_ms = duration_ms + world.config.switch.final_expiry_ticks * super::TICK_MS;
-        let path = path.to_vec();
         let delay_ms = expiry_ms - world.rng.random_range(0..500);
         world.schedule_action(delay_ms, move |world| {
-            if is_decision_abandoned {
-                abandon_next_write(world, receiver, path);
-            }
             world.checker.iter_mut().for_each(|checker| checker.record_settle_command(receiver, payment_hash));
             send_command(world, receiver, move |switch| {
                 switch.settle_invoice(&payment_hash, is_swap.then_some(swap_preimage))

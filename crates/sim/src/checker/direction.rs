@@ -17,8 +17,8 @@ use crate::World;
 
 /// An onion's MAC, which is unique to one hop of one attempt.
 pub type OnionId = [u8; 16];
-/// That of a carrier.
-pub const CARRIER_ONION_ID: OnionId = [0; 16];
+/// That of a carrier, and of an undelivered add of a stale node.
+pub const ERASED_ONION_ID: OnionId = [0; 16];
 
 pub fn get_onion_id(packet: &OnionPacket) -> OnionId {
     std::array::from_fn(|index| packet.0[size_of::<sablewire_proto::OnionKey>() + index])
@@ -43,7 +43,7 @@ fn peel_next_expiry(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &Onion
 }
 
 /// Returns the hash of the invoice at the end of the route in `packet`.
-pub fn peel_payment_hash(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<PaymentHash> {
+fn peel_payment_hash(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<PaymentHash> {
     let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
     match peeled.payload {
         HopPayload::Receive { payment_hash, .. } => Some(payment_hash),
@@ -80,7 +80,8 @@ pub struct HtlcRecord {
     pub removed_at_ms: Option<u64>,
     /// A restored disk of the payer holds the removal unacknowledged, so the rebuild drops it from the settle log.
     pub is_acknowledgement_lost: bool,
-
+    /// The receiver has fulfilled this hop or an earlier one as an orphan, and has lost data more than once.
+    pub follows_lost_adoption: bool,
     /// It funds a late settle.
     pub is_carrier: bool,
     /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
@@ -92,8 +93,8 @@ pub struct HtlcRecord {
     pub released_at_tick: Option<Tick>,
     /// The payee stored that release while a rollback was hidden from it.
     pub is_released_unknowingly: bool,
-    /// The payer started with this forward pending, and no message has shown it a release since.
-    pub is_release_unseen: bool,
+    /// That rollback included its memory.
+    pub is_released_from_snapshot: bool,
 }
 
 /// A history that the payer lost with its disk. Its last updates may still be in transit to the payee.
@@ -191,8 +192,10 @@ impl Direction {
         let mut adds = update.delta.adds.iter().zip(&update.routing);
         self.contains_header(header)
             && (header.sequence <= self.received_sequence
-                || adds
-                    .all(|(add, routing)| self.htlcs[add.htlc.id.0 as usize].onion_id == get_onion_id(&routing.onion)))
+                || adds.all(|(add, routing)| {
+                    [self.htlcs[add.htlc.id.0 as usize].onion_id, ERASED_ONION_ID]
+                        .contains(&get_onion_id(&routing.onion))
+                }))
     }
 
     pub fn find_htlc_mut(&mut self, id: HtlcId) -> Option<&mut HtlcRecord> {
@@ -227,6 +230,7 @@ impl Direction {
             (record.is_fulfilled, record.is_released) = (received.is_fulfilled, received.is_released);
             record.released_at_tick = received.released_at_tick;
             record.is_released_unknowingly = received.is_released_unknowingly;
+            record.is_released_from_snapshot = received.is_released_from_snapshot;
         }
         self.index_pending_htlcs();
     }
@@ -315,7 +319,7 @@ impl Direction {
             self.pending_indices.insert(self.htlcs.len());
             self.htlcs.push(HtlcRecord {
                 is_acknowledgement_lost: false,
-
+                follows_lost_adoption: false,
                 htlc: add.htlc,
                 payment_hash: peel_payment_hash(world, self.payee, &add.htlc, &routing.onion),
                 upfront_fee: add.upfront_fee,
@@ -333,8 +337,7 @@ impl Direction {
                 is_carrier: false,
                 released_at_tick: None,
                 is_released_unknowingly: false,
-                is_release_unseen: false,
-
+                is_released_from_snapshot: false,
                 is_void: false,
                 is_fulfilled: false,
                 is_released: false,

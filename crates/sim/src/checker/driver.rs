@@ -41,15 +41,6 @@ impl World {
         self.checker.as_ref().is_some_and(|checker| checker.nodes[node as usize].is_loss_hidden)
     }
 
-    /// Declares whether the wall clock of `node` still has the time of its memory snapshot.
-    pub(crate) fn set_clock_uncorrected(&mut self, node: NodeIndex, is_uncorrected: bool) {
-        self.get_checker_mut().nodes[node as usize].is_clock_uncorrected = is_uncorrected;
-    }
-
-    pub(crate) fn is_clock_uncorrected(&mut self, node: NodeIndex) -> bool {
-        self.get_checker_mut().nodes[node as usize].is_clock_uncorrected
-    }
-
     /// Declares that `node` has accepted one leg of a swap, and pays the other.
     pub fn expect_swap(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
         self.get_checker_mut().swaps.push((node, payment_hash));
@@ -74,7 +65,7 @@ impl World {
         while self.get_checker_mut().violation.is_none() && self.now_ms() < deadline_ms {
             if !self.commit_if_drained() {
                 busy_at_ms = self.now_ms();
-            } else if !self.may_await_detached_query() || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS {
+            } else if !self.has_accepted_invoice() || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS {
                 break;
             }
             for node in self.config.unfunded_nodes.clone() {
@@ -92,14 +83,7 @@ impl World {
         self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
     }
 
-    /// Returns whether a payee's next query can still cause a notice or a late settle.
-    fn may_await_detached_query(&mut self) -> bool {
-        let checker = self.get_checker_mut();
-        if checker.list_htlcs().any(|(direction, record)| {
-            record.is_detached && record.is_fulfilled && !record.is_paid && checker.has_lost_data(direction.payer)
-        }) {
-            return true;
-        }
+    fn has_accepted_invoice(&self) -> bool {
         let switches = self.list_nodes().filter_map(|node| self.find_switch(node));
         switches.flat_map(|switch| switch.list_invoices(0)).any(|view| view.status == InvoiceStatus::Accepted)
     }

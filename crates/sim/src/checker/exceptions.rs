@@ -27,8 +27,11 @@ impl Checker {
         // An owed HTLC is never exempt.
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
             && (self.may_have_foreign_registration(world, hop)
+                || record.follows_lost_adoption
+                || self.is_abandoned_add_owed_by_retry(world, record)
                 || self.is_route_misled(world, hop)
                 || self.is_registered_unknowingly(world, hop)
+                || self.precedes_forgotten_forward(world, hop)
                 || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, hop, outgoing)))
     }
 
@@ -40,6 +43,16 @@ impl Checker {
         decision_ms: RangeInclusive<u64>,
     ) -> bool {
         self.has_lost_writes(direction.payer, decision_ms) && needs_settle(world, record)
+    }
+
+    /// Returns whether a copy can have brought back a decision to settle the first `hop`, which a power loss had dropped.
+    /// A sender can decide after the expiry, until it reports the failure or retries at `abandoned_at_ms`.
+    pub(super) fn may_have_restored_decision(&self, (direction, record): Hop, abandoned_at_ms: u64) -> bool {
+        let expired_at_ms =
+            self.tick_times_ms.get(&record.htlc.lock.expiry).map_or(u64::MAX, |time_ms| time_ms + RECONNECT_MARGIN_MS);
+        let mut times_ms = self.nodes[direction.payer as usize].restored_write_times_ms.iter();
+        let decision_ms = record.added_at_ms..=expired_at_ms.max(abandoned_at_ms);
+        record.is_fulfilled && times_ms.any(|time_ms| decision_ms.contains(time_ms))
     }
 
     /// Returns whether `hop` can have been paid because a cheater, or another payment, registered its plain lock. Without
@@ -84,18 +97,12 @@ impl Checker {
             && (self.cheater_locks.contains(&hash) || (count_payers() > 1 && route.iter().any(has_outage)))
     }
 
-    /// Returns whether an unreliable channel, whose history the checker can lack, has carried an HTLC for that invoice of `node`.
-    pub(super) fn may_have_unrecorded_htlc(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
-        self.sent_last_hops
-            .iter()
-            .any(|&(payee, hash, scid)| (payee, hash) == (node, payment_hash) && !self.is_reliable(scid))
-    }
-
     /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.
     pub(super) fn may_lack_notice(&self, hop: Hop) -> bool {
         self.list_route(hop).iter().any(|(direction, record)| {
             !self.is_hop_reliable((direction, record))
                 || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+                || self.nodes[direction.payer as usize].stale_start_ms >= Some(record.added_at_ms)
                 || self.nodes[direction.payer as usize].unrecovered_start_ms >= Some(record.added_at_ms)
         })
     }
@@ -107,7 +114,86 @@ impl Checker {
             || (record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash))
     }
 
-    /// Returns whether `node` can keep a result for `payment_hash` from an abandoned fork, or from a memory snapshot whose clock has not stepped.
+    /// Returns whether `node` released `record` from a memory snapshot that precedes the add of its `successor`.
+    pub(super) fn has_forgotten_forward(&self, node: NodeIndex, record: &HtlcRecord, successor: &HtlcRecord) -> bool {
+        record.is_released_from_snapshot && self.has_lost_writes(node, successor.added_at_ms..=successor.added_at_ms)
+    }
+
+    /// Returns whether `hop` was registered in time although its successor was released, because a downstream node has
+    /// released a forwarded HTLC from a memory snapshot.
+    fn precedes_forgotten_forward(&self, world: &World, hop @ (_, record): Hop) -> bool {
+        let route = self.list_route(hop);
+        route[0].1.is_registered_in_time(world)
+            && self.find_htlcs(record.next_onion_id).all(|(_, successor)| successor.is_released)
+            && route.iter().any(|&(direction, other)| {
+                other.htlc.lock.expiry < record.htlc.lock.expiry
+                    && self
+                        .find_htlcs(other.next_onion_id)
+                        .any(|(_, successor)| self.has_forgotten_forward(direction.payee, other, successor))
+            })
+    }
+
+    /// Returns whether `successor` is an undelivered add from an abandoned fork, which the registration of another payment
+    /// or of the sender's retry has made owed after a different disk released `hop`.
+    pub(super) fn is_abandoned_add_owed(&self, world: &World, hop: Hop, successor: &HtlcRecord) -> bool {
+        self.is_abandoned_add_registered(world, hop, successor)
+            && (self.has_plain_lock_retry(hop) || self.may_have_foreign_registration(world, hop))
+    }
+
+    /// Returns whether `record` is an undelivered add from an abandoned fork, which the registration for the sender's retry
+    /// can have made owed. Its onion is erased, so its payee keeps the amount.
+    pub(super) fn is_abandoned_add_owed_by_retry(&self, world: &World, record: &HtlcRecord) -> bool {
+        self.list_htlcs().any(|predecessor| {
+            predecessor.1.next_onion_id == Some(record.onion_id)
+                && self.is_abandoned_add_registered(world, predecessor, record)
+                && self.has_plain_lock_retry(predecessor)
+        })
+    }
+
+    /// Returns whether the sender of `hop` has used its plain lock in a later attempt, of any request.
+    fn has_plain_lock_retry(&self, hop: Hop) -> bool {
+        let (first_direction, first) = self.list_route(hop)[0];
+        first.htlc.lock.hash.kind() == LockKind::Plain
+            && self.list_htlcs().any(|(direction, retry)| {
+                (direction.payer, retry.htlc.lock.hash) == (first_direction.payer, first.htlc.lock.hash)
+                    && retry.added_at_ms > first.added_at_ms
+                    && retry.onion_id != first.onion_id
+                    && self.payments_by_onion.contains_key(&retry.onion_id)
+            })
+    }
+
+    /// Returns whether `hop` is released, and `successor` is an undelivered add from another fork with a timely registration.
+    fn is_abandoned_add_registered(&self, world: &World, (direction, record): Hop, successor: &HtlcRecord) -> bool {
+        let forwarder = &self.nodes[direction.payee as usize];
+        let pending_ms = record.added_at_ms..=record.removed_at_ms.unwrap_or(u64::MAX);
+        // A power loss that drops a copied write forks the history without incrementing `loss_count`.
+        let has_restored_write = forwarder.restored_write_times_ms.iter().any(|time_ms| pending_ms.contains(time_ms));
+        record.is_released
+            && (forwarder.loss_count > 1 || has_restored_write)
+            && successor.sent_onion_id == super::direction::ERASED_ONION_ID
+            && successor.is_registered_in_time(world)
+    }
+
+    /// Returns whether one end of the channel `scid` has refused the other's connections for half of `max_stall_ticks`. The
+    /// start after a rollback does so until the expiry of each stored outgoing HTLC that the lost period has removed.
+    pub(super) fn is_rebuild_delayed(&self, world: &World, scid: sablewire_proto::Scid) -> bool {
+        let first = &self.directions[&(scid, sablewire_proto::Side::First)];
+        let (nodes, margin_ticks) = ([first.payer, first.payee], world.config.switch.get_detach_ticks() / 2);
+        self.list_htlcs().any(|(direction, record)| {
+            let payer = &self.nodes[direction.payer as usize];
+            let is_only_removal_lost = payer.lost_periods_ms.iter().any(|period_ms| {
+                record.added_at_ms <= *period_ms.start() + RECONNECT_MARGIN_MS
+                    && record.removed_at_ms.is_some_and(|time_ms| period_ms.contains(&time_ms))
+            });
+            nodes.contains(&direction.payer)
+                && nodes.contains(&direction.payee)
+                && payer.has_exited_for_rollback
+                && is_only_removal_lost
+                && world.get_ledger_state().tick() < record.htlc.lock.expiry.saturating_add(margin_ticks)
+        })
+    }
+
+    /// Returns whether `node` can keep a result for `payment_hash` from a memory snapshot or an abandoned fork.
     pub(super) fn may_keep_wrong_result(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
         self.nodes[node as usize].unwithdrawn_hashes.contains(&payment_hash)
     }
@@ -117,38 +203,21 @@ impl Checker {
         self.nodes[node as usize].overridden_cancellations.contains(&payment_hash)
     }
 
-    /// Returns whether the detached `hop` has a plain lock and a cheating upstream payer, which can settle it without a fulfill.
-    pub(super) fn may_have_unsolicited_settle(&self, hop @ (_, record): Hop) -> bool {
-        record.is_detached
-            && !record.is_fulfilled
-            && record.htlc.lock.hash.kind() == LockKind::Plain
-            && self.list_route(hop).iter().any(|(direction, _)| !self.is_honest(direction.payer))
-    }
-
-    /// Counts the paid `hops` that repeat the onion of another paid one, which an unreliable channel of their route can have
-    /// replayed to a node that has lost its replay tags.
-    pub(super) fn count_paid_replays(&self, hops: &[Hop]) -> usize {
-        let mut onion_ids = BTreeSet::new();
-        let paid_hops = hops.iter().filter(|(direction, record)| record.is_paid && self.has_lost_data(direction.payer));
-        paid_hops
-            .filter(|hop| {
-                !onion_ids.insert(hop.1.onion_id)
-                    && self.list_route(**hop).iter().any(|other| !self.is_hop_reliable(*other))
-            })
-            .count()
+    /// Returns whether a clock error makes an invoice, which `sender` paid at `paid_ms`, look newer than a later data loss.
+    pub(super) fn is_invoice_postdated(&self, sender: NodeIndex, payment_hash: PaymentHash, paid_ms: u64) -> bool {
+        let mut invoices = self.nodes.iter().flat_map(|node| &node.invoice_updates).map(|view| &view.invoice);
+        let created_at =
+            invoices.find(|invoice| invoice.payment_hash == payment_hash).map(|invoice| invoice.created_at_ms);
+        self.nodes[sender as usize].recovery_times.range(paid_ms..).any(|(_, time)| created_at >= Some(*time))
     }
 
     /// Returns whether the payee of `hop` has lost the receipt of its settle, and nobody can show it that settle, or the
     /// `successor`.
     fn may_have_lost_settle(&self, world: &World, (direction, record): Hop, (outgoing, successor): Hop) -> bool {
-        // The payee returns the tag of a detachment only if it has received and kept that update.
-        let may_lack_tag = successor.removal_sequence > Some(outgoing.received_sequence)
-            || self.has_lost_writes(outgoing.payee, successor.added_at_ms..=u64::MAX);
         let is_unlisted = self.may_be_unlisted(world, (direction, record));
         let settled_ms = record.removed_at_ms.filter(|_| !record.is_detached);
         (is_unlisted && settled_ms.is_some_and(|time_ms| self.has_lost_writes(direction.payee, time_ms..=u64::MAX)))
             || (successor.is_detached
-                && may_lack_tag
                 && (successor.is_acknowledgement_lost || self.has_lost_removal((outgoing, successor))))
     }
 

@@ -1,11 +1,8 @@
 //! The checks of what the ledger pays outside a payout: late settles, their carriers, and refunds.
 
-use std::collections::BTreeMap;
-
 use sablewire_proto::{
     Msat, Side,
     ledger::{ChannelRecord, ChannelStatus, LateSettle},
-    lock::LockKind,
     proof::{Htlc, Proof},
 };
 use sablewire_scenario::NodeIndex;
@@ -104,16 +101,7 @@ impl Checker {
                 .is_some_and(|sequence| sequence < direction.received_sequence)
                 || direction.submitted_evidence.iter().any(|copy| !direction.contains_header(&copy.proof.header.body))
         };
-        // A current proof also pays too much if the closer has lost the release of an HTLC with a registered lock.
-        let is_release_lost = incoming.htlcs.iter().any(|record| {
-            let released_ms = record.released_at_tick.and_then(|tick| self.tick_times_ms.get(&tick));
-            self.claimed_locks.contains(&record.htlc.lock.hash)
-                && released_ms.is_some_and(|time_ms| self.has_lost_writes(incoming.payee, *time_ms..=u64::MAX))
-                && incoming.submitted_evidence.iter().any(|copy| copy.proof.htlcs.contains(&record.htlc))
-                && incoming.submitted_evidence.iter().all(|copy| !copy.release.body.contains(record.htlc.id))
-        });
-        (self.has_lost_data(outgoing.payer) && (is_outdated(outgoing) || is_outdated(incoming) || is_release_lost))
-            .then_some(side)
+        (self.has_lost_data(outgoing.payer) && (is_outdated(outgoing) || is_outdated(incoming))).then_some(side)
     }
 
     /// Checks that the peer of the stale `closer` has returned what the payout gave it too much, and no more. Returns the
@@ -151,17 +139,7 @@ impl Checker {
             let max_debt = signed + owed + settled_late.map(|settle| settle.htlc.amount).sum();
             // The payer cannot tell an unacknowledged add from one that never arrived.
             let unanswered = direction.htlcs.iter().filter(|record| record.add_sequence > acknowledged_sequence);
-            // An intact payer also pays each owed HTLC that the payee had, whether or not the payout has it.
-            let delivered = direction.htlcs.iter().filter(|record| {
-                !self.has_lost_data(direction.payer)
-                    && record.add_sequence <= direction.received_sequence
-                    && record.removal_sequence.is_none_or(|sequence| sequence > direction.received_sequence)
-                    && record.htlc.lock.hash.kind() == LockKind::Attempt
-                    && !record.is_released
-                    && record.is_registered_in_time(world)
-            });
-            let received = direction.proofs[direction.received_sequence as usize].0.transferred
-                + delivered.map(|record| record.htlc.amount).sum();
+            let received = direction.proofs[direction.received_sequence as usize].0.transferred;
             [received.saturating_sub(unanswered.map(|record| record.upfront_fee).sum()), max_debt].map(widen)
         };
         let sum_late_settles =
@@ -182,30 +160,25 @@ impl Checker {
         Ok(Msat((gain - min_gain).try_into().unwrap_or(0)))
     }
 
-    /// Checks that `node` has submitted the late settles that wait for its funds, and that their channels cannot carry them.
+    /// Checks that a node whose late settle waits for funds has a channel that cannot carry it.
     pub(super) fn check_unfunded_settle(&self, world: &World, node: NodeIndex) -> CheckResult {
         let switch = get_switch(world, node);
-        let submitted = self.submitted_settles.iter().filter(|(payer, settle)| {
-            *payer == node && !self.late_settle_times_ms.contains_key(&(node, settle.scid, settle.htlc.id))
-        });
-        let unpaid: BTreeMap<_, _> = submitted.map(|(_, settle)| ((settle.scid, settle.htlc.id), settle)).collect();
-        for settle in unpaid.values().filter(|settle| self.is_reliable(settle.scid)) {
-            let can_carry = switch.find_channel(settle.scid).is_some_and(|view| {
-                view.is_active && view.local_balance_msat >= settle.htlc.amount && view.policy.max_htlc_count > 0
+        for (_, settle) in
+            self.submitted_settles.iter().filter(|(payer, settle)| *payer == node && self.is_reliable(settle.scid))
+        {
+            let amount = settle.htlc.amount;
+            let is_paid = Side::BOTH.iter().any(|side| {
+                list_late_settles(world, &self.directions[&(settle.scid, *side)]).any(|other| other == settle)
             });
-            ensure!(!can_carry, "late settle without an account", "node {node} has not passed on {settle:?}");
+            let can_carry = switch.find_channel(settle.scid).is_some_and(|view| {
+                view.is_active && view.local_balance_msat >= amount && view.policy.max_htlc_count > 0
+            });
+            ensure!(
+                is_paid || !can_carry,
+                "late settle without an account",
+                "node {node} has not passed on {settle:?}"
+            );
         }
-        // On a channel without a session, a late settle first waits for its removal or for the payout.
-        let (info, submitted_amount) =
-            (switch.get_info(), unpaid.values().map(|settle| settle.htlc.amount).sum::<Msat>());
-        ensure!(
-            submitted_amount >= info.pending_late_settle_msat
-                || info.active_channel_count < info.channel_count
-                || !self.has_reliable_channels(node),
-            "late settle without an account",
-            "node {node} has submitted {submitted_amount} of {} msat",
-            info.pending_late_settle_msat
-        );
         Ok(())
     }
 }

@@ -32,7 +32,7 @@ use std::{
 
 use sablewire_api::{ForwardEvent, HtlcState, InvoiceView};
 use sablewire_proto::{
-    HtlcId, InstanceId, LockHash, Msat, PaymentHash, Scid, Side, Tick, ledger::LateSettle, lock::LockKind,
+    HtlcId, InstanceId, LockHash, Msat, PaymentHash, Scid, Side, Tick, Timestamp, ledger::LateSettle,
 };
 use sablewire_scenario::{NodeIndex, Topology};
 use sablewire_switch::Output;
@@ -65,8 +65,8 @@ struct NodeRecord {
     /// The times of the writes that the node has lost.
     lost_periods_ms: Vec<RangeInclusive<u64>>,
     started_at_ms: u64,
-    write_times_ms: Vec<u64>,
-
+    /// The start time of the last process that has reported a stale disk.
+    stale_start_ms: Option<u64>,
     /// A second process has been started from a copy of its disk.
     has_had_copy: bool,
     /// The ledger has given the node to such a process.
@@ -86,26 +86,31 @@ struct NodeRecord {
     peer_incarnations: BTreeMap<NodeIndex, Incarnations>,
     /// The disk was rolled back, and nothing has shown that to the node yet.
     is_loss_hidden: bool,
-    /// The last rollback included the memory.
+    /// The last rollback included the memory, so the process relies on the channels that it had verified.
     is_memory_lost: bool,
-    /// The wall clock has not stepped since that rollback.
-    is_clock_uncorrected: bool,
+    /// A process has ended with `ExitReason::Rollback`.
+    has_exited_for_rollback: bool,
     /// The time of its last start with a hidden loss or a stale channel. Evidence after it can be of a second loss.
     unrecovered_start_ms: Option<u64>,
-
+    /// The next call of `record_start` is for a process that resumes from a memory snapshot.
+    is_resume_pending: bool,
+    /// The running process has resumed from a memory snapshot with a stale channel. It attributes the evidence on that
+    /// channel to the earlier data loss, so its `StaleDisk` alert does not reveal the rollback.
+    has_resumed_stale: bool,
     /// The invoices that the node has paid, accepted or reported on.
     handled_hashes: BTreeSet<PaymentHash>,
     /// Those of them from before a hidden loss.
     rolled_back_hashes: BTreeSet<PaymentHash>,
     /// Those that it handled again while that loss was hidden.
     repeated_hashes: BTreeSet<PaymentHash>,
-    /// Those of them that it handled with an uncorrected clock or before restoring an abandoned fork. Their results are final.
+    /// Those of them that it handled from a memory snapshot or before restoring an abandoned fork. Their results are final.
     unwithdrawn_hashes: BTreeSet<PaymentHash>,
     /// The invoices with a plain lock that the application asked to settle after their cancellation and a data loss.
     overridden_cancellations: BTreeSet<PaymentHash>,
     /// The locks that it sent to the ledger while a loss was hidden.
     unknowingly_claimed_locks: BTreeSet<LockHash>,
-
+    /// By the time of each loss, the least value that the wall clock can give for a start after it.
+    recovery_times: BTreeMap<u64, Timestamp>,
     invoice_updates: Vec<InvoiceView>,
     /// By index, because a restart repeats the events since the last snapshot.
     forward_events: BTreeMap<u64, ForwardEvent>,
@@ -127,8 +132,8 @@ pub(crate) struct Checker {
     requested_closes: BTreeSet<Scid>,
     /// The channels whose ends have both lost their data, or that were paid out by stale evidence alone.
     lost_scids: BTreeSet<Scid>,
-    /// The last hops that were sent, each as its receiver, its invoice and its channel.
-    sent_last_hops: BTreeSet<(NodeIndex, PaymentHash, Scid)>,
+    /// The channels that were force-closed during a delayed rebuild.
+    delayed_rebuild_scids: BTreeSet<Scid>,
     /// The locks that a cheater has registered or has sent an HTLC with.
     cheater_locks: BTreeSet<LockHash>,
     /// The locks whose opening an honest node has sent to the ledger, in time or not.
@@ -137,8 +142,6 @@ pub(crate) struct Checker {
     copy_instance_ids: Vec<InstanceId>,
     /// The late settles that each node has tried to pay from its account.
     submitted_settles: Vec<(NodeIndex, LateSettle)>,
-    /// When the ledger applied each late settle, by its payer.
-    late_settle_times_ms: BTreeMap<(NodeIndex, Scid, HtlcId), u64>,
     /// Of the carriers by which the ledger has paid a late settle.
     used_carrier_locks: BTreeSet<LockHash>,
     /// The nodes that pay one leg of a swap because they have accepted the other.
@@ -163,21 +166,6 @@ impl Checker {
             }
         }
         checker
-    }
-
-    /// Returns until when the last write of `node` by `time_ms` stayed its last one. A copy from that period withdraws the
-    /// decisions in it if it has missed a grant.
-    fn find_next_write_ms(&self, node: NodeIndex, time_ms: u64) -> u64 {
-        self.nodes[node as usize]
-            .write_times_ms
-            .iter()
-            .copied()
-            .find(|write_ms| *write_ms > time_ms)
-            .unwrap_or(u64::MAX)
-    }
-
-    pub fn record_write(&mut self, node: NodeIndex, time_ms: u64) {
-        self.nodes[node as usize].write_times_ms.push(time_ms);
     }
 
     pub fn update_digest(&mut self, time_us: u64, record: &[u8]) {
@@ -208,28 +196,19 @@ impl Checker {
         record.handled_hashes.insert(payment_hash);
         if record.is_loss_hidden && record.rolled_back_hashes.contains(&payment_hash) {
             record.repeated_hashes.insert(payment_hash);
-            record.unwithdrawn_hashes.extend(record.is_clock_uncorrected.then_some(payment_hash));
+            record.unwithdrawn_hashes.extend(record.is_memory_lost.then_some(payment_hash));
         }
     }
 
-    pub fn record_start(&mut self, world: &World, host: HostId) {
+    pub fn record_start(&mut self, world: &World, host: HostId, wall_time: Timestamp) {
         let (node, switch) = (host.node, world.find_host_switch(host).expect("the process has started"));
-
+        if self.nodes[node as usize].is_loss_hidden && self.nodes[node as usize].is_memory_lost {
+            self.record_unreported_results(world, node, switch);
+        }
+        let record = &mut self.nodes[node as usize];
+        record.has_resumed_stale = std::mem::take(&mut record.is_resume_pending) && switch.get_info().is_stale;
         if self.has_lost_data(node) && (self.nodes[node as usize].is_loss_hidden || switch.get_info().is_stale) {
             self.nodes[node as usize].unrecovered_start_ms = Some(world.now_ms());
-        }
-        for id in self.nodes[node as usize].outgoing_directions.clone() {
-            self.get_direction_mut(id).htlcs.iter_mut().for_each(|record| record.is_release_unseen = false);
-            for view in switch
-                .list_channel_htlcs(id.0)
-                .filter(|view| !view.is_incoming && view.state == HtlcState::Pending && view.linked_scid.is_some())
-            {
-                let record = self.get_direction_mut(id).find_htlc_mut(view.id);
-                record.into_iter().for_each(|record| {
-                    record.is_release_unseen =
-                        record.htlc.lock.hash == view.lock_hash && view.lock_hash.kind() == LockKind::Attempt
-                });
-            }
         }
         // A crash can follow the write of a fulfill and precede its message.
         for view in switch.list_htlcs().filter(|view| view.is_incoming && view.state == HtlcState::Fulfilled) {
@@ -239,7 +218,20 @@ impl Checker {
                 record.is_fulfilled = true;
             }
         }
-        self.nodes[node as usize].started_at_ms = world.now_ms();
+        let record = &mut self.nodes[node as usize];
+        record.started_at_ms = world.now_ms();
+        if let Some(loss_ms) =
+            record.lost_periods_ms.last().map(|period_ms| *period_ms.end()).filter(|_| !record.has_had_copy)
+        {
+            let time = record.recovery_times.entry(loss_ms).or_insert(wall_time);
+            *time = wall_time.min(*time);
+        }
+    }
+
+    pub fn record_clock_step(&mut self, node: NodeIndex, step_ms: i64) {
+        for time in self.nodes[node as usize].recovery_times.values_mut() {
+            time.0 = time.0.saturating_add_signed(step_ms.min(0));
+        }
     }
 
     /// Records that `node` has lost its writes of `period_ms`. If that `is_hidden`, it cannot notice at its start.
@@ -256,7 +248,7 @@ impl Checker {
     /// Follows [`Self::record_data_loss`] if the process continues from a snapshot.
     pub fn record_memory_loss(&mut self, node: NodeIndex) {
         self.nodes[node as usize].is_memory_lost = true;
-
+        self.nodes[node as usize].is_resume_pending = true;
         for direction in self.directions.values_mut().filter(|direction| direction.payee == node) {
             direction.is_payee_session_from_snapshot = true;
         }

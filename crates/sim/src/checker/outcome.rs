@@ -67,7 +67,7 @@ impl Checker {
             }
         }
         self.record_late_settles(world)?;
-
+        self.record_shortened_routes(world);
         self.check_circuits(world)?;
         self.check_swaps(world)?;
         self.check_payment_sums(world)?;
@@ -167,7 +167,8 @@ impl Checker {
             let (node, scid, htlc) = (direction.payee, direction.scid, record.htlc);
             ensure!(
                 !record.is_void
-                    || (self.has_long_outage && has_missed_window(world, direction))
+                    || ((self.has_long_outage || self.delayed_rebuild_scids.contains(&scid))
+                        && has_missed_window(world, direction))
                     || self.has_lost_data(direction.payer),
                 "upfront fees",
                 "the payout of channel {scid} omits the add of {htlc:?}"
@@ -179,7 +180,10 @@ impl Checker {
             let paid_count = self
                 .find_htlcs(record.next_onion_id)
                 .filter(|(outgoing, successor)| {
-                    successor.is_paid && (self.is_hop_reliable((outgoing, successor)) || !self.has_lost_data(node))
+                    successor.is_paid
+                        && (self.is_hop_reliable((outgoing, successor)) || !self.has_lost_data(node))
+                        && !self.has_forgotten_forward(node, record, successor)
+                        && !self.is_abandoned_add_owed(world, (direction, record), successor)
                 })
                 .count();
             let received_count = if self.may_repeat_onions(direction.payer) {

@@ -1,6 +1,6 @@
 //! The checks of which process runs a node.
 
-use sablewire_proto::Side;
+use sablewire_proto::{Side, Timestamp};
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::ExitReason;
 
@@ -34,8 +34,9 @@ impl Checker {
         }
     }
 
-    /// Records that `peer` now has its sessions with another machine of `node`.
-    pub fn record_handover(&mut self, node: NodeIndex, peer: NodeIndex) {
+    /// Records that `peer` now has its sessions with another machine of `node`, whose wall clock shows `wall_time`.
+    pub fn record_handover(&mut self, node: NodeIndex, peer: NodeIndex, time_ms: u64, wall_time: Timestamp) {
+        self.nodes[node as usize].recovery_times.insert(time_ms, wall_time);
         let directions =
             self.directions.values_mut().filter(|direction| [direction.payer, direction.payee].contains(&peer));
         directions.for_each(|direction| direction.record_disk_change(node));
@@ -72,6 +73,7 @@ impl Checker {
     }
 
     pub fn check_exit(&mut self, node: NodeIndex, reason: ExitReason) -> CheckResult {
+        self.nodes[node as usize].has_exited_for_rollback |= matches!(reason, ExitReason::Rollback(_));
         let record = &self.nodes[node as usize];
         let is_justified = match reason {
             ExitReason::Superseded => record.has_had_copy || record.is_loss_hidden,

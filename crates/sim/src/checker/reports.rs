@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, hash::BuildHasher};
 use sablewire_api::{InvoiceStatus, PaymentStatus, PaymentView};
 use sablewire_proto::{PaymentHash, Timestamp, lock::LockKind};
 use sablewire_scenario::NodeIndex;
+use sablewire_switch::Switch;
 
 use super::{CheckResult, Checker, exceptions::Hop, outcome::get_switch};
 use crate::World;
@@ -40,6 +41,76 @@ impl PaymentId {
 }
 
 impl Checker {
+    /// Marks as a last hop each forward that the payment's own receiver has settled as an orphan. That needs a plain lock,
+    /// a data loss, and a route that visits the receiver twice. After another loss, the receiver can pass that settle on.
+    pub(super) fn record_shortened_routes(&mut self, world: &World) {
+        let (mut onion_ids, mut downstream_onion_ids) = (Vec::new(), Vec::new());
+        for hop @ (direction, record) in self.list_htlcs() {
+            if !record.is_paid
+                || record.next_onion_id.is_none()
+                || record.htlc.lock.hash.kind() != LockKind::Plain
+                || !self.has_lost_data(direction.payee)
+            {
+                continue;
+            }
+            let payment_id = self.payments_by_onion.get(&self.list_route(hop)[0].1.onion_id).copied();
+            let is_receiver = payment_id.is_some_and(|id| {
+                let is_match = |view: &PaymentView| {
+                    PaymentId::new(id.sender, view) == id
+                        && view.receiver == Some(world.plan.node_ids[direction.payee as usize])
+                };
+                // A sender that crashes between storing and reporting a result is missing from `resolved_payments`.
+                world.resolved_payments.iter().any(|(_, sender, view)| *sender == id.sender && is_match(view))
+                    || get_switch(world, id.sender).list_payments(0).any(|view| is_match(&view))
+            });
+            let is_settled = self.nodes[direction.payee as usize].invoice_updates.iter().any(|view| {
+                view.status == InvoiceStatus::Settled && Some(view.invoice.payment_hash) == record.payment_hash
+            });
+            let has_paid_last_hop = self.list_htlcs().any(|(other, last)| {
+                (other.payee, last.payment_hash) == (direction.payee, record.payment_hash)
+                    && last.next_onion_id.is_none()
+                    && last.is_paid
+            });
+            let is_adoption_lost = is_receiver
+                && self.nodes[direction.payee as usize].loss_count > 1
+                && record.is_fulfilled
+                && self.find_htlcs(record.next_onion_id).all(|(_, successor)| !successor.is_fulfilled);
+            if is_adoption_lost {
+                let route = self.list_route(hop);
+                let downstream = route.iter().filter(|(_, other)| other.htlc.lock.expiry <= record.htlc.lock.expiry);
+                downstream_onion_ids.extend(downstream.map(|(_, other)| other.onion_id));
+            }
+            let has_paid_successor = self.find_htlcs(record.next_onion_id).any(|(_, successor)| successor.is_paid);
+            if is_receiver && is_settled && !has_paid_last_hop && (is_adoption_lost || !has_paid_successor) {
+                onion_ids.push(record.onion_id);
+            }
+        }
+        for record in self.directions.values_mut().flat_map(|direction| direction.htlcs.iter_mut()) {
+            record.follows_lost_adoption |= downstream_onion_ids.contains(&record.onion_id);
+            if onion_ids.contains(&record.onion_id) {
+                (record.next_onion_id, record.next_scid) = (None, None);
+            }
+        }
+    }
+
+    /// Records the results in the newly started `switch` that the previous process of `node` stored and did not report.
+    pub(super) fn record_unreported_results(&mut self, world: &World, node: NodeIndex, switch: &Switch) {
+        for view in switch.list_payments(0).filter(|view| view.status != PaymentStatus::Pending) {
+            if !world.resolved_payments.iter().any(|(_, sender, result)| *sender == node && *result == view) {
+                self.record_action(node, view.payment_hash);
+            }
+        }
+        for view in switch.list_invoices(0) {
+            let is_reported = self.nodes[node as usize].invoice_updates.iter().any(|update| {
+                (update.invoice.payment_hash, update.status, update.resolved_at_ms)
+                    == (view.invoice.payment_hash, view.status, view.resolved_at_ms)
+            });
+            if !is_reported && matches!(view.status, InvoiceStatus::Settled | InvoiceStatus::Cancelled) {
+                self.record_action(node, view.invoice.payment_hash);
+            }
+        }
+    }
+
     /// Checks every result that a sender has ever reported, and its final payment history.
     pub(super) fn check_payment_statuses(&self, world: &World) -> CheckResult {
         let mut attempts = BTreeMap::<_, Vec<(PaymentId, Hop)>>::new();
@@ -86,25 +157,36 @@ impl Checker {
         let paid_count = own_attempts.clone().filter(is_paid).count();
         let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
             && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
-        ensure!(paid_count <= 1, "one paid attempt", "node {node} paid {view:?} twice");
+        let is_lost_failure =
+            !is_final && view.status == PaymentStatus::Failed && self.has_lost_writes(node, time_ms..=time_ms);
+        let last_attempt_ms = own_attempts.clone().map(|hop| hop.1.added_at_ms).max().unwrap_or(0);
+        let abandoned_at_ms = if is_lost_failure { time_ms } else { last_attempt_ms };
+        let is_repeated =
+            own_attempts.clone().any(|hop| hop.1.is_paid && self.may_have_restored_decision(hop, abandoned_at_ms));
+        ensure!(paid_count <= 1 + usize::from(is_repeated), "one paid attempt", "node {node} paid {view:?} twice");
         match view.status {
             PaymentStatus::Pending => {
                 ensure!(self.has_lost_data(node), "known outcome", "node {node} reports {view:?}");
             }
             PaymentStatus::Failed => {
                 let mut earlier_hops = attempts.iter().map(|(_, hop)| hop).filter(|hop| hop.1.added_at_ms < time_ms);
-                let is_paid = paid_count > 0 || earlier_hops.any(is_paid);
-                ensure!(!is_paid || is_unknowing, "failed payment is unpaid", "node {node} paid {view:?}");
+                let is_paid = paid_count > 0
+                    || earlier_hops.any(|hop| {
+                        is_paid(hop)
+                            && !(is_lost_failure && self.may_have_restored_decision(*hop, time_ms))
+                            && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
+                    });
+                ensure!(
+                    !is_paid || is_unknowing || (is_repeated && !is_final),
+                    "failed payment is unpaid",
+                    "node {node} paid {view:?}"
+                );
             }
             // `check_circuits` follows a paid hop to the receiver. The checker does not value a cheater's channel.
             PaymentStatus::Settled => {
                 // A crash can follow the write of the decision and precede its report.
                 let is_excused = |hop @ (_, record): Hop| {
-                    let decision_ms = if time_ms == 0 {
-                        record.added_at_ms..=u64::MAX
-                    } else {
-                        time_ms..=self.find_next_write_ms(node, time_ms)
-                    };
+                    let decision_ms = if time_ms == 0 { record.added_at_ms..=u64::MAX } else { time_ms..=time_ms };
                     !self.is_hop_reliable(hop) || self.may_have_lost_decision(world, hop, decision_ms)
                 };
                 // A hidden rollback has dropped the release that voids the registration.
@@ -134,16 +216,7 @@ impl Checker {
                 && view.invoice.lock_kind == LockKind::Plain
                 && matches!(view.status, InvoiceStatus::Cancelled)
         });
-        // After a restart with a stale channel, evidence of a rollback also withdraws a cancellation from after the loss.
-        let updates = record
-            .invoice_updates
-            .iter()
-            .filter(|view| view.invoice.payment_hash == payment_hash && view.invoice.lock_kind == LockKind::Plain);
-        let is_withdrawn = record.unrecovered_start_ms.is_some()
-            && updates
-                .skip_while(|view| view.status != InvoiceStatus::Cancelled)
-                .any(|view| view.status == InvoiceStatus::OutcomeUnknown);
-        if (is_cancelled || is_withdrawn) && self.has_lost_data(node) {
+        if is_cancelled && self.has_lost_data(node) {
             self.nodes[node as usize].overridden_cancellations.insert(payment_hash);
         }
     }
@@ -155,11 +228,12 @@ impl Checker {
             last_hops.entry((direction.payee, record.payment_hash)).or_default().push((direction, record));
         }
         for node in world.list_nodes().filter(|node| self.is_honest(*node)) {
+            // The checker can lack the HTLCs of an unreliable channel.
+            let may_be_unrecorded = !self.has_reliable_channels(node);
             let results = self.nodes[node as usize].invoice_updates.iter().filter(|view| view.resolved_at_ms.is_some());
             let final_views = get_switch(world, node).list_invoices(0).map(|view| (view, true));
             for (view, is_final) in final_views.chain(results.map(|view| (view.clone(), false))) {
                 let payment_hash = view.invoice.payment_hash;
-                let may_be_unrecorded = self.may_have_unrecorded_htlc(node, payment_hash);
                 let records = last_hops.get(&(node, Some(payment_hash))).map_or(&[][..], Vec::as_slice);
                 if !records.iter().all(|hop| self.is_hop_reliable(*hop)) {
                     continue;
@@ -175,19 +249,23 @@ impl Checker {
                             && (self.may_be_unlisted(world, (direction, record))
                                 || record.htlc.lock.hash.kind() == LockKind::Plain)
                     });
-                let is_registered_in_fork = self.may_keep_wrong_result(node, payment_hash)
+                let count_abandoned_adds = || {
+                    let paid_hops = records.iter().filter(|hop| hop.1.is_paid);
+                    paid_hops.filter(|hop| self.is_abandoned_add_owed_by_retry(world, hop.1)).count()
+                };
+                let is_registered_from_snapshot = self.may_keep_wrong_result(node, payment_hash)
                     && records.iter().any(|hop| self.is_registered_unknowingly(world, *hop));
                 let is_correct = match view.status {
                     InvoiceStatus::Settled => match paid_count {
-                        0 => (is_unknowing && !is_final) || is_registered_in_fork || may_be_unrecorded,
+                        0 => (is_unknowing && !is_final) || is_registered_from_snapshot || may_be_unrecorded,
                         1 => true,
-                        _ => is_unknowing || is_shared() || paid_count <= 1 + self.count_paid_replays(records),
+                        _ => is_unknowing || is_shared() || paid_count <= 1 + count_abandoned_adds(),
                     },
                     InvoiceStatus::Cancelled if !is_final && self.is_cancellation_overridden(node, payment_hash) => {
                         true
                     }
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => {
-                        records.iter().all(|hop| !hop.1.is_paid || self.may_have_unsolicited_settle(*hop))
+                        paid_count == 0
                             || (is_unknowing
                                 && (!is_final || is_unproven || self.may_keep_wrong_result(node, payment_hash)))
                             || is_shared()

@@ -12,7 +12,7 @@ use sablewire_switch::Alert;
 
 use super::{
     CheckResult, Checker, DirectionId, NodeRecord, PaymentId, RECONNECT_MARGIN_MS,
-    direction::{CARRIER_ONION_ID, OnionId, get_onion_id, peel_next_onion_id, peel_payment_hash},
+    direction::{ERASED_ONION_ID, OnionId, get_onion_id, peel_next_onion_id},
 };
 use crate::{Envelope, HostId, LEDGER, Payload, World};
 
@@ -45,10 +45,8 @@ impl Checker {
         let (has_lost_data, is_honest) = (self.has_lost_data(node), self.is_bound(node, channel.scid));
         let direction = &self.directions[&direction_id];
         let sequence = direction.get_sequence();
-        // A cheater's switch goes back when it takes a statement that the cheater forged for the proof of a data loss.
-        let is_forged = !is_honest
-            && (!direction.contains_header(header)
-                || self.nodes[node as usize].is_cheater && switch.get_info().has_lost_data);
+        // A cheater's switch goes back when it adopts a proof that the cheater forged. Any recorded proof must not.
+        let is_forged = !is_honest && !direction.contains_header(header);
         ensure!(
             has_lost_data || is_forged || header.sequence >= sequence,
             "durability",
@@ -112,7 +110,7 @@ impl Checker {
                 }
                 let htlc_keys = self.htlcs_by_onion.entry(record.onion_id).or_default();
                 ensure!(
-                    htlc_keys.is_empty() || record.onion_id == CARRIER_ONION_ID || has_lost_data || !is_honest,
+                    htlc_keys.is_empty() || record.onion_id == ERASED_ONION_ID || has_lost_data || !is_honest,
                     "one forward per onion",
                     "node {node} sent the onion of {htlc_keys:?} again as HTLC {id}"
                 );
@@ -183,12 +181,13 @@ impl Checker {
     fn check_releases(&mut self, world: &World, node: NodeIndex, channel: &Channel, ids: &[HtlcId]) -> CheckResult {
         let (scid, has_lost_data) = (channel.scid, self.has_lost_data(node));
         let direction_id = (scid, channel.side.opposite());
-        let NodeRecord { is_loss_hidden, .. } = self.nodes[node as usize];
+        let NodeRecord { is_loss_hidden, is_memory_lost, .. } = self.nodes[node as usize];
         for &id in ids {
             let record = self.get_direction_mut(direction_id).find_htlc_mut(id);
             let Some(record) = record.filter(|record| !record.is_released) else { continue };
             (record.is_released, record.released_at_tick) = (true, Some(world.get_ledger_state().tick()));
-            record.is_released_unknowingly = is_loss_hidden;
+            (record.is_released_unknowingly, record.is_released_from_snapshot) =
+                (is_loss_hidden, is_loss_hidden && is_memory_lost);
             // A cheater that loses its disk reuses ids outside the recorded history.
             let is_reused_id = channel.incoming.proof.find_htlc(id).is_some_and(|htlc| *htlc != record.htlc);
             let payer = self.directions[&direction_id].payer;
@@ -197,24 +196,16 @@ impl Checker {
             }
             for (outgoing, successor) in self.find_htlcs(self.find_unbacked_onion(world, direction_id, id)) {
                 let may_be_misled = has_lost_data && !(self.is_reliable(scid) && self.is_reliable(outgoing.scid));
-                // A peer can show a proof without the successor, and later claim it with an earlier one.
-                ensure!(
-                    !successor.is_release_unseen
-                        || world.get_ledger_state().tick() >= successor.htlc.lock.expiry
-                        || !outgoing.submitted_evidence.is_empty()
-                        || self.nodes[node as usize].has_had_copy
-                        || may_be_misled
-                        || !self.is_honest(node),
-                    "no early upstream failure",
-                    "node {node} released HTLC {id} of channel {scid} without a release of {:?}",
-                    successor.htlc
-                );
                 let may_be_lost = has_lost_data && successor.add_sequence > outgoing.received_sequence;
                 ensure!(
                     may_be_lost
                         || may_be_misled
-                        || ((has_lost_data || !self.is_reliable(outgoing.scid))
-                            && outgoing.is_omitted_from_payout(world, successor))
+                        || self.has_forgotten_forward(
+                            node,
+                            &self.directions[&direction_id].htlcs[id.0 as usize],
+                            successor
+                        )
+                        || outgoing.is_omitted_from_payout(world, successor)
                         || !self.is_honest(node)
                         || !successor.is_payable(world),
                     "no early upstream failure",
@@ -278,14 +269,6 @@ impl Checker {
     /// Checks that whatever a message shows or acknowledges is durable.
     pub fn check_sent_message(&mut self, world: &World, envelope: &Envelope) -> CheckResult {
         let source = envelope.source;
-        let releases = match &envelope.payload {
-            Payload::Peer(PeerMessage::Release { release, .. }) => [Some(&release.body), None],
-            Payload::Peer(PeerMessage::Reestablish(message)) => {
-                message.evidence.each_ref().map(|evidence| Some(&evidence.release.body))
-            }
-            _ => [None; 2],
-        };
-        releases.into_iter().flatten().for_each(|release| self.record_shown_release(release));
         match &envelope.payload {
             Payload::Request(_) if !self.is_honest(source) => Ok(()),
             Payload::Request(LedgerRequest::AcquireNode(acquisition))
@@ -355,25 +338,11 @@ impl Checker {
         }
     }
 
-    fn record_shown_release(&mut self, release: &Release) {
-        let direction = self.get_direction_mut((release.scid, release.payer));
-        for &id in &release.htlc_ids {
-            direction.find_htlc_mut(id).into_iter().for_each(|record| record.is_release_unseen = false);
-        }
-    }
-
     /// Called before a cheater can drop the message, which it may send later.
     pub fn record_inner_onions(&mut self, world: &World, envelope: &Envelope) {
         let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload else { return };
         for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
-            match peel_next_onion_id(world, envelope.target, &add.htlc, &routing.onion) {
-                Some(onion_id) => _ = self.inner_onions.insert(onion_id),
-                None => {
-                    let payment_hash = peel_payment_hash(world, envelope.target, &add.htlc, &routing.onion);
-                    self.sent_last_hops
-                        .extend(payment_hash.map(|hash| (envelope.target, hash, update.delta.header.body.scid)));
-                }
-            }
+            self.inner_onions.extend(peel_next_onion_id(world, envelope.target, &add.htlc, &routing.onion));
         }
     }
 
@@ -466,14 +435,6 @@ impl Checker {
             record.loss_count += 1;
         }
         for transaction in &block.transactions {
-            if let Operation::SettleLate(settle) | Operation::SettleLateInChannel { settle, .. } =
-                &transaction.operation
-            {
-                let time_ms = self.tick_times_ms.values().next_back().copied().unwrap_or(0);
-                self.late_settle_times_ms
-                    .entry((node_indices[&transaction.author], settle.scid, settle.htlc.id))
-                    .or_insert(time_ms);
-            }
             match &transaction.operation {
                 Operation::SettleLateInChannel { opening, .. } => {
                     _ = self.used_carrier_locks.insert(opening.compute_lock_hash())
@@ -515,6 +476,7 @@ impl Checker {
             let is_exempt = !self.is_reliable(scid)
                 || self.has_lost_data(payee)
                 || self.has_long_outage
+                || self.delayed_rebuild_scids.contains(&scid)
                 || self.requested_closes.contains(&scid)
                 || world.now_ms() < record.added_at_ms + RECONNECT_MARGIN_MS
                 || [direction.payer, LEDGER].iter().any(|host| !world.is_stable_since(payee, *host, start_ms));
@@ -538,22 +500,12 @@ impl Checker {
         !self.nodes[node as usize].is_loss_hidden && channel.is_some_and(is_behind)
     }
 
-    /// Returns whether a registered HTLC of the channel `scid` expired at least the force-close timeout ago.
-    fn has_overdue_htlc(&self, world: &World, scid: Scid) -> bool {
-        let timeout_ticks = world.config.switch.compute_force_close_ticks(world.config.ledger.tick_ms);
-        self.list_htlcs().any(|(direction, record)| {
-            direction.scid == scid
-                && record.is_registered_in_time(world)
-                && world.get_ledger_state().tick().ticks_since(record.htlc.lock.expiry) >= timeout_ticks
-        })
-    }
-
     pub fn check_alert(&mut self, world: &World, node: NodeIndex, alert: &Alert) -> CheckResult {
         let is_justified = match alert {
             Alert::StaleDisk { .. } => {
                 let record = &mut self.nodes[node as usize];
-                record.is_loss_hidden = false;
-                record.unrecovered_start_ms = Some(record.started_at_ms);
+                record.is_loss_hidden &= record.has_resumed_stale;
+                record.stale_start_ms = Some(record.started_at_ms);
                 if std::mem::take(&mut record.has_unreported_grant) {
                     record.lost_periods_ms.push(world.now_ms()..=world.now_ms());
                 }
@@ -563,11 +515,14 @@ impl Checker {
             Alert::UnprovenDataLoss { scid } => self.has_lost_data(node) || !self.is_reliable(*scid),
             Alert::ProtocolViolation { scid, .. } => !self.is_reliable(*scid),
             Alert::ForceClose { scid, reason } => {
+                // For the peer, a delayed rebuild is an outage.
+                if *reason == CloseReason::SettleOverdue && self.is_rebuild_delayed(world, *scid) {
+                    self.delayed_rebuild_scids.insert(*scid);
+                }
                 !self.is_reliable(*scid)
                     || (*reason == CloseReason::OperatorRequest && self.requested_closes.contains(scid))
                     || (*reason == CloseReason::SettleOverdue
-                        && self.has_long_outage
-                        && self.has_overdue_htlc(world, *scid)
+                        && (self.has_long_outage || self.delayed_rebuild_scids.contains(scid))
                         && !self.is_knowingly_behind(world, node, *scid))
             }
             Alert::TransactionRejected { .. } => true,

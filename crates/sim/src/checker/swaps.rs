@@ -1,6 +1,5 @@
 //! The check that a node which has paid one leg of a swap does not give up the other.
 
-use sablewire_proto::ledger::ChannelStatus;
 use sablewire_scenario::NodeIndex;
 
 use super::{CheckResult, Checker, RECONNECT_MARGIN_MS, are_overlapping, exceptions::Hop};
@@ -51,18 +50,10 @@ impl Checker {
         let start_ms = expired_at_ms.saturating_sub(CLAIM_DURATION_MS + world.config.lease_ms + RECONNECT_MARGIN_MS);
         let is_involved =
             |host: &NodeIndex| [node, LEDGER].contains(host) || (*host == direction.payee && self.has_lost_data(node));
-        // The payee lists a settle once it has booked it.
-        let booked_at_ms = match world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status) {
-            _ if outgoing.is_detached => self.late_settle_times_ms.get(&(node, direction.scid, outgoing.htlc.id)),
-            Some(ChannelStatus::Closed { tick, .. })
-                if outgoing.removal_sequence > Some(direction.received_sequence) =>
-            {
-                self.tick_times_ms.get(&tick)
-            }
-            _ => outgoing.removed_at_ms.as_ref(),
-        };
-        let can_list = !self.has_lost_data(direction.payee)
-            && booked_at_ms.is_some_and(|time_ms| time_ms + CLAIM_DURATION_MS < expired_at_ms);
+        let can_list = !outgoing.is_detached
+            && !self.has_lost_data(direction.payee)
+            && !self.requested_closes.contains(&direction.scid)
+            && direction.submitted_evidence.is_empty();
         outgoing.removed_at_ms.is_some_and(|time_ms| time_ms + CLAIM_DURATION_MS < expired_at_ms)
             && (can_list || !self.has_lost_data(node))
             && !self

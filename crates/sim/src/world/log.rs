@@ -40,7 +40,6 @@ impl World {
         self.get_host_mut(host).disk_state = DiskState::Current;
         self.run_check(|checker, world| {
             checker.update_digest(now_us, &bytes);
-            checker.record_write(host.node, world.now_ms());
             releases.iter().try_for_each(|release| checker.check_stored_release(world, host, release))?;
             checker.check_durable_state(world, host, None)
         });

@@ -92,17 +92,6 @@ impl Machine {
 }
 
 impl Process {
-    fn new(
-        switch: Switch,
-        wal: Wal<SimulatedDisk>,
-        clock: Clock,
-        input_log: Option<InputLog>,
-        results: ResultWriter,
-    ) -> Self {
-        let (pending, busy_until_us, wake_at_us, has_grant, missed_ms) = Default::default();
-        Self { switch, wal, pending, clock, busy_until_us, wake_at_us, has_grant, missed_ms, input_log, results }
-    }
-
     /// Every call that changes the switch goes through this method or [`Self::discard_input_log`].
     pub fn apply_input<R>(&mut self, input: impl FnOnce(&mut Switch) -> R + Clone + 'static) -> R {
         self.apply_storage_input(move |switch, _| input(switch))
@@ -160,6 +149,7 @@ impl World {
         self.trace_event(format_args!("wall clock step of {node} by {step_ms} ms"));
         self.record_fault(node, 0);
         self.nodes[node as usize].machines.iter_mut().for_each(|machine| machine.wall_offset_ms += step_ms);
+        self.checker.iter_mut().for_each(|checker| checker.record_clock_step(node, step_ms));
     }
 
     /// Moves both clocks of a running node forward, as a suspend does.
@@ -195,7 +185,22 @@ impl World {
             initial_results: MemoryDirectory::clone(&results.directory),
             inputs: Vec::new(),
         });
-        self.install_process(host, Process::new(switch, wal, clock, input_log, results));
+        let (pending, busy_until_us, wake_at_us, has_grant, missed_ms) = Default::default();
+        self.install_process(
+            host,
+            Process {
+                switch,
+                wal,
+                pending,
+                clock,
+                busy_until_us,
+                wake_at_us,
+                has_grant,
+                missed_ms,
+                input_log,
+                results,
+            },
+        );
         Ok(())
     }
 
@@ -213,17 +218,32 @@ impl World {
             .expect("a restored disk has no injected fault");
         let gap_ms = clock.to_local_time(self.now_us + delay_ms * US_PER_MS).ms_since(clock.to_local_time(time_us));
         clock.origin_ms -= gap_ms;
-        let process = Process::new(switch, wal, clock, Some(input_log), results);
-        self.install_process(host, Process { pending, missed_ms: missed_ms + gap_ms, ..process });
+        let (missed_ms, input_log) = (missed_ms + gap_ms, Some(input_log));
+        let (busy_until_us, wake_at_us, has_grant) = Default::default();
+        self.install_process(
+            host,
+            Process {
+                switch,
+                wal,
+                pending,
+                clock,
+                busy_until_us,
+                wake_at_us,
+                has_grant,
+                missed_ms,
+                input_log,
+                results,
+            },
+        );
     }
 
     fn install_process(&mut self, host: HostId, process: Process) {
-        let machine = self.get_machine_mut(host);
+        let (now_us, machine) = (self.now_us, self.get_machine_mut(host));
         (machine.process, machine.host.has_predecessor_ended) = (Some(Box::new(process)), true);
-
+        let wall_time = machine.read_time(now_us).wall;
         self.trace_event(format_args!("start of {host}"));
         self.run_check(|checker, world| {
-            checker.record_start(world, host);
+            checker.record_start(world, host, wall_time);
             checker.check_durable_state(world, host, None)
         });
     }

@@ -76,7 +76,12 @@ impl World {
             secondary_peers.insert(peer);
         }
         self.run_check(|checker, world| {
-            checker.record_handover(host.node, peer);
+            checker.record_handover(
+                host.node,
+                peer,
+                world.now_ms(),
+                world.get_machine(host).read_time(world.now_us).wall,
+            );
             checker.check_durable_state(world, host, Some(peer))
         });
     }

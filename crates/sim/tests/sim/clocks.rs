@@ -17,10 +17,9 @@ const STEPS_MS: [i64; 2] = [2 * HOUR_MS, 30 * 24 * HOUR_MS];
 fn step_all_clocks(world: &mut World, step_ms: i64) {
     for node in world.list_nodes() {
         world.step_wall_clock(node, step_ms);
-        // A forward step causes this request, which moves the later heartbeats.
+        // A forward step causes this request, and runs can be compared only if they have the same messages.
         world.execute_command(node, |switch| switch.request_heartbeat());
     }
-    world.run_for(5);
 }
 
 #[test]
@@ -51,19 +50,17 @@ fn invoice_is_payable_again_once_the_clock_has_stepped_back() {
 #[test]
 fn clock_step_changes_no_reputation_and_no_timer() {
     let run_with_step = |step_ms: i64, has_restart| {
-        let mut world = start_network(&[[A, B], [B, C]], |config| {
-            config.switch.admission.policy = PolicyKind::Headroom;
-            // A step causes pings and a query of the registry, whose round trips must not shift the later events.
-            (config.max_latency_us, config.write_latency_us) = (0, 1);
-        });
+        let mut world =
+            start_network(&[[A, B], [B, C]], |config| config.switch.admission.policy = PolicyKind::Headroom);
         for (action, hold_ms) in [(Settle, 0), (Settle, 1000), (Fail, 1500), (Wait, 0), (Settle, 9000)] {
             send_payment(&mut world, &[A, B, C], action, hold_ms);
         }
-
+        // Any forward step changes how pending HTLCs are removed, so both runs start with a short one.
+        step_all_clocks(&mut world, 200);
+        step_all_clocks(&mut world, -200);
         step_all_clocks(&mut world, step_ms);
         send_payment(&mut world, &[A, B, C], Settle, 2500);
         world.run_for(2000);
-        world.rng = rand::SeedableRng::seed_from_u64(0);
         if has_restart {
             world.inject_fault(B, Kill, 0);
         }

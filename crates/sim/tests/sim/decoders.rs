@@ -87,7 +87,6 @@ fn build_invoice(receiver: NodeId, description_length: usize, lock_kind: LockKin
         hold_ms: 6,
         description: "d".repeat(description_length),
         lock_kind,
-        created_at_tick: sablewire_proto::Tick(7),
     }
 }
 

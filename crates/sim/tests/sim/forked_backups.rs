@@ -149,7 +149,6 @@ fn held_htlc_may_reuse_the_id_and_expiry_of_a_lost_forward() {
     send_payment(&mut world, &[A, B, C], Settle, 0);
     let lost_htlc = get_channel(&world, A, AB).outgoing.proof.htlcs[0];
     erase_disk_of_a(&mut world);
-    refresh_tick(&mut world, B);
     let invoice = send_unanswered_payment(&mut world, lost_htlc.lock.expiry);
     let htlc = get_channel(&world, B, AB).incoming.proof.htlcs[0];
     assert_eq!((htlc.id, htlc.lock.expiry), (lost_htlc.id, lost_htlc.lock.expiry));

@@ -399,9 +399,3 @@ pub fn commit_and_take_outputs(switch: &mut sablewire_switch::Switch) -> Vec<sab
     switch.set_durable_sequence(sequence);
     std::iter::from_fn(|| switch.poll_output()).collect()
 }
-
-/// Gives the next invoice of `node` the current tick, so that it is provably newer than a lost period that has ended.
-pub fn refresh_tick(world: &mut World, node: NodeIndex) {
-    world.execute_command(node, |switch| switch.request_heartbeat());
-    world.run_for(2);
-}

@@ -161,9 +161,11 @@ pub(crate) struct OutgoingHtlc {
     pub added_at: NodeTime,
     pub fulfilled_at: Option<NodeTime>,
     pub tag: CircuitTag,
-    /// The `Clock::start_count` at the add, or 0 for a stored or adopted HTLC.
     #[borsh(skip)]
-    pub start_count: u32,
+    pub is_added_since_start: bool,
+    /// The process may have resumed from a memory snapshot while the HTLC was undecided.
+    #[borsh(skip)]
+    pub may_have_lost_fulfill: bool,
     /// What the fulfill has shown.
     #[borsh(skip)]
     pub queue: Option<RouteQueue>,
@@ -208,17 +210,6 @@ impl IncomingHtlc {
         }
     }
 
-    pub fn is_fulfilled_plain_invoice(&self) -> bool {
-        matches!(
-            (&self.state, &self.successor),
-            (IncomingState::Fulfilled(_), Successor::Invoice { attempt_secret: None, .. })
-        )
-    }
-
-    pub fn is_orphan(&self) -> bool {
-        matches!(self.successor, Successor::Unknown { .. })
-    }
-
     pub fn is_paid(&self) -> bool {
         matches!(self.state, IncomingState::Paid(_))
     }
@@ -245,7 +236,8 @@ impl OutgoingHtlc {
             state: OutgoingState::Offered,
             source,
             placement: Placement::InChannel,
-            start_count: 0,
+            is_added_since_start: grant.is_some(),
+            may_have_lost_fulfill: false,
             grant,
             added_at,
             fulfilled_at: None,
@@ -262,5 +254,10 @@ impl OutgoingHtlc {
     /// The payee may still claim the HTLC, and this node has not decided to pay it.
     pub fn is_undecided(&self) -> bool {
         matches!(self.state, OutgoingState::Offered | OutgoingState::Answered)
+    }
+
+    /// The opening may have travelled upstream. A fulfill is relayed without a write, so a restart can forget one.
+    pub fn may_be_relayed(&self) -> bool {
+        self.fulfilled_at.is_some() || !self.is_added_since_start || self.may_have_lost_fulfill
     }
 }

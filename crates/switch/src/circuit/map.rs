@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{CircuitTag, HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
 
 use super::htlc::{
-    HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress,
-    ReleaseDelay, Source, Successor,
+    HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source,
+    Successor,
 };
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -46,7 +46,6 @@ type OrphanIndex = BTreeSet<(HashLock, HtlcKey)>;
 pub(crate) struct CircuitMap {
     channels: foldhash::HashMap<Scid, ChannelHtlcs>,
     /// A peer can create any number of these with one lock, so no event of one of them may visit the others.
-    /// They include the possible legs of swaps.
     incoming_orphans: OrphanIndex,
     outgoing_orphans: OrphanIndex,
     changed: Vec<HtlcRef>,
@@ -88,7 +87,7 @@ impl Change {
         if incoming.placement == Placement::Detached {
             return self.apply_to_count(&mut counters.detached_incoming_count);
         }
-        if incoming.is_orphan() || incoming.release_delay == ReleaseDelay::SwapLeg {
+        if let Successor::Unknown { .. } = incoming.successor {
             self.apply_to_index(orphans, (incoming.htlc.lock, key));
         }
         self.apply_to_count(&mut counters.pending_count);
@@ -242,6 +241,15 @@ impl CircuitMap {
         let result = update(outgoing);
         Change::Add.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);
         Some(result)
+    }
+
+    /// Sets `may_have_lost_fulfill`, which is not stored, on every undecided outgoing HTLC.
+    pub fn mark_fulfills_unknown(&mut self) {
+        for outgoing in self.channels.values_mut().flat_map(|channel| channel.outgoing.values_mut()) {
+            if outgoing.is_undecided() {
+                outgoing.may_have_lost_fulfill = true;
+            }
+        }
     }
 
     /// Returns the lock of `htlc` and its registry progress, which is not stored.

@@ -15,7 +15,6 @@ pub(crate) const NO_SOURCE: Fingerprint = 1;
 pub(crate) struct TagKeys {
     incoming: [u8; 32],
     outgoing: [u8; 32],
-    detached: [u8; 32],
 }
 
 fn compute_fingerprint(key: &[u8; 32], scid: Scid, htlc: &Htlc) -> Fingerprint {
@@ -26,9 +25,8 @@ fn compute_fingerprint(key: &[u8; 32], scid: Scid, htlc: &Htlc) -> Fingerprint {
 
 impl TagKeys {
     pub fn new(circuit_key: &[u8; 32]) -> Self {
-        let [incoming, outgoing, detached] =
-            [b"incoming", b"outgoing", b"detached"].map(|name| blake3::keyed_hash(circuit_key, name).into());
-        Self { incoming, outgoing, detached }
+        let [incoming, outgoing] = [b"incoming", b"outgoing"].map(|name| blake3::keyed_hash(circuit_key, name).into());
+        Self { incoming, outgoing }
     }
 
     pub fn identify_incoming(&self, scid: Scid, incoming: &Htlc) -> Fingerprint {
@@ -37,13 +35,6 @@ impl TagKeys {
 
     pub fn compute_tag(&self, source: Fingerprint, scid: Scid, outgoing: &Htlc) -> CircuitTag {
         CircuitTag((source ^ compute_fingerprint(&self.outgoing, scid, outgoing)).to_le_bytes())
-    }
-
-    /// Converts between the tag of an add and that of its detachment, which proves that the HTLC left its channel unpaid.
-    pub fn toggle_detachment(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> CircuitTag {
-        CircuitTag(
-            (Fingerprint::from_le_bytes(tag.0) ^ compute_fingerprint(&self.detached, scid, outgoing)).to_le_bytes(),
-        )
     }
 
     pub fn read_source(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> Fingerprint {

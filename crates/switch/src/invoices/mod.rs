@@ -101,7 +101,7 @@ impl InvoiceRegistry {
         self.history.find_by_hash(payment_hash).filter(|record| {
             record.invoice.payment_secret == payment_secret
                 && htlc.amount >= record.invoice.amount_msat
-                && [LockKind::Plain, record.invoice.lock_kind].contains(&htlc.lock.hash.kind())
+                && [LockKind::Plain, record.lock_kind].contains(&htlc.lock.hash.kind())
         })
     }
 
@@ -238,6 +238,7 @@ impl InvoiceRegistry {
 
     /// Continues the holds and the expiries after a start. The downtime counts towards them.
     pub fn resume_holds(&mut self, context: &mut Context) {
+        self.history.finish_recovery();
         for record in self.history.list_live().filter(|record| !record.state.is_final()) {
             self.open_count += 1;
             if let (InvoiceState::Accepted(_), Some(accepted_at)) = (record.state, record.accepted_at) {
@@ -270,8 +271,8 @@ impl InvoiceRegistry {
                 hold_ms: hold.duration_ms,
                 description,
                 lock_kind,
-                created_at_tick: context.ticks.confirmed_tick(),
             },
+            lock_kind,
             preimage,
             hold_action: hold.action,
             state: InvoiceState::Open,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
 use sablewire_archive::TimeBounds;
-use sablewire_proto::{PaymentHash, Preimage, Tick, Timestamp, invoice::Invoice};
+use sablewire_proto::{PaymentHash, Preimage, Tick, Timestamp, invoice::Invoice, lock::LockKind};
 
 use crate::{
     circuit::HtlcKey,
@@ -28,8 +28,9 @@ impl InvoiceState {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InvoiceRecord {
     pub index: u64,
-    #[borsh(serialize_with = "Invoice::serialize_extended", deserialize_with = "Invoice::deserialize_extended")]
+    /// Its encoding omits its `lock_kind`.
     pub invoice: Invoice,
+    pub lock_kind: LockKind,
     pub preimage: Option<Preimage>,
     pub hold_action: HoldAction,
     pub state: InvoiceState,
@@ -45,7 +46,7 @@ impl InvoiceRecord {
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,
-            invoice: self.invoice.clone(),
+            invoice: Invoice { lock_kind: self.lock_kind, ..self.invoice.clone() },
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
                 InvoiceState::Accepted(_) => InvoiceStatus::Accepted,

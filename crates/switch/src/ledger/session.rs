@@ -21,6 +21,8 @@ const MAX_HEARTBEAT_DELAY_TICKS: u64 = 4;
 const MAX_HEARTBEAT_AGE_TICKS: u64 = 1008;
 /// The node uses this much of its lease, because its clock may be slower than the ledger's.
 const USABLE_LEASE_PERCENT: u64 = 90;
+/// A smaller difference between the two clocks is an error of reading them.
+const MIN_CLOCK_STEP_MS: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -42,7 +44,7 @@ pub(crate) struct LedgerSession {
     is_heartbeat_pending: bool,
     /// Only the first of consecutive slow heartbeats is repeated, which spares an overloaded ledger.
     was_heartbeat_slow: bool,
-
+    has_seen_clock_step: bool,
     fresh_until: NodeTime,
     graph_version: u64,
 }
@@ -57,7 +59,7 @@ impl LedgerSession {
             registration_fee: Msat::ZERO,
             is_heartbeat_pending: false,
             was_heartbeat_slow: false,
-
+            has_seen_clock_step: false,
             fresh_until: NodeTime(0),
             graph_version,
         }
@@ -121,6 +123,22 @@ impl LedgerSession {
         context.outbox.discard_ledger_requests();
         // Ticks stop while the ledger is down.
         context.ticks.set_running(context.now(), false);
+    }
+
+    /// Counts a forward step of the wall clock as elapsed time. A virtual machine that was paused sees nothing else.
+    /// Returns whether `step_ms` is at least `MIN_CLOCK_STEP_MS`.
+    pub fn handle_clock_step(&mut self, context: &mut Context, step_ms: u64) -> bool {
+        if step_ms >= MIN_CLOCK_STEP_MS {
+            self.has_seen_clock_step = true;
+            self.age_heartbeat(context, step_ms);
+            self.request_heartbeat(context);
+        }
+        step_ms >= MIN_CLOCK_STEP_MS
+    }
+
+    /// The process may have been resumed from a snapshot.
+    pub fn has_seen_clock_step(&self) -> bool {
+        self.has_seen_clock_step
     }
 
     /// Shortens what the last heartbeat has permitted by `duration_ms`.

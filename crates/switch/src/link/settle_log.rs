@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    MAX_PROOF_HTLC_COUNT, PaymentHash, Tick,
+    MAX_PROOF_HTLC_COUNT, Tick,
     proof::{Htlc, SettledHtlc},
 };
 
@@ -35,19 +35,6 @@ impl SettleLog {
 
     pub fn truncate_after(&mut self, last_sequence: u64) {
         self.0.retain(|(sequence, _)| *sequence <= last_sequence);
-    }
-
-    /// Removes the settles of `payment_hash` after `last_sequence`. Returns whether there was one.
-    pub fn remove_after(&mut self, last_sequence: u64, payment_hash: PaymentHash) -> bool {
-        let previous_count = self.0.len();
-        self.0.retain(|(sequence, settle)| {
-            *sequence <= last_sequence || settle.opening.preimage.compute_hash() != payment_hash
-        });
-        self.0.len() < previous_count
-    }
-
-    pub fn count_settles(&self, sequence: u64) -> usize {
-        self.0.iter().filter(|(other, _)| *other == sequence).count()
     }
 
     /// Returns those of `htlcs` that have a settle in the log.

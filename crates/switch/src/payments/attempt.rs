@@ -9,7 +9,7 @@ use sablewire_proto::{
     proof::HashLock,
     wire::AddRouting,
 };
-use sablewire_routing::{AttemptOutcome, Limit, RouteHop, Router};
+use sablewire_routing::{AttemptOutcome, Limit, Router};
 
 use super::{
     record::{ActivePayment, Attempt},
@@ -87,16 +87,8 @@ impl ActivePayment {
         route: PricedRoute,
     ) -> Result<(Offer, Attempt), Step> {
         let PricedRoute { hops, payloads, amount, expiry, upfront_fee, attempt_secret } = route;
-        // A receiver that has lost the onion recognizes the last hop of a plain lock by its amount.
-        let is_like_last_hop =
-            |hop: &RouteHop| (hop.payee, hop.htlc.amount) == (self.invoice.receiver, self.invoice.amount_msat);
-        if self.invoice.lock_kind == LockKind::Plain && hops.iter().rev().skip(1).any(is_like_last_hop) {
-            return Err(Step::Fail("no_route"));
-        }
-        let hash = LockHash::new(
-            self.invoice.payment_hash,
-            (self.invoice.lock_kind == LockKind::Attempt).then_some(attempt_secret),
-        );
+        let hash =
+            LockHash::new(self.invoice.payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret));
         let (onion, secrets) = OnionPacket::build(&*context.keyring, &context.rng.random(), &hash, &payloads)
             .map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
@@ -177,7 +169,7 @@ impl ActivePayment {
         let Some([(scid, payee), _, ..]) = attempt.hops.get(hop_index..) else { return Step::Fail(reason) };
         router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
         // A later expiry could outlast the other leg of a swap.
-        if self.invoice.lock_kind == LockKind::Plain { Step::Fail(reason) } else { self.exclude_channel(*scid, reason) }
+        if self.lock_kind == LockKind::Plain { Step::Fail(reason) } else { self.exclude_channel(*scid, reason) }
     }
 
     pub(super) fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {

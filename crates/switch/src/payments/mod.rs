@@ -96,14 +96,9 @@ impl OutboundPayments {
         self.history.find_newest(Key::Idempotency(idempotency_key), &ResultClass::ALL)
     }
 
-    /// Returns the preimage of `payment_hash` if a payment from `min_index` on has settled it. Only a failure is not `Paid`.
-    pub fn find_preimage(&self, payment_hash: PaymentHash, min_index: u64) -> Option<Preimage> {
-        match self.history.find_newest(Key::Hash(payment_hash), &[ResultClass::Paid])? {
-            PaymentRecord { index, state: PaymentState::Settled { preimage, .. }, .. } if index >= min_index => {
-                Some(preimage)
-            }
-            _ => None,
-        }
+    pub fn is_settled(&self, payment_hash: PaymentHash) -> bool {
+        let record = self.history.find_newest(Key::Hash(payment_hash), &[ResultClass::Paid]);
+        record.is_some_and(|record| matches!(record.state, PaymentState::Settled { .. }))
     }
 
     /// Returns the payment that an equal request has started.
@@ -253,7 +248,13 @@ impl OutboundPayments {
         let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
         let (is_released, expiry) = (packet.is_some(), Failure { hop_index: 0, code: Some(FailureCode::Expired) });
         let failure = packet.map_or(expiry, |packet| packet.decrypt(&attempt.secrets));
-
+        // The other payment may be this node's own, under a forgotten idempotency key.
+        if matches!(failure.code, Some(FailureCode::InvoiceAlreadyPaid | FailureCode::InvoicePaymentPending))
+            && failure.hop_index + 1 == attempt.hops.len()
+            && may_predate_with_skew(&active.invoice, lost_period)
+        {
+            return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
+        }
         let step = if is_released {
             active.interpret_failure(context, router, &attempt, failure)
         } else {
@@ -390,6 +391,7 @@ impl OutboundPayments {
     }
 
     pub fn resume_payments(&mut self) {
+        self.history.finish_recovery();
         for record in self.history.list_live() {
             self.active_count += usize::from(record.active().is_some());
             self.waiting_indices
@@ -402,6 +404,7 @@ impl OutboundPayments {
     }
 
     fn take_step(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64, step: Step) {
+        let requested_at = self.history.get(index).expect("an active payment is retained").created_at;
         let active = self.get_active_mut(index).expect("only an active payment takes a step");
         match step {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
@@ -419,8 +422,10 @@ impl OutboundPayments {
                 context.waits.wake(Task::Heartbeat);
             }
             Step::Fail(reason) | Step::FailAtLimit(reason, _) => {
-                let created_at_tick = active.invoice.created_at_tick;
-                let may_be_paid = created_at_tick < lost_period.end;
+                // An invoice from the future shows that the receiver's clock is ahead.
+                let created_at = active.invoice.created_at_ms;
+                let may_be_paid = created_at < lost_period.end
+                    || (created_at > requested_at && may_predate_with_skew(&active.invoice, lost_period));
                 let state = if may_be_paid || index < lost_period.first_new_payment_index {
                     PaymentState::OutcomeUnknown
                 } else {
@@ -433,8 +438,8 @@ impl OutboundPayments {
                         },
                     }
                 };
-                let predates_start = context.start_tick.is_none_or(|tick| created_at_tick <= tick)
-                    || index < self.history.first_new_index();
+                let predates_start =
+                    created_at < context.clock.compute_start_time() || index < self.history.first_new_index();
                 self.history.get_mut(index).expect("an active payment is retained").is_provisional =
                     predates_start && !context.is_disk_verified;
                 self.resolve_payment(context, index, state);
@@ -451,6 +456,10 @@ impl OutboundPayments {
             invoice.expires_at_ms.0 <= gap.expires_at_ms && (may_predate_gap || invoice.expires_at_ms <= now)
         })
     }
+}
+
+fn may_predate_with_skew(invoice: &Invoice, lost_period: LostPeriod) -> bool {
+    lost_period != LostPeriod::default() && invoice.created_at_ms < lost_period.end.add_ms(MAX_CLOCK_SKEW_MS)
 }
 
 pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> Result<(), String> {

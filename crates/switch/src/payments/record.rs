@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Headroom;
 use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
 use sablewire_archive::TimeBounds;
-use sablewire_proto::{Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp, invoice::Invoice, onion::HopSecret};
+use sablewire_proto::{
+    Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp, invoice::Invoice, lock::LockKind, onion::HopSecret,
+};
 
 use crate::history::{HistoryEntry, ResultClass};
 
@@ -50,8 +52,9 @@ pub(crate) enum PaymentState {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ActivePayment {
-    #[borsh(serialize_with = "Invoice::serialize_extended", deserialize_with = "Invoice::deserialize_extended")]
+    /// Its encoding omits its `lock_kind`.
     pub invoice: Invoice,
+    pub lock_kind: LockKind,
     pub terms: PaymentTerms,
     pub excluded_channels: Vec<Scid>,
     pub has_refreshed_graph: bool,
@@ -89,6 +92,7 @@ impl ActivePayment {
             headroom: options.headroom.unwrap_or(Headroom::UNLIMITED),
         };
         Self {
+            lock_kind: invoice.lock_kind,
             invoice: Invoice { description: String::new(), ..invoice },
             terms,
             excluded_channels: Vec::new(),

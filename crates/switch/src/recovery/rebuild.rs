@@ -3,16 +3,15 @@
 use std::collections::BTreeSet;
 
 use sablewire_proto::{
-    CircuitTag, MAX_PROOF_HTLC_COUNT, Msat, Side,
+    MAX_PROOF_HTLC_COUNT, Msat, Side,
     channel::{Channel, Ordering},
-    lock::LockKind,
     proof::{DirectionEvidence, Proof, ProofHeader, Release, SettledHtlc},
-    wire::{ProofDelta, Reestablish},
+    wire::Reestablish,
 };
 
 use super::Recovery;
 use crate::{
-    circuit::{CircuitMap, HtlcKey, HtlcRef, Placement},
+    circuit::{CircuitMap, Placement},
     context::Context,
     link::Link,
 };
@@ -39,13 +38,7 @@ pub(crate) fn plan_rebuild(
         (is_proof_forgotten(current, outgoing), is_release_forgotten(current, incoming));
     let is_loss_proven = has_newer_proof || has_newer_release;
     let has_gap = link.is_behind(message);
-    let has_abandoned_update = (is_loss_proven || recovery.awaits_rebuild(scid))
-        && !link.is_peer_behind(message)
-        && current.unacknowledged_updates().iter().any(|update| {
-            update.delta.header.body.sequence > outgoing.sequence()
-                && is_unsafe_to_repeat(link, circuits, &update.delta)
-        });
-    if !is_loss_proven && !has_gap && !has_abandoned_update {
+    if !is_loss_proven && !has_gap {
         return Ok(None);
     }
     if !has_valid_evidence(context, link, message) {
@@ -55,15 +48,13 @@ pub(crate) fn plan_rebuild(
     if has_newer_proof {
         // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
         let mut added = circuits.list_outgoing(scid).filter(|(_, entry)| {
-            (entry.start_count == context.clock.start_count() || recovery.follows_rollback())
+            (entry.is_added_since_start || recovery.follows_rollback())
                 && entry.is_undecided()
                 && entry.registry.to_answer().is_none()
         });
         if added.any(|(key, entry)| outgoing.proof.find_htlc(key.id) != Some(&entry.htlc)) {
             return Err("the peer shows a proof that lacks an HTLC which it may still claim");
         }
-    }
-    if has_newer_proof || has_abandoned_update {
         channel.restore_outgoing_proof(outgoing.proof.clone());
     }
     if has_newer_release {
@@ -73,8 +64,7 @@ pub(crate) fn plan_rebuild(
         if !is_successor(&current.incoming.proof, &incoming.proof) {
             return Err("the peer's proof contradicts an earlier one");
         }
-        // A peer can cause the start after a rollback with a release that it has withheld since an earlier loss.
-        let is_credible = is_loss_proven && !recovery.is_verified(scid) && !recovery.follows_rollback();
+        let is_credible = is_loss_proven && !recovery.is_verified(scid);
         let release = is_credible.then_some(&incoming.release.body);
         let listed = message.recent_settles.as_deref().unwrap_or_default();
         let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];
@@ -90,15 +80,6 @@ pub(crate) fn plan_rebuild(
         channel.apply_outgoing_release(outgoing.release.clone());
     }
     Ok(Some(Rebuild { channel, is_loss_proven, settles }))
-}
-
-/// Returns whether `delta` could pay for something that a lost period has abandoned: it has a settle that this node has
-/// withdrawn, or an add whose lock another payment can register.
-fn is_unsafe_to_repeat(link: &Link, circuits: &CircuitMap, delta: &ProofDelta) -> bool {
-    let is_carrier = |id| circuits.get_tag(HtlcRef::Outgoing(HtlcKey { scid: link.scid(), id })) == CircuitTag::CARRIER;
-    let settle_count = delta.removals.iter().filter(|removal| removal.kind.opening().is_some()).count();
-    settle_count > link.settle_log().count_settles(delta.header.body.sequence)
-        || delta.adds.iter().any(|add| add.htlc.lock.hash.kind() == LockKind::Plain && !is_carrier(add.htlc.id))
 }
 
 /// Returns whether `message` shows this node's signature on something that `link` lacks.

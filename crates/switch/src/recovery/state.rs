@@ -7,15 +7,12 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    HtlcId, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, PaymentHash, Scid, Tick,
+    HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Scid, Timestamp,
     lock::Opening,
     proof::{Htlc, SettledHtlc},
 };
 
-use crate::{
-    circuit::{Fingerprint, HtlcKey},
-    resolver::SyncState,
-};
+use crate::{circuit::Fingerprint, resolver::SyncState};
 
 /// The orphan settles that one channel may add in one run. A peer can present any number of adds as retransmitted.
 const MAX_ORPHAN_SETTLE_COUNT: usize = 2 * MAX_PROOF_HTLC_COUNT;
@@ -39,19 +36,12 @@ pub enum DiskState {
 /// The time between a backup and the loss of the disk. The default means that there was none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LostPeriod {
-    /// No earlier process has started a payment at this tick or later. It is in the future until a heartbeat has bounded it,
-    /// as is the timestamp that earlier formats have here.
-    pub end: Tick,
+    /// From then on, no earlier process can have started a payment. While a channel is stale, its peer may still serve
+    /// one, so this can be in the future.
+    pub end: Timestamp,
     /// Invoices and payments with a lower index are *restored*: the lost period may have changed them.
     pub first_new_invoice_index: u64,
     pub first_new_payment_index: u64,
-}
-
-impl LostPeriod {
-    /// Returns whether an HTLC from this period can be unexpired at `tick`.
-    pub fn may_have_pending_htlc(self, tick: Tick) -> bool {
-        self != Self::default() && tick < self.end.saturating_add(MAX_EXPIRY_TICKS)
-    }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -82,10 +72,6 @@ pub(crate) struct RecoveryRecord {
 pub(crate) enum ResultIndex {
     CancelledInvoice(u64),
     Payment(u64),
-    /// The decision to settle an own payment.
-    Settle(PaymentHash),
-    /// The application's preimage for an incoming HTLC with a plain lock.
-    Fulfill(HtlcKey),
 }
 
 #[derive(Default)]
@@ -159,39 +145,28 @@ impl Recovery {
         }
     }
 
-    /// Makes `scids` unverified, and every channel that the ledger's next list adds.
-    pub fn start_verification(&mut self, scids: impl Iterator<Item = Scid>) {
-        (self.has_channel_list, self.is_marked_since_start) = (false, false);
-        scids.for_each(|scid| self.add_channel(scid));
-    }
-
-    /// The channel is stale, and has had no session since it was found so.
-    pub fn awaits_rebuild(&self, scid: Scid) -> bool {
-        self.is_channel_stale(scid) && !self.record.first_new_htlc_ids.contains_key(&scid)
-    }
-
-    pub fn complete_channel_list(&mut self) {
+    pub fn complete_channel_list(&mut self, now: Timestamp) {
         self.has_channel_list = true;
         if self.record.is_channel_list_stale {
             self.record_mut().is_channel_list_stale = false;
-            self.recognize_new_node();
+            self.end_lost_period(now);
         }
     }
 
-    pub fn verify_channel(&mut self, scid: Scid, next_htlc_id: HtlcId) {
+    pub fn verify_channel(&mut self, scid: Scid, next_htlc_id: HtlcId, now: Timestamp) {
         self.unverified_scids.remove(&scid);
         if self.is_channel_stale(scid) {
             if *self.record.first_new_htlc_ids.entry(scid).or_insert(next_htlc_id) == HtlcId(0) {
                 self.record.first_new_htlc_ids.remove(&scid);
             }
             self.record_mut().stale_scids.remove(&scid);
-            self.recognize_new_node();
+            self.end_lost_period(now);
         }
     }
 
     /// Stores `next_htlc_id` as the first new outgoing HTLC of `scid`, if that channel is stale and has none yet.
     pub fn record_first_new_htlc_id(&mut self, scid: Scid, next_htlc_id: HtlcId) {
-        if self.awaits_rebuild(scid) {
+        if self.is_channel_stale(scid) && !self.record.first_new_htlc_ids.contains_key(&scid) {
             self.record_mut().first_new_htlc_ids.insert(scid, next_htlc_id);
         }
     }
@@ -217,9 +192,10 @@ impl Recovery {
         (record.has_lost_data, record.may_be_new_node) = (true, false);
     }
 
-    pub fn end_lost_period(&mut self, end: Tick) {
-        if end < self.record.lost_period.end {
-            self.record_mut().lost_period.end = end;
+    /// Keeps the lost period open until `time`, or until no channel is stale.
+    pub fn extend_lost_period(&mut self, time: Timestamp) {
+        if self.is_stale() && self.record.lost_period.end < time {
+            self.record_mut().lost_period.end = time;
         }
     }
 
@@ -252,10 +228,11 @@ impl Recovery {
         })
     }
 
-    /// Drops the settles of earlier runs, except those that `may_have_successor`.
-    pub fn prune_orphan_settles(&mut self, may_have_successor: impl Fn(&SettledHtlc) -> bool) {
+    /// Drops the settles of earlier runs for which no orphan exists.
+    pub fn prune_orphan_settles(&mut self, has_orphan: impl Fn(LockHash) -> bool) {
         self.orphan_settles.retain(|fingerprint, settle| {
-            let is_needed = self.new_fingerprints.contains(fingerprint) || may_have_successor(settle);
+            let is_needed =
+                self.new_fingerprints.contains(fingerprint) || has_orphan(settle.opening.compute_lock_hash());
             self.changed_fingerprints.extend((!is_needed).then_some(fingerprint));
             is_needed
         });
@@ -310,9 +287,14 @@ impl Recovery {
         (take(&mut self.is_record_changed), take(&mut self.changed_fingerprints))
     }
 
-    fn recognize_new_node(&mut self) {
-        if !self.is_stale() && take(&mut self.record_mut().may_be_new_node) {
-            self.record.lost_period = LostPeriod::default();
+    /// Has no effect until every peer refuses the earlier processes.
+    fn end_lost_period(&mut self, now: Timestamp) {
+        if !self.is_stale() {
+            let record = self.record_mut();
+            record.lost_period.end = record.lost_period.end.min(now);
+            if take(&mut record.may_be_new_node) {
+                record.lost_period = LostPeriod::default();
+            }
         }
     }
 

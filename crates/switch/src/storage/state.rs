@@ -23,7 +23,7 @@ use crate::{
     ledger::NodeOwnership,
     link::{LinkInfo, LinkTable},
     outbox::Sequence,
-    payments::{OutboundPayments, PaymentState},
+    payments::OutboundPayments,
     recovery::{Recovery, ResultIndex},
 };
 
@@ -87,12 +87,7 @@ impl State {
                     last_results.borrow_mut().push(ResultIndex::CancelledInvoice(record.index))
                 }
                 Entry::Payment(record) if record.active().is_none() => {
-                    let is_settled = matches!(record.state, PaymentState::Settled { .. });
-                    last_results.borrow_mut().push(ResultIndex::Payment(record.index));
-                    last_results.borrow_mut().extend(is_settled.then_some(ResultIndex::Settle(record.payment_hash)));
-                }
-                Entry::Incoming(key, Some(incoming)) if incoming.is_fulfilled_plain_invoice() => {
-                    last_results.borrow_mut().push(ResultIndex::Fulfill(*key))
+                    last_results.borrow_mut().push(ResultIndex::Payment(record.index))
                 }
                 _ => {}
             }
@@ -139,7 +134,7 @@ impl State {
         self.settings = settings;
     }
 
-    /// Causes a record even if nothing changes.
+    /// Causes a record, which a snapshot must follow, even if nothing changes.
     pub fn request_record(&mut self) {
         self.are_settings_changed = true;
     }

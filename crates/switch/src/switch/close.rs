@@ -138,15 +138,10 @@ impl Switch {
         let online_ms = self.ledger.ready_since().map_or(0, |since| context.clock.measure_uptime_since(since));
         let grace_ticks = (context.config.get_detach_ticks() / 8 + 1).saturating_sub(online_ms / context.ticks.tick_ms);
         let timeout_ticks = context.config.compute_force_close_ticks(context.ticks.tick_ms);
-        let overdue_tick = expiry.saturating_add(timeout_ticks);
-        let close_tick = overdue_tick.max(context.tick().saturating_add(grace_ticks.max(1)));
-        // The estimated tick overtakes a paused ledger.
-        if grace_ticks == 0 && overdue_tick <= context.ticks.confirmed_tick() {
+        let close_tick = expiry.saturating_add(timeout_ticks).max(context.tick().saturating_add(grace_ticks));
+        if close_tick <= context.tick() {
             self.freeze_link(key.scid, CloseReason::SettleOverdue);
         } else {
-            if grace_ticks == 0 && overdue_tick <= context.tick() {
-                context.waits.wake(Task::Heartbeat);
-            }
             context.waits.schedule(Task::Htlc(HtlcRef::Incoming(key)), Deadline::Tick(close_tick));
         }
     }

@@ -16,8 +16,6 @@ use crate::{
 
 /// The longest that a change waits for a WAL record when no message depends on it.
 const MAX_COMMIT_DELAY_MS: u64 = 500;
-/// The longest that a decision to settle stays in the last record, where a copy cannot tell whether it became durable.
-const MAX_CONFIRMATION_DELAY_MS: u64 = 250;
 
 #[derive(Debug)]
 pub struct Commit {
@@ -40,7 +38,12 @@ impl Switch {
     /// Sets the time of the following inputs. Timeouts run in the next commit, after those inputs.
     pub fn set_time(&mut self, time: Time) {
         let step_ms = self.context.clock.set_time(time, self.context.waits.first_time());
-        self.handle_clock_step(step_ms);
+        if step_ms > 0 {
+            self.extend_lost_period();
+        }
+        if self.ledger.handle_clock_step(&mut self.context, step_ms) {
+            self.state.circuits.mark_fulfills_unknown();
+        }
         self.context.rng.start_cycle();
     }
 
@@ -49,13 +52,8 @@ impl Switch {
         let context = &self.context;
         let tick = context.waits.first_tick().filter(|_| self.ledger.is_ready());
         let tick_time = tick.and_then(|tick| context.ticks.estimate_time(tick));
-        let times = [
-            tick_time,
-            context.waits.first_time(),
-            self.state.links.first_removal_deadline(),
-            self.commit_deadline,
-            self.confirmation_deadline,
-        ];
+        let times =
+            [tick_time, context.waits.first_time(), self.state.links.first_removal_deadline(), self.commit_deadline];
         times.into_iter().flatten().min().map(|time| context.clock.to_monotonic(time))
     }
 
@@ -80,18 +78,10 @@ impl Switch {
         }
 
         let outbox = &mut self.context.outbox;
-        if self.confirmation_deadline.is_some_and(|deadline| deadline <= now) {
-            self.state.request_record();
-            outbox.require_commit();
-        }
         let is_due = self.commit_deadline.is_some_and(|deadline| deadline <= now);
         if is_forced || is_due || outbox.is_commit_required() || !self.state.has_changes() {
             let record = self.state.take_record(now);
             self.commit_deadline = None;
-            if record.is_some() {
-                self.confirmation_deadline =
-                    std::mem::take(&mut self.has_unconfirmed_decision).then(|| now.add_ms(MAX_CONFIRMATION_DELAY_MS));
-            }
             Commit { sequence: outbox.end_commit(record.is_some()), record }
         } else {
             self.commit_deadline.get_or_insert(now.add_ms(MAX_COMMIT_DELAY_MS));

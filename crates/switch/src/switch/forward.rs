@@ -62,13 +62,7 @@ impl Switch {
         };
         let routing = AddRouting { onion: onion.next_packet, ..routing };
         let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
-
-        let is_next_session_unconfirmed = self
-            .state
-            .links
-            .find(scid)
-            .is_some_and(|link| link.is_session_unconfirmed() && link.is_usable(self.context.now()));
-        if is_new && !is_next_session_unconfirmed && !self.defer_takeover_forward(key, scid) {
+        if is_new && !self.defer_takeover_forward(key, scid) {
             self.forward_htlc(key, offer)
         } else {
             self.orphan_incoming(key, (!is_stale).then_some(offer))
@@ -114,11 +108,9 @@ impl Switch {
             Source::Payment { .. } => keys.compute_tag(OWN_PAYMENT, scid, &htlc),
             Source::None | Source::Unknown => CircuitTag::CARRIER,
         };
-        let start_count = context.clock.start_count();
-        state.circuits.replace_outgoing(
-            key,
-            Some(OutgoingHtlc { tag, start_count, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }),
-        );
+        state
+            .circuits
+            .replace_outgoing(key, Some(OutgoingHtlc { tag, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }));
         state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
         state.accounting.increment(Counter::OutgoingAdd);
         context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));

@@ -153,7 +153,7 @@ impl Switch {
         self.book_upfront_fee(key);
         self.state.accounting.increment(Counter::IncomingRemoval);
         self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
-        self.context.schedule_after(Task::QueryPeer(key.scid), 0);
+        self.context.schedule_after(Task::QueryDetached(key.scid), 0);
         self.mark_restored_hold_unknown(key);
         self.advance_incoming(key, None);
     }
@@ -217,11 +217,9 @@ impl Switch {
     fn may_be_paid_late(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
         match incoming.successor {
             _ if incoming.is_paid() => false,
-            Successor::Forward(_) => self
-                .state
-                .circuits
-                .find_successor(key, incoming)
-                .is_some_and(|(_, outgoing)| self.may_be_relayed(key, outgoing)),
+            Successor::Forward(_) => {
+                self.state.circuits.find_successor(key, incoming).is_some_and(|(_, outgoing)| outgoing.may_be_relayed())
+            }
             Successor::Invoice { index, .. } => incoming.opening().is_some() || self.is_invoice_restored(index),
             Successor::Prepaid { .. } => true,
             Successor::None | Successor::Unknown { .. } | Successor::Carrier => false,

@@ -37,7 +37,8 @@ impl Switch {
 
     pub fn handle_ledger_disconnected(&mut self) {
         self.ledger.handle_disconnected(&mut self.context);
-
+        // A return to a memory snapshot resets the ledger connection, even if the wall clock does not step.
+        self.state.circuits.mark_fulfills_unknown();
         self.submissions.set_connected(&mut self.context, false);
         self.registry.requeue_queries();
     }
@@ -57,7 +58,7 @@ impl Switch {
             LedgerEvent::PeerGrants(grants) => grants.iter().for_each(|grant| self.handle_peer_grant(grant)),
             LedgerEvent::Channels(records) => {
                 records.into_iter().for_each(|record| self.handle_channel_record(record));
-                self.state.recovery.complete_channel_list();
+                self.state.recovery.complete_channel_list(self.context.clock.wall_time());
                 self.wake_all_orphans();
             }
             LedgerEvent::LateSettles { first_index, settles } => self.handle_late_settles(first_index, settles),
@@ -138,7 +139,7 @@ impl Switch {
         }
         state.admission_control.forwarded_onions.prune_tags(heartbeat.tick);
         state.payments.wake_waiting_payments(context);
-        self.bound_lost_period(NodeTime(requested_at.0));
+        self.bound_predecessors();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
         self.state.invoices.cancel_expired_invoices(&mut self.context);
         self.apply_notices(NodeTime(requested_at.0));

@@ -43,6 +43,7 @@ use crate::{
     context::Context,
     entropy::{Entropy, SecretGenerator},
     ledger::{LedgerSession, Submissions},
+    link::LinkPhase,
     recovery::DiskState,
     resolver::RegistryQueries,
     storage::{RecoveryError, State},
@@ -83,15 +84,9 @@ pub struct Switch {
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
     takeover_forwards: Option<Vec<HtlcKey>>,
-    /// When a stale channel was last verified.
-    rebuilt_at: NodeTime,
     exit_reason: Option<ExitReason>,
     /// When the changes on which no message depends are written.
     commit_deadline: Option<NodeTime>,
-    /// The next record has a decision that a copy of the disk withdraws unless another record follows it.
-    has_unconfirmed_decision: bool,
-    /// When that other record is written if nothing else has caused one.
-    confirmation_deadline: Option<NodeTime>,
 }
 
 impl Switch {
@@ -124,7 +119,6 @@ impl Switch {
             outbox: Default::default(),
             waits: Default::default(),
             is_disk_verified: false,
-            start_tick: None,
             identity,
             config,
             keyring,
@@ -142,7 +136,9 @@ impl Switch {
         state.invoices.resume_holds(&mut context);
         state.payments.resume_payments();
         context.waits.wake(Task::Keepalive);
-
+        for link in state.links.iter().filter(|link| link.info().phase != LinkPhase::PaidOut) {
+            state.recovery.add_channel(link.scid());
+        }
         let mut switch = Self {
             ledger: LedgerSession::new(graph.version()),
             router: Router::new(graph),
@@ -153,15 +149,11 @@ impl Switch {
             notice_times: BTreeMap::new(),
             predecessor_deadline: None,
             takeover_forwards: None,
-            rebuilt_at: NodeTime(0),
             exit_reason: None,
-            has_unconfirmed_decision: false,
-            confirmation_deadline: None,
             commit_deadline: Some(context.now()),
             context,
             state,
         };
-        switch.start_verification();
         switch.apply_disk_state(disk_state);
         switch.wake_all_links();
         Ok(switch)
@@ -179,7 +171,7 @@ impl Switch {
     /// Reexamines a link and its HTLCs after its session, its phase or its sync state has changed.
     fn wake_link(&mut self, scid: Scid) {
         self.context.waits.wake(Task::Link(scid));
-        self.context.waits.wake(Task::QueryPeer(scid));
+        self.context.waits.wake(Task::QueryDetached(scid));
         self.state.circuits.list_htlcs(scid).for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
     }
 
@@ -199,7 +191,7 @@ impl Switch {
                 Task::Invoice { index } => self.end_hold(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),
-                Task::QueryPeer(scid) => self.query_peer(scid),
+                Task::QueryDetached(scid) => self.query_detached_htlcs(scid),
                 Task::Submission { nonce } => self.submissions.send_transaction(context, nonce),
                 Task::EndTakeoverGrace => self.end_takeover_grace(),
                 Task::FinishRecovery => self.finish_recovery(),

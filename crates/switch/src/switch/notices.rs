@@ -1,6 +1,6 @@
 //! Ends the detached HTLCs that will never be paid. The payee asks, so the payer stores nothing for it.
 
-use sablewire_proto::{CircuitTag, HtlcId, MAX_PROOF_HTLC_COUNT, Scid, proof::Htlc, wire::PeerMessage};
+use sablewire_proto::{HtlcId, MAX_PROOF_HTLC_COUNT, Scid, wire::PeerMessage};
 
 use super::Switch;
 use crate::{
@@ -12,40 +12,32 @@ use crate::{
 };
 
 const MIN_QUERY_INTERVAL_MS: u64 = 1000;
-/// Limits the queries of a channel to 7,200 bytes per second.
+/// Limits the queries of a channel to 800 bytes per second.
 const QUERY_INTERVAL_PER_HTLC_MS: u64 = 10;
 
 impl Switch {
-    /// Returns whether the node has a question about the channel `scid` that needs no session.
-    pub(super) fn has_peer_query(&self, scid: Scid) -> bool {
-        self.state.circuits.get_counters(scid).detached_incoming_count > 0 || self.needs_settle_query(scid)
-    }
-
-    pub(super) fn query_peer(&mut self, scid: Scid) {
-        let peer = self.state.links.get(scid).peer();
-        if !self.has_peer_query(scid) || self.state.links.find_connection_mut(&peer).is_none() {
+    pub(super) fn query_detached_htlcs(&mut self, scid: Scid) {
+        let Self { context, state, .. } = self;
+        let peer = state.links.get(scid).peer();
+        if state.circuits.get_counters(scid).detached_incoming_count == 0
+            || state.links.find_connection_mut(&peer).is_none()
+        {
             return;
         }
-        if self.needs_settle_query(scid) {
-            self.context.outbox.push_immediate(Output::Message { peer, message: PeerMessage::QuerySettles { scid } });
-        }
-        let Self { context, state, .. } = self;
         let detached =
             state.circuits.list_incoming(scid).filter(|(_, incoming)| incoming.placement == Placement::Detached);
-        let htlcs: Vec<_> = detached.map(|(_, incoming)| (incoming.htlc, incoming.tag)).collect();
-        for htlcs in htlcs.chunks(MAX_PROOF_HTLC_COUNT) {
-            let message = PeerMessage::QueryDetached { scid, htlcs: htlcs.to_vec() };
+        let ids: Vec<_> = detached.map(|(key, _)| key.id).collect();
+        for ids in ids.chunks(MAX_PROOF_HTLC_COUNT) {
+            let message = PeerMessage::QueryDetached { scid, ids: ids.to_vec() };
             context.outbox.push_immediate(Output::Message { peer, message });
         }
         context.schedule_after(
-            Task::QueryPeer(scid),
-            MIN_QUERY_INTERVAL_MS + QUERY_INTERVAL_PER_HTLC_MS * htlcs.len() as u64,
+            Task::QueryDetached(scid),
+            MIN_QUERY_INTERVAL_MS + QUERY_INTERVAL_PER_HTLC_MS * ids.len() as u64,
         );
     }
 
-    pub(super) fn answer_detached_query(&mut self, scid: Scid, mut htlcs: Vec<(Htlc, CircuitTag)>) {
-        htlcs.truncate(MAX_PROOF_HTLC_COUNT);
-        htlcs.iter().for_each(|&(htlc, tag)| self.pay_lost_detachment(scid, htlc, tag));
+    pub(super) fn answer_detached_query(&mut self, scid: Scid, mut ids: Vec<HtlcId>) {
         let Self { context, state, .. } = self;
         let link = state.links.get(scid);
         // A rebuild or a payout can bring back an HTLC of which the node has no record now.
@@ -53,7 +45,7 @@ impl Switch {
             && state.recovery.is_verified(scid)
             && self.ledger.has_recent_heartbeat(context.now());
         let first_id = state.recovery.record().first_new_htlc_ids.get(&scid).copied().unwrap_or_default();
-        let mut ids: Vec<_> = htlcs.iter().map(|(htlc, _)| htlc.id).collect();
+        ids.truncate(MAX_PROOF_HTLC_COUNT);
         ids.retain(|&id| is_complete && id >= first_id && state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
         if !ids.is_empty() {
             context

@@ -1,10 +1,10 @@
 //! Decides the HTLCs whose other half a stale disk has lost.
 
-use sablewire_api::InvoiceView;
+use sablewire_api::{InvoiceView, OUTCOME_UNKNOWN};
 use sablewire_proto::{
-    CircuitTag, LockHash, MAX_EXPIRY_TICKS, PaymentHash, Scid, Tick,
+    CircuitTag, LockHash, MAX_EXPIRY_TICKS, PaymentHash, Preimage, Scid, Tick,
     ledger::{Claim, MAX_CLAIM_COUNT, Operation},
-    lock::Opening,
+    lock::{LockKind, Opening},
     proof::{Htlc, SettledHtlc},
     wire::MAX_RECEIVED_SETTLE_COUNT,
 };
@@ -74,18 +74,6 @@ impl Switch {
         }
     }
 
-    /// Pays an HTLC that a lost period has detached, if the `tag` of that removal names an incoming HTLC that was paid.
-    pub(super) fn pay_lost_detachment(&mut self, scid: Scid, htlc: Htlc, tag: CircuitTag) {
-        let keys = &self.context.tag_keys;
-        if self.state.recovery.is_verified(scid)
-            && self.state.circuits.get_outgoing(HtlcKey { scid, id: htlc.id }).is_none()
-            && let source = keys.read_source(keys.toggle_detachment(tag, scid, &htlc), scid, &htlc)
-            && let Some(opening) = self.state.recovery.take_orphan_settle(source, &htlc)
-        {
-            self.add_late_settle(scid, SettledHtlc::new(&htlc, opening));
-        }
-    }
-
     pub(super) fn orphan_incoming(&mut self, key: HtlcKey, offer: Option<Offer>) {
         self.state
             .circuits
@@ -124,10 +112,7 @@ impl Switch {
 
     /// Returns whether a pending incoming HTLC can belong to the orphan `outgoing`.
     pub(super) fn may_have_orphan_source(&self, outgoing: &Htlc) -> bool {
-        let circuits = &self.state.circuits;
-        let mut orphans = circuits
-            .find_incoming_orphans(outgoing.lock.hash)
-            .filter(|(_, key)| circuits.get_incoming(*key).is_some_and(IncomingHtlc::is_orphan));
+        let mut orphans = self.state.circuits.find_incoming_orphans(outgoing.lock.hash);
         !self.state.recovery.is_complete() || orphans.any(|(expiry, _)| expiry > outgoing.lock.expiry)
     }
 
@@ -138,6 +123,20 @@ impl Switch {
     pub(super) fn wake_outgoing_orphans(&mut self, hash: LockHash) {
         for (_, key) in self.state.circuits.find_outgoing_orphans(hash) {
             self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+        }
+    }
+
+    /// Wakes the possible incoming legs of a swap with the lock `hash`. The orphan index lacks one that was rejected
+    /// because its invoice was lost.
+    pub(super) fn wake_swap_legs(&mut self, hash: LockHash) {
+        let Self { context, state, .. } = self;
+        if hash.kind() != LockKind::Plain || state.recovery.lost_period() == LostPeriod::default() {
+            return;
+        }
+        for (key, incoming) in state.links.iter().flat_map(|link| state.circuits.list_incoming(link.scid())) {
+            if incoming.release_delay == ReleaseDelay::SwapLeg && incoming.htlc.lock.hash == hash {
+                context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+            }
         }
     }
 
@@ -157,41 +156,54 @@ impl Switch {
         }
     }
 
-    /// Returns whether only a `QuerySettles` can show the swap legs that a lost period has paid on the channel `scid`.
-    pub(super) fn needs_settle_query(&self, scid: Scid) -> bool {
-        self.state.links.get(scid).is_frozen()
-            && self.state.recovery.lost_period().may_have_pending_htlc(self.context.tick())
-    }
-
     /// Registers the openings of the own payments among `settles`, after a data loss. Each may be the outgoing leg of a
     /// swap, whose incoming leg is then owed, even if its channel is not rebuilt before its expiry.
     pub(super) fn register_lost_payments(&mut self, scid: Scid, settles: &[(SettledHtlc, CircuitTag)]) {
-        let (lost_period, keys) = (self.state.recovery.lost_period(), &self.context.tag_keys);
-        if !lost_period.may_have_pending_htlc(self.context.tick()) {
+        let (recovery, is_stale) = (&self.state.recovery, self.state.recovery.is_channel_stale(scid));
+        let was_stale = recovery.record().has_lost_data || recovery.lost_period().first_new_payment_index > 0;
+        // A restart can interrupt the registration after the channel has ceased to be stale.
+        if !is_stale && (recovery.is_verified(scid) || !was_stale) {
             return;
         }
-        let is_new_payment = |hash: LockHash| {
-            self.state.payments.find_preimage(PaymentHash(hash.0), lost_period.first_new_payment_index).is_some()
+        let is_known = |preimage: Preimage| {
+            self.find_payment_by_hash(&preimage.compute_hash()).is_some_and(|view| view.preimage.is_some())
         };
-        let lost = settles.iter().take(MAX_RECEIVED_SETTLE_COUNT).filter(|&&(settle, tag)| {
-            let htlc = settle.to_htlc();
-            let sources = [tag, keys.toggle_detachment(tag, scid, &htlc)].map(|tag| keys.read_source(tag, scid, &htlc));
+        let lost = settles.iter().take(MAX_RECEIVED_SETTLE_COUNT).filter(|(settle, tag)| {
             settle.opening.attempt_secret.is_none()
-                && sources.contains(&OWN_PAYMENT)
-                && !self.own_registrations.contains_key(&htlc.lock.hash)
-                && !is_new_payment(htlc.lock.hash)
+                && self.context.tag_keys.read_source(*tag, scid, &settle.to_htlc()) == OWN_PAYMENT
+                && (is_stale || !is_known(settle.opening.preimage))
         });
         let claims: Vec<_> = lost
-            .map(|(settle, _)| Claim {
-                opening: settle.opening,
-                deadline: settle.expiry.saturating_add(MAX_EXPIRY_TICKS),
-            })
-            .filter(|claim| claim.deadline > self.context.tick())
+            .map(|(settle, _)| *settle)
+            .chain(self.list_withdrawn_settles(scid))
+            .filter(|settle| !self.own_registrations.contains_key(&settle.opening.compute_lock_hash()))
+            .map(|settle| Claim { opening: settle.opening, deadline: settle.expiry.saturating_add(MAX_EXPIRY_TICKS) })
             .collect();
         for (batch_index, claims) in claims.chunks(MAX_CLAIM_COUNT).enumerate() {
             let purpose = Purpose::LostPayments { scid, batch_index };
             self.submissions.submit(&mut self.context, purpose, Operation::RegisterPreimages(claims.to_vec()));
         }
+    }
+
+    /// Returns the undelivered settles with a plain lock on the channel `scid` whose payment has an unknown outcome, and
+    /// therefore does not show the application its preimage.
+    fn list_withdrawn_settles(&self, scid: Scid) -> Vec<SettledHtlc> {
+        let link = self.state.links.get(scid);
+        let mut settles = link.settle_log().list_settles();
+        settles.retain(|settle| settle.opening.attempt_secret.is_none() && link.has_unacknowledged_removal(settle.id));
+        for (_, outgoing) in self.state.circuits.list_outgoing(scid) {
+            if let OutgoingState::Settling(opening) = outgoing.state
+                && opening.attempt_secret.is_none()
+                && self.context.tag_keys.read_source(outgoing.tag, scid, &outgoing.htlc) == OWN_PAYMENT
+            {
+                settles.push(SettledHtlc::new(&outgoing.htlc, opening));
+            }
+        }
+        settles.retain(|settle| {
+            self.find_payment_by_hash(&settle.opening.preimage.compute_hash())
+                .is_some_and(|view| view.failure_reason.as_deref() == Some(OUTCOME_UNKNOWN))
+        });
+        settles
     }
 
     /// Spares the incoming legs on the channel `scid` the wait for their expiry.
@@ -213,12 +225,11 @@ impl Switch {
     /// Returns the HTLC that a lost period may have accepted for `invoice`, and assigns it to that invoice.
     pub(super) fn adopt_swap_leg(&mut self, invoice: &InvoiceView) -> Option<HtlcKey> {
         let hash = LockHash::new(invoice.invoice.payment_hash, None);
-        let orphans = self.state.circuits.find_incoming_orphans(hash);
-        let (key, _) = orphans.filter_map(|(_, key)| Some((key, self.state.circuits.get_incoming(key)?))).find(
+        let (key, _) = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid())).find(
             |(key, incoming)| {
                 incoming.htlc.lock.hash == hash
-                    // An earlier hop of a route that returns to this node has a larger amount.
-&& incoming.htlc.amount == invoice.invoice.amount_msat
+                    && incoming.htlc.amount >= invoice.invoice.amount_msat
+                    && incoming.placement == Placement::InChannel
                     && (self.may_be_swap_leg(*key, incoming)
                         || matches!(incoming.successor, Successor::Invoice { .. } if incoming.opening().is_some()))
             },
@@ -244,7 +255,7 @@ impl Switch {
             && self.state.recovery.lost_period() != LostPeriod::default()
             && incoming.htlc.amount >= self.ledger.transaction_fee().saturating_add(self.ledger.registration_fee())
             && self.may_be_swap_leg(key, incoming)
-            && let Some(preimage) = self.state.payments.find_preimage(PaymentHash(lock.hash.0), 0)
+            && let Some(preimage) = self.find_payment_by_hash(&PaymentHash(lock.hash.0)).and_then(|view| view.preimage)
         {
             self.claim_htlc(HtlcRef::Incoming(key), Opening::plain(preimage));
         }

@@ -150,7 +150,7 @@ impl Switch {
                     }
                 }
                 self.wake_orphans(htlc.lock.hash);
-                self.has_unconfirmed_decision = true;
+                self.wake_swap_legs(htlc.lock.hash);
             }
             Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
             Some((Source::None, ..)) | None => {}
@@ -187,14 +187,6 @@ impl Switch {
         });
     }
 
-    /// Returns whether the opening of `outgoing` may have reached the payer of `incoming_key`. A fulfill is relayed without a
-    /// write, so a start can forget one.
-    pub(super) fn may_be_relayed(&self, incoming_key: HtlcKey, outgoing: &OutgoingHtlc) -> bool {
-        outgoing.fulfilled_at.is_some()
-            || (outgoing.start_count < self.context.clock.start_count()
-                && !self.state.links.get(incoming_key.scid).has_session_since(outgoing.start_count))
-    }
-
     fn has_stalled(&self, outgoing: &OutgoingHtlc) -> bool {
         self.context.tick() >= self.context.compute_stall_end(outgoing.htlc.lock.expiry)
     }
@@ -206,7 +198,7 @@ impl Switch {
         };
         match outgoing.source {
             _ if matches!(outgoing.state, OutgoingState::Settling(_)) => Upstream::Paid,
-            Source::Forward(incoming_key) if self.may_be_relayed(incoming_key, outgoing) => {
+            Source::Forward(incoming_key) if outgoing.may_be_relayed() => {
                 let incoming = self.state.circuits.get_incoming(incoming_key);
                 describe_undecided(incoming.is_some_and(|incoming| incoming.placement == Placement::InChannel))
             }

@@ -79,6 +79,22 @@ impl Switch {
         }
     }
 
+    /// Bounds the life of the superseded processes by the first heartbeat, which is newer than any of theirs.
+    pub(super) fn bound_predecessors(&mut self) {
+        if self.predecessor_deadline.is_none() && self.get_grant().is_some_and(|grant| grant.body.incarnation > 1) {
+            let deadline = self.context.now().add_ms(self.ledger.measure_freshness_ms(self.context.now()));
+            self.predecessor_deadline = Some(deadline);
+            self.extend_lost_period();
+        }
+    }
+
+    /// Extends the lost period of a stale node to the current wall time of `predecessor_deadline`.
+    pub(super) fn extend_lost_period(&mut self) {
+        if let Some(deadline) = self.predecessor_deadline {
+            self.state.recovery.extend_lost_period(self.context.clock.to_wall_time(deadline));
+        }
+    }
+
     pub(super) fn admit_peer_process(&mut self, peer: NodeId, grant: &Signed<NodeGrant>) -> Result<(), ConnectError> {
         let (keyring, network_id) = (&*self.context.keyring, &self.context.identity.network_id);
         match self.state.ownership.find_peer_grant(&peer) {

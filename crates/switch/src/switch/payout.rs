@@ -124,14 +124,9 @@ impl Switch {
             self.state.recovery.set_overpayment(scid, Some(0));
             let (id, opening) = (LateSettle::compute_refund_id(cause), Opening::plain(Preimage([0; 32])));
             let refund = SettledHtlc { id, amount: Msat(amount_msat), expiry: Tick(0), opening };
-            self.add_late_settle(scid, refund);
+            self.adopt_outgoing_htlcs(scid, Vec::new(), &[refund.to_htlc()], |_| None);
+            self.settle_outgoing(HtlcKey { scid, id }, opening);
+            self.detach_outgoing(HtlcKey { scid, id });
         }
-    }
-
-    /// Decides to pay an HTLC that is neither in the channel `scid` nor among the node's records.
-    pub(super) fn add_late_settle(&mut self, scid: Scid, settle: SettledHtlc) {
-        self.adopt_outgoing_htlcs(scid, Vec::new(), &[settle.to_htlc()], |_| None);
-        self.settle_outgoing(HtlcKey { scid, id: settle.id }, settle.opening);
-        self.detach_outgoing(HtlcKey { scid, id: settle.id });
     }
 }

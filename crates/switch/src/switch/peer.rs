@@ -79,11 +79,7 @@ impl Switch {
         let link = self.state.links.find(scid).filter(|link| link.peer() == peer);
         match (link.map(|link| link.session()), message) {
             (_, PeerMessage::Superseded(grant)) => self.handle_superseded(*grant),
-            (Some(_), PeerMessage::QueryDetached { htlcs, .. }) => self.answer_detached_query(scid, htlcs),
-            (Some(_), PeerMessage::QuerySettles { .. }) => {
-                self.state.links.get_mut(scid).answer_settle_query(&mut self.context)
-            }
-            (Some(_), PeerMessage::ReceivedSettles { settles, .. }) => self.register_lost_payments(scid, &settles),
+            (Some(_), PeerMessage::QueryDetached { ids, .. }) => self.answer_detached_query(scid, ids),
             (Some(_), PeerMessage::Abandoned { ids, .. }) => self.handle_abandoned(scid, ids),
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
@@ -94,13 +90,6 @@ impl Switch {
                 connection.into_iter().for_each(|connection| connection.has_dropped_reestablish = true);
             }
             (None | Some(Session::Inactive), _) => {}
-            (Some(Session::Active { .. }), PeerMessage::Ping { .. }) => {
-                self.state.links.get_mut(scid).receive_ping(&mut self.context)
-            }
-            (Some(Session::Active { .. }), PeerMessage::Ack { sequence, .. }) => {
-                self.state.links.get_mut(scid).receive_ack(&mut self.context, sequence);
-                self.verify_if_caught_up(scid);
-            }
             _ if !self.ledger.has_recent_heartbeat(self.context.now()) => {
                 self.disconnect_peer(scid, "the ledger heartbeat is too old")
             }
@@ -114,7 +103,10 @@ impl Switch {
             (Some(Session::Reestablishing { .. }), _) | (_, PeerMessage::Reestablish(_)) => {}
             (_, PeerMessage::Update(update)) => self.handle_update(*update, onions)?,
             (_, PeerMessage::Release { release, failures }) => self.handle_release(scid, release, failures)?,
-
+            (_, PeerMessage::Ping { .. }) => self.state.links.get_mut(scid).receive_ping(&mut self.context),
+            (_, PeerMessage::Ack { sequence, .. }) => {
+                self.state.links.get_mut(scid).receive_ack(&mut self.context, sequence)
+            }
             (_, PeerMessage::CloseSigned(agreement)) => self.handle_close_signed(&agreement),
             (_, PeerMessage::CarrierHeld(receipt)) => self.handle_carrier_receipt(receipt),
         }
@@ -187,20 +179,12 @@ impl Switch {
     }
 
     fn apply_update(&mut self, scid: Scid, update: Update, onions: Vec<Option<PeeledOnion>>) {
-        let mut detachment_tags = update.tags.iter().skip(update.delta.adds.len());
         for removal in update.delta.removals {
             let key = HtlcKey { scid, id: removal.id };
             if let Some(opening) = removal.kind.opening() {
                 self.credit_incoming(key, opening);
             }
-            if removal.kind == RemovalKind::Detached {
-                if let Some(&tag) = detachment_tags.next() {
-                    self.state.circuits.update_incoming(key, |incoming| incoming.tag = tag);
-                }
-                self.detach_incoming(key)
-            } else {
-                self.delete_incoming(key)
-            }
+            if removal.kind == RemovalKind::Detached { self.detach_incoming(key) } else { self.delete_incoming(key) }
         }
         let mut tags = update.tags.into_iter();
         for ((add, routing), onion) in update.delta.adds.into_iter().zip(update.routing).zip(onions) {

@@ -1,8 +1,7 @@
 //! Marks the disk as stale, and carries out the rebuild of a channel that `recovery` plans.
 
 use sablewire_proto::{
-    CircuitTag, HtlcId, PaymentHash, Scid, Tick,
-    ledger::compute_outage_tolerance_ticks,
+    CircuitTag, HtlcId, Scid, Tick,
     lock::LockKind,
     onion::FailureCode,
     proof::{DirectionEvidence, Htlc, SettledHtlc},
@@ -13,70 +12,17 @@ use super::{ExitReason, Switch};
 use crate::{
     accounting::Counter,
     circuit::{
-        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, NO_SOURCE, OWN_PAYMENT, OutgoingHtlc, OutgoingState, Placement,
-        ReleaseDelay, Source, Successor,
+        HtlcKey, HtlcRef, IncomingHtlc, IncomingState, NO_SOURCE, OutgoingHtlc, Placement, ReleaseDelay, Source,
+        Successor,
     },
-    clock::NodeTime,
     invoices::InvoiceState,
-    link::{Link, LinkPhase, Session},
+    link::LinkPhase,
     outbox::Alert,
     payments::PaymentState,
     recovery::{DiskState, LostPeriod, Rebuild, ResultIndex},
-    waits::Task,
 };
 
-/// A smaller difference between the two clocks is an error of reading them.
-const MIN_CLOCK_STEP_MS: u64 = 100;
-
 impl Switch {
-    /// Stops relying on what the process knows so far, until the peers and the ledger have confirmed it.
-    pub(super) fn start_verification(&mut self) {
-        let Self { context, state, .. } = self;
-        (context.is_disk_verified, context.start_tick, self.predecessor_deadline) = (false, None, None);
-        state.invoices.history_mut().finish_recovery();
-        state.payments.history_mut().finish_recovery();
-        let links = state.links.iter().filter(|link| link.info().phase != LinkPhase::PaidOut);
-        state.recovery.start_verification(links.map(Link::scid));
-    }
-
-    /// Treats a forward step of the wall clock as a start, because a process that resumes from a memory snapshot sees
-    /// nothing else.
-    pub(super) fn handle_clock_step(&mut self, step_ms: u64) {
-        if step_ms < MIN_CLOCK_STEP_MS {
-            return;
-        }
-        self.context.clock.record_start();
-        self.start_verification();
-        self.ledger.age_heartbeat(&mut self.context, step_ms);
-        if self.ledger.is_subscribed() {
-            self.ledger.subscribe(&mut self.context, self.state.accounting.totals().received_late_settle_count);
-        }
-        for scid in self.state.links.list_scids() {
-            let link = self.state.links.get_mut(scid);
-            link.confirm_session(&mut self.context);
-            if let (Session::Reestablishing { .. }, peer) = (link.session(), link.peer()) {
-                self.close_connection(peer, format!("the wall clock has stepped by {step_ms} ms"));
-            }
-        }
-    }
-
-    /// Handles a heartbeat from `requested_at`, which bounds the ticks of the start and of the lost period.
-    pub(super) fn bound_lost_period(&mut self, requested_at: NodeTime) {
-        let Self { context, state, .. } = self;
-        if requested_at < context.clock.started_at() {
-            return context.waits.wake(Task::Heartbeat);
-        }
-        context.start_tick.get_or_insert(context.ticks.confirmed_tick());
-        // The first heartbeat is newer than any of a superseded process, which the peers of stale channels may still serve.
-        let fresh_until = context.now().add_ms(self.ledger.measure_freshness_ms(context.now()));
-        let deadline = self.predecessor_deadline.get_or_insert(fresh_until);
-        if *deadline <= requested_at || (!state.recovery.is_stale() && self.rebuilt_at <= requested_at) {
-            state.recovery.end_lost_period(context.ticks.confirmed_tick().saturating_add(1));
-        } else if !state.recovery.is_stale() {
-            context.waits.wake(Task::Heartbeat);
-        }
-    }
-
     pub(super) fn apply_disk_state(&mut self, disk_state: DiskState) {
         let record = self.state.recovery.record();
         match disk_state {
@@ -94,16 +40,12 @@ impl Switch {
     pub(super) fn report_stale_disk(&mut self, evidence: String) {
         self.context.raise_alert(Alert::StaleDisk { evidence });
         self.mark_stale(false);
-        let unconfirmed = self.state.links.iter().filter(|link| link.is_session_unconfirmed());
-        for peer in unconfirmed.map(Link::peer).collect::<Vec<_>>() {
-            self.close_connection(peer, "the session is from a memory snapshot".into());
-        }
     }
 
     /// Forgets the last results, refusals, releases and closes of a stale disk, which its node may have abandoned. The
     /// peers show the ones that they have. Call it only before the first session.
     pub(super) fn withdraw_statements(&mut self) {
-        self.state.recovery.record().last_results.clone().into_iter().for_each(|result| self.withdraw_result(result));
+        self.state.recovery.take_last_results().into_iter().for_each(|result| self.withdraw_result(result));
         for scid in self.state.recovery.record().stale_scids.clone() {
             let link = self.state.links.get_mut(scid);
             match link.info().phase {
@@ -132,50 +74,12 @@ impl Switch {
                 state.invoices.set_state(context, index, InvoiceState::OutcomeUnknown)
             }
             ResultIndex::Payment(index) => state.payments.mark_outcome_unknown(context, index),
-            ResultIndex::Settle(_) | ResultIndex::Fulfill(_) => {}
         }
-    }
-
-    /// Leaves the undelivered settle of an own payment to the registry.
-    fn withdraw_settle(&mut self, payment_hash: PaymentHash) {
-        let Self { context, state, .. } = self;
-        for scid in state.links.list_scids() {
-            state.links.get_mut(scid).withdraw_settles(payment_hash);
-            let decided = state.circuits.list_outgoing(scid).find(|(_, outgoing)| {
-matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.compute_hash() == payment_hash)
-&& context.tag_keys.read_source(outgoing.tag, scid, &outgoing.htlc) == OWN_PAYMENT
-});
-            if let Some((key, _)) = decided {
-                state.circuits.update_outgoing(key, |outgoing| {
-                    (outgoing.state, outgoing.source) = (OutgoingState::Answered, Source::Unknown)
-                });
-            }
-        }
-    }
-
-    /// Takes back the preimage of the incoming HTLC `key`, unless the node has paid the other leg of its swap.
-    fn withdraw_fulfill(&mut self, key: HtlcKey) {
-        let Self { state, .. } = self;
-        state.circuits.update_incoming(key, |incoming| {
-            if incoming.is_fulfilled_plain_invoice()
-                && state.payments.find_preimage(PaymentHash(incoming.htlc.lock.hash.0), 0).is_none()
-            {
-                incoming.state = IncomingState::Pending;
-            }
-        });
     }
 
     /// Rejects the unpaid HTLCs of accepted invoices, which the process of a missed grant may have cancelled. A settle or
     /// a registration still pays them. An HTLC with a plain lock is kept, because it may be the leg of a swap.
     pub(super) fn withdraw_acceptances(&mut self) {
-        // That process may also have lacked the last record, and decided otherwise.
-        for result in self.state.recovery.take_last_results() {
-            match result {
-                ResultIndex::Settle(payment_hash) => self.withdraw_settle(payment_hash),
-                ResultIndex::Fulfill(key) => self.withdraw_fulfill(key),
-                ResultIndex::CancelledInvoice(_) | ResultIndex::Payment(_) => {}
-            }
-        }
         let Self { context, state, .. } = self;
         for scid in state.recovery.record().stale_scids.clone() {
             let accepted = state.circuits.list_incoming(scid).filter_map(|(key, incoming)| {
@@ -200,7 +104,10 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
     /// Returns whether a loss on the channel `scid` would be one of memory, after which nothing verified still holds.
     pub(super) fn can_reveal_rollback(&self, scid: Scid) -> bool {
         let recovery = &self.state.recovery;
-
+        // No peer can cause a clock step, and a snapshot can precede the channel's first session.
+        if self.ledger.has_seen_clock_step() {
+            return !recovery.is_channel_stale(scid);
+        }
         recovery.is_verified(scid) && !recovery.record().rollback_scids.contains(&scid)
     }
 
@@ -224,8 +131,6 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
         if !self.state.recovery.is_verified(scid) && (link.has_caught_up() || link.info().phase == LinkPhase::PaidOut) {
             if self.state.recovery.is_channel_stale(scid) {
                 self.context.outbox.require_commit();
-                self.rebuilt_at = self.context.now();
-                self.context.waits.wake(Task::Heartbeat);
             }
             // A payout does not show how far a lost period went.
             let next_id = if link.is_closed() {
@@ -233,8 +138,7 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
             } else {
                 link.channel().outgoing.proof.header.body.next_htlc_id
             };
-            self.state.recovery.verify_channel(scid, next_id);
-            self.state.payments.wake_delayed_payments(&mut self.context);
+            self.state.recovery.verify_channel(scid, next_id, self.context.clock.wall_time());
             self.apply_own_registrations(scid);
             self.wake_link(scid);
             self.wake_all_orphans();
@@ -286,11 +190,6 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
                 );
             }
         }
-        if self.state.recovery.awaits_rebuild(scid) {
-            // A lost period can have signed an equal HTLC for another source.
-            let htlcs = self.state.links.get(scid).channel().outgoing.proof.htlcs.clone();
-            self.adopt_outgoing_htlcs(scid, Vec::new(), &htlcs, find_outgoing_tag);
-        }
         // The payer has computed the tags that an earlier storage format lacked.
         let untagged =
             self.state.circuits.list_incoming(scid).filter(|(_, incoming)| incoming.tag == CircuitTag::EMPTY);
@@ -325,12 +224,7 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
     pub(super) fn finish_recovery(&mut self) {
         let Self { context, state, .. } = self;
         if state.recovery.is_complete() {
-            // Only its payee's query shows an HTLC that a lost period has detached.
-            let retention_ticks = compute_outage_tolerance_ticks(context.ticks.tick_ms);
-            state.recovery.prune_orphan_settles(|settle| {
-                context.tick().ticks_since(settle.expiry) < retention_ticks
-                    || state.circuits.find_orphans(settle.opening.compute_lock_hash()).next().is_some()
-            });
+            state.recovery.prune_orphan_settles(|hash| state.circuits.find_orphans(hash).next().is_some());
             if !std::mem::replace(&mut context.is_disk_verified, true) {
                 state.invoices.confirm_results();
                 state.payments.confirm_results();
@@ -345,11 +239,19 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
     }
 
     fn mark_stale(&mut self, may_be_new_node: bool) {
+        let may_be_resumed = self.ledger.has_seen_clock_step();
         self.delay_rejected_swap_legs();
         self.withdraw_queued_claims();
         let Self { context, state, .. } = self;
+        // A memory snapshot also restores the entries that were created since the start.
+        if may_be_resumed {
+            state.invoices.history_mut().finish_recovery();
+            state.payments.history_mut().finish_recovery();
+        }
         let lost_period = LostPeriod {
-            end: Tick(u64::MAX),
+            end: self
+                .predecessor_deadline
+                .map_or(context.clock.compute_start_time(), |deadline| context.clock.to_wall_time(deadline)),
             first_new_invoice_index: state.invoices.history().first_new_index(),
             first_new_payment_index: state.payments.history().first_new_index(),
         };
@@ -357,9 +259,7 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
         state.invoices.mark_stored_invoices_unknown(context);
         state.payments.mark_results_unknown(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {
-            if let HtlcRef::Incoming(key) = htlc
-                && self.state.circuits.get_incoming(key).is_some_and(IncomingHtlc::is_orphan)
-            {
+            if let HtlcRef::Incoming(key) = htlc {
                 self.orphan_incoming(key, None);
             }
         }
@@ -408,14 +308,7 @@ matches!(outgoing.state, OutgoingState::Settling(opening) if opening.preimage.co
         }
         for &htlc in adopted {
             let key = HtlcKey { scid, id: htlc.id };
-            let has_other_tag =
-                |stored| find_tag(htlc.id).is_some_and(|tag| ![stored, CircuitTag::EMPTY].contains(&tag));
-            if self
-                .state
-                .circuits
-                .get_outgoing(key)
-                .is_none_or(|outgoing| outgoing.htlc != htlc || has_other_tag(outgoing.tag))
-            {
+            if self.state.circuits.get_outgoing(key).is_none_or(|outgoing| outgoing.htlc != htlc) {
                 self.forget_outgoing(key);
                 let tag =
                     find_tag(htlc.id).unwrap_or_else(|| self.context.tag_keys.compute_tag(NO_SOURCE, scid, &htlc));

@@ -83,8 +83,8 @@ impl Switch {
     pub fn list_channel_peers(&self) -> BTreeMap<NodeId, bool> {
         let mut peers = BTreeMap::new();
         for link in self.state.links.iter().filter(|_| self.get_grant().is_some()) {
-            *peers.entry(link.peer()).or_default() |=
-                link.info().record.status == ChannelStatus::Open || self.has_peer_query(link.scid());
+            *peers.entry(link.peer()).or_default() |= link.info().record.status == ChannelStatus::Open
+                || self.state.circuits.get_counters(link.scid()).detached_incoming_count > 0;
         }
         peers
     }

@@ -175,7 +175,7 @@ impl Switch {
         let Self { context, state, .. } = self;
         let active = state.payments.history().get(index).and_then(|record| record.active());
         let invoice = active
-            .filter(|active| active.invoice.lock_kind == LockKind::Plain && active.attempt.is_none())
+            .filter(|active| active.lock_kind == LockKind::Plain && active.attempt.is_none())
             .filter(|active| active.invoice.receiver != context.node_id)
             .and_then(|active| state.invoices.history().find_by_hash(&active.invoice.payment_hash))
             .filter(|record| record.accepted_at.is_some() && record.index < state.invoices.history().first_new_index());
@@ -310,8 +310,7 @@ impl Switch {
             return Err(CommandError::Unavailable("the ledger is unreachable".into()));
         }
         // Once the other leg of a swap is paid, the preimage is no secret.
-        let is_paid_swap =
-            || attempt_secret.is_none() && self.state.payments.find_preimage(preimage.compute_hash(), 0).is_some();
+        let is_paid_swap = || attempt_secret.is_none() && self.state.payments.is_settled(preimage.compute_hash());
         if self.state.recovery.is_channel_stale(key.scid) && !is_paid_swap() {
             return Err(CommandError::Unavailable(format!(
                 "channel {} has not been rebuilt since the restore",

@@ -12,7 +12,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    CircuitTag, HtlcId, MAX_SLOT_COUNT, Msat, NodeId, PaymentHash, Scid,
+    CircuitTag, HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid,
     channel::Channel,
     graph::ChannelPolicy,
     ledger::{ChannelRecord, ChannelStatus},
@@ -106,13 +106,7 @@ pub(crate) struct Link {
     settle_log: SettleLog,
     /// The last HTLCs with a plain lock that the peer has paid, oldest first.
     received_settles: VecDeque<(SettledHtlc, CircuitTag)>,
-    /// When the peer may next ask for `received_settles`.
-    next_settle_query_at: NodeTime,
     session: Session,
-    /// The `Clock::start_count` when the session became active.
-    session_start_count: u32,
-    /// The `Ack` messages that must still arrive to show that the session has outlasted the last clock step.
-    awaited_ack_count: u32,
     liveness: Liveness,
     /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
     add_deadlines: VecDeque<(u64, NodeTime)>,
@@ -144,10 +138,7 @@ impl Link {
             info,
             settle_log: SettleLog::default(),
             received_settles: VecDeque::new(),
-            next_settle_query_at: NodeTime(0),
             session: Session::Inactive,
-            session_start_count: 0,
-            awaited_ack_count: 0,
             liveness: Liveness::Idle,
             add_deadlines: VecDeque::new(),
             responsive_since: NodeTime(0),
@@ -271,14 +262,6 @@ impl Link {
             settle_log.truncate_after(self.channel.acknowledged_sequence());
         }
         self.log_event(LinkEvent::Replaced(Box::new(channel), settle_log));
-    }
-
-    /// Forgets the unacknowledged settles of `payment_hash`, so that a rebuild does not repeat them.
-    pub fn withdraw_settles(&mut self, payment_hash: PaymentHash) {
-        let mut settle_log = self.settle_log.clone();
-        if settle_log.remove_after(self.channel.acknowledged_sequence(), payment_hash) {
-            self.log_event(LinkEvent::Replaced(Box::new(self.channel.clone()), settle_log));
-        }
     }
 
     /// Returns events that recreate the stored state, apart from the `LinkInfo`.

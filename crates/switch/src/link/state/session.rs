@@ -4,7 +4,6 @@ use sablewire_proto::{
     CircuitTag, HtlcId, MAX_EXPIRY_TICKS, Side,
     channel::Channel,
     onion::FailurePacket,
-    proof::SettledHtlc,
     wire::{PeerMessage, Reestablish, RemovalKind, RouteQueue, RouteTiming, Update},
 };
 
@@ -31,8 +30,6 @@ const CONNECT_TIMEOUT_MS: u64 = 5000;
 const MAX_SILENT_INTERVAL_COUNT: u8 = 3;
 /// The most that a long path adds to the timeout of a ping.
 const MAX_PATH_ALLOWANCE_MS: u64 = 10_000;
-/// The answer to a `QuerySettles` can be 5,000 times its size.
-const MIN_SETTLE_QUERY_INTERVAL_MS: u64 = 500;
 
 fn needs_acknowledgement(update: &Update) -> bool {
     !update.routing.is_empty() || update.delta.removals.iter().any(|removal| removal.kind == RemovalKind::Detached)
@@ -51,46 +48,6 @@ impl Link {
     pub fn has_caught_up(&self) -> bool {
         matches!(self.session, Session::Active { retransmitted_sequence, .. }
             if self.channel.incoming.sequence() >= retransmitted_sequence)
-            && !self.is_session_unconfirmed()
-    }
-
-    /// The session may be that of a memory snapshot, which a lost period has continued.
-    pub fn is_session_unconfirmed(&self) -> bool {
-        self.awaited_ack_count > 0
-    }
-
-    /// Returns whether the session has lasted since the start `start_count`, so that no lost period has used the link.
-    pub fn has_session_since(&self, start_count: u32) -> bool {
-        self.is_active() && !self.is_session_unconfirmed() && self.session_start_count <= start_count
-    }
-
-    /// Handles a clock step. The peer can decrypt the ping only if no lost period has used the connection.
-    pub fn confirm_session(&mut self, context: &mut Context) {
-        self.is_rebuilt_since_start = false;
-        if self.is_active() {
-            let liveness = self.liveness;
-            self.send_ping(context, true);
-            if liveness != Liveness::Idle {
-                self.liveness = liveness;
-            }
-            self.awaited_ack_count = self.round_trip.unanswered_ping_count();
-            self.connecting_until = Some(context.now().add_ms(CONNECT_TIMEOUT_MS));
-        }
-    }
-
-    pub fn answer_settle_query(&mut self, context: &mut Context) {
-        if self.next_settle_query_at <= context.now() {
-            self.next_settle_query_at = context.now().add_ms(MIN_SETTLE_QUERY_INTERVAL_MS);
-            let message =
-                PeerMessage::ReceivedSettles { scid: self.scid(), settles: self.list_received_settles(context) };
-            context.outbox.push_immediate(Output::Message { peer: self.peer(), message });
-        }
-    }
-
-    fn list_received_settles(&self, context: &Context) -> Vec<(SettledHtlc, CircuitTag)> {
-        // No HTLC that was added before a lock's expiry outlasts it by more than `MAX_EXPIRY_TICKS`.
-        let settles = self.received_settles.iter().copied();
-        settles.filter(|(settle, _)| context.tick().ticks_since(settle.expiry) <= MAX_EXPIRY_TICKS).collect()
     }
 
     /// The peer answers, or its standby is about to.
@@ -118,8 +75,7 @@ impl Link {
 
     /// Returns until when a link without a session is likely to get one.
     pub fn find_connect_deadline(&self, now: NodeTime) -> Option<NodeTime> {
-        let is_connecting = !self.is_active() || (self.is_session_unconfirmed() && self.is_responsive(now));
-        self.connecting_until.filter(|deadline| now < *deadline && self.is_in_service() && is_connecting)
+        self.connecting_until.filter(|deadline| now < *deadline && self.is_in_service() && !self.is_active())
     }
 
     /// Reports that the ledger has listed the channel, after which the node dials its peer.
@@ -148,7 +104,11 @@ impl Link {
             Session::Reestablishing { .. } | Session::Active { .. } => return,
         };
         let released_ids = &self.channel.incoming.release.body.htlc_ids;
-
+        // No HTLC that was added before a lock's expiry outlasts it by more than `MAX_EXPIRY_TICKS`.
+        let settles = self
+            .received_settles
+            .iter()
+            .filter(|(settle, _)| context.tick().ticks_since(settle.expiry) <= MAX_EXPIRY_TICKS);
         let message = PeerMessage::Reestablish(Box::new(Reestablish {
             scid: self.scid(),
             evidence: self.channel.sign_evidence(&*context.keyring, &context.identity.network_id),
@@ -157,7 +117,7 @@ impl Link {
             failures: self.list_failures(circuits, released_ids, MAX_REESTABLISH_FAILURE_COUNT),
             recent_settles: has_recent_settles.then(|| self.settle_log.list_settles()),
             tags: Side::BOTH.map(|payer| self.list_tags(circuits, payer)),
-            received_settles: self.list_received_settles(context),
+            received_settles: settles.copied().collect(),
         }));
         context.outbox.push_durable(Output::Message { peer: self.peer(), message });
     }
@@ -191,7 +151,6 @@ impl Link {
         let retransmitted_sequence = message.evidence[side.opposite().index()].sequence();
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
         (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
-        self.session_start_count = context.clock.start_count();
         self.add_deadlines.clear();
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {
@@ -212,7 +171,7 @@ impl Link {
         if self.is_active() {
             self.connecting_until = Some(context.now().add_ms(CONNECT_TIMEOUT_MS));
         }
-        (self.session, self.liveness, self.awaited_ack_count) = (Session::Inactive, Liveness::Idle, 0);
+        (self.session, self.liveness) = (Session::Inactive, Liveness::Idle);
         context.waits.cancel(Task::Ping(self.scid()));
         self.staged.removals.clear();
         self.staged.failed_ids.clear();
@@ -265,7 +224,6 @@ impl Link {
 
     pub fn receive_ack(&mut self, context: &mut Context, sequence: u64) {
         self.round_trip.record_ack(context.now());
-        self.awaited_ack_count = self.awaited_ack_count.saturating_sub(1);
         self.acknowledge_sequence(context, sequence);
     }
 
@@ -307,14 +265,7 @@ impl Link {
 
     pub(super) fn send_update(&self, context: &mut Context, circuits: &CircuitMap, update: &Update) {
         let keys = update.delta.adds.iter().map(|add| HtlcKey { scid: self.scid(), id: add.htlc.id });
-        let detachments = update.delta.removals.iter().filter(|removal| removal.kind == RemovalKind::Detached);
-        let detachment_tags = detachments.map(|removal| {
-            let outgoing = circuits.get_outgoing(HtlcKey { scid: self.scid(), id: removal.id });
-            outgoing.map_or(CircuitTag::EMPTY, |outgoing| {
-                context.tag_keys.toggle_detachment(outgoing.tag, self.scid(), &outgoing.htlc)
-            })
-        });
-        let tags = keys.map(|key| circuits.get_tag(HtlcRef::Outgoing(key))).chain(detachment_tags).collect();
+        let tags = keys.map(|key| circuits.get_tag(HtlcRef::Outgoing(key))).collect();
         self.send_message(context, PeerMessage::Update(Box::new(Update { tags, ..update.clone() })));
     }
 

@@ -10,7 +10,13 @@ use std::{
 
 use borsh::BorshDeserialize;
 use sablewire_api::PaymentOptions;
-use sablewire_proto::{Msat, Scid, Tick, channel::Channel, ledger::ChannelStatus, lock::Opening, proof::SettledHtlc};
+use sablewire_proto::{
+    Msat, Scid, Tick,
+    channel::Channel,
+    ledger::ChannelStatus,
+    lock::{LockKind, Opening},
+    proof::SettledHtlc,
+};
 use types as old;
 
 use super::{entry::Entry, format2::convert_orphan_settle};
@@ -65,7 +71,7 @@ impl Migration {
         (self.next_forward_index, self.unmatched_settles) = (snapshot.next_forward_index, snapshot.unmatched_settles);
         self.recovery.has_lost_data = snapshot.has_lost_data;
         self.recovery.lost_period = LostPeriod {
-            end: Tick(snapshot.lost_period_end.0),
+            end: snapshot.lost_period_end,
             first_new_invoice_index: if snapshot.has_lost_data { self.next_invoice_index } else { 0 },
             first_new_payment_index: snapshot.first_intact_payment_index,
         };
@@ -134,8 +140,7 @@ impl Migration {
             old::Event::ChannelRebuilt { channel, lost_period_end: end } => {
                 let (first_new_invoice_index, first_new_payment_index) =
                     (self.next_invoice_index, self.next_payment_index);
-                self.recovery.lost_period =
-                    LostPeriod { end: Tick(end.0), first_new_invoice_index, first_new_payment_index };
+                self.recovery.lost_period = LostPeriod { end, first_new_invoice_index, first_new_payment_index };
                 self.recovery.has_lost_data = true;
                 convert_channel(channel)
             }
@@ -197,17 +202,18 @@ impl Migration {
             }
             _ => InvoiceState::OutcomeUnknown,
         };
-
+        let (lock_kind, deadline) = (LockKind::Plain, None);
         Entry::Invoice(Owned(InvoiceRecord {
             index,
             invoice,
+            lock_kind,
             preimage,
             hold_action,
             state,
             is_provisional: false,
             accepted_at,
             resolved_at,
-            deadline: None,
+            deadline,
         }))
     }
 
@@ -302,6 +308,7 @@ fn convert_outgoing(outgoing: old::OutgoingHtlc, is_detached: bool) -> OutgoingH
         },
         placement: if is_detached { Placement::Detached } else { Placement::InChannel },
         fulfilled_at: outgoing.fulfilled_at,
+        is_added_since_start: false,
         ..OutgoingHtlc::new(outgoing.htlc, source, outgoing.grant, outgoing.added_at)
     }
 }
