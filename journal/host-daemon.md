@@ -22,8 +22,7 @@ The rejected options were judged on paper, not built.
 
 ## Measurements
 
-`generate mission` on a 32-core virtual machine, one run each, in the attack phase. [performance.md](../docs/performance.md) has the
-alternating runs of the result.
+`generate mission` on 32-core virtual machines, one run each. The first three rows, the next six and the last had different machines.
 
 | nodes | set-up | CPU per hop | p99 before the attack | p99 under attack |
 | ---: | --- | ---: | ---: | ---: |
@@ -36,6 +35,7 @@ alternating runs of the result.
 | 3,500 | `SCHED_BATCH`, and no nice values (not kept) | 409 µs | 83 ms | 5.3 s |
 | 3,500 | `SCHED_BATCH`, and each node pinned to four cores (not kept) | 418 µs | 107 ms | 1.6 s |
 | 3,500 | `SCHED_BATCH`, and each node pinned to one core (not kept) | 429 µs | 98 ms | 1.1 s |
+| 3,000 | As kept, on a contended host | 431 µs | 92 ms | 7.1 s |
 
 A program with the same cryptography, rings and writes but no logic cost 260 µs per hop on that machine type, and also fell behind at the
 full load, with a p99 of 8.6 s.

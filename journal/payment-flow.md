@@ -80,6 +80,9 @@ with another seed and all 100 restarts, missed two: 12 payments without a health
 two forwarders over 1% of their income, one of them 17,600 of 39,966 msat. We first suspected the rule for registrations, which
 does not bound their cost at 1%. Three other seeds were clean, and a repeat of this one made 528 registrations, mostly at receivers.
 
-On this seed the node with links of 64 kbit/s also sends 15 payments a second. Most were fast, so its window stayed open while one link's queue grew to
-115 s. Each late acknowledgement restarted the peer's timeout, and the settles waited in the same queue. A link now gets no add while its oldest
+On this seed the node with links of 64 kbit/s also sends 15 payments a second. Most were fast, so its window stayed open while some took up to
+115 s. We inferred one link's queue from those latencies. Each late acknowledgement restarted the peer's timeout, and the settles waited in the same queue. A link now gets no add while its oldest
 unacknowledged one is 4 s old. The refusals were that node's too. A full window for one queued hop now excludes that hop, and refuses only if no other route exists.
+
+With both changes that seed had no refusal and 95 registrations, and 3 forwarders paid over 1% in place of 11. The p99 of the payments without a
+healthy route was still 130 s, so the longest latencies were probably expiries at the hung node, and a second cause of registrations remains.

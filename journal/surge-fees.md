@@ -57,4 +57,6 @@ defence against a node that always quotes, and runs on real processes.
 - In the first runs, a payment with a given route did not repeat its attempt. `peacetime-30-slots` then fell to 89 to 90% in `congestion`. That is what
   senders without surge fees would see.
 
-The patch has since grown to surge fees with a simpler default policy. It has had no campaign and no review, and is not applied.
+The patch has since grown to surge fees with a simpler default policy. In a simulated sample the cheapest jam cost 138 times
+that under `upfront-only`, but four cases got worse: `peacetime-burst` 93%, `busy-30-slots` 72%, `staged-liquidity-1x` 81% and
+`long-attack-30-slots-1x` 52%, from at least 96%. It has had no review, and is not applied. Its base is `8043ee1`.
