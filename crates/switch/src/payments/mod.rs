@@ -199,11 +199,10 @@ impl OutboundPayments {
                 .iter()
                 .scan(context.node_id, |payer, hop| Some([std::mem::replace(payer, hop.payee), hop.payee]));
             if is_windowed && let Err(hop_index) = self.window.admit_payment(context.now(), index, is_endorsed, hops) {
-                let (active, reason) = (self.get_active_mut(index), FailureCode::NodeOverloaded.as_str());
-                let avoid_hop = |(active, hop_index): (&mut ActivePayment, usize)| {
-                    active.exclude_channel(route.hops[hop_index].scid, reason)
-                };
-                return Err(active.zip(hop_index).map_or(Step::Fail(reason), avoid_hop));
+                let reason = FailureCode::NodeOverloaded.as_str();
+                let Some(hop_index) = hop_index else { return Err(Step::Fail(reason)) };
+                let active = self.get_active_mut(index).expect("the route was just planned");
+                return Err(active.exclude_channel(route.hops[hop_index].scid, reason));
             }
             self.get_active_mut(index).expect("the route was just planned").build_attempt(context, route)
         });

@@ -83,6 +83,11 @@ impl Switch {
 
     /// Forwards a retransmitted add once its two channels have shown that it was neither forwarded nor refused before.
     pub(super) fn forward_deferred_offer(&mut self, key: HtlcKey) {
+        self.forward_stored_offer(key, |switch, offer| switch.state.recovery.is_verified(offer.scid));
+    }
+
+    /// Forwards or refuses the offer that the pending HTLC `key` of a verified channel holds, if it `is_ready`.
+    pub(super) fn forward_stored_offer(&mut self, key: HtlcKey, is_ready: impl FnOnce(&Self, &Offer) -> bool) {
         if let Some(IncomingHtlc {
             state: IncomingState::Pending,
             successor: Successor::Unknown { offer: Some(offer) },
@@ -90,7 +95,7 @@ impl Switch {
             ..
         }) = self.state.circuits.get_incoming(key)
             && self.state.recovery.is_verified(key.scid)
-            && self.state.recovery.is_verified(offer.scid)
+            && is_ready(self, offer)
         {
             let offer = Offer::clone(offer);
             self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::None);

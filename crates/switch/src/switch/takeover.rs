@@ -3,11 +3,7 @@
 use sablewire_proto::Scid;
 
 use super::Switch;
-use crate::{
-    circuit::{HtlcKey, IncomingHtlc, IncomingState, Offer, Placement, Successor},
-    link::TAKEOVER_GRACE_MS,
-    waits::Task,
-};
+use crate::{circuit::HtlcKey, link::TAKEOVER_GRACE_MS, waits::Task};
 
 impl Switch {
     pub(super) fn start_takeover_grace(&mut self) {
@@ -24,18 +20,7 @@ impl Switch {
     /// Refuses the HTLCs that still wait. No earlier process has seen them, so none has a hidden successor.
     pub(super) fn end_takeover_grace(&mut self) {
         for key in self.takeover_forwards.take().unwrap_or_default() {
-            if let Some(IncomingHtlc {
-                state: IncomingState::Pending,
-                successor: Successor::Unknown { offer: Some(offer) },
-                placement: Placement::InChannel,
-                ..
-            }) = self.state.circuits.get_incoming(key)
-                && self.state.recovery.is_verified(key.scid)
-            {
-                let offer = Offer::clone(offer);
-                self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::None);
-                self.forward_htlc(key, offer);
-            }
+            self.forward_stored_offer(key, |_, _| true);
         }
     }
 }
