@@ -48,7 +48,7 @@ needs about 320. Cryptography alone is half of that, and no other part is large 
 
 - That a node's ring could be sized by its channel count. The busiest senders are leaves, and a full ring stops their commits.
 - That a saturated hub caused the delays at 3,500 nodes. The busiest node used 18% of a core.
-- That the machine was full. It was 16% idle with over 100 runnable nodes, because its kernel packs tasks onto few cores. Pinning
+- That the machine was full. It was 16% idle with over 100 runnable nodes. A boot parameter suggests that its kernel packs tasks onto few cores, which we did not confirm. Pinning
   brought that to 8%, but a fixed assignment overloads single cores, and no pinned run met 250 ms.
 
 ## What an independent review found
