@@ -93,8 +93,8 @@ impl TailServer for HostClient {
         Ok(self.send_request(Request::GetServerId, &[])?.1)
     }
 
-    fn create_tail(&self) -> io::Result<u64> {
-        Ok(self.send_request(Request::Create, &[])?.1)
+    fn create_tail(&self, tail_id: u64) -> io::Result<()> {
+        self.send_request::<()>(Request::Create { tail_id }, &[]).map(drop)
     }
 
     fn read_tail(&self, tail_id: u64) -> io::Result<Option<TailContent>> {

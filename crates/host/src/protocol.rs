@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Precedes each request. It covers the layout of the shared memory too.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 pub const SOCKET_FILE_NAME: &str = "socket";
 pub const MAX_ENTRY_BYTES: usize = 64 << 20;
 /// A longer message is split, so that a busy node's senders take turns in portions of this size.
@@ -22,7 +22,9 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
     GetServerId,
-    Create,
+    Create {
+        tail_id: u64,
+    },
     Read {
         tail_id: u64,
     },

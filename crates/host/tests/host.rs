@@ -33,7 +33,8 @@ impl Host {
     }
 
     fn add_node(&self, ring_bytes: usize) -> Node {
-        let tail_id = self.client.create_tail().unwrap();
+        let tail_id = rand::random();
+        self.client.create_tail(tail_id).unwrap();
         let session = self.client.attach_session(tail_id, ring_bytes).unwrap().unwrap();
         let poller = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
         let flags = epoll::EventFlags::OUT | epoll::EventFlags::ET;

@@ -103,7 +103,7 @@ impl Control {
         }
         match borsh::from_slice(&request)? {
             Request::GetServerId => send_response(socket, Ok(self.directory.get_server_id())),
-            Request::Create => send_response(socket, self.create_tail(user_id)),
+            Request::Create { tail_id } => send_response(socket, self.create_tail(tail_id, user_id)),
             Request::Read { tail_id } => send_response(socket, self.read_tail(tail_id)),
             Request::Delete { tail_id } => send_response(socket, self.delete_tail(tail_id)),
             Request::Attach { tail_id } => send_response(socket, self.attach_session(socket, tail_id)),
@@ -114,8 +114,11 @@ impl Control {
         self.tails.lock().unwrap().get(&tail_id).map(|owner| &self.shards[owner.shard_index])
     }
 
-    fn create_tail(&self, user_id: u32) -> io::Result<u64> {
-        let (tail_id, mut tails) = (rand::random(), self.tails.lock().unwrap());
+    fn create_tail(&self, tail_id: u64, user_id: u32) -> io::Result<()> {
+        let mut tails = self.tails.lock().unwrap();
+        if tails.contains_key(&tail_id) {
+            return Ok(());
+        }
         if is_limited(user_id) && tails.values().filter(|owner| owner.user_id == user_id).count() >= MAX_USER_TAIL_COUNT
         {
             return Err(io::Error::other(format!("user {user_id} already has {MAX_USER_TAIL_COUNT} logs")));
@@ -126,7 +129,9 @@ impl Control {
         tails.insert(tail_id, TailOwner { shard_index, user_id });
         drop(tails);
         self.shards[shard_index].run_job(move |shard| shard.log.create_tail(tail_id, user_id))?;
-        Ok(tail_id)
+        // A concurrent deletion must not leave a tail that counts for no user.
+        self.tails.lock().unwrap().insert(tail_id, TailOwner { shard_index, user_id });
+        Ok(())
     }
 
     fn read_tail(&self, tail_id: u64) -> io::Result<Option<TailContent>> {
@@ -140,13 +145,11 @@ impl Control {
     }
 
     fn delete_tail(&self, tail_id: u64) -> io::Result<()> {
-        let Some(shard) = self.find_shard(tail_id) else { return Ok(()) };
-        shard.run_job(move |shard| {
+        let Some(owner) = self.tails.lock().unwrap().remove(&tail_id) else { return Ok(()) };
+        self.shards[owner.shard_index].run_job(move |shard| {
             shard.revoke_writer(tail_id);
             shard.log.delete_tail(tail_id);
-        })?;
-        self.tails.lock().unwrap().remove(&tail_id);
-        Ok(())
+        })
     }
 
     fn attach_session(&self, socket: &UnixStream, tail_id: u64) -> io::Result<Option<HostAddress>> {

@@ -23,8 +23,8 @@ const CHECKPOINT_TAG: u8 = 1;
 pub trait TailServer: Debug + Send {
     /// Returns a value that is random for each directory of a server.
     fn get_server_id(&self) -> io::Result<u64>;
-    /// Returns the id of a new, empty tail.
-    fn create_tail(&self) -> io::Result<u64>;
+    /// Creates an empty tail, unless it exists. `tail_id` must be random.
+    fn create_tail(&self, tail_id: u64) -> io::Result<()>;
     /// Revokes the tail's writer first.
     fn read_tail(&self, tail_id: u64) -> io::Result<Option<TailContent>>;
     fn delete_tail(&self, tail_id: u64) -> io::Result<()>;
@@ -111,11 +111,13 @@ impl SharedWal {
 
         // The verdict must be durable before the append, whose position exceeds that of a tail of any length.
         let position = WalPosition { tail_length: last_record.len() as u64, ..wal.get_position() };
-        let mut witness = Witness::open_at(directory, counter_directory, wal.next_id.log_id, position)?;
+        let mut witness =
+            Witness::open_at(directory, counter_directory, wal.next_id.log_id, position, marker.is_some())?;
         if is_log_outdated || old_tail.as_ref().is_some_and(|tail| tail.is_stale) {
             witness.mark_stale(StaleReason::RecordsMissing)?;
         } else if old_tail.is_none()
-            && marker.as_ref().map_or(witness.has_shared_tail(), |marker| marker.version != LEGACY_MARKER_VERSION)
+            && witness.has_shared_tail()
+            && marker.as_ref().is_none_or(|marker| marker.version != LEGACY_MARKER_VERSION)
         {
             witness.mark_stale(StaleReason::SharedTailMissing)?;
         }
@@ -125,17 +127,18 @@ impl SharedWal {
                 wal.append(&last_record)?;
                 recovered.records.push(last_record);
             }
+            // The directory is complete now. At each of the following steps it has at most one tail, which its marker names.
+            witness.set_shared_tail(false)?;
             let directory_id = get_directory_id(directory).map_err(wrap_marker_error)?;
-            let tail_id = server.create_tail().map_err(StoreError::Host)?;
-            Marker { server_id, tail_id, directory_id, version: MARKER_VERSION }
-                .write_file(&marker_path)
-                .inspect_err(|_| _ = server.delete_tail(tail_id))
-                .map_err(wrap_marker_error)?;
-
             // Neither a copy nor an older version of the directory may delete what the original still needs.
             if let Some(marker) = marker.filter(|marker| marker.directory_id == directory_id && !is_log_outdated) {
                 server.delete_tail(marker.tail_id).map_err(StoreError::Host)?;
             }
+            let tail_id = rand::random();
+            Marker { server_id, tail_id, directory_id, version: MARKER_VERSION }
+                .write_file(&marker_path)
+                .map_err(wrap_marker_error)?;
+            server.create_tail(tail_id).map_err(StoreError::Host)?;
             tail = Some((server, tail_id));
         }
         witness.set_shared_tail(tail.is_some())?;
@@ -183,8 +186,8 @@ impl SharedWal {
         let tail = tail.ok_or_else(|| StoreError::Host(io::Error::other("it has lost records of this node")))?;
         self.append(&tail.join_records(self.wal.next_id))?;
         self.witness.record_clean_stop(self.wal.get_position())?;
+        server.delete_tail(tail_id).map_err(StoreError::Host)?;
         (fs::remove_file(&self.marker_path).and_then(|()| files::sync_parent_directory(&self.marker_path)))
-            .map_err(|error| StoreError::Write { path: self.marker_path, error })?;
-        server.delete_tail(tail_id).map_err(StoreError::Host)
+            .map_err(|error| StoreError::Write { path: self.marker_path, error })
     }
 }

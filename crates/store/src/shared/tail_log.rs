@@ -170,7 +170,10 @@ impl TailLog {
 
     /// Stores `entry` again, unless it has been dropped since it was read.
     pub fn move_entry(&mut self, (tail_id, index): (u64, u64), entry: &[u8]) {
-        if self.tails.get(&tail_id).is_some_and(|tail| index >= tail.first_index) {
+        // The tail may have been deleted and created again.
+        let has_entry =
+            |tail: &Tail| (tail.first_index..tail.first_index + tail.locations.len() as u64).contains(&index);
+        if self.tails.get(&tail_id).is_some_and(has_entry) {
             self.stage_change(tail_id, Change::Move { index }, entry);
         }
     }

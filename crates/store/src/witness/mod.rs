@@ -52,14 +52,16 @@ impl Witness {
     ///
     /// Fails with [`StoreError::CopyInUse`] if another process has a copy of `directory` open.
     pub fn open(directory: &Path, counter_directory: Option<&Path>, wal: &Wal) -> Result<Self, StoreError> {
-        Self::open_at(directory, counter_directory, wal.next_id.log_id, wal.get_position())
+        Self::open_at(directory, counter_directory, wal.next_id.log_id, wal.get_position(), false)
     }
 
+    /// `has_shared_tail` applies only if the origin file is missing or invalid.
     pub(crate) fn open_at(
         directory: &Path,
         counter_directory: Option<&Path>,
         log_id: u64,
         position: WalPosition,
+        has_shared_tail: bool,
     ) -> Result<Self, StoreError> {
         let wrap_error = |error| StoreError::Open { path: directory.join(ORIGIN_FILE_NAME), error };
         let directory = directory.canonicalize().map_err(wrap_error)?;
@@ -71,7 +73,8 @@ impl Witness {
             Err(error) if error.kind() == io::ErrorKind::NotFound => (None, false),
             Err(error) => return Err(wrap_error(error)),
         };
-        let mut origin = stored_origin.unwrap_or_else(|| Origin::new(&directory, log_id, file_ids));
+        let mut origin =
+            stored_origin.unwrap_or_else(|| Origin { has_shared_tail, ..Origin::new(&directory, log_id, file_ids) });
         let mut counter = counter_directory
             .map(|counter_directory| Counter::open(counter_directory, origin.counter_id, &directory))
             .transpose()

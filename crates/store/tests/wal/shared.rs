@@ -96,7 +96,7 @@ pub fn copy_files(source: &Path, destination: PathBuf) -> PathBuf {
     if source.join("socket").exists() {
         // The answer follows any rotation of the files.
         let client = HostClient::new(source.to_owned());
-        client.delete_tail(client.create_tail().unwrap()).unwrap();
+        client.create_tail(1).and_then(|()| client.delete_tail(1)).unwrap();
     }
     assert!(std::process::Command::new("cp").arg("-a").args([source, &destination]).status().is_ok());
     destination
