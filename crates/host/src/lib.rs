@@ -10,6 +10,6 @@ mod server;
 mod session;
 
 pub use client::HostClient;
-pub use protocol::{Delivery, HostAddress, read_clock_ms};
+pub use protocol::{Delivery, HostAddress, MAX_ENTRY_BYTES, MAX_TAIL_SIZE, read_clock_ms};
 pub use server::{HostOptions, HostServer};
 pub use session::Session;

@@ -14,7 +14,10 @@ use rustix::time::{ClockId, clock_gettime};
 /// Precedes each request. It covers the layout of the shared memory too.
 pub const PROTOCOL_VERSION: u16 = 2;
 pub const SOCKET_FILE_NAME: &str = "socket";
+/// Includes the frame's header.
 pub const MAX_ENTRY_BYTES: usize = 64 << 20;
+/// The bytes and the entries at which a tail takes no more.
+pub const MAX_TAIL_SIZE: (u64, usize) = (512 << 20, 1 << 20);
 /// A longer message is split, so that a busy node's senders take turns in portions of this size.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
 

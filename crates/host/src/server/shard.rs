@@ -19,12 +19,10 @@ use sablewire_store::shared::{Compaction, TailLog};
 
 use super::{mailbox::Mailbox, pacing::Pacing};
 use crate::{
-    protocol::{Command, Delivery, MAX_PAYLOAD_BYTES, read_clock_ms},
+    protocol::{Command, Delivery, MAX_PAYLOAD_BYTES, MAX_TAIL_SIZE, read_clock_ms},
     ring::{Direction, FrameReader, build_data_error},
 };
 
-/// A node takes a snapshot long before its tail has this many bytes or entries.
-const MAX_TAIL_SIZE: (u64, usize) = (512 << 20, 1 << 20);
 /// Once a batch is this large, the other nodes wait for the next one.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 /// The cycles of a busy shard in one batch interval.

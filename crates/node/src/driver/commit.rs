@@ -18,7 +18,7 @@ impl Driver {
                     // Connection tasks on this thread relay the fulfills before the write blocks it.
                     task::yield_now().await;
                 }
-                self.storage.submit_record(sequence, record)?;
+                self.storage.submit_record(sequence, record).await?;
             }
             if exit_reason.is_some() {
                 return Ok(exit_reason);

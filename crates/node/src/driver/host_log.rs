@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use sablewire_host::{HostClient, Session};
+use sablewire_host::{HostClient, MAX_ENTRY_BYTES, MAX_TAIL_SIZE, Session};
 use sablewire_store::{
     LogSize, SharedWal, WalOptions,
     shared::{Checkpoint, RECORD_TAG},
@@ -25,6 +25,10 @@ use tokio::{
 const RING_BYTES: usize = 1 << 20;
 /// Beyond it, further input joins one later record.
 const MAX_UNCONFIRMED_ENTRY_COUNT: usize = 32;
+/// A larger record goes to the node's own log.
+const MAX_RECORD_BYTES: usize = MAX_ENTRY_BYTES / 2;
+/// The bytes and the entries of a tail that are left for checkpoints.
+const TAIL_MARGIN: u64 = 1024;
 const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +63,10 @@ pub struct HostLog {
     unconfirmed: VecDeque<Entry>,
     /// The newest, with its index.
     checkpoint: (Checkpoint, u64),
+    /// The entries before it are in the node's own log.
+    first_needed_index: u64,
+    /// Of the entries after `checkpoint`.
+    recent_bytes: u64,
     size: LogSize,
 }
 
@@ -88,6 +96,8 @@ impl HostLog {
             unconfirmed: [Entry { sequence: Sequence::default(), prefix: &[], bytes: checkpoint.encode_entry() }]
                 .into(),
             checkpoint: (checkpoint, 0),
+            first_needed_index: 0,
+            recent_bytes: 0,
             size: wal.get_size(),
         };
         disable_wakeup_preemption();
@@ -106,10 +116,27 @@ impl HostLog {
     }
 
     pub fn should_snapshot(&self) -> bool {
-        self.size.is_snapshot_due(&WalOptions::default())
+        self.size.is_snapshot_due(&WalOptions::default()) || self.exceeds_tail_fraction(0, 4)
     }
 
+    /// Returns whether the daemon would accept a record. Until a snapshot is durable, the tail also has the entries after
+    /// the previous checkpoint, so those after each checkpoint get half of it.
+    pub fn has_room(&self, record_bytes: usize) -> bool {
+        record_bytes <= MAX_RECORD_BYTES && !self.exceeds_tail_fraction(record_bytes, 2)
+    }
+
+    fn exceeds_tail_fraction(&self, added_bytes: usize, divisor: u64) -> bool {
+        self.recent_bytes + added_bytes as u64 >= MAX_TAIL_SIZE.0 / divisor - TAIL_MARGIN
+            || self.get_next_index() - self.checkpoint.1 >= MAX_TAIL_SIZE.1 as u64 / divisor - TAIL_MARGIN
+    }
+
+    fn get_next_index(&self) -> u64 {
+        self.durable_count + self.unconfirmed.len() as u64
+    }
+
+    /// Requires [`Self::has_room`].
     pub fn submit_record(&mut self, sequence: Sequence, record: Vec<u8>) {
+        self.recent_bytes += (size_of_val(&RECORD_TAG) + record.len()) as u64;
         self.size.record_bytes += record.len();
         self.size.record_count += 1;
         self.submit_entry(Entry { sequence, prefix: &[RECORD_TAG], bytes: record });
@@ -118,14 +145,44 @@ impl HostLog {
     /// Reports that the node's own log is about to get a snapshot of every record so far.
     pub fn start_snapshot(&mut self, snapshot_bytes: usize) {
         self.size = LogSize { snapshot_bytes, ..LogSize::default() };
-        self.checkpoint = (self.checkpoint.0.compute_next(), self.durable_count + self.unconfirmed.len() as u64);
         let sequence = self.unconfirmed.back().map_or(self.durable_sequence, |entry| entry.sequence);
-        self.submit_entry(Entry { sequence, prefix: &[], bytes: self.checkpoint.0.encode_entry() });
+        self.submit_checkpoint(sequence, self.checkpoint.0.compute_next());
+    }
+
+    /// Continues after [`SharedWal::absorb_tail`] has stored the record `sequence`, and ended the session.
+    pub fn restart_tail(&mut self, sequence: Sequence, record_bytes: usize, checkpoint: Checkpoint) {
+        self.attachment = None;
+        self.size.record_bytes += record_bytes;
+        self.first_needed_index = self.get_next_index();
+        self.submit_checkpoint(sequence, checkpoint);
+    }
+
+    fn submit_checkpoint(&mut self, sequence: Sequence, checkpoint: Checkpoint) {
+        (self.checkpoint, self.recent_bytes) = ((checkpoint, self.get_next_index()), 0);
+        self.submit_entry(Entry { sequence, prefix: &[], bytes: checkpoint.encode_entry() });
+    }
+
+    /// Waits until every entry is durable. Meanwhile the node handles no message.
+    pub async fn finish_entries(&mut self) -> anyhow::Result<()> {
+        loop {
+            self.poll_durable();
+            if self.unconfirmed.is_empty() {
+                return Ok(());
+            }
+            let awaited_count = self.get_next_index();
+            self.get_session().into_iter().for_each(|session| session.request_wake(Some(awaited_count), None));
+            self.wait_for_wake().await?;
+        }
     }
 
     /// Frees the records of that snapshot, which is durable now.
     pub fn finish_snapshot(&mut self) {
-        let (_, first_index) = self.checkpoint;
+        self.first_needed_index = self.checkpoint.1;
+        self.trim_tail();
+    }
+
+    fn trim_tail(&mut self) {
+        let first_index = self.first_needed_index;
         self.get_session().into_iter().for_each(|session| session.trim_tail(first_index));
     }
 
@@ -201,7 +258,10 @@ impl HostLog {
         let socket = register_descriptor(session.get_socket(), Interest::READABLE)?;
         self.attachment = Some(Attachment { session, wake_signal, socket });
         self.poll_durable();
+        // The first trim must precede the checkpoint of `restart_tail`. The second frees repeated entries.
+        self.trim_tail();
         std::mem::take(&mut self.unconfirmed).into_iter().for_each(|entry| self.submit_entry(entry));
+        self.trim_tail();
         tracing::info!("connected to the host daemon");
         Ok(())
     }
@@ -209,5 +269,38 @@ impl HostLog {
     fn submit_entry(&mut self, entry: Entry) {
         self.get_session().into_iter().for_each(|session| session.append_entry([entry.prefix, &entry.bytes]));
         self.unconfirmed.push_back(entry);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_host::{HostOptions, HostServer};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn tail_limits_cause_a_snapshot_and_then_refuse_records() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("host");
+        HostServer::start(&directory, HostOptions { thread_count: 1, counter_directory: None, ..Default::default() })
+            .unwrap();
+        let server = Box::new(HostClient::new(directory.clone()));
+        let (mut wal, _) =
+            SharedWal::open(&root.path().join("node"), Some(server), None, WalOptions::default()).unwrap();
+        for record_bytes in [0, 1 << 20] {
+            let mut log = HostLog::open(directory.clone(), &mut wal).unwrap();
+            log.attachment = None;
+            log.start_snapshot(MAX_TAIL_SIZE.0 as usize);
+            let (mut record_count, mut was_snapshot_due) = (0, false);
+            while log.has_room(record_bytes) {
+                was_snapshot_due = log.should_snapshot();
+                record_count += 1;
+                log.submit_record(Sequence(record_count as u64), vec![0; record_bytes]);
+                assert!(
+                    2 * record_count < MAX_TAIL_SIZE.1 && 2 * record_count * record_bytes < MAX_TAIL_SIZE.0 as usize
+                );
+            }
+            assert!(was_snapshot_due, "record_bytes {record_bytes}");
+        }
     }
 }

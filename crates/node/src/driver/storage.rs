@@ -135,13 +135,16 @@ impl Storage {
         }
     }
 
-    pub fn submit_record(&mut self, sequence: Sequence, record: Vec<u8>) -> anyhow::Result<()> {
+    pub async fn submit_record(&mut self, sequence: Sequence, record: Vec<u8>) -> anyhow::Result<()> {
         if let SnapshotState::Encoded(_, snapshot) | SnapshotState::Preparing(snapshot) = &mut self.snapshot {
             snapshot.bytes.extend_from_slice(&record);
         }
         self.submitted_sequence = sequence;
         self.replication.submit_record(sequence, &record);
         if let Some(host) = &mut self.host {
+            if !host.has_room(record.len()) {
+                return Box::pin(self.write_oversized_record(sequence, record)).await;
+            }
             host.submit_record(sequence, record);
             return Ok(());
         }
@@ -153,6 +156,31 @@ impl Storage {
             waker.iter().for_each(|waker| waker.notify_one());
             Ok(())
         })
+    }
+
+    /// Writes a record that exceeds a limit of the host daemon to the node's own log, after those that the daemon has.
+    async fn write_oversized_record(&mut self, sequence: Sequence, record: Vec<u8>) -> anyhow::Result<()> {
+        self.finish_host_entries().await?;
+        let record_bytes = record.len();
+        let checkpoint = self.run_wal_job(move |wal| wal.absorb_tail(&record))?.context("cannot append to the WAL")?;
+        self.host.iter_mut().for_each(|host| host.restart_tail(sequence, record_bytes, checkpoint));
+        Ok(())
+    }
+
+    async fn finish_host_entries(&mut self) -> anyhow::Result<()> {
+        let Some(host) = &mut self.host else { return Ok(()) };
+        let result = host.finish_entries().await;
+        self.record_host_loss(result)
+    }
+
+    /// Blocks until `job` has run.
+    fn run_wal_job<T: Send + Sync + 'static>(
+        &mut self,
+        job: impl FnOnce(&mut SharedWal) -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.wal.submit_job(move |wal| Ok(sender.send(job(wal))?))?;
+        receiver.recv().context("an earlier write to the WAL has failed")
     }
 
     /// Returns the newest submitted record that is durable, on an in-sync standby too, or the error of a failed write.
@@ -190,20 +218,19 @@ impl Storage {
             result = host.wait_for_wake() => result,
             result = job_report => result,
         };
+        self.record_host_loss(result)
+    }
+
+    fn record_host_loss(&mut self, result: anyhow::Result<()>) -> anyhow::Result<()> {
         if result.as_ref().is_err_and(|error| error.is::<RecordsLost>()) {
-            let (sender, receiver) = std::sync::mpsc::channel();
-            self.wal.submit_job(move |wal| Ok(sender.send(wal.witness.mark_stale(StaleReason::RecordsMissing))?))?;
-            receiver.recv()??;
+            self.run_wal_job(|wal| wal.witness.mark_stale(StaleReason::RecordsMissing))??;
         }
         result
     }
 
     /// Waits until every submitted record is durable.
     pub async fn finish_records(mut self) -> anyhow::Result<()> {
-        while self.host.as_mut().is_some_and(|host| host.poll_durable() < self.submitted_sequence) {
-            self.request_host_wake(Some(self.submitted_sequence), None);
-            self.wait_for_progress().await?;
-        }
+        self.finish_host_entries().await?;
         self.wal.finish_jobs().map(drop)
     }
 

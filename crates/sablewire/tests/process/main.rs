@@ -10,6 +10,7 @@ mod environment;
 mod experiments;
 mod fee_accounting;
 mod history_retention;
+mod host_daemon;
 mod http;
 mod init_process;
 mod invoice_rules;

@@ -177,15 +177,25 @@ impl SharedWal {
         Ok(())
     }
 
+    /// Durably appends the tail's records, followed by `record`, to the node's own log, and revokes the tail's writer.
+    /// Returns the checkpoint that must replace every entry of the tail.
+    pub fn absorb_tail(&mut self, record: &[u8]) -> Result<Checkpoint, StoreError> {
+        let (server, tail_id) = self.tail.as_ref().expect("the log was opened with a server");
+        let tail = server.read_tail(*tail_id).map_err(StoreError::Host)?.filter(|tail| !tail.is_stale);
+        let tail = tail.ok_or_else(|| StoreError::Host(io::Error::other("it has lost records of this node")))?;
+        let mut records = { tail }.join_records(self.wal.next_id);
+        records.extend_from_slice(record);
+        self.append(&records)?;
+        Ok(Checkpoint(self.wal.next_id))
+    }
+
     /// Leaves the directory complete, so that it can be moved, and opens without the host daemon.
     pub fn close(mut self) -> Result<(), StoreError> {
-        let Some((server, tail_id)) = self.tail.take() else {
-            return self.witness.record_clean_stop(self.wal.get_position());
-        };
-        let tail = server.read_tail(tail_id).map_err(StoreError::Host)?.filter(|tail| !tail.is_stale);
-        let tail = tail.ok_or_else(|| StoreError::Host(io::Error::other("it has lost records of this node")))?;
-        self.append(&tail.join_records(self.wal.next_id))?;
+        if self.tail.is_some() {
+            self.absorb_tail(&[])?;
+        }
         self.witness.record_clean_stop(self.wal.get_position())?;
+        let Some((server, tail_id)) = self.tail else { return Ok(()) };
         server.delete_tail(tail_id).map_err(StoreError::Host)?;
         (fs::remove_file(&self.marker_path).and_then(|()| files::sync_parent_directory(&self.marker_path)))
             .map_err(|error| StoreError::Write { path: self.marker_path, error })

@@ -1,0 +1,47 @@
+//! A node at the limits of its host daemon.
+
+use rustix::process::{Pid, Signal, kill_process};
+use sablewire_node::Scope;
+use serde_json::json;
+
+use crate::{network::*, testbed::*};
+
+fn start_hosted_node() -> (Testbed, Process, Node) {
+    let (testbed, [mut node]) = Testbed::create(["alice"]);
+    let path = testbed.directory.path();
+    let host = Process::spawn(create_command(path, &["host", "host", "--threads=1"]), path.join("host.log"));
+    wait_until("the host daemon listens", || path.join("host/socket").exists());
+    node.set_config_value("host_directory", path.join("host").to_str().unwrap());
+    node.restart();
+    node.wait_until_synced();
+    (testbed, host, node)
+}
+
+#[test]
+fn record_over_the_limit_of_the_daemon_is_durable() {
+    const BATCH_COUNT: u64 = 125;
+    let (testbed, _host, mut node) = start_hosted_node();
+    // Without a lease no invoice expires, so the next heartbeat cancels all of them in one record of over 64 MiB.
+    let ledger_pid = Pid::from_child(&testbed.ledger.child);
+    kill_process(ledger_pid, Signal::STOP).unwrap();
+    node.restart();
+    let request = json!({"amount_msat": 1000, "description": "x".repeat(400), "expiry_ms": 1});
+    let batch = json!({"requests": vec![request; 1000], "omit_text": true}).to_string();
+    for _ in 0..BATCH_COUNT {
+        assert_eq!(node.send_request(&node.read_token(Scope::Admin), "POST", "/v1/invoices/batch", &batch).0, 200);
+    }
+    let earlier_invoice = node.create_invoice();
+    let get_last_status = |node: &Node| {
+        node.get(&format!("/v1/invoices?start_index={}", BATCH_COUNT * 1000 - 1))["items"][0]["status"].clone()
+    };
+    assert_eq!(get_last_status(&node), "open");
+    kill_process(ledger_pid, Signal::CONT).unwrap();
+    wait_until("the invoices have expired", || get_last_status(&node) == "cancelled");
+
+    let later_invoice = node.create_invoice();
+    kill_process(ledger_pid, Signal::STOP).unwrap();
+    node.restart();
+    assert_eq!(get_last_status(&node), "cancelled");
+    assert_eq!(node.get("/v1/getinfo")["has_lost_data"], false);
+    [earlier_invoice, later_invoice].iter().for_each(|invoice| assert_status(&node.get_invoice(invoice), "open"));
+}
