@@ -182,3 +182,31 @@ fn rollback_of_a_shard_marks_its_tails_as_stale() {
     std::fs::rename(old_directory, &directory).unwrap();
     assert_eq!([(); 2].map(|()| open_log().find_next_index(1)), [None; 2]);
 }
+
+#[test]
+fn restarts_do_not_accumulate_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_log = || TailLog::open(directory.path(), None, false, LOG_OPTIONS).unwrap();
+    for tail_id in 0..10 {
+        let mut log = open_log();
+        log.create_tail(tail_id, 0);
+        log.append_entry(tail_id, &tail_id.to_le_bytes());
+        log.write_batch().unwrap();
+        if let Some(compaction) = log.rotate_if_full().unwrap() {
+            compaction.obsolete_paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+            for (key, entry) in compaction.keys.into_iter().zip(compaction.entries.unwrap()) {
+                log.move_entry(key, &entry.unwrap());
+            }
+            log.write_batch().unwrap();
+        }
+    }
+    let names = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let names: Vec<_> = names.filter(|name| name.starts_with("generation.")).collect();
+    // Three are in use, and the entries of one have just been moved.
+    assert!(names.len() <= 4, "{names:?}");
+    let log = open_log();
+    for tail_id in 0..10 {
+        let (_, entries) = log.open_tail(tail_id).unwrap().unwrap();
+        assert_eq!(entries.map(Result::unwrap).collect::<Vec<_>>(), [tail_id.to_le_bytes()]);
+    }
+}

@@ -76,6 +76,8 @@ pub struct TailLog {
     counter_repaired_at: Instant,
     tails: BTreeMap<u64, Tail>,
     retained_generations: BTreeSet<u64>,
+    /// A generation has started since the last [`Compaction`]. An opening starts one too.
+    is_compaction_due: bool,
     /// Starts with its own offset in the file, as a `u64`.
     batch: Vec<u8>,
 }
@@ -105,6 +107,7 @@ impl TailLog {
             retained_generations: list_generations(&directory).map_err(wrap_error)?,
             epoch: confirmed.map_or(epoch, |(epoch, _)| epoch + 1),
             counter_repaired_at: Instant::now(),
+            is_compaction_due: false,
             batch: Vec::new(),
             directory,
             options,
@@ -193,13 +196,15 @@ impl TailLog {
         Ok(())
     }
 
-    /// Starts a new file if the current one is full.
+    /// Starts a new file if the current one is full. Returns one compaction for each new file.
     pub fn rotate_if_full(&mut self) -> Result<Option<Compaction>, StoreError> {
-        if self.wal.get_size().record_bytes < self.options.generation_bytes {
+        self.write_batch()?;
+        if self.wal.get_size().record_bytes >= self.options.generation_bytes {
+            self.start_generation()?;
+        }
+        if !std::mem::take(&mut self.is_compaction_due) {
             return Ok(None);
         }
-        self.write_batch()?;
-        self.start_generation()?;
         let obsolete_paths = self.take_obsolete_paths();
         let live_bytes: u64 = self.tails.values().map(|tail| tail.byte_count).sum();
         let max_bytes =
@@ -222,6 +227,7 @@ impl TailLog {
             .replace_unused_file(index.len() + self.options.generation_bytes + self.options.generation_bytes / 32)?;
         self.wal.write_snapshot(&index)?;
         self.advance_counter();
+        self.is_compaction_due = true;
         self.retain_generation()
     }
 
