@@ -24,6 +24,8 @@ pub enum Output {
         peer: NodeId,
         reason: String,
     },
+    /// Dial the connected peer once. Its connection stays until a new one replaces it.
+    Redial(NodeId),
     Ledger(LedgerRequest),
     /// The result of [`crate::Switch::open_channel`] or [`crate::Switch::transfer_funds`].
     Receipt {

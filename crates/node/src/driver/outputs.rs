@@ -29,6 +29,7 @@ impl Driver {
                     self.send_to_peer(peer, (*dispatch_time.get_or_insert_with(Instant::now), message))
                 }
                 Output::Disconnect { peer, reason } => self.disconnect_peer(peer, &reason),
+                Output::Redial(peer) => self.peers.schedule_replacement_dial(peer, self.now),
                 Output::Ledger(request) => self.ledger.send_request(&request),
                 Output::Receipt { nonce, receipt } => self.receipts.add_receipt(nonce, &receipt),
                 Output::PaymentResolved(payment) => {

@@ -96,6 +96,13 @@ impl PeerTable {
         self.dial_queue.insert((time, node_id));
     }
 
+    pub fn schedule_replacement_dial(&mut self, node_id: NodeId, now: Timestamp) {
+        if let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.dial_state == DialState::Idle) {
+            peer.dial_state = DialState::Scheduled(now);
+            self.dial_queue.insert((now, node_id));
+        }
+    }
+
     fn cancel_scheduled_dial(&mut self, node_id: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node_id)
             && let DialState::Scheduled(time) = peer.dial_state

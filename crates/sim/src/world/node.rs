@@ -264,6 +264,12 @@ impl World {
                     let target = self.find_attached_host(host, self.node_indices[&peer]);
                     target.into_iter().for_each(|target| self.close_connection(host, target));
                 }
+                Output::Redial(peer) => {
+                    let target = self.find_attached_host(host, self.node_indices[&peer]);
+                    if let Some(target) = target.filter(|target| self.get_host(*target).is_running()) {
+                        self.break_connection(host, target);
+                    }
+                }
                 Output::Ledger(request) => {
                     self.send_payload(host, self.get_primary(LEDGER), Payload::Request(request), delay_us)
                 }

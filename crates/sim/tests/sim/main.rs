@@ -26,5 +26,6 @@ mod restored_results;
 mod results;
 mod routing;
 mod scenario;
+mod stalled_connections;
 mod support;
 mod wal;

@@ -20,6 +20,7 @@ mod payout;
 mod peer;
 mod rebuild;
 mod results;
+mod stalled_connections;
 mod takeover;
 mod views;
 mod wallet;
@@ -31,7 +32,7 @@ pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;
 use sablewire_archive::Directory;
-use sablewire_proto::{InstanceId, Scid, crypto::Keyring};
+use sablewire_proto::{InstanceId, NodeId, Scid, crypto::Keyring};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
@@ -84,6 +85,7 @@ pub struct Switch {
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
     takeover_forwards: Option<Vec<HtlcKey>>,
+    connection_stalls: BTreeMap<NodeId, stalled_connections::ConnectionStall>,
     exit_reason: Option<ExitReason>,
     /// When the changes on which no message depends are written.
     commit_deadline: Option<NodeTime>,
@@ -149,6 +151,7 @@ impl Switch {
             notice_times: BTreeMap::new(),
             predecessor_deadline: None,
             takeover_forwards: None,
+            connection_stalls: BTreeMap::new(),
             exit_reason: None,
             commit_deadline: Some(context.now()),
             context,
@@ -187,7 +190,10 @@ impl Switch {
                 Task::Htlc(HtlcRef::Outgoing(key)) => self.advance_outgoing(key),
                 Task::Link(scid) => self.advance_link(scid),
                 Task::Ping(scid) => state.links.get_mut(scid).ping_peer(context),
-                Task::Keepalive => state.links.ping_idle_peers(context),
+                Task::Keepalive => {
+                    state.links.ping_idle_peers(context);
+                    self.redial_stalled_peers()
+                }
                 Task::Invoice { index } => self.end_hold(index),
                 Task::Payment { index } => self.advance_payment(index),
                 Task::Heartbeat => self.ledger.request_heartbeat(context),

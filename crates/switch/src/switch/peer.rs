@@ -26,6 +26,7 @@ impl Switch {
         self.admit_peer_process(peer, grant)?;
         self.handle_peer_disconnected(peer);
         self.state.links.set_connected(peer, true);
+        self.record_new_connection(&peer);
         self.run_ready_tasks();
         Ok(())
     }
@@ -47,6 +48,7 @@ impl Switch {
 
     pub fn handle_peer_message(&mut self, verified: VerifiedMessage) {
         let scid = verified.message.scid();
+        self.record_delivery(&verified.peer, &verified.message);
         if let Err(violation) = self.dispatch_message(verified) {
             self.context.raise_alert(Alert::ProtocolViolation { scid, description: violation.to_string() });
             self.freeze_link(scid, CloseReason::ProtocolViolation);

@@ -64,9 +64,15 @@ impl Link {
 
     fn is_answering(&self, now: NodeTime) -> bool {
         self.is_active()
-            && !matches!(self.liveness, Liveness::Pinged { timeout_at, .. } if timeout_at <= now)
+            && !self.is_answer_overdue(now)
             && self.channel.unacknowledged_updates().len() < MAX_UNACKNOWLEDGED_UPDATE_COUNT
             && self.add_deadlines.front().is_none_or(|(_, deadline)| now < *deadline)
+    }
+
+    /// The peer has not answered a `Reestablish`, or a ping within its timeout.
+    pub fn is_answer_overdue(&self, now: NodeTime) -> bool {
+        matches!(self.session, Session::Reestablishing { .. })
+            || matches!(self.liveness, Liveness::Pinged { timeout_at, .. } if timeout_at <= now)
     }
 
     pub fn is_usable(&self, now: NodeTime) -> bool {

@@ -1,0 +1,61 @@
+//! Replaces a connection that stays open and delivers nothing. TCP cannot see that if a proxy acknowledges the bytes.
+
+use std::collections::BTreeSet;
+
+use sablewire_proto::{NodeId, wire::PeerMessage};
+
+use super::Switch;
+use crate::outbox::Output;
+
+const MAX_BACKOFF_EXPONENT: u8 = 5;
+
+/// A peer that has owed an answer at the end of a keepalive interval, and has answered no ping since.
+#[derive(Default)]
+pub(super) struct ConnectionStall {
+    /// The consecutive intervals that have ended so, since the peer's last message.
+    interval_count: u8,
+    /// Each replacement doubles the timeout, so that a slow link finally carries a long message.
+    backoff_exponent: u8,
+}
+
+impl ConnectionStall {
+    fn has_timed_out(&self) -> bool {
+        self.interval_count > 1 << self.backoff_exponent
+    }
+}
+
+impl Switch {
+    /// Call it at the end of each keepalive interval. It counts intervals, so a pause of this process replaces nothing.
+    pub(super) fn redial_stalled_peers(&mut self) {
+        let now = self.context.now();
+        let overdue_peers: BTreeSet<_> =
+            self.state.links.iter().filter(|link| link.is_answer_overdue(now)).map(|link| link.peer()).collect();
+        for (peer, stall) in &mut self.connection_stalls {
+            if !overdue_peers.contains(peer) {
+                stall.interval_count = 0;
+            }
+        }
+        for peer in overdue_peers {
+            let stall = self.connection_stalls.entry(peer).or_default();
+            stall.interval_count = stall.interval_count.saturating_add(1);
+            if stall.has_timed_out() {
+                self.context.outbox.push_immediate(Output::Redial(peer));
+            }
+        }
+    }
+
+    pub(super) fn record_new_connection(&mut self, peer: &NodeId) {
+        if let Some(stall) = self.connection_stalls.get_mut(peer) {
+            let backoff_exponent = (stall.backoff_exponent + u8::from(stall.has_timed_out())).min(MAX_BACKOFF_EXPONENT);
+            *stall = ConnectionStall { interval_count: 0, backoff_exponent };
+        }
+    }
+
+    pub(super) fn record_delivery(&mut self, peer: &NodeId, message: &PeerMessage) {
+        if matches!(message, PeerMessage::Ack { .. }) {
+            self.connection_stalls.remove(peer);
+        } else if let Some(stall) = self.connection_stalls.get_mut(peer) {
+            stall.interval_count = 0;
+        }
+    }
+}
