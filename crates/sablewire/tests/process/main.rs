@@ -21,6 +21,7 @@ mod limits;
 mod metrics;
 mod network;
 mod operator_errors;
+mod other_network;
 mod ownership;
 mod partition;
 mod payment_flow;

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The format that this release writes. It reads every earlier one.
-pub const STORAGE_VERSION: u16 = 3;
+pub const STORAGE_VERSION: u16 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -30,6 +30,10 @@ pub enum RecoveryError {
     UnsupportedVersion(u16),
     #[error("stored data belongs to node {stored}, but the seed is that of node {actual}")]
     WrongNode { stored: NodeId, actual: NodeId },
+    #[error("stored data belongs to network {stored}, but ledger.network_id is {actual}")]
+    WrongNetwork { stored: NodeId, actual: NodeId },
+    #[error("the stored channels were not signed on the network of ledger.network_id {0}")]
+    ForeignProofs(NodeId),
     #[error("stored data is malformed: {0}")]
     Malformed(#[from] std::io::Error),
 }
@@ -73,4 +77,6 @@ pub(crate) enum Entry<'a> {
     ArchivedInvoices(Box<HistoryManifest>),
     ArchivedPayments(Box<HistoryManifest>),
     ReplayTags(Cow<'a, [ReplayTag]>),
+    /// The network whose ledger has answered this node.
+    Network(NodeId),
 }

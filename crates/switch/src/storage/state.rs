@@ -40,6 +40,8 @@ pub(crate) struct State {
     pub recovery: Recovery,
     pub ownership: NodeOwnership,
     settings: Option<Settings>,
+    /// `None` until a ledger has answered, so that a mistyped `network_id` can be corrected.
+    network_id: Option<NodeId>,
     are_settings_changed: bool,
     saved_totals: Totals,
     last_record_bytes: usize,
@@ -73,6 +75,7 @@ impl State {
             recovery,
             ownership: NodeOwnership::default(),
             settings: None,
+            network_id: None,
             are_settings_changed: false,
             saved_totals,
             last_record_bytes: 0,
@@ -103,12 +106,32 @@ impl State {
             results = last_results.take();
         }
         decoder.select_version(STORAGE_VERSION, &mut apply)?;
+        state.check_network(context)?;
         state.payments.migrate_dropped_payments(context.clock.wall_time());
         state.write_changes(Sequence::default(), |_| ());
         context.outbox.resume_after(Sequence(state.accounting.totals().wal_record_count));
         format2::assign_tags(context, &mut state);
         results.into_iter().for_each(|result| state.recovery.add_last_result(result));
         Ok((state, stored_time))
+    }
+
+    /// Another network's ticks and registry would decide this one's HTLCs. Formats 1 to 3 show their network only by signatures.
+    fn check_network(&self, context: &Context) -> Result<(), RecoveryError> {
+        let actual = context.identity.network_id;
+        if let Some(stored) = self.network_id {
+            return if stored == actual { Ok(()) } else { Err(RecoveryError::WrongNetwork { stored, actual }) };
+        }
+        let mut links = self.links.iter().filter(|link| link.channel().incoming.sequence() > 0).peekable();
+        let is_valid = links.peek().is_none()
+            || links.any(|link| {
+                link.channel().incoming.proof.header.is_signed_by(&link.peer(), &*context.keyring, &actual)
+            });
+        if is_valid { Ok(()) } else { Err(RecoveryError::ForeignProofs(actual)) }
+    }
+
+    /// Call it before anything that the ledger has sent changes the state.
+    pub fn bind_network(&mut self, context: &Context) {
+        self.are_settings_changed |= self.network_id.replace(context.identity.network_id).is_none();
     }
 
     /// The ledger's tick length, if the node has ever heard it.
@@ -200,6 +223,7 @@ impl State {
             prebooked_fee: accounting.prebooked_fee(),
         });
         self.settings.iter().for_each(|settings| write(Entry::Settings(Borrowed(settings))));
+        self.network_id.into_iter().for_each(|network_id| write(Entry::Network(network_id)));
         write(Entry::Reputation(Borrowed(admission_control.admission().reputation())));
         admission_control.list_snapshot_events().for_each(|event| write(Entry::AdmissionEvent(event)));
         write(Entry::ReplayTags(Borrowed(admission_control.forwarded_onions.unbatched())));
@@ -223,6 +247,7 @@ impl State {
         self.saved_totals = *self.accounting.totals();
         if let Some(settings) = self.settings.as_ref().filter(|_| take(&mut self.are_settings_changed)) {
             write(Entry::Settings(Borrowed(settings)));
+            self.network_id.into_iter().for_each(|network_id| write(Entry::Network(network_id)));
         }
         self.links.drain_changes(sequence, |scid, info, events| {
             info.into_iter().for_each(|info| write(Entry::Link(Borrowed(info))));
@@ -253,6 +278,7 @@ impl State {
                     .reset_admission(serde_json::from_str(&settings.admission_config).map_err(io::Error::from)?, None);
                 self.settings = Some(settings.into_owned());
             }
+            Entry::Network(network_id) => self.network_id = Some(network_id),
             Entry::Link(info) => {
                 check_node_id(context, info.record.nodes[info.side.index()])?;
                 self.set_link_info(info.into_owned());

@@ -44,6 +44,7 @@ impl Switch {
     }
 
     pub fn handle_ledger_event(&mut self, event: LedgerEvent) {
+        self.state.bind_network(&self.context);
         match event {
             _ if self.exit_reason.is_some() => {}
             LedgerEvent::Ownership(ownership) => self.handle_ownership(ownership),
