@@ -202,7 +202,7 @@ impl NodeConfig {
         self.announced_address.clone().unwrap_or_else(|| self.listen_address.to_string())
     }
 
-    fn validate(&self) -> anyhow::Result<()> {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
         let Self { alias, listen_address, api, .. } = self;
         ensure!(alias.len() <= MAX_ALIAS_BYTES, "alias {alias:?} exceeds {MAX_ALIAS_BYTES} bytes");
         ensure!(

@@ -29,7 +29,7 @@ use tokio::{
 };
 
 use crate::{
-    api::{Api, Credentials},
+    api::Api,
     clock::Clock,
     config::NodeConfig,
     connection::Network,
@@ -42,9 +42,10 @@ use crate::{
     replay_files::ReplayDirectory,
     results::{ResultDirectory, ResultWriter},
     seed::read_seed_file,
-    standby::{Pair, Replication, apply_inherited_settings},
+    standby::{Pair, Replication},
     termination::TerminationSignals,
-    tls::ServerIdentity,
+    tls::{ServerIdentity, create_acceptor},
+    token_store::TokenStore,
 };
 
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
@@ -102,9 +103,11 @@ impl Daemon {
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let pair = Pair::open(&config, Arc::clone(&keyring), is_standby)?;
-        let Some(disk_claim) = pair.wait_until_candidate(&seed)? else { return Ok(()) };
-        let config = apply_inherited_settings(config)?;
-        pair.set_config(&config);
+        let tokens = TokenStore::new(seed, config_path.clone(), config.data_directory.clone());
+        let mut reloader = Box::new(Reloader::new(config_path, config, Arc::clone(&tokens), tls, logger, hangups));
+        let Some(disk_claim) = pair.wait_until_candidate(&mut reloader)? else { return Ok(()) };
+        reloader.effective.apply_inherited_settings()?;
+        let config = reloader.effective.config.clone();
         let mut instance_lock = acquire_instance_lock(&config.data_directory);
         let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);
         let environment = Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), graph) };
@@ -112,6 +115,8 @@ impl Daemon {
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
         let (mut switch, mut files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
+        tokens.issue_tokens(config.api.token_generation, files.wal.witness.get_verdict() == Verdict::Current)?;
+        reloader.share_settings(&pair);
         switch.set_disk_claim(disk_claim);
         pair.record_disk_proof(files.wal.witness.has_predecessor_ended());
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
@@ -136,12 +141,11 @@ impl Daemon {
         let handle = DriverHandle { calls: call_sender };
         let results = ResultWriter { driver: handle.clone() };
         let replication = Replication::new(Arc::clone(&pair), handle.clone());
-        let credentials = Credentials::issue(&config, &seed, tls)?;
-        let api = Arc::new(Api::new(&config, keyring.clone(), credentials, handle.clone(), Arc::clone(&pair)));
+        let tls = create_acceptor(reloader.tls.as_ref(), &config.data_directory)?;
+        let api =
+            Arc::new(Api::new(&config, keyring.clone(), Arc::clone(&tokens), tls, handle.clone(), Arc::clone(&pair)));
         workers.spawn(terminations.stop_on_signal(handle.clone(), Arc::clone(&pair)));
-        let reloader =
-            Reloader { config_path, config: config.clone(), seed, logger, api: Arc::clone(&api), driver: handle };
-        workers.spawn(reloader.handle_signals(hangups));
+        workers.spawn(reloader.handle_signals(Arc::clone(&api), handle));
         let network = Arc::new(Network {
             transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
             codec: switch.codec(),
@@ -164,7 +168,7 @@ impl Daemon {
             results,
             clock,
             Arc::clone(&network),
-            ledger,
+            (ledger, tokens),
             pacer,
         ));
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);

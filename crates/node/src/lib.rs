@@ -10,6 +10,7 @@ mod api;
 pub mod backup;
 mod clock;
 pub mod config;
+mod config_changes;
 mod connection;
 mod daemon;
 mod driver;
@@ -30,6 +31,7 @@ pub mod standby;
 mod termination;
 pub mod tls;
 pub mod token;
+mod token_store;
 
 pub use config::NodeConfig;
 pub use daemon::Daemon;

@@ -1,7 +1,7 @@
 //! The API's certificate.
 
 use std::{
-    fs, io,
+    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -25,7 +25,7 @@ pub fn get_served_certificate_path(data_directory: &Path) -> PathBuf {
 }
 
 pub(crate) struct ServerIdentity {
-    pub acceptor: TlsAcceptor,
+    acceptor: TlsAcceptor,
     certificate_pem: Vec<u8>,
 }
 
@@ -43,8 +43,15 @@ impl ServerIdentity {
             .with_single_cert(certificates, key);
         Ok(Self { acceptor: Arc::new(server_config.context("api.tls")?).into(), certificate_pem })
     }
+}
 
-    pub fn write_certificate(&self, data_directory: &Path) -> io::Result<()> {
-        replace_private_file(&get_served_certificate_path(data_directory), &self.certificate_pem)
-    }
+/// Also writes the copy of the certificate that local commands pin.
+pub(crate) fn create_acceptor(
+    identity: Option<&ServerIdentity>,
+    data_directory: &Path,
+) -> anyhow::Result<Option<TlsAcceptor>> {
+    let Some(ServerIdentity { acceptor, certificate_pem }) = identity else { return Ok(None) };
+    replace_private_file(&get_served_certificate_path(data_directory), certificate_pem)
+        .context("cannot copy the certificate to data_directory")?;
+    Ok(Some(acceptor.clone()))
 }

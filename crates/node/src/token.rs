@@ -7,12 +7,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::Context;
 use sablewire_proto::crypto::Seed;
 use sablewire_store::files::replace_private_file;
 
 use crate::frame::{encode_frame, read_frame};
 
-/// Holds the highest `api.token_generation` that the node has used, unless that is 0.
+/// Holds the highest generation that the node has used, unless that is 0.
 const GENERATION_FILE_NAME: &str = "token-generation";
 
 /// Each scope includes the ones before it.
@@ -37,7 +38,7 @@ impl Scope {
     }
 }
 
-/// `token_generation` is the configuration's `api.token_generation`.
+/// A new node's `token_generation` is the configuration's `api.token_generation`.
 pub fn derive_token(seed: &Seed, scope: Scope, token_generation: u32) -> String {
     let mut hasher = blake3::Hasher::new_derive_key("sablewire 1 API token");
     hasher.update(seed).update(&token_generation.to_le_bytes()).update(scope.name().as_bytes());
@@ -62,30 +63,28 @@ pub(crate) fn raise_generation(data_directory: &Path, token_generation: u32) -> 
     Ok(token_generation.max(stored_generation))
 }
 
+/// Writes each token to its file in `data_directory`.
+pub(crate) fn write_token_files(seed: &Seed, token_generation: u32, data_directory: &Path) -> anyhow::Result<()> {
+    Scope::ALL.into_iter().try_for_each(|scope| {
+        let path = get_token_path(data_directory, scope);
+        // All tokens have one length, so a reader never sees an empty file during a restart.
+        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path);
+        file.and_then(|mut file| file.write_all(derive_token(seed, scope, token_generation).as_bytes()))
+            .with_context(|| format!("cannot write the token file {}", path.display()))
+    })
+}
+
 pub(crate) struct TokenVerifier {
     /// `blake3::Hash` compares in constant time.
-    hashes: Vec<(Scope, blake3::Hash)>,
+    hashes: [(Scope, blake3::Hash); 3],
 }
 
 impl TokenVerifier {
-    /// Also writes each token to its file in `data_directory`.
-    pub fn issue_tokens(seed: &Seed, configured_generation: u32, data_directory: &Path) -> io::Result<Self> {
-        let token_generation = raise_generation(data_directory, configured_generation)?;
-        if token_generation > configured_generation {
-            tracing::warn!(
-                "api.token_generation {configured_generation} is revoked; using generation {token_generation}"
-            );
+    pub fn new(seed: &Seed, token_generation: u32) -> Self {
+        Self {
+            hashes: Scope::ALL
+                .map(|scope| (scope, blake3::hash(derive_token(seed, scope, token_generation).as_bytes()))),
         }
-        let mut hashes = Vec::new();
-        for scope in Scope::ALL {
-            let token = derive_token(seed, scope, token_generation);
-            let path = get_token_path(data_directory, scope);
-            // All tokens have one length, so a reader never sees an empty file during a restart.
-            let mut file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-            file.write_all(token.as_bytes())?;
-            hashes.push((scope, blake3::hash(token.as_bytes())));
-        }
-        Ok(Self { hashes })
     }
 
     pub fn find_scope(&self, token: &str) -> Option<Scope> {

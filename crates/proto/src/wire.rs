@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The version of the peer and ledger protocols, which the handshake compares.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// The most adds in one [`Update`].

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use openraft::{EntryPayload, LogIdOptionExt};
 use sablewire_proto::{
     NodeId, encode,
-    ledger::{Block, LedgerState, format_1, format_2},
+    ledger::{Block, LedgerState, format_1, format_2, format_3},
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -19,7 +19,7 @@ use super::{
 };
 
 /// Covers [`Image`], [`Record`] and the encodings of the state and the blocks in them.
-const FORMAT_VERSION: u16 = 3;
+const FORMAT_VERSION: u16 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StoredSnapshot {
@@ -111,6 +111,7 @@ impl Image {
                 image.convert_format(format_1::decode_state, format_1::decode_block)
             }
             2 => image.convert_format(format_2::decode_state, format_2::decode_block),
+            3 => image.convert_format(format_3::decode_state, format_3::decode_block),
             _ => Ok(()),
         }
         .with_context(|| format!("cannot convert format {version}"))?;

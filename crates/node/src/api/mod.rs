@@ -26,54 +26,31 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use sablewire_api::ApiError;
-use sablewire_proto::{
-    NodeId,
-    crypto::{Keys, Seed},
-};
+use sablewire_proto::{NodeId, crypto::Keys};
 use sablewire_transport::ConnectionSlot;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::{Notify, Semaphore},
+    sync::Semaphore,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
 
 use self::socket::{SharedStream, wait_for_failure};
-use crate::{
-    config::NodeConfig, driver::DriverHandle, limits::*, standby::Pair, tls::ServerIdentity, token::TokenVerifier,
-};
+use crate::{config::NodeConfig, driver::DriverHandle, limits::*, standby::Pair, token_store::TokenStore};
 
 pub type ApiResult<T> = Result<T, ApiError>;
-
-/// The part of the API that a reload replaces.
-pub struct Credentials {
-    tokens: TokenVerifier,
-    tls: Option<TlsAcceptor>,
-}
-
-impl Credentials {
-    /// Also writes what local commands need to the data directory.
-    pub fn issue(config: &NodeConfig, seed: &Seed, tls: Option<ServerIdentity>) -> anyhow::Result<Self> {
-        if let Some(tls) = &tls {
-            tls.write_certificate(&config.data_directory).context("cannot copy the certificate to data_directory")?;
-        }
-        let tokens = TokenVerifier::issue_tokens(seed, config.api.token_generation, &config.data_directory);
-        Ok(Self { tokens: tokens.context("cannot write the token files")?, tls: tls.map(|tls| tls.acceptor) })
-    }
-}
 
 pub struct Api {
     driver: DriverHandle,
     pub pair: Arc<Pair>,
     keyring: Arc<Keys>,
     network_id: NodeId,
-    credentials: RwLock<Credentials>,
-    revocation: Notify,
+    tokens: Arc<TokenStore>,
+    tls: RwLock<Option<TlsAcceptor>>,
     history_directory: PathBuf,
     is_fault_injection_enabled: bool,
     pipeline_permits: Arc<Semaphore>,
@@ -87,7 +64,8 @@ impl Api {
     pub fn new(
         config: &NodeConfig,
         keyring: Arc<Keys>,
-        credentials: Credentials,
+        tokens: Arc<TokenStore>,
+        tls: Option<TlsAcceptor>,
         driver: DriverHandle,
         pair: Arc<Pair>,
     ) -> Self {
@@ -96,8 +74,8 @@ impl Api {
             pair,
             keyring,
             network_id: config.ledger.network_id,
-            credentials: RwLock::new(credentials),
-            revocation: Notify::new(),
+            tokens,
+            tls: RwLock::new(tls),
             history_directory: crate::history::get_history_directory(&config.data_directory),
             is_fault_injection_enabled: config.testing.enable_fault_injection,
             pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
@@ -108,14 +86,9 @@ impl Api {
         }
     }
 
-    /// New requests need the new tokens, and new connections get the new certificate.
-    pub fn set_credentials(&self, credentials: Credentials) {
-        *self.credentials.write().unwrap() = credentials;
-    }
-
-    /// A pipeline or an event stream presents its token only once, so revoking the tokens must end them.
-    pub fn close_connections(&self) {
-        self.revocation.notify_waiters();
+    /// New connections get the new certificate.
+    pub fn set_acceptor(&self, tls: Option<TlsAcceptor>) {
+        *self.tls.write().unwrap() = tls;
     }
 
     pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
@@ -125,14 +98,15 @@ impl Api {
         tokio::select! {
             biased;
             () = clock_guard::detect_invalid_clock() => anyhow::bail!("the system clock is before 1970"),
-            () = self.revocation.notified() => anyhow::bail!("the tokens were revoked"),
+            // A pipeline or an event stream presents its token only once.
+            () = self.tokens.wait_for_revocation(self.tokens.get_generation()) => anyhow::bail!("the tokens were revoked"),
             result = Arc::clone(&self).serve_stream(SharedStream(&stream), &slot) => result,
             result = wait_for_failure(&stream, &slot) => Ok(result?),
         }
     }
 
     async fn serve_stream(self: Arc<Self>, stream: SharedStream<'_>, slot: &ConnectionSlot) -> anyhow::Result<()> {
-        let tls = self.credentials.read().unwrap().tls.clone();
+        let tls = self.tls.read().unwrap().clone();
         match tls {
             Some(tls) => {
                 let handshake = timeout(self.read_timeout, tls.accept(stream));

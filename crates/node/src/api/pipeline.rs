@@ -47,6 +47,7 @@ async fn read_available_lines(reader: &mut LineReader) -> Vec<LineResult> {
 
 impl Api {
     pub(super) async fn open_pipeline(self: Arc<Self>, request: Request, scope: Scope) -> Response {
+        let token_generation = self.tokens.get_generation();
         let expects_continue = request.headers().contains_key(hyper::header::EXPECT);
         let mut reader = LineReader::new(request.into_body(), MAX_BODY_BYTES);
         let mut first_line = None;
@@ -56,7 +57,14 @@ impl Api {
             tokio::task::yield_now().await;
         }
         let (responses, response_body) = mpsc::channel(MAX_UNSENT_RESULT_COUNT);
-        tokio::spawn(self.serve_pipeline(first_line, reader, responses, scope));
+        tokio::spawn(async move {
+            // Lines that have been read outlive the connection.
+            tokio::select! {
+                biased;
+                () = self.tokens.wait_for_revocation(token_generation) => {}
+                () = Arc::clone(&self).serve_pipeline(first_line, reader, responses, scope) => {}
+            }
+        });
         build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Streamed(response_body))
     }
 
@@ -113,6 +121,7 @@ impl Api {
         match command {
             PipelineCommand::Pay(request) => {
                 require_scope(scope, Scope::Admin)?;
+                self.require_confirmed_tokens()?;
                 let permit = self.reserve_items(1)?;
                 let payment = self.enqueue_payment(*request, true).await?;
                 Ok((id, Box::pin(async { payment.await.map(PipelineResult::Payment) }), permit))

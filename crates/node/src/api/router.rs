@@ -28,8 +28,21 @@ fn has_query_parameters(route: (&str, &[&str])) -> bool {
     )
 }
 
+/// Returns whether a change through this path moves no funds, reveals no secret and alters no record.
+fn is_reversible(segments: &[&str]) -> bool {
+    matches!(
+        segments,
+        ["v1", "invoices" | "pipeline" | "drain" | "stop"]
+            | ["v1", "invoices", "batch"]
+            | ["v1", "standby" | "faults", _]
+    )
+}
+
 impl Api {
     pub(super) async fn handle_request(self: Arc<Self>, request: Request, slot: &ConnectionSlot) -> Response {
+        if !self.tokens.is_confirmed() {
+            Box::pin(self.tokens.wait_for_confirmation()).await;
+        }
         let scope = self.authenticate(&request);
         if scope.is_some() {
             slot.protect_from_eviction();
@@ -49,14 +62,15 @@ impl Api {
         response
     }
 
+    pub(super) fn require_confirmed_tokens(&self) -> ApiResult<()> {
+        let message = "the node has started from an empty or stale data directory, and must reach the ledger to learn \
+                       whether the token is revoked";
+        if self.tokens.is_confirmed() { Ok(()) } else { Err(ApiError::new(ErrorCode::Unavailable, message)) }
+    }
+
     fn authenticate(&self, request: &Request) -> Option<Scope> {
         let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        self.credentials
-            .read()
-            .unwrap()
-            .tokens
-            .find_scope(token.trim())
-            .filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+        self.tokens.find_scope(token.trim()).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
     }
 
     pub(super) async fn route_request(self: Arc<Self>, request: Request, scope: Scope) -> ApiResult<Response> {
@@ -71,6 +85,9 @@ impl Api {
             _ => Scope::Admin,
         };
         require_scope(scope, required_scope)?;
+        if required_scope > Scope::ReadOnly && !is_reversible(route.1) {
+            self.require_confirmed_tokens()?;
+        }
         if let Some(query) = uri.query().filter(|query| !query.is_empty() && !has_query_parameters(route)) {
             return Err(reject_argument(format!("{method} {} has no query parameters, found {query:?}", uri.path())));
         }

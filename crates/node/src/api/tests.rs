@@ -13,7 +13,10 @@ use tokio::{
 };
 
 use super::*;
-use crate::config::{LedgerEndpoint, TlsConfig};
+use crate::{
+    config::{LedgerEndpoint, TlsConfig},
+    tls::{ServerIdentity, create_acceptor},
+};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -24,7 +27,9 @@ fn create_api(directory: &Path, driver: DriverHandle) -> Api {
     std::fs::create_dir_all(crate::get_history_directory(directory)).unwrap();
     let keyring = Arc::new(Keys::from_seed(&seed));
     let pair = crate::standby::Pair::open(&config, Arc::clone(&keyring), false).unwrap();
-    Api::new(&config, keyring, Credentials::issue(&config, &seed, None).unwrap(), driver, pair)
+    let tokens = TokenStore::new(seed, directory.join("node.toml"), directory.to_owned());
+    tokens.issue_tokens(0, true).unwrap();
+    Api::new(&config, keyring, tokens, None, driver, pair)
 }
 
 fn encode_invoice_command(invoice_count: usize) -> Vec<u8> {
@@ -151,7 +156,8 @@ async fn read_timeout_ends_each_stage_of_a_request() {
             read_timeout: SHORT_TIMEOUT,
             ..create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 })
         });
-        api.credentials.write().unwrap().tls = uses_tls.then(|| ServerIdentity::load(&tls_config).unwrap().acceptor);
+        let identity = uses_tls.then(|| ServerIdentity::load(&tls_config).unwrap());
+        api.set_acceptor(create_acceptor(identity.as_ref(), directory.path()).unwrap());
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         stream.write_all(request.as_bytes()).await.unwrap();

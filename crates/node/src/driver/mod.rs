@@ -44,6 +44,7 @@ use crate::{
     input::Input,
     limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
     results::ResultWriter,
+    token_store::TokenStore,
 };
 
 pub struct Driver {
@@ -61,6 +62,7 @@ pub struct Driver {
     peers: PeerTable,
     hosted: HostedPeers,
     ledger: LedgerClient,
+    tokens: Arc<TokenStore>,
     load: LoadEstimator,
     pacer: Pacer,
     detector: AttackDetector,
@@ -86,7 +88,7 @@ impl Driver {
         results: ResultWriter,
         clock: Clock,
         network: Arc<Network>,
-        ledger: LedgerClient,
+        (ledger, tokens): (LedgerClient, Arc<TokenStore>),
         pacer: Pacer,
     ) -> Self {
         Self {
@@ -104,6 +106,7 @@ impl Driver {
             peers: PeerTable::new(),
             hosted: HostedPeers::default(),
             ledger,
+            tokens,
             load: LoadEstimator::default(),
             pacer,
             detector: AttackDetector::default(),
@@ -248,6 +251,12 @@ impl Driver {
         }));
     }
 
+    pub fn publish_token_generation(&mut self) {
+        if let Some(request) = self.tokens.build_ledger_request().filter(|_| !self.network.is_isolated()) {
+            self.ledger.send_request(&request);
+        }
+    }
+
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
@@ -264,6 +273,9 @@ impl Driver {
     }
 
     fn handle_ledger_event(&mut self, event: ClientEvent) {
+        if let Some(request) = self.tokens.observe_ledger_event(&event) {
+            self.ledger.send_request(&request);
+        }
         self.receipts.observe_event(&event);
         match event {
             ClientEvent::Connected => self.switch.handle_ledger_connected(),

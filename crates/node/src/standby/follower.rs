@@ -4,10 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use sablewire_api::StandbyState;
-use sablewire_proto::{
-    crypto::Seed,
-    ledger::{DiskClaim, StandbyRecord},
-};
+use sablewire_proto::ledger::{DiskClaim, StandbyRecord, StandbyRequest};
 use sablewire_standby::{Follower, ReplicaState, Timeouts};
 use sablewire_store::{
     SharedWal,
@@ -25,17 +22,12 @@ use tokio::{
 use super::{
     Pair,
     ledger::{RecordClient, RecordEvent},
-    messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, create_transport},
+    messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
     replica::{ReplicaSession, SessionInput, open_wal, preserve_directory},
-    settings::store_settings,
 };
 use crate::{
-    api::{Api, Credentials},
-    config::NodeConfig,
-    driver::DriverHandle,
-    termination::TerminationSignals,
-    tls::ServerIdentity,
-    token,
+    api::Api, config::NodeConfig, driver::DriverHandle, reload::Reloader, termination::TerminationSignals,
+    tls::create_acceptor,
 };
 
 /// Of each listener.
@@ -46,7 +38,7 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(60);
 struct Standby<'a> {
     pair: &'a Pair,
     config: Arc<NodeConfig>,
-    seed: &'a Seed,
+    reloader: &'a mut Reloader,
     api: Arc<Api>,
     wal: SharedWal,
     follower: Follower,
@@ -55,7 +47,7 @@ struct Standby<'a> {
 }
 
 /// Returns the claim with which to start the node, or `None` after a stop request. The sockets and the WAL are then closed.
-pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<DiskClaim>> {
+pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader) -> anyhow::Result<Option<DiskClaim>> {
     let (config, membership) = (pair.get_config(), pair.get_membership());
     let mut wal = open_wal(&config)?;
     pair.record_disk_proof(wal.witness.has_predecessor_ended());
@@ -64,19 +56,22 @@ pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<Di
         wal.close()?;
         wal = open_wal(&NodeConfig { host_directory: None, ..NodeConfig::clone(&config) })?;
     }
+    reloader.tokens.issue_tokens(config.api.token_generation, wal.witness.get_verdict() == Verdict::Current)?;
+    reloader.follow_settings(None)?;
     // No request passes `Pair::admit_request`, so none needs a driver.
     let driver = DriverHandle { calls: mpsc::channel(1).0 };
     let api = Arc::new(Api::new(
         &config,
         Arc::clone(&pair.keyring),
-        issue_credentials(&config, seed)?,
+        Arc::clone(&reloader.tokens),
+        create_acceptor(reloader.tls.as_ref(), &config.data_directory)?,
         driver,
         Arc::clone(pair),
     ));
     let replica =
         ReplicaState { session: membership.session, is_current: wal.witness.get_verdict() == Verdict::Current };
     let follower = Follower::new(pair.timeouts, pair.member.clone(), replica);
-    let mut standby = Standby { pair, config, seed, api, wal, follower, session: None, start_time: Instant::now() };
+    let mut standby = Standby { pair, config, reloader, api, wal, follower, session: None, start_time: Instant::now() };
 
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let decision = runtime.block_on(async {
@@ -88,10 +83,6 @@ pub fn follow_primary(pair: &Arc<Pair>, seed: &Seed) -> anyhow::Result<Option<Di
     let decision = decision?;
     standby.wal.close().context("cannot close the WAL")?;
     Ok(decision.inspect(|claim| tracing::warn!(?claim, "asking the ledger for the node")))
-}
-
-fn issue_credentials(config: &NodeConfig, seed: &Seed) -> anyhow::Result<Credentials> {
-    Credentials::issue(config, seed, config.api.tls.as_ref().map(ServerIdentity::load).transpose()?)
 }
 
 /// Drops the connection of anyone but the node itself, such as a peer that still has this address.
@@ -113,6 +104,7 @@ impl Standby<'_> {
     async fn run(&mut self) -> anyhow::Result<Option<DiskClaim>> {
         let mut connections = self.start_listeners()?;
         let mut ledger = RecordClient::new(Arc::clone(&self.pair.keyring), &self.config.ledger);
+        ledger.tokens = Some(Arc::clone(&self.reloader.tokens));
         let mut terminations = TerminationSignals::install()?;
         let (mut is_stopping, mut is_isolated) = (self.pair.is_stopping.subscribe(), self.pair.is_isolated.subscribe());
         tracing::info!(listen_address = %self.config.listen_address, api_address = %self.config.api.listen_address, "standby started");
@@ -129,12 +121,18 @@ impl Standby<'_> {
                     RecordEvent::Record(record) => self.handle_record(&record)?,
                     RecordEvent::Connected => {
                         self.follower.handle_ledger_connected();
-                        ledger.send_request(sablewire_proto::ledger::StandbyRequest::Query);
+                        ledger.send_request(StandbyRequest::Query);
                         None
                     }
                 },
                 Some((hello, connection)) = connections.recv(), if is_reachable => {
                     self.handle_connection(hello, connection).await.map(|()| None)?
+                }
+                Some(()) = self.reloader.hangups.recv() => {
+                    self.reload_config();
+                    // Its answer makes the client publish a new token generation.
+                    is_reachable.then(|| ledger.send_request(StandbyRequest::Query));
+                    None
                 }
                 () = sleep_until(deadline) => None,
                 _ = is_isolated.changed() => None,
@@ -240,7 +238,7 @@ impl Standby<'_> {
                 PrimaryMessage::Records(records) => {
                     self.session.as_mut().expect("it has sent them").add_records(records)
                 }
-                PrimaryMessage::Settings(settings) => self.apply_settings(&settings),
+                PrimaryMessage::Settings(settings) => self.apply_settings(Some(settings)),
                 PrimaryMessage::Handover => {
                     is_handover = true;
                     Ok(())
@@ -255,13 +253,21 @@ impl Standby<'_> {
         Ok(self.follower.handle_handover().filter(|_| is_handover))
     }
 
-    fn apply_settings(&self, settings: &SettingsMessage) -> anyhow::Result<()> {
-        let previous_generation = token::read_generation(&self.config.data_directory);
-        store_settings(&self.config, settings).context("cannot store the primary's settings")?;
-        if settings.token_generation > previous_generation {
-            self.api.set_credentials(issue_credentials(&self.config, self.seed)?);
-        }
+    fn apply_settings(&mut self, message: Option<SettingsMessage>) -> anyhow::Result<()> {
+        let reply = self.reloader.follow_settings(message).context("cannot store the primary's settings")?;
+        self.session
+            .iter_mut()
+            .zip(reply)
+            .for_each(|(session, reply)| session.send_message(&StandbyMessage::Settings(reply)));
         Ok(())
+    }
+
+    fn reload_config(&mut self) {
+        let Some(reload) = self.reloader.reload_config(&self.api) else { return };
+        match self.apply_settings(None) {
+            Ok(()) => self.reloader.report_reload(reload, None),
+            Err(error) => tracing::error!("cannot complete the reload: {error:#}"),
+        }
     }
 
     async fn close_session(&mut self, reason: &dyn std::fmt::Display) {

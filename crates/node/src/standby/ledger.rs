@@ -10,7 +10,7 @@ use sablewire_proto::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::config::LedgerEndpoint;
+use crate::{config::LedgerEndpoint, token_store::TokenStore};
 
 /// A connection that is silent for this long after a request is replaced, without waiting for TCP's backoff.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -24,6 +24,8 @@ pub enum RecordEvent {
 
 pub struct RecordClient {
     client: LedgerClient,
+    /// Set in a process that has no other connection to the ledger.
+    pub tokens: Option<Arc<TokenStore>>,
     is_connected: bool,
     is_request_pending: bool,
     deadline: Instant,
@@ -32,7 +34,7 @@ pub struct RecordClient {
 impl RecordClient {
     pub fn new(keyring: Arc<Keys>, endpoint: &LedgerEndpoint) -> Self {
         let client = LedgerClient::new(keyring, endpoint.network_id, endpoint.addresses.clone());
-        Self { client, is_connected: false, is_request_pending: false, deadline: Instant::now() }
+        Self { client, tokens: None, is_connected: false, is_request_pending: false, deadline: Instant::now() }
     }
 
     /// Drops `request` while disconnected.
@@ -60,6 +62,9 @@ impl RecordClient {
             };
             (self.is_connected, self.is_request_pending) = (event != ClientEvent::Disconnected, false);
             self.deadline = Instant::now() + KEEPALIVE_INTERVAL;
+            if let Some(request) = self.tokens.as_ref().and_then(|tokens| tokens.observe_ledger_event(&event)) {
+                self.client.send_request(&request);
+            }
             match event {
                 ClientEvent::Connected => return RecordEvent::Connected,
                 ClientEvent::Event(LedgerEvent::Standby(event)) => {

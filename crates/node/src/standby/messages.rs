@@ -30,7 +30,7 @@ pub type Inventory = std::collections::BTreeMap<String, [u8; 32]>;
 /// The first message of a connection.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Hello {
-    /// [`PrimaryMessage`]s follow. The standby answers each batch with its durable sequence, an `Option<u64>`.
+    /// [`PrimaryMessage`]s follow. The standby answers with [`StandbyMessage`]s.
     Records(SessionStart),
     /// The standby sends an [`Inventory`], and then one [`CheckpointRequest`] at a time.
     Checkpoints(SessionId),
@@ -57,10 +57,28 @@ pub enum PrimaryMessage {
     Handover,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum StandbyMessage {
+    /// Answers each batch with the durable sequence, which is `None` before the first checkpoint.
+    Acknowledgement(Option<u64>),
+    Settings(SettingsReply),
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SettingsMessage {
+    /// Random. It changes with the primary's process and with its own edits, but not with the standby's.
+    pub revision_id: u64,
     pub token_generation: u32,
     pub toml: String,
+}
+
+/// The standby has stored a [`SettingsMessage`]. It repeats this after each reload.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct SettingsReply {
+    pub revision_id: u64,
+    pub token_generation: u32,
+    /// The edits of the standby's configuration file that the message lacks, by dotted key.
+    pub edits_json: String,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -19,7 +19,8 @@ mod replication;
 mod settings;
 
 pub use membership::{force_promotion, read_partner_api_address};
+pub(crate) use messages::{SettingsMessage, SettingsReply};
 pub use pair::Demoted;
 pub(crate) use pair::Pair;
 pub(crate) use replication::Replication;
-pub(crate) use settings::apply_inherited_settings;
+pub(crate) use settings::EffectiveConfig;

@@ -11,7 +11,7 @@ use std::{
 
 use sablewire_api::{ApiError, ErrorCode, MemberRole, StandbyState, StandbyStatus};
 use sablewire_proto::{
-    crypto::{Keys, Seed},
+    crypto::Keys,
     ledger::{DiskClaim, Member},
 };
 use sablewire_standby::Timeouts;
@@ -24,9 +24,10 @@ use tokio::{
 use super::{
     follower::follow_primary,
     membership::{Membership, get_marker_path},
+    messages::{SettingsMessage, SettingsReply},
     primary::{Command, PrimaryHandle},
 };
-use crate::config::NodeConfig;
+use crate::{config::NodeConfig, reload::Reloader};
 
 /// The longest that a request waits for the ledger to decide whether this process is the primary.
 const DECISION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -45,7 +46,10 @@ pub struct Pair {
     pub(super) primary: OnceLock<Arc<PrimaryHandle>>,
     pub(super) is_isolated: watch::Sender<bool>,
     pub(super) is_stopping: watch::Sender<bool>,
-    config: Mutex<Arc<NodeConfig>>,
+    pub(super) settings: Mutex<SettingsMessage>,
+    /// The standby's newest.
+    pub settings_reply: watch::Sender<Option<SettingsReply>>,
+    config: Arc<NodeConfig>,
     /// `None` while the data directory has no such file.
     membership: Mutex<Option<Membership>>,
     is_member: AtomicBool,
@@ -83,7 +87,9 @@ impl Pair {
             primary: OnceLock::new(),
             is_isolated: watch::Sender::new(false),
             is_stopping: watch::Sender::new(false),
-            config: Mutex::new(Arc::new(config.clone())),
+            settings: Mutex::default(),
+            settings_reply: watch::Sender::new(None),
+            config: Arc::new(config.clone()),
             membership: Mutex::new(membership),
             is_member: is_member.into(),
             may_be_rolled_back: false.into(),
@@ -95,11 +101,11 @@ impl Pair {
 
     /// Follows the primary for as long as this member is the standby. Returns the claim with which it then asks for the
     /// node, or `None` after a stop request.
-    pub fn wait_until_candidate(self: &Arc<Self>, seed: &Seed) -> anyhow::Result<Option<DiskClaim>> {
+    pub fn wait_until_candidate(self: &Arc<Self>, reloader: &mut Reloader) -> anyhow::Result<Option<DiskClaim>> {
         if self.status.borrow().role != MemberRole::Standby {
             return Ok(Some(if self.get_membership().is_forced { DiskClaim::Forced } else { DiskClaim::Current }));
         }
-        let claim = follow_primary(self, seed)?;
+        let claim = follow_primary(self, reloader)?;
         self.update_status(|status| (status.role, status.state) = (MemberRole::Candidate, StandbyState::Disconnected));
         Ok(claim)
     }
@@ -198,14 +204,20 @@ impl Pair {
         self.is_isolated.send_replace(is_isolated);
     }
 
-    /// Reports the configuration in effect, which the standby inherits.
-    pub fn set_config(&self, config: &NodeConfig) {
-        *self.config.lock().unwrap() = Arc::new(config.clone());
-        self.primary.get().into_iter().for_each(|primary| primary.send_command(Command::SendSettings));
+    /// Reports the settings in effect, which the standby inherits.
+    pub fn send_settings(&self, message: SettingsMessage) {
+        if std::mem::replace(&mut *self.settings.lock().unwrap(), message.clone()) != message {
+            self.primary.get().into_iter().for_each(|primary| primary.send_command(Command::SendSettings));
+        }
     }
 
+    pub fn subscribe_to_status(&self) -> watch::Receiver<StandbyStatus> {
+        self.status.subscribe()
+    }
+
+    /// Returns the configuration file as of the start.
     pub(super) fn get_config(&self) -> Arc<NodeConfig> {
-        Arc::clone(&self.config.lock().unwrap())
+        Arc::clone(&self.config)
     }
 
     pub(super) fn get_membership(&self) -> Membership {

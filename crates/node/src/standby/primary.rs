@@ -28,8 +28,7 @@ use super::{
     Pair,
     checkpoint_sender::CheckpointSender,
     ledger::{RecordClient, RecordEvent},
-    messages::{Hello, PrimaryMessage, Record, SessionStart, create_transport},
-    settings::encode_settings,
+    messages::{Hello, PrimaryMessage, Record, SessionStart, StandbyMessage, create_transport},
 };
 use crate::driver::DriverHandle;
 
@@ -210,8 +209,8 @@ impl Link {
         self.is_flushed = false;
     }
 
-    /// Returns the standby's next acknowledgement, or `None` once the queue is flushed. Cancel-safe.
-    async fn advance_io(link: Option<&mut Self>) -> Result<Option<Option<u64>>, TransportError> {
+    /// Returns the standby's next message, or `None` once the queue is flushed. Cancel-safe.
+    async fn advance_io(link: Option<&mut Self>) -> Result<Option<StandbyMessage>, TransportError> {
         let Some(Self { records: Connection { reader, writer, .. }, is_flushed, .. }) = link else {
             return pending().await;
         };
@@ -252,7 +251,8 @@ impl Primary {
             tokio::select! {
                 biased;
                 result = Link::advance_io(self.link.as_mut()), if is_reachable => match result {
-                    Ok(Some(sequence)) => self.handle_acknowledgement(sequence)?,
+                    Ok(Some(StandbyMessage::Acknowledgement(sequence))) => self.handle_acknowledgement(sequence)?,
+                    Ok(Some(StandbyMessage::Settings(reply))) => _ = self.pair.settings_reply.send_replace(Some(reply)),
                     Ok(None) => {}
                     Err(error) => self.close_link(&error),
                 },
@@ -408,7 +408,7 @@ impl Primary {
                 }
             }
             Command::SendSettings => {
-                let message = PrimaryMessage::Settings(encode_settings(&self.pair.get_config()));
+                let message = PrimaryMessage::Settings(self.pair.settings.lock().unwrap().clone());
                 self.link.iter_mut().for_each(|link| link.enqueue_message(&message));
             }
         }

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::{
     checkpoint_receiver::{Checkpoint, CheckpointReceiver},
-    messages::{MIRRORED_DIRECTORIES, PrimaryMessage, Record},
+    messages::{MIRRORED_DIRECTORIES, PrimaryMessage, Record, StandbyMessage},
 };
 use crate::config::NodeConfig;
 
@@ -185,7 +185,11 @@ impl ReplicaSession {
     }
 
     fn send_acknowledgement(&mut self) {
-        self.connection.writer.enqueue_value(&self.has_snapshot.then_some(self.received_sequence));
+        self.send_message(&StandbyMessage::Acknowledgement(self.has_snapshot.then_some(self.received_sequence)));
+    }
+
+    pub fn send_message(&mut self, message: &StandbyMessage) {
+        self.connection.writer.enqueue_value(message);
         // After an error the bytes stay queued, so `receive_input` meets it again.
         _ = self.connection.writer.try_flush();
     }

@@ -1,30 +1,36 @@
-//! The part of the configuration that describes the node and not its machine. A standby inherits it from the primary.
+//! The part of the configuration that describes the node and not its machine.
+//!
+//! The node has one value for each such key, which the primary sends to the standby. A member's file changes that value only
+//! by an *edit*: a difference between two versions of that file.
 
-use std::{fs, io};
+use std::{fs, io, path::PathBuf};
 
 use anyhow::Context;
 use sablewire_store::files;
 use serde::{Deserialize, Serialize};
 
-use super::messages::SettingsMessage;
+use super::messages::{SettingsMessage, SettingsReply};
 use crate::{
     config::{HistoryConfig, NodeConfig, SwitchConfig},
-    token,
+    config_changes::{Changes, apply_changes, list_changes},
 };
 
 const FILE_NAME: &str = "inherited-settings.toml";
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct NodeSettings {
     alias: String,
     switch: SwitchConfig,
     history: HistoryConfig,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct SettingsFile {
+    /// The member to which `replaced` belongs, since a data directory can be copied to the other one.
+    announced_address: Option<String>,
+    /// The node's settings.
     inherited: NodeSettings,
-    /// What the configuration file had at the time. An edit of it is newer than `inherited`, and ends its effect.
+    /// The configuration file, without the edits that `inherited` lacks.
     replaced: NodeSettings,
 }
 
@@ -34,44 +40,207 @@ impl From<&NodeConfig> for NodeSettings {
     }
 }
 
-pub fn encode_settings(config: &NodeConfig) -> SettingsMessage {
-    SettingsMessage {
-        token_generation: token::read_generation(&config.data_directory).max(config.api.token_generation),
-        toml: toml::to_string(&NodeSettings::from(config)).expect("the settings were read from TOML"),
+impl NodeSettings {
+    /// Returns the values of `previous` for each limit that `self` lowers with an irreversible effect: a deletion of
+    /// forwards or results, or a force-close.
+    fn list_lowered_limits(&self, previous: &Self) -> serde_json::Result<Changes> {
+        let mut raised = self.clone();
+        let Self { switch, history, .. } = &mut raised;
+        for (limit, previous_limit) in [
+            (&mut history.max_size_mib, previous.history.max_size_mib),
+            (&mut history.max_age_days, previous.history.max_age_days),
+            (&mut switch.max_paid_results_mib, previous.switch.max_paid_results_mib),
+            (&mut switch.max_unpaid_results_mib, previous.switch.max_unpaid_results_mib),
+        ] {
+            *limit = previous_limit.max(*limit);
+        }
+        // `None` stands for two timeouts, of which any other value may lower one.
+        switch.max_stall_ticks =
+            previous.switch.max_stall_ticks.map(|ticks| ticks.max(switch.max_stall_ticks.unwrap_or(0)));
+        list_changes(self, &raised)
     }
 }
 
-/// `config` is that of the configuration file alone.
-pub fn store_settings(config: &NodeConfig, message: &SettingsMessage) -> anyhow::Result<()> {
-    token::raise_generation(&config.data_directory, message.token_generation)?;
-    let inherited = toml::from_str(&message.toml).context("this release cannot read the primary's settings")?;
-    let (file, path) = (SettingsFile { inherited, replaced: config.into() }, config.data_directory.join(FILE_NAME));
-    if file.inherited != file.replaced {
-        tracing::info!(
-            ?path,
-            "alias, [switch] or [history] differs from the primary's, which applies after a takeover"
-        );
-        files::replace_private_file(&path, toml::to_string(&file)?.as_bytes())?;
-    } else if path.exists() {
-        fs::remove_file(&path).and_then(|()| files::sync_parent_directory(&path))?;
-    }
-    Ok(())
+/// The configuration in effect, and its relation to the configuration file.
+#[derive(Clone)]
+pub struct EffectiveConfig {
+    pub config: NodeConfig,
+    /// Those of the configuration file, without the edits that await a restart.
+    own_settings: NodeSettings,
+    /// See [`SettingsMessage::revision_id`].
+    revision_id: u64,
+    /// A standby's edits that lower an irreversible limit. Only the primary applies them.
+    limit_edits: Changes,
+    /// What this process has last written.
+    written_file: Option<SettingsFile>,
 }
 
-/// Returns `config` with the settings of the last primary that its member has followed.
-pub fn apply_inherited_settings(config: NodeConfig) -> anyhow::Result<NodeConfig> {
-    let path = config.data_directory.join(FILE_NAME);
-    if !path.exists() {
-        return Ok(config);
+impl EffectiveConfig {
+    /// `config` is that of the configuration file alone.
+    pub fn new(config: NodeConfig) -> Self {
+        let (limit_edits, written_file) = Default::default();
+        Self { own_settings: (&config).into(), config, revision_id: rand::random(), limit_edits, written_file }
     }
-    let file = fs::read_to_string(&path).and_then(|text| toml::from_str(&text).map_err(io::Error::other));
-    let SettingsFile { inherited, replaced } = file.with_context(|| format!("cannot read {}", path.display()))?;
-    if replaced != NodeSettings::from(&config) {
-        tracing::warn!("the configuration file has changed, and replaces the settings of the previous primary");
-        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
-        return Ok(config);
+
+    /// Starts to use the node's stored settings, with this member's edits.
+    pub fn apply_inherited_settings(&mut self) -> anyhow::Result<()> {
+        let settings = self.read_inherited_settings(&self.own_settings)?;
+        let keys = Vec::from_iter(list_changes(&self.own_settings, &settings)?.into_keys());
+        if !keys.is_empty() {
+            tracing::warn!(path = ?self.get_path(), ?keys, "using values of the previous primary");
+        }
+        (self.config, self.revision_id) = (self.build_config(settings)?, rand::random());
+        Ok(())
     }
-    tracing::warn!(?path, "using the alias, [switch] and [history] of the previous primary");
-    let NodeSettings { alias, switch, history } = inherited;
-    Ok(NodeConfig { alias, switch, history, ..config })
+
+    /// Applies the reloadable edits in `file_config`, and returns the keys of the others. An error changes nothing.
+    pub fn reload_settings(&mut self, file_config: &NodeConfig) -> anyhow::Result<Vec<String>> {
+        let (file_settings, current) = (NodeSettings::from(file_config), NodeSettings::from(&self.config));
+        let requested = self.read_inherited_settings(&file_settings)?;
+        let mut retained_values = requested.list_lowered_limits(&current)?;
+        retained_values
+            .extend((requested.alias != current.alias).then(|| ("alias".into(), current.alias.clone().into())));
+        let settings = apply_changes(&requested, &retained_values)?;
+        let revision_id = if settings == current { self.revision_id } else { rand::random() };
+
+        // These keys must still be edits at the restart.
+        let mut previous_values = list_changes(&file_settings, &self.own_settings)?;
+        previous_values.retain(|key, _| retained_values.contains_key(key));
+        retained_values.extend(previous_values);
+        let own_settings = apply_changes(&file_settings, &retained_values)?;
+        (self.config, self.own_settings, self.revision_id) = (self.build_config(settings)?, own_settings, revision_id);
+        Ok(retained_values.into_keys().collect())
+    }
+
+    pub fn encode_settings(&self, token_generation: u32) -> SettingsMessage {
+        let toml = toml::to_string(&NodeSettings::from(&self.config)).expect("the settings were read from TOML");
+        SettingsMessage { revision_id: self.revision_id, token_generation, toml }
+    }
+
+    /// Stores the primary's settings. Call it once no standby can take over without them.
+    pub fn store_settings(&mut self) -> anyhow::Result<()> {
+        self.write_file((&self.config).into(), self.own_settings.clone())
+    }
+
+    pub fn has_stored_settings(&self) -> bool {
+        self.get_path().exists()
+    }
+
+    /// Returns whether `reply` shows that the standby has stored the primary's own newest edits.
+    pub fn is_answered_by(&self, reply: &SettingsReply) -> bool {
+        reply.revision_id == self.revision_id
+    }
+
+    /// Applies the standby's edits at the primary, and returns the keys that they have changed. An irreversible limit falls
+    /// only if the files of both members agree, because one file may have been truncated or created anew.
+    pub fn apply_standby_edits(&mut self, reply: &SettingsReply) -> anyhow::Result<Vec<String>> {
+        if !self.is_answered_by(reply) {
+            return Ok(Vec::new());
+        }
+        let (mut edits, current) =
+            (serde_json::from_str::<Changes>(&reply.edits_json)?, NodeSettings::from(&self.config));
+        let requested = apply_changes(&current, &edits)?;
+        let unconfirmed_limits = requested.list_lowered_limits(&self.own_settings)?;
+        for key in requested.list_lowered_limits(&current)?.keys().filter(|key| unconfirmed_limits.contains_key(*key)) {
+            tracing::warn!("the standby's lower {key} applies only once both members have restarted with it");
+            edits.remove(key);
+        }
+        let settings = apply_changes(&current, &edits)?;
+        let changes = list_changes(&current, &settings)?;
+        self.config = self.build_config(settings)?;
+        Ok(changes.into_keys().collect())
+    }
+
+    /// Stores the settings of `message` at the standby, or keeps the stored ones without it. Returns the edits that they lack.
+    /// If `is_new_revision`, a key that the primary has changed is no longer an edit.
+    pub fn follow_settings(
+        &mut self,
+        message: Option<&SettingsMessage>,
+        is_new_revision: bool,
+    ) -> anyhow::Result<Changes> {
+        // The primary's settings replace a damaged file.
+        let mut stored_file = self.read_file().ok().flatten();
+        if let Some(SettingsFile { announced_address: Some(address), replaced, .. }) = &mut stored_file
+            && *address != self.config.get_announced_address()
+        {
+            replaced.clone_from(&self.own_settings);
+        }
+        let inherited: NodeSettings = match (message, &stored_file) {
+            (Some(message), _) => {
+                toml::from_str(&message.toml).context("this release cannot read the primary's settings")?
+            }
+            (None, Some(file)) => file.inherited.clone(),
+            (None, None) => return Ok(Changes::new()),
+        };
+        let mut edits = self.limit_edits.clone();
+        if let Some(file) = &stored_file {
+            edits.extend(list_changes(&file.replaced, &self.own_settings)?);
+            for (key, value) in list_changes(&file.inherited, &inherited)?.iter().filter(|_| is_new_revision) {
+                if edits.remove(key).is_some_and(|own_value| own_value != *value) {
+                    tracing::warn!("both members have edited {key}, and the primary's value {value} applies");
+                }
+            }
+        }
+        let requested = apply_changes(&inherited, &edits)?;
+        let lowered_limits = requested.list_lowered_limits(&inherited)?;
+        let config = self.build_config(apply_changes(&requested, &lowered_limits)?).or_else(|error| {
+            tracing::error!(keys = ?edits.keys(), "ignoring the edits of the configuration file: {error:#}");
+            edits.clear();
+            self.build_config(inherited.clone())
+        })?;
+        let pending_edits = list_changes(&inherited, &(&config).into())?;
+
+        let previous_settings = stored_file.as_ref().map_or(&self.own_settings, |file| &file.replaced);
+        let mut previous_values = list_changes(&self.own_settings, previous_settings)?;
+        previous_values.retain(|key, _| pending_edits.contains_key(key));
+        self.written_file.take_if(|_| stored_file.is_none());
+        self.write_file(inherited, apply_changes(&self.own_settings, &previous_values)?)?;
+        edits.retain(|key, _| lowered_limits.contains_key(key));
+        (self.config, self.limit_edits) = (config, edits);
+        Ok(pending_edits)
+    }
+
+    /// `edits` are those of [`Self::follow_settings`] for `message`.
+    pub fn encode_reply(&self, message: &SettingsMessage, mut edits: Changes, token_generation: u32) -> SettingsReply {
+        edits.extend(self.limit_edits.clone());
+        let edits_json = serde_json::to_string(&edits).expect("the keys are strings");
+        SettingsReply { revision_id: message.revision_id, token_generation, edits_json }
+    }
+
+    /// Returns the stored settings with the edits of `file_settings`.
+    fn read_inherited_settings(&self, file_settings: &NodeSettings) -> anyhow::Result<NodeSettings> {
+        let Some(SettingsFile { inherited, replaced, .. }) = self.read_file()? else {
+            return Ok(file_settings.clone());
+        };
+        apply_changes(&inherited, &list_changes(&replaced, file_settings)?)
+    }
+
+    fn build_config(&self, NodeSettings { alias, switch, history }: NodeSettings) -> anyhow::Result<NodeConfig> {
+        let config = NodeConfig { alias, switch, history, ..self.config.clone() };
+        config.validate().with_context(|| format!("together with the values in {}", self.get_path().display()))?;
+        Ok(config)
+    }
+
+    fn get_path(&self) -> PathBuf {
+        self.config.data_directory.join(FILE_NAME)
+    }
+
+    fn read_file(&self) -> anyhow::Result<Option<SettingsFile>> {
+        if !self.has_stored_settings() {
+            return Ok(None);
+        }
+        let path = self.get_path();
+        let file = fs::read_to_string(&path).and_then(|text| toml::from_str(&text).map_err(io::Error::other));
+        file.map(Some).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn write_file(&mut self, inherited: NodeSettings, replaced: NodeSettings) -> anyhow::Result<()> {
+        let file = SettingsFile { announced_address: Some(self.config.get_announced_address()), inherited, replaced };
+        if self.written_file.as_ref() != Some(&file) {
+            files::replace_private_file(&self.get_path(), toml::to_string(&file)?.as_bytes())
+                .with_context(|| format!("cannot write {}", self.get_path().display()))?;
+            self.written_file = Some(file);
+        }
+        Ok(())
+    }
 }

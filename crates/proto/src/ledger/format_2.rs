@@ -7,11 +7,11 @@ use borsh::BorshDeserialize;
 use super::{Block, LedgerState, Operation, Transaction};
 
 const FORCE_CLOSE_DISCRIMINANT: u8 = 4;
-/// The collections that follow `LedgerState::checkpoints`. An empty one is encoded as its length, a `u32`.
+/// The collections that follow `LedgerState::checkpoints` in format 3. An empty one is encoded as its length, a `u32`.
 const APPENDED_COLLECTION_COUNT: usize = 5;
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
-    borsh::from_slice(&[bytes, &[0; APPENDED_COLLECTION_COUNT * size_of::<u32>()]].concat())
+    super::format_3::decode_state(&[bytes, &[0; APPENDED_COLLECTION_COUNT * size_of::<u32>()]].concat())
 }
 
 pub fn decode_block(mut bytes: &[u8]) -> io::Result<Block> {

@@ -110,14 +110,26 @@ impl LedgerState {
             && !self.is_funded(&node_id)
         {
             self.grant_table.grants.remove(&node_id);
-            self.standby_records.0.remove(&node_id);
+            self.standby_records.remove(&node_id);
+            self.token_generations.remove(&node_id);
+        }
+    }
+
+    /// Returns whether `node_id` has a grant, and only a token generation below `generation`.
+    pub(super) fn accepts_token_generation(&self, node_id: &NodeId, generation: u32) -> bool {
+        self.get_grant(node_id).is_some() && generation > self.token_generations.get(node_id).copied().unwrap_or(0)
+    }
+
+    pub(super) fn store_token_generation(&mut self, node_id: NodeId, generation: u32) {
+        if self.accepts_token_generation(&node_id, generation) {
+            self.token_generations.insert(node_id, generation);
         }
     }
 
     /// Returns a record of version 0 for a node that has never had a standby.
     pub fn get_standby_record(&self, node_id: &NodeId) -> StandbyRecord {
         let incarnation = self.get_grant(node_id).map_or(0, |grant| grant.body.incarnation);
-        StandbyRecord { incarnation, ..self.standby_records.0.get(node_id).cloned().unwrap_or_default() }
+        StandbyRecord { incarnation, ..self.standby_records.get(node_id).cloned().unwrap_or_default() }
     }
 
     /// Also announces the primary's address, for which a transaction would have to wait a tick.
@@ -125,7 +137,7 @@ impl LedgerState {
         if self.get_grant(&node_id).is_none() {
             return;
         }
-        let previous = self.standby_records.0.insert(node_id, record.clone());
+        let previous = self.standby_records.insert(node_id, record.clone());
         if previous.is_some_and(|previous| previous.incarnation < record.incarnation)
             && let Some(node) = self.nodes.get_mut(&node_id).filter(|node| node.address != record.primary.address)
         {

@@ -264,6 +264,9 @@ pub enum LedgerRequest {
     QueryPayout { scid: Scid, lock_hashes: Vec<LockHash> },
     /// Answered by [`LedgerEvent::Standby`], without waiting for a tick.
     Standby(Box<StandbyRequest>),
+    /// Stores the generation of the node's API tokens, without waiting for a tick. Ignored unless the node has had a grant,
+    /// and `generation` exceeds the stored one.
+    RaiseTokenGeneration { generation: u32 },
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -362,4 +365,7 @@ pub enum LedgerEvent {
         updates: Vec<GraphUpdate>,
     },
     Standby(Box<StandbyEvent>),
+    /// The node has revoked the API tokens of all lower generations. Goes to each of its connections on a change. Unless it
+    /// is 0, it also precedes the answer to an acquisition and to a [`StandbyRequest::Query`].
+    TokenGeneration(u32),
 }

@@ -7,6 +7,7 @@ mod checkpoint;
 mod close;
 pub mod format_1;
 pub mod format_2;
+pub mod format_3;
 mod genesis;
 mod grants;
 mod mempool;
@@ -20,7 +21,6 @@ mod state;
 mod storage_fee;
 #[cfg(test)]
 mod tests;
-mod trailing;
 
 pub use checkpoint::{Checkpoint, CheckpointHistory};
 pub use genesis::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
@@ -31,4 +31,3 @@ pub use payout::compute_payouts;
 pub use service::LedgerService;
 pub use standby::{DiskClaim, Member, SessionId, StandbyEvent, StandbyRecord, StandbyRequest, Succession};
 pub use state::{AccountRecord, Block, ClockAction, LedgerState, RuleSet, TransactionCounts};
-pub use trailing::Trailing;

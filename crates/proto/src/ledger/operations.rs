@@ -54,7 +54,11 @@ impl LedgerState {
         self.is_ticking |= block.clock != ClockAction::Hold;
         self.checkpoints.record_block(block.new_epoch_id);
         block.grants.iter().for_each(|grant| self.store_grant(grant));
-        block.standby_records.0.iter().for_each(|(node_id, record)| self.store_standby_record(*node_id, record));
+        block.standby_records.iter().for_each(|(node_id, record)| self.store_standby_record(*node_id, record));
+        block
+            .token_generations
+            .iter()
+            .for_each(|(node_id, generation)| self.store_token_generation(*node_id, *generation));
         let mut outcome = BlockOutcome::default();
         for transaction in &block.transactions {
             let receipt = match self.check_transaction(transaction, self.tick, block.rule_set) {

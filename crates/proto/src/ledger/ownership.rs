@@ -195,7 +195,7 @@ impl OwnershipTable {
                         self.examinations.insert((lease_end_ms, node_id));
                     }
                     Verdict::Issue { grant, .. } => {
-                        let record = state.standby_records.0.get(&node_id);
+                        let record = state.standby_records.get(&node_id);
                         let record = record.map(|record| record.apply_grant(grant.incarnation, &address));
                         grants.entry(node_id).or_insert((grant, record));
                     }

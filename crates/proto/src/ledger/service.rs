@@ -33,7 +33,7 @@ struct Connection {
 /// [`Self::apply_block`]. Requests are answered from applied blocks only. After a restart, the driver creates a
 /// service from a stored [`LedgerState`] and applies the later blocks again.
 ///
-/// Grants and standby records do not wait for a tick.
+/// Grants, standby records and token generations do not wait for a tick.
 /// The driver calls [`Self::set_time`] before each batch of requests, and commits the
 /// block of [`Self::propose_grants`] after it and at [`Self::poll_timeout`].
 #[derive(Clone)]
@@ -48,6 +48,8 @@ pub struct LedgerService {
     ownership: OwnershipTable,
     /// The newest update of each connection that the next [`Self::propose_grants`] judges.
     standby_updates: BTreeMap<ConnectionId, (NodeId, StandbyRecord)>,
+    /// What the next [`Self::propose_grants`] stores.
+    token_generations: BTreeMap<NodeId, u32>,
     events: EventQueue,
     evicted_connections: VecDeque<ConnectionId>,
     is_start_requested: bool,
@@ -65,6 +67,7 @@ impl LedgerService {
             submitters: BTreeMap::new(),
             ownership: OwnershipTable::new(),
             standby_updates: BTreeMap::new(),
+            token_generations: BTreeMap::new(),
             events: EventQueue::new(),
             evicted_connections: VecDeque::new(),
             is_start_requested: false,
@@ -92,7 +95,11 @@ impl LedgerService {
 
     /// Returns the time at which [`Self::propose_grants`] is due.
     pub fn poll_timeout(&self) -> Option<u64> {
-        if self.standby_updates.is_empty() { self.ownership.poll_timeout() } else { Some(0) }
+        if self.standby_updates.is_empty() && self.token_generations.is_empty() {
+            self.ownership.poll_timeout()
+        } else {
+            Some(0)
+        }
     }
 
     /// Returns a block that leaves the tick unchanged. Apply it before the next request.
@@ -112,9 +119,11 @@ impl LedgerService {
                 self.events.push_back((connection_id, build_standby_event(record)));
             }
         }
-        (!grants.is_empty() || !records.is_empty()).then(|| Block {
+        let token_generations = std::mem::take(&mut self.token_generations);
+        (!grants.is_empty() || !records.is_empty() || !token_generations.is_empty()).then(|| Block {
             grants: grants.into_values().map(|(grant, _)| sign_grant(grant)).collect(),
-            standby_records: super::Trailing(records.into_iter().collect()),
+            standby_records: records.into_iter().collect(),
+            token_generations,
             ..Block::default()
         })
     }
@@ -174,7 +183,8 @@ impl LedgerService {
                 if acquisition.address.len() > MAX_ADDRESS_BYTES {
                     acquisition.address = String::new();
                 }
-                let record = self.state.standby_records.0.get(&remote_id).cloned();
+                self.send_token_generation(connection_id, remote_id);
+                let record = self.state.standby_records.get(&remote_id).cloned();
                 self.events.extend(record.map(|record| (connection_id, build_standby_event(record))));
                 if let Some(evicted_id) =
                     self.ownership.acquire_node(&self.state, (remote_id, connection_id), acquisition, &mut self.events)
@@ -218,8 +228,20 @@ impl LedgerService {
                 self.state.answer_payout_query(&remote_id, scid, &lock_hashes).map(Box::new).map(LedgerEvent::Payout)
             }
             LedgerRequest::Standby(request) => self.handle_standby_request(connection_id, remote_id, *request),
+            LedgerRequest::RaiseTokenGeneration { generation } => {
+                if self.state.accepts_token_generation(&remote_id, generation) {
+                    let pending_generation = self.token_generations.entry(remote_id).or_default();
+                    *pending_generation = generation.max(*pending_generation);
+                }
+                None
+            }
         };
         self.events.extend(event.map(|event| (connection_id, event)));
+    }
+
+    fn send_token_generation(&mut self, connection_id: ConnectionId, node_id: NodeId) {
+        let generation = self.state.token_generations.get(&node_id);
+        self.events.extend(generation.map(|generation| (connection_id, LedgerEvent::TokenGeneration(*generation))));
     }
 
     fn handle_standby_request(
@@ -229,7 +251,7 @@ impl LedgerService {
         request: StandbyRequest,
     ) -> Option<LedgerEvent> {
         match request {
-            StandbyRequest::Query => {}
+            StandbyRequest::Query => self.send_token_generation(connection_id, node_id),
             StandbyRequest::Offer(member) => {
                 let owner_id = self.ownership.find_owner(node_id).filter(|_| member.is_valid());
                 self.events
@@ -274,7 +296,11 @@ impl LedgerService {
     /// Applies a block that is durable, and emits its channel changes, late settles and receipts, in that order.
     pub fn apply_block(&mut self, block: &Block) {
         let outcome = self.state.apply_block(block);
-        for (node_id, record) in &block.standby_records.0 {
+        for (node_id, generation) in &block.token_generations {
+            let connections = self.ownership.list_connections(*node_id);
+            self.events.extend(connections.map(|id| (id, LedgerEvent::TokenGeneration(*generation))));
+        }
+        for (node_id, record) in &block.standby_records {
             let connections = self.ownership.list_connections(*node_id);
             self.events.extend(connections.map(|id| (id, build_standby_event(record.clone()))));
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Account, ChannelRecord, ChannelRules, ChannelStatus, CheckpointHistory, FinalState, LateSettle, LedgerEvent,
-    LedgerParameters, NodeGrant, PaidProof, Registration, StandbyRecord, Trailing, Transaction, grants::GrantTable,
+    LedgerParameters, NodeGrant, PaidProof, Registration, StandbyRecord, Transaction, grants::GrantTable,
 };
 use crate::{
     CircuitTag, HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
@@ -48,8 +48,8 @@ pub struct Block {
     pub clock: ClockAction,
     pub transactions: Vec<Transaction>,
     pub grants: Vec<Signed<NodeGrant>>,
-    /// Must stay the last field.
-    pub standby_records: Trailing<Vec<(NodeId, StandbyRecord)>>,
+    pub standby_records: Vec<(NodeId, StandbyRecord)>,
+    pub token_generations: BTreeMap<NodeId, u32>,
 }
 
 /// The applied transactions by operation. Repeats, rejections and transactions without effect are not counted.
@@ -167,8 +167,10 @@ pub struct LedgerState {
     pub(super) carried_settles: BTreeSet<(NodeId, u64)>,
     /// The submitters in `disputes` whose disks were stale.
     pub(super) stale_submitters: BTreeSet<(Scid, Side)>,
-    /// Each is retained as long as its node's grant. Must stay the last field.
-    pub(super) standby_records: Trailing<BTreeMap<NodeId, StandbyRecord>>,
+    /// Each is retained as long as its node's grant.
+    pub(super) standby_records: BTreeMap<NodeId, StandbyRecord>,
+    /// Each is positive, and is retained as long as its node's grant.
+    pub(super) token_generations: BTreeMap<NodeId, u32>,
 }
 
 impl ChannelRecord {

@@ -30,6 +30,7 @@ mod recovery;
 mod reload;
 mod restarts;
 mod results;
+mod revocation;
 mod scenarios;
 mod second_copies;
 mod stale_data;

@@ -11,13 +11,18 @@ use sablewire_node::{
 use crate::network::*;
 
 /// Returns what the node logs until it has handled the signal.
-fn reload_config(node: &mut Node) -> String {
+pub fn reload_config(node: &mut Node) -> String {
+    send_hangup(node, &["configuration reloaded", "cannot reload"])
+}
+
+/// Returns what the node logs from a SIGHUP until one of `markers`.
+pub fn send_hangup(node: &mut Node, markers: &[&str]) -> String {
     let process = node.process.as_mut().unwrap();
     let log_length = process.read_log().len();
     kill_process(Pid::from_child(&process.child), Signal::HUP).unwrap();
     wait_until("the node reloads", || {
         assert_eq!(process.child.try_wait().unwrap(), None);
-        process.read_log()[log_length..].contains("reload")
+        markers.iter().any(|marker| process.read_log()[log_length..].contains(marker))
     });
     process.read_log().split_off(log_length)
 }
@@ -86,4 +91,17 @@ fn local_commands_accept_a_certificate_for_another_name_through_its_renewal() {
     bob.run_command(&["drain"]);
     fs::write(served_path, old_certificate).unwrap();
     assert_command_fails(&bob.directory, &["getinfo"], 3, "certificate");
+}
+
+#[test]
+fn sighup_lowers_no_limit_that_deletes_results_or_closes_channels() {
+    let (testbed, mut nodes) = crate::testbed::Testbed::create(["node"]);
+    let keys = ["switch.max_paid_results_mib", "switch.max_stall_ticks", "switch.max_unpaid_results_mib"];
+    keys.iter().for_each(|key| nodes[0].set_config_value(key, 1024));
+    testbed.start_nodes(&mut nodes);
+    for (value, expected_text) in [(1, "only at a restart keys"), (2048, "reloaded changed_keys")] {
+        keys.iter().for_each(|key| nodes[0].set_config_value(key, value));
+        let log = reload_config(&mut nodes[0]);
+        assert!(log.contains(&format!("{expected_text}={keys:?}")), "{log}");
+    }
 }

@@ -51,8 +51,8 @@ impl Switch {
             LedgerEvent::Challenge { challenger } => {
                 self.context.outbox.push_immediate(Output::Ledger(LedgerRequest::KeepNode { challenger }));
             }
-            // The driver replicates the records.
-            LedgerEvent::Standby(_) => {}
+            // The driver replicates the records, and owns the API.
+            LedgerEvent::Standby(_) | LedgerEvent::TokenGeneration(_) => {}
             // An answer to a request of an earlier connection must not make the session ready.
             _ if !self.ledger.is_subscribed() => {}
             LedgerEvent::ChannelRules(rules) => self.publish_channel_rules(&rules),
@@ -148,6 +148,16 @@ impl Switch {
             self.announce_node();
             // Sessions can start, and registrations may be due earlier than the stopped clock showed.
             self.wake_all_links();
+        }
+    }
+
+    /// Replaces the alias, and announces it.
+    pub fn set_alias(&mut self, alias: String) {
+        if self.context.identity.alias != alias {
+            self.context.identity.alias = alias;
+            if self.ledger.is_ready() {
+                self.announce_node();
+            }
         }
     }
 

@@ -225,3 +225,24 @@ fn many_unfunded_identities_displace_only_the_grant_of_an_unfunded_one() {
     }
     assert_eq!(node_ids.map(|node_id| state.get_grant(&node_id).is_some()), [true, false]);
 }
+
+#[test]
+fn token_generation_only_rises_and_precedes_the_answer_to_an_acquisition() {
+    let Harness { mut service, .. } = Harness::new(0);
+    service.open_connection(ConnectionId(10), NODE_ID);
+    let raise_generation = |service: &mut LedgerService, generation| {
+        service.handle_request(ConnectionId(10), LedgerRequest::RaiseTokenGeneration { generation });
+        service.propose_grants().inspect(|block| service.apply_block(block));
+        service.poll_event().map(|(_, event)| event)
+    };
+    assert_eq!(raise_generation(&mut service, 9), None, "the node has had no grant");
+    service.handle_request(ConnectionId(10), LedgerRequest::AcquireNode(Box::new(create_acquisition(1))));
+    assert_eq!(collect_answers(&mut service), [(10, Granted(1, 1))]);
+    assert_eq!(raise_generation(&mut service, 2), Some(LedgerEvent::TokenGeneration(2)));
+    assert_eq!(raise_generation(&mut service, 1), None);
+
+    service.clear_volatile_state();
+    service.open_connection(ConnectionId(11), NODE_ID);
+    service.handle_request(ConnectionId(11), LedgerRequest::AcquireNode(Box::new(create_acquisition(2))));
+    assert_eq!(service.poll_event(), Some((ConnectionId(11), LedgerEvent::TokenGeneration(2))));
+}

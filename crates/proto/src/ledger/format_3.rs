@@ -1,0 +1,23 @@
+//! Decodes the states and blocks of storage format 3. Format 4 only appends fields.
+
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+
+use super::{Block, LedgerState};
+
+/// `standby_records`, which format 3 omits while it is empty, and the collections that follow it.
+const APPENDED_COLLECTION_COUNT: usize = 2;
+
+pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
+    decode_with_empty_collections(bytes)
+}
+
+pub fn decode_block(bytes: &[u8]) -> io::Result<Block> {
+    decode_with_empty_collections(bytes)
+}
+
+/// An empty collection is encoded as its length, a `u32`.
+fn decode_with_empty_collections<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
+    T::deserialize_reader(&mut bytes.chain(&[0; APPENDED_COLLECTION_COUNT * size_of::<u32>()][..]))
+}

@@ -1,0 +1,79 @@
+//! A revoked token stays revoked through a failed reload and the loss of the machine.
+
+use std::fs;
+
+use sablewire_node::Scope;
+use serde_json::json;
+
+use crate::{network::*, ownership::ledger_control::*, reload::reload_config, testbed::*};
+
+impl Node {
+    /// Returns the revoked admin token.
+    #[track_caller]
+    pub fn revoke_tokens(&mut self, token_generation: u32) -> String {
+        let token = self.read_token(Scope::Admin);
+        self.set_config_value("api.token_generation", token_generation);
+        let log = reload_config(self);
+        assert!(log.contains("configuration reloaded"), "{log}");
+        token
+    }
+
+    #[track_caller]
+    pub fn wait_until_revoked(&self, token: &str) {
+        fs::write(self.directory.join("revoked.token"), token).unwrap();
+        wait_until("the token is revoked", || {
+            let mut command = create_command(&self.directory, &["standby", "status", "--token-file", "revoked.token"]);
+            String::from_utf8_lossy(&command.output().unwrap().stderr).contains("token is invalid")
+        });
+    }
+
+    /// Returns the HTTP status.
+    pub fn request_transfer(&self, token: &str) -> u16 {
+        let transfer = json!({"node_id": "11".repeat(32), "amount_msat": 1000});
+        self.send_request(token, "POST", "/v1/transfers", &transfer.to_string()).0
+    }
+}
+
+#[tokio::test]
+async fn revocation_ends_open_streams_although_a_token_file_cannot_be_written() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    let mut events = node.create_client().stream_events(None).await.unwrap();
+    events.read_event().await.unwrap();
+    let token_path = node.config.data_directory.join("invoice.token");
+    fs::remove_file(&token_path).and_then(|()| fs::create_dir(&token_path)).unwrap();
+    node.set_config_value("api.token_generation", 1);
+    assert!(reload_config(&mut node).contains("cannot reload"));
+
+    fs::remove_dir(&token_path).unwrap();
+    let revoked_token = node.revoke_tokens(1);
+    assert!(tokio::time::timeout(TIMEOUT, events.read_event()).await.unwrap().is_err());
+    assert_eq!([&revoked_token, &node.derive_admin_token(1)].map(|token| node.request_transfer(token)), [401, 200]);
+}
+
+#[test]
+fn revocation_survives_a_recovery_from_an_older_backup_or_from_the_seed() {
+    let (mut testbed, [mut node]) = Testbed::create_chain(["node"]);
+    node.create_backup();
+    let revoked_token = node.revoke_tokens(1);
+    let current_token = node.read_token(Scope::Admin);
+    node.set_config_value("api.token_generation", 0);
+    node.restore_backup();
+    node.restart();
+    node.wait_until_revoked(&revoked_token);
+    node.wait_until_synced();
+    assert_eq!([&revoked_token, &current_token].map(|token| node.request_transfer(token)), [401, 200]);
+
+    kill_ledger(&mut testbed);
+    node.delete_data();
+    // The second start finds a current data directory.
+    for _ in 0..2 {
+        node.restart();
+        let (status, body) = node.send_request(&revoked_token, "GET", "/v1/backup", "");
+        assert!(status == 503 && body.contains("whether the token is revoked"), "{status}: {body}");
+        assert_eq!(node.request_transfer(&revoked_token), 503);
+    }
+    start_ledger(&mut testbed);
+    node.wait_until_revoked(&revoked_token);
+    node.wait_until_synced();
+    assert_eq!([&revoked_token, &current_token].map(|token| node.request_transfer(token)), [401, 200]);
+}

@@ -1,0 +1,55 @@
+//! Either member revokes the tokens of both, and no takeover undoes that.
+
+use sablewire_node::Scope;
+
+use super::support::PairedChain;
+use crate::{ownership::ledger_control::kill_ledger, reload::send_hangup};
+
+#[test]
+fn each_raise_revokes_the_tokens_by_a_restart_after_a_takeover_and_at_the_standby() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    let token = chain.primary.read_token(Scope::Admin);
+    chain.primary.set_config_value("api.token_generation", 1);
+    chain.primary.stop_process();
+    chain.wait_for_takeover();
+    chain.start_standby();
+    chain.primary.wait_until_revoked(&token);
+
+    // This member has inherited generation 1, and its file has 0.
+    let token = chain.primary.revoke_tokens(1);
+    assert_eq!(chain.primary.request_transfer(&token), 401);
+    chain.standby.wait_until_revoked(&token);
+
+    let token = chain.standby.revoke_tokens(2);
+    assert_eq!([&chain.primary, &chain.standby].map(|member| member.request_transfer(&token)), [401; 2]);
+    assert_eq!(chain.primary.request_transfer(&chain.standby.read_token(Scope::Admin)), 200);
+}
+
+#[test]
+fn one_edit_of_both_files_revokes_once_and_needs_no_ledger() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.set_config_value("api.token_generation", 1);
+    let token = chain.primary.revoke_tokens(1);
+    chain.standby.wait_until_revoked(&token);
+    let token = chain.standby.revoke_tokens(1);
+    assert_eq!(chain.primary.request_transfer(&token), 200);
+
+    kill_ledger(&mut chain.testbed);
+    chain.standby.set_config_value("api.token_generation", 2);
+    let log = send_hangup(&mut chain.standby, &["reload"]);
+    assert!(log.contains("waits for the ledger"), "{log}");
+    chain.primary.wait_until_revoked(&token);
+}
+
+#[test]
+fn revocation_survives_a_takeover_by_a_standby_that_has_not_received_it() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    // The reload then awaits no earlier record.
+    chain.primary.get("/v1/getinfo");
+    chain.standby.pause_process();
+    let token = chain.primary.revoke_tokens(1);
+    chain.primary.kill_process();
+    chain.standby.spawn_process(&["node"]);
+    chain.wait_for_takeover();
+    assert_eq!(chain.primary.request_transfer(&token), 401);
+}

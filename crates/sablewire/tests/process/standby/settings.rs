@@ -1,0 +1,101 @@
+//! Edits of the settings that both members share.
+
+use std::fs;
+
+use super::support::PairedChain;
+use crate::{
+    network::*,
+    reload::{reload_config, send_hangup},
+    testbed::wait_for_value,
+};
+
+const LIMIT_KEY: &str = "switch.max_paid_results_mib";
+const OBSERVE_KEY: &str = "switch.admission.observe_only";
+
+impl PairedChain {
+    /// No member fails while the other is paused for a few seconds.
+    pub fn start_with_long_timeout() -> Self {
+        Self::start_with_values(&[], &[])
+    }
+
+    fn start_with_values(primary_values: &[(&str, toml::Value)], standby_values: &[(&str, toml::Value)]) -> Self {
+        let set_values = |member: &mut Node, values: &[(&str, toml::Value)]| {
+            member.set_config_value("standby.failure_timeout_ms", 10_000);
+            values.iter().for_each(|(key, value)| member.set_config_value(key, value.clone()));
+        };
+        let mut chain = Self::create(|bob| set_values(bob, primary_values));
+        set_values(&mut chain.standby, standby_values);
+        chain.start_standby();
+        chain
+    }
+
+    fn restart_primary(&mut self) {
+        self.primary.stop_process();
+        self.wait_for_takeover();
+        self.start_standby();
+    }
+}
+
+fn read_stored_limit(member: &Node) -> i64 {
+    let text = fs::read_to_string(member.config.data_directory.join("inherited-settings.toml")).unwrap();
+    text.parse::<toml::Table>().unwrap()["inherited"]["switch"]["max_paid_results_mib"].as_integer().unwrap()
+}
+
+#[test]
+fn edit_or_refused_reload_after_a_takeover_keeps_the_other_inherited_keys() {
+    let primary_values = [(LIMIT_KEY, 1024.into()), (OBSERVE_KEY, true.into())];
+    let mut chain = PairedChain::start_with_values(&primary_values, &[(LIMIT_KEY, 1.into())]);
+    chain.primary.stop_process();
+    chain.wait_for_takeover();
+    let member = &mut chain.primary;
+    member.set_config_value("switch.admission.policy", "none");
+    let (path, assert_settings) = (member.directory.join("node.toml"), |member: &Node| {
+        let admission = member.get("/v1/admission");
+        assert!(admission["policy"] == "none" && admission["is_observe_only"] == true, "{admission}");
+        assert_eq!(read_stored_limit(member), 1024);
+    });
+    let valid_text = fs::read_to_string(&path).unwrap();
+    ["api.tls.certificate_file", "api.tls.key_file"].iter().for_each(|key| member.set_config_value(key, "missing"));
+    assert!(reload_config(member).contains("cannot reload"));
+    fs::write(path, valid_text).unwrap();
+    assert!(reload_config(member).contains(r#"changed_keys=["switch.admission.policy"]"#));
+    assert_settings(member);
+    member.restart();
+    assert_settings(member);
+}
+
+#[test]
+fn edit_applies_after_a_restart_of_the_primary_or_a_reload_of_the_standby() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.primary.set_config_value("alias", "edited");
+    chain.primary.set_config_value(OBSERVE_KEY, true);
+    chain.primary.set_config_value(LIMIT_KEY, 100);
+    chain.restart_primary();
+    wait_for_value("the edit applies", || chain.primary.get("/v1/getinfo"), |info| info["alias"] == "edited");
+    assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], true);
+
+    chain.standby.set_config_value(OBSERVE_KEY, false);
+    assert!(reload_config(&mut chain.standby).contains("configuration reloaded"));
+    assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], false);
+    assert_eq!(read_stored_limit(&chain.primary), 4096, "only the standby's file has the lower limit");
+
+    chain.primary.set_config_value(LIMIT_KEY, 100);
+    chain.restart_primary();
+    wait_until("the limit of both files applies", || {
+        [&chain.primary, &chain.standby].map(read_stored_limit) == [100; 2]
+    });
+    assert_eq!(chain.primary.get("/v1/getinfo")["alias"], "edited");
+}
+
+#[test]
+fn reload_is_reported_only_once_the_standby_has_stored_it() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.pause_process();
+    chain.primary.set_config_value(LIMIT_KEY, 8192);
+    let log = send_hangup(&mut chain.primary, &["reload"]);
+    assert!(log.contains("waits for the ledger or the other member"), "{log}");
+    chain.standby.resume_process();
+    let process = chain.primary.process.as_ref().unwrap();
+    wait_until("the reload is reported", || process.read_log().contains("configuration reloaded"));
+    assert_eq!(read_stored_limit(&chain.standby), 8192);
+}
