@@ -43,8 +43,19 @@ pub struct ApiError {
 }
 
 impl ApiError {
+    /// A message can quote a value of the request, so it loses its middle beyond this length.
+    pub const MAX_MESSAGE_BYTES: usize = 1024;
+
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        let mut message = message.to_string();
+        if message.len() > Self::MAX_MESSAGE_BYTES {
+            const ELLIPSIS: &str = " […] ";
+            let part_length = (Self::MAX_MESSAGE_BYTES - ELLIPSIS.len()) / 2;
+            let head = (0..=part_length).rev().find_map(|length| message.get(..length));
+            let tail = (message.len() - part_length..).find_map(|index| message.get(index..));
+            message = [head, tail].map(Option::unwrap_or_default).join(ELLIPSIS);
+        }
+        Self { code, message }
     }
 }
 

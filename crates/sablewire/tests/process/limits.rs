@@ -210,3 +210,15 @@ fn history_limit_drops_no_result() {
     assert_eq!([count_items(alice, "/v1/payments"), count_items(carol, "/v1/invoices")], [5, 5]);
     assert_eq!(alice.post("/v1/payments", request)["index"], 0);
 }
+
+#[test]
+fn error_does_not_repeat_a_long_value() {
+    let (_testbed, [node]) = crate::testbed::Testbed::create_chain(["node"]);
+    let request = json!({"amount_msat": "\u{7f}é".repeat(100_000)});
+    let line = json!({"id": 1, "command": {"create_invoices": {"requests": [request]}}});
+    for (path, body) in [("/v1/invoices", request), ("/v1/pipeline", line)] {
+        let (_, response) = node.send_request(&node.read_token(Scope::Invoice), "POST", path, &body.to_string());
+        assert!(response.len() < 2048, "{path}: {} bytes", response.len());
+        assert!(response.contains("amount_msat: invalid type") && response.contains("expected u64"), "{response}");
+    }
+}
