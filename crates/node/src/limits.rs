@@ -26,10 +26,12 @@ pub const MAX_INPUT_COUNT: usize = 1024;
 pub const MAX_CALL_COUNT: usize = 128;
 
 pub const MAX_API_CONNECTION_COUNT: usize = 512;
+/// One in this many API connections is reserved for the admin token, and another one for it and the invoice token.
+pub const RESERVED_API_CONNECTION_DIVISOR: usize = 16;
 pub const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Applies separately to the TLS handshake, to idleness plus a request's headers, and to its body.
 pub const API_READ_TIMEOUT: Duration = Duration::from_secs(30);
-/// The payments and invoices, over all pipelines, whose result is not yet sent.
+/// The payments and invoices, over all pipelines of one token, whose result is not yet sent.
 pub const MAX_PIPELINED_ITEM_COUNT: usize = 65_536;
 /// Concurrent exports and backups.
 pub const MAX_DOWNLOAD_COUNT: usize = 4;

@@ -129,6 +129,10 @@ impl ConnectionTable {
 }
 
 impl ConnectionSlot {
+    pub fn get_table_capacity(&self) -> usize {
+        self.table.capacity
+    }
+
     /// Exempts the connection from eviction by a full table.
     pub fn protect_from_eviction(&self) {
         if self.can_be_protected.load(Ordering::Relaxed) {

@@ -11,6 +11,7 @@ mod metrics;
 mod operations;
 mod payments;
 mod pipeline;
+mod quota;
 mod request;
 mod response;
 mod router;
@@ -22,7 +23,7 @@ mod tests;
 use std::{
     convert::Infallible,
     path::PathBuf,
-    sync::{Arc, RwLock},
+    sync::{Arc, OnceLock, RwLock},
     time::Duration,
 };
 
@@ -39,7 +40,10 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use self::socket::{SharedStream, wait_for_failure};
+use self::{
+    quota::{ClientConnection, ConnectionQuotas},
+    socket::{SharedStream, wait_for_failure},
+};
 use crate::{config::NodeConfig, driver::DriverHandle, limits::*, standby::Pair, token_store::TokenStore};
 
 pub type ApiResult<T> = Result<T, ApiError>;
@@ -53,7 +57,10 @@ pub struct Api {
     tls: RwLock<Option<TlsAcceptor>>,
     history_directory: PathBuf,
     is_fault_injection_enabled: bool,
-    pipeline_permits: Arc<Semaphore>,
+    /// They depend on the capacity of the listener.
+    quotas: OnceLock<ConnectionQuotas>,
+    admin_pipeline_permits: Arc<Semaphore>,
+    invoice_pipeline_permits: Arc<Semaphore>,
     download_permits: Arc<Semaphore>,
     history_permits: Arc<Semaphore>,
     transaction_permits: Arc<Semaphore>,
@@ -78,7 +85,9 @@ impl Api {
             tls: RwLock::new(tls),
             history_directory: crate::history::get_history_directory(&config.data_directory),
             is_fault_injection_enabled: config.testing.enable_fault_injection,
-            pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
+            quotas: OnceLock::new(),
+            admin_pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
+            invoice_pipeline_permits: Arc::new(Semaphore::new(MAX_PIPELINED_ITEM_COUNT)),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
             transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
@@ -122,15 +131,16 @@ impl Api {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         slot: &ConnectionSlot,
     ) -> anyhow::Result<()> {
-        let read_timeout = self.read_timeout;
+        let quotas = self.quotas.get_or_init(|| ConnectionQuotas::new(slot.get_table_capacity()));
+        let (api, client) = (&self, &ClientConnection::new(slot, quotas));
         let service = service_fn(move |request| {
-            let api = Arc::clone(&self);
-            Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request, slot).await) })
+            let api = Arc::clone(api);
+            Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request, client).await) })
         });
         let connection = http1::Builder::new()
             .half_close(true)
             .timer(TokioTimer::new())
-            .header_read_timeout(read_timeout)
+            .header_read_timeout(self.read_timeout)
             .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(2 * MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);

@@ -122,20 +122,22 @@ impl Api {
             PipelineCommand::Pay(request) => {
                 require_scope(scope, Scope::Admin)?;
                 self.require_confirmed_tokens()?;
-                let permit = self.reserve_items(1)?;
+                let permit = self.reserve_items(scope, 1)?;
                 let payment = self.enqueue_payment(*request, true).await?;
                 Ok((id, Box::pin(async { payment.await.map(PipelineResult::Payment) }), permit))
             }
             PipelineCommand::CreateInvoices(batch) => {
-                let permit = self.reserve_items(batch.requests.len().clamp(1, MAX_INVOICE_BATCH_COUNT) as u32)?;
+                let permit =
+                    self.reserve_items(scope, batch.requests.len().clamp(1, MAX_INVOICE_BATCH_COUNT) as u32)?;
                 let invoices = self.enqueue_invoices(batch).await?;
                 Ok((id, Box::pin(async { invoices.await.map(PipelineResult::Invoices) }), permit))
             }
         }
     }
 
-    fn reserve_items(&self, item_count: u32) -> ApiResult<OwnedSemaphorePermit> {
-        Arc::clone(&self.pipeline_permits).try_acquire_many_owned(item_count).map_err(|_| {
+    fn reserve_items(&self, scope: Scope, item_count: u32) -> ApiResult<OwnedSemaphorePermit> {
+        let permits = if scope == Scope::Admin { &self.admin_pipeline_permits } else { &self.invoice_pipeline_permits };
+        Arc::clone(permits).try_acquire_many_owned(item_count).map_err(|_| {
             let message = format!("{MAX_PIPELINED_ITEM_COUNT} pipelined payments and invoices are already outstanding");
             ApiError::new(ErrorCode::Unavailable, message)
         })

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use hyper::header::{self, HeaderValue};
 use sablewire_api::{ApiError, ErrorCode};
-use sablewire_transport::ConnectionSlot;
 
 use super::{
     Api, ApiResult,
+    quota::ClientConnection,
     request::{EmptyBody, Request, parse_path_segment, parse_query, reject_argument, require_scope},
     response::{Response, build_error_response, build_json_response, build_text_response},
 };
@@ -39,24 +39,23 @@ fn is_reversible(segments: &[&str]) -> bool {
 }
 
 impl Api {
-    pub(super) async fn handle_request(self: Arc<Self>, request: Request, slot: &ConnectionSlot) -> Response {
+    pub(super) async fn handle_request(self: Arc<Self>, request: Request, client: &ClientConnection<'_>) -> Response {
         if !self.tokens.is_confirmed() {
             Box::pin(self.tokens.wait_for_confirmation()).await;
         }
-        let scope = self.authenticate(&request);
-        if scope.is_some() {
-            slot.protect_from_eviction();
-        }
+        let scope = self.authenticate(&request).ok_or_else(|| {
+            let message = "the header `Authorization: Bearer <token>` is missing, or the token is invalid";
+            ApiError::new(ErrorCode::Unauthenticated, message)
+        });
+        let scope = scope.and_then(|scope| client.admit_scope(scope).map(|()| scope));
+        let is_refused = scope.is_err();
         let mut response = match (ASSETS.iter().find(|(path, ..)| *path == request.uri().path()), scope) {
             (Some((_, content_type, content)), _) => build_text_response(content_type, *content),
-            (None, Some(scope)) if self.pair.is_member() => Box::pin(self.route_member_request(request, scope)).await,
-            (None, Some(scope)) => self.route_request(request, scope).await.unwrap_or_else(build_error_response),
-            (None, None) => build_error_response(ApiError::new(
-                ErrorCode::Unauthenticated,
-                "the header `Authorization: Bearer <token>` is missing, or the token is invalid",
-            )),
+            (None, Ok(scope)) if self.pair.is_member() => Box::pin(self.route_member_request(request, scope)).await,
+            (None, Ok(scope)) => self.route_request(request, scope).await.unwrap_or_else(build_error_response),
+            (None, Err(error)) => build_error_response(error),
         };
-        if scope.is_none() {
+        if is_refused {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         response

@@ -48,6 +48,10 @@ async fn pipeline_refuses_items_beyond_the_limit_and_waits_for_the_call_queue() 
     }
     let enqueue_single = || api.enqueue_command(&single_line, crate::Scope::Invoice);
     assert_eq!(enqueue_single().await.err().map(|error| error.code), Some(ErrorCode::Unavailable));
+    assert!(
+        api.enqueue_command(&single_line, crate::Scope::Admin).now_or_never().is_none(),
+        "it awaits the call queue"
+    );
 
     outstanding.pop();
     assert!(timeout(Duration::from_millis(20), enqueue_single()).await.is_err(), "the call queue is full");

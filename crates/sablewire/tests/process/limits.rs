@@ -222,3 +222,25 @@ fn error_does_not_repeat_a_long_value() {
         assert!(response.contains("amount_msat: invalid type") && response.contains("expected u64"), "{response}");
     }
 }
+
+#[test]
+fn streams_of_a_narrower_token_leave_connections_for_the_wider_ones() {
+    let (_testbed, [node]) = crate::testbed::Testbed::create_chain(["node"]);
+    let mut streams = Vec::new();
+    for (scope, expected_count) in [(Scope::ReadOnly, 448), (Scope::Invoice, 480)] {
+        let token = node.read_token(scope);
+        while streams.len() < expected_count {
+            let (mut stream, mut status) = (TcpStream::connect(node.config.api.listen_address).unwrap(), [0; 12]);
+            write!(stream, "GET /v1/events HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+            stream.read_exact(&mut status).unwrap();
+            assert_eq!(&status, b"HTTP/1.1 200");
+            streams.push(stream);
+        }
+        let (status, body) = node.send_request(&token, "GET", "/v1/getinfo", "");
+        assert!(status == 503 && body.contains(&format!("{expected_count} connections")), "{status}: {body}");
+    }
+    node.create_invoice();
+    streams.clear();
+    let token = node.read_token(Scope::ReadOnly);
+    wait_until("the connections are free", || node.send_request(&token, "GET", "/v1/getinfo", "").0 == 200);
+}
