@@ -31,7 +31,7 @@ use tokio_rustls::{
 
 use crate::ClientError;
 use sablewire_api::{INCARNATION_HEADER, PARTNER_HEADER};
-use sablewire_http::ndjson::OutgoingBody;
+use sablewire_http::{convert_pem_error, ndjson::OutgoingBody};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Below the server's idle timeout, so that no request races with the server's close.
@@ -193,8 +193,8 @@ async fn start_http(
 
 pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(certificate_file).map_err(io::Error::other)? {
-        roots.add(certificate.map_err(io::Error::other)?).map_err(io::Error::other)?;
+    for certificate in CertificateDer::pem_file_iter(certificate_file).map_err(convert_pem_error)? {
+        roots.add(certificate.map_err(convert_pem_error)?).map_err(io::Error::other)?;
     }
     if roots.is_empty() {
         return Err(io::Error::other("the file holds no PEM certificate"));

@@ -3,4 +3,4 @@
 pub mod ndjson;
 mod tls;
 
-pub use tls::create_tls_provider;
+pub use tls::{convert_pem_error, create_tls_provider};

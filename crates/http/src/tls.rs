@@ -1,10 +1,22 @@
 //! The TLS algorithms of both the client and the server.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::{
+    crypto::{CryptoProvider, ring},
+    pki_types::pem,
+};
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, and neither has the peer protocol")]
 pub fn create_tls_provider() -> Arc<CryptoProvider> {
     ring::default_provider().into()
+}
+
+/// Omits the line that `error` may quote. In a file that has lost its line breaks, that is the whole private key.
+pub fn convert_pem_error(error: pem::Error) -> io::Error {
+    match error {
+        pem::Error::Io(error) => error,
+        pem::Error::NoItemsFound => io::Error::other(error),
+        _ => io::Error::other("the file is not valid PEM"),
+    }
 }

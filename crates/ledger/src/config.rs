@@ -74,8 +74,14 @@ impl LedgerConfig {
     /// Reads and validates the file at `path`, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, LedgerError> {
         let text = read_text(path)?;
-        let mut config: Self = toml::from_str(&text).map_err(|error| LedgerError::in_file(path, error))?;
-        let table: toml::Table = text.parse().map_err(|error| LedgerError::in_file(path, error))?;
+        let convert_error = |error: toml::de::Error| {
+            LedgerError::in_file(
+                path,
+                sablewire_proto::redaction::describe_toml_error(&text, error.span(), error.message()),
+            )
+        };
+        let mut config: Self = toml::from_str(&text).map_err(convert_error)?;
+        let table: toml::Table = text.parse().map_err(convert_error)?;
         if table.get("parameters").and_then(|parameters| parameters.get("dispute_window_ticks")).is_none() {
             config.has_default_dispute_window = true;
             config.parameters.dispute_window_ticks = compute_outage_tolerance_ticks(config.parameters.tick_ms);

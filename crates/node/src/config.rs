@@ -7,12 +7,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use sablewire_host::HostClient;
 use sablewire_proto::{
     MAX_EXPIRY_TICKS, NodeId,
     graph::{ChannelPolicy, MAX_ADDRESS_BYTES, MAX_ALIAS_BYTES},
     ledger::MAX_ALLOWED_PEER_COUNT,
+    redaction::{describe_toml_error, redact_value},
 };
 pub use sablewire_store::SyncMode;
 use sablewire_store::shared::TailServer;
@@ -188,8 +189,14 @@ impl NodeConfig {
     }
 
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
-        let config: Self = serde_path_to_error::deserialize(deserializer)?;
+        let text = text.trim_start_matches('\u{feff}');
+        let convert_error = |error: &toml::de::Error| anyhow!(describe_toml_error(text, error.span(), error.message()));
+        let deserializer = toml::Deserializer::parse(text).map_err(|error| convert_error(&error))?;
+        let config: Self =
+            serde_path_to_error::deserialize(deserializer).map_err(|error| match error.path().iter().len() {
+                0 => convert_error(error.inner()),
+                _ => convert_error(error.inner()).context(error.path().to_string()),
+            })?;
         config.validate()?;
         Ok(config)
     }
@@ -204,7 +211,7 @@ impl NodeConfig {
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
         let Self { alias, listen_address, api, .. } = self;
-        ensure!(alias.len() <= MAX_ALIAS_BYTES, "alias {alias:?} exceeds {MAX_ALIAS_BYTES} bytes");
+        ensure!(alias.len() <= MAX_ALIAS_BYTES, "alias {:?} exceeds {MAX_ALIAS_BYTES} bytes", redact_value(alias));
         ensure!(
             self.announced_address.is_some() || !listen_address.ip().is_unspecified(),
             "announced_address is required, because peers cannot dial listen_address {listen_address}"
@@ -286,7 +293,8 @@ fn validate_address(key: &str, address: &str) -> anyhow::Result<()> {
     let is_valid = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok();
     ensure!(
         address.len() <= MAX_ADDRESS_BYTES && address.rsplit_once(':').is_some_and(is_valid),
-        "{key} {address:?} is not a host:port of at most {MAX_ADDRESS_BYTES} bytes"
+        "{key} {:?} is not a host:port of at most {MAX_ADDRESS_BYTES} bytes",
+        redact_value(address)
     );
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, anyhow, bail};
 use bip39::{Language, Mnemonic};
-use sablewire_proto::crypto::Seed;
+use sablewire_proto::{crypto::Seed, redaction::redact_path};
 
 /// Returns the 24 BIP 39 words whose entropy is `seed`.
 pub fn format_seed_phrase(seed: &Seed) -> String {
@@ -30,7 +30,7 @@ pub fn parse_seed(text: &str) -> anyhow::Result<Seed> {
 
 pub fn read_seed_file(path: &Path) -> anyhow::Result<Seed> {
     let read_seed = || parse_seed(&fs::read_to_string(path)?);
-    read_seed().with_context(|| format!("seed_file {}", path.display()))
+    read_seed().with_context(|| format!("seed_file {}", redact_path(path).display()))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use sablewire_http::create_tls_provider;
+use sablewire_http::{convert_pem_error, create_tls_provider};
 use sablewire_store::files::replace_private_file;
 use tokio_rustls::{
     TlsAcceptor,
@@ -33,9 +33,11 @@ impl ServerIdentity {
     pub fn load(config: &TlsConfig) -> anyhow::Result<Self> {
         let describe_file = || format!("api.tls.certificate_file {}", config.certificate_file.display());
         let certificate_pem = fs::read(&config.certificate_file).with_context(describe_file)?;
-        let certificates =
-            Result::from_iter(CertificateDer::pem_slice_iter(&certificate_pem)).with_context(describe_file)?;
+        let certificates = Result::from_iter(CertificateDer::pem_slice_iter(&certificate_pem))
+            .map_err(convert_pem_error)
+            .with_context(describe_file)?;
         let key = PrivateKeyDer::from_pem_file(&config.key_file)
+            .map_err(convert_pem_error)
             .with_context(|| format!("api.tls.key_file {}", config.key_file.display()))?;
         let server_config = ServerConfig::builder_with_provider(create_tls_provider())
             .with_safe_default_protocol_versions()?

@@ -8,6 +8,7 @@ pub mod ledger;
 pub mod lock;
 pub mod onion;
 pub mod proof;
+pub mod redaction;
 mod types;
 pub mod wire;
 

@@ -11,7 +11,7 @@ use sablewire_client::{Client, ClientError};
 use sablewire_node::{
     NodeConfig, Scope, seed::read_seed_file, tls::get_served_certificate_path, token::get_token_path,
 };
-use sablewire_proto::crypto::Seed;
+use sablewire_proto::{crypto::Seed, redaction::redact_path};
 use sablewire_scenario::files::read_text;
 
 use crate::{
@@ -146,7 +146,12 @@ fn classify_error(error: anyhow::Error) -> Failure {
 }
 
 fn read_token(token_file: &Path) -> anyhow::Result<String> {
-    let token = read_text(token_file).context("cannot read the token file, which the node writes when it starts")?;
+    let token = read_text(token_file)
+        .map_err(|mut error| {
+            error.path = redact_path(token_file);
+            error
+        })
+        .context("cannot read the token file, which the node writes when it starts")?;
     ensure!(token.trim().bytes().all(|byte| byte.is_ascii_graphic()), "{} holds no API token", token_file.display());
     Ok(token)
 }

@@ -77,7 +77,12 @@ fn parse_graph(name: &str) -> Result<Graph, String> {
 
 fn read_config(path: Option<&PathBuf>) -> anyhow::Result<AdmissionConfig> {
     let Some(path) = path else { return Ok(AdmissionConfig::default()) };
-    toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+    let text = read_text(path)?;
+    toml::from_str(&text)
+        .map_err(|error| {
+            anyhow::anyhow!(sablewire_proto::redaction::describe_toml_error(&text, error.span(), error.message()))
+        })
+        .with_context(|| path.display().to_string())
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {

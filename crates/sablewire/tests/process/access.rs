@@ -60,6 +60,41 @@ fn configuration_errors_name_the_key() {
     }
 }
 
+#[test]
+fn errors_quote_no_secret_in_the_wrong_file_or_field() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, &["init", ".", "--alias", "a", "--network-id", &"11".repeat(32)]);
+    let [phrase, text] = ["seed", "node.toml"].map(|name| fs::read_to_string(path.join(name)).unwrap());
+    let (phrase, token) = (phrase.trim(), &"ab".repeat(32));
+    for (name, content) in [
+        ("token", token.clone()),
+        ("joined.key", format!("-----BEGIN PRIVATE KEY----- {token} -----END PRIVATE KEY-----")),
+        ("tls.crt", String::new()),
+        ("unknown.toml", format!("seed = {phrase:?}\n{text}")),
+        ("type.toml", format!("worker_threads = {token:?}\n{text}")),
+        ("path.toml", format!("seed_file = {:?}\n{text}", &phrase[..90])),
+        ("tls.toml", text.replace("# tls", "tls").replace("tls.key", "joined.key")),
+    ] {
+        fs::write(path.join(name), content).unwrap();
+    }
+    for (arguments, expected_message) in [
+        (&["node", "--config", "seed"][..], "seed: TOML parse error at line 1"),
+        (&["getinfo", "--config", "token"], "token: TOML parse error at line 1"),
+        (&["ledger", "--config", "token"], "token: TOML parse error at line 1"),
+        (&["attacks", "--output-directory", "output", "--admission-config", "seed"], "TOML parse error at line 1"),
+        (&["node", "unknown.toml"], "unknown field `seed`"),
+        (&["node", "type.toml"], "worker_threads: TOML parse error at line 1, column 18"),
+        (&["node", "path.toml"], "seed_file"),
+        (&["node", "tls.toml"], "joined.key: the file is not valid PEM"),
+        (&["getinfo", "--token-file", token], "cannot read the token file"),
+    ] {
+        let message = String::from_utf8(create_command(path, arguments).output().unwrap().stderr).unwrap();
+        let has_secret = message.contains(&phrase[..20]) || message.contains(&token[..20]);
+        assert!(message.contains(expected_message) && !has_secret, "{arguments:?}: {message}");
+    }
+}
+
 /// Checks that `value` has exactly the fields of `schema`, recursively.
 fn assert_matches_schema(value: &Value, schema: &Value, document: &Value, path: &str) {
     let schema = schema["$ref"].as_str().map_or(schema, |reference| document.pointer(&reference[1..]).unwrap());

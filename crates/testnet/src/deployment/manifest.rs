@@ -72,7 +72,9 @@ impl Manifest {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let mut manifest: Self = toml::from_str(text)?;
+        let mut manifest: Self = toml::from_str(text).map_err(|error| {
+            anyhow::anyhow!(sablewire_proto::redaction::describe_toml_error(text, error.span(), error.message()))
+        })?;
         let host_count = manifest.hosts.len();
         ensure!((1..=MAX_HOST_COUNT).contains(&host_count), "found {host_count} hosts, expected 1 to {MAX_HOST_COUNT}");
         let mut names = HashSet::new();
