@@ -1,6 +1,8 @@
 //! How the operator commands find a node and call its API.
 
 use std::{
+    env,
+    ffi::OsString,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
@@ -19,16 +21,22 @@ use crate::{
     stderr::print_warning,
 };
 
+const CONFIG_VARIABLE: &str = "SABLEWIRE_CONFIG";
+
 #[derive(clap::Args)]
 pub struct ConfigFile {
-    /// The node's configuration file.
-    #[arg(long = "config", short = 'c', value_name = "FILE", env = "SABLEWIRE_CONFIG", default_value = "node.toml")]
-    pub config_path: PathBuf,
+    /// The node's configuration file [env: SABLEWIRE_CONFIG] [default: node.toml].
+    #[arg(long = "config", short = 'c', value_name = "FILE")]
+    config_path: Option<PathBuf>,
 }
 
 impl ConfigFile {
+    pub fn get_path(&self) -> PathBuf {
+        self.config_path.clone().or_else(|| read_variable(CONFIG_VARIABLE)).unwrap_or_else(|| "node.toml".into())
+    }
+
     pub fn load_with_seed(&self) -> CommandResult<(NodeConfig, Seed)> {
-        let config = NodeConfig::load(&self.config_path).map_err(Failure::InvalidInput)?;
+        let config = NodeConfig::load(&self.get_path()).map_err(Failure::InvalidInput)?;
         let seed = read_seed_file(&config.seed_file).map_err(Failure::InvalidInput)?;
         Ok((config, seed))
     }
@@ -39,14 +47,14 @@ impl ConfigFile {
 pub struct NodeConnection {
     #[command(flatten)]
     config_file: ConfigFile,
-    /// The API's address, for use without the configuration file.
-    #[arg(long, value_name = "HOST:PORT", env = "SABLEWIRE_API_ADDRESS", requires = "token_file")]
+    /// The API's address, for use without the configuration file. It requires a token file [env: SABLEWIRE_API_ADDRESS].
+    #[arg(long, value_name = "HOST:PORT")]
     api_address: Option<String>,
-    /// A file with an API token [default: admin.token in the data directory].
-    #[arg(long, value_name = "FILE", env = "SABLEWIRE_TOKEN_FILE")]
+    /// A file with an API token [env: SABLEWIRE_TOKEN_FILE] [default: admin.token in the data directory].
+    #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Use TLS, and trust the PEM certificates in this file.
-    #[arg(long, value_name = "FILE", env = "SABLEWIRE_CERTIFICATE_FILE")]
+    /// Use TLS, and trust the PEM certificates in this file [env: SABLEWIRE_CERTIFICATE_FILE].
+    #[arg(long, value_name = "FILE")]
     certificate_file: Option<PathBuf>,
 }
 
@@ -89,31 +97,65 @@ impl NodeConnection {
         })
     }
 
+    /// An option that names a node overrides a variable that does.
     fn create_client(&self) -> anyhow::Result<Client> {
-        if let (Some(address), Some(token_file)) = (&self.api_address, &self.token_file) {
-            return build_client(address, token_file, self.certificate_file.as_deref());
+        let variable_address =
+            read_variable::<OsString>("SABLEWIRE_API_ADDRESS").map(|address| address.display().to_string());
+        let (mut token_file, mut certificate_file) = (self.token_file.clone(), self.certificate_file.clone());
+        // The credentials of an overridden address are another node's.
+        if variable_address.is_none() || self.config_file.config_path.is_none() {
+            token_file = token_file.or_else(|| read_variable("SABLEWIRE_TOKEN_FILE"));
+            certificate_file = certificate_file.or_else(|| read_variable("SABLEWIRE_CERTIFICATE_FILE"));
         }
-        let config = NodeConfig::load(&self.config_file.config_path)?;
-        let partner_address = sablewire_node::standby::read_partner_api_address(&config.data_directory);
-        Ok(partner_address.into_iter().fold(self.create_local_client(config)?, Client::with_partner))
-    }
-
-    fn create_local_client(&self, config: NodeConfig) -> anyhow::Result<Client> {
-        let mut address = config.api.listen_address;
-        if address.ip().is_unspecified() {
-            address = SocketAddr::from((Ipv4Addr::LOCALHOST, address.port()));
-        }
-        let token_file =
-            self.token_file.clone().unwrap_or_else(|| get_token_path(&config.data_directory, Scope::Admin));
-        let (None, Some(tls)) = (&self.certificate_file, config.api.tls) else {
-            return build_client(&address.to_string(), &token_file, self.certificate_file.as_deref());
+        let (address, config_path) = match (self.api_address.clone(), self.config_file.config_path.clone()) {
+            (None, None) => (variable_address, read_variable(CONFIG_VARIABLE)),
+            options => options,
         };
-        // The configured file may have been renewed since the node loaded it.
-        let served_path = get_served_certificate_path(&config.data_directory);
-        let path = if served_path.exists() { served_path } else { tls.certificate_file };
-        Client::with_pinned_certificate(address, &read_token(&token_file)?, &path)
-            .with_context(|| path.display().to_string())
+        let Some(address) = address else {
+            let config = NodeConfig::load(&self.config_file.get_path())?;
+            let partner_address = sablewire_node::standby::read_partner_api_address(&config.data_directory);
+            let client = create_local_client(config, token_file, certificate_file)?;
+            return Ok(partner_address.into_iter().fold(client, Client::with_partner));
+        };
+        if let Some(path) = config_path {
+            let local_address = get_local_address(&NodeConfig::load(&path)?);
+            ensure!(
+                address == local_address.to_string(),
+                "the API address {address} differs from {local_address}, that of {}; name the node by only one of \
+                 --api-address and --config, or of SABLEWIRE_API_ADDRESS and {CONFIG_VARIABLE}",
+                path.display()
+            );
+        }
+        let token_file = token_file.context("an API address requires --token-file or SABLEWIRE_TOKEN_FILE")?;
+        build_client(&address, &token_file, certificate_file.as_deref())
     }
+}
+
+/// An empty variable counts as unset.
+fn read_variable<T: From<OsString>>(name: &str) -> Option<T> {
+    env::var_os(name).filter(|value| !value.is_empty()).map(T::from)
+}
+
+fn get_local_address(config: &NodeConfig) -> SocketAddr {
+    let address = config.api.listen_address;
+    if address.ip().is_unspecified() { (Ipv4Addr::LOCALHOST, address.port()).into() } else { address }
+}
+
+fn create_local_client(
+    config: NodeConfig,
+    token_file: Option<PathBuf>,
+    certificate_file: Option<PathBuf>,
+) -> anyhow::Result<Client> {
+    let address = get_local_address(&config);
+    let token_file = token_file.unwrap_or_else(|| get_token_path(&config.data_directory, Scope::Admin));
+    let (None, Some(tls)) = (&certificate_file, config.api.tls) else {
+        return build_client(&address.to_string(), &token_file, certificate_file.as_deref());
+    };
+    // The configured file may have been renewed since the node loaded it.
+    let served_path = get_served_certificate_path(&config.data_directory);
+    let path = if served_path.exists() { served_path } else { tls.certificate_file };
+    Client::with_pinned_certificate(address, &read_token(&token_file)?, &path)
+        .with_context(|| path.display().to_string())
 }
 
 fn warn_about_state(info: &NodeInfo) {

@@ -11,6 +11,7 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The same as --config.
+    #[arg(conflicts_with = "config_path")]
     file: Option<PathBuf>,
     /// Become the standby of the running node that has the same seed. Later starts do not need it: the ledger decides
     /// which of the two is the primary.
@@ -21,7 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let config_path = arguments.file.unwrap_or(arguments.config_file.config_path);
+    let config_path = arguments.file.unwrap_or_else(|| arguments.config_file.get_path());
     let mut daemon = Daemon::load(&config_path).map_err(Failure::InvalidInput)?;
     daemon.is_standby = arguments.standby;
     daemon.run().map_err(|error| match find_exit_reason(&error) {

@@ -4,6 +4,7 @@ mod access;
 mod channel_rules;
 mod clock_steps;
 mod cluster;
+mod commands;
 mod compatibility;
 mod damage;
 mod environment;

@@ -1,0 +1,33 @@
+//! Which node a command calls, and its exit status.
+
+use serde_json::Value;
+
+use crate::{network::*, testbed::*};
+
+#[test]
+fn option_overrides_the_node_of_the_environment_and_a_conflict_is_refused() {
+    let (testbed, mut nodes) = Testbed::create(["alice", "bob"]);
+    testbed.start_nodes(&mut nodes);
+    let [alice, bob] = &nodes;
+    let address = alice.config.api.listen_address.to_string();
+    for (options, config_variable, expected_alias) in [
+        (&[][..], "", Some("alice")),
+        (&["--config", "node.toml"], "", Some("bob")),
+        (&["--api-address", &address], "node.toml", Some("alice")),
+        (&[], "../alice/node.toml", Some("alice")),
+        (&[], "node.toml", None),
+        (&["--config", "node.toml", "--api-address", &address, "--token-file", "../alice/data/admin.token"], "", None),
+    ] {
+        let mut command = create_command(&bob.directory, &[&["getinfo", "--json"], options].concat());
+        command.env("SABLEWIRE_API_ADDRESS", &address).env("SABLEWIRE_TOKEN_FILE", "../alice/data/admin.token");
+        command.envs((!config_variable.is_empty()).then_some(("SABLEWIRE_CONFIG", config_variable)));
+        let output = command.output().unwrap();
+        let info: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let expected = (expected_alias, Some(if expected_alias.is_some() { 0 } else { 2 }));
+        assert_eq!(
+            (info["alias"].as_str(), output.status.code()),
+            expected,
+            "{options:?} {config_variable}: {output:?}"
+        );
+    }
+}
