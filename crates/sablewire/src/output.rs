@@ -101,11 +101,16 @@ pub fn print_json(value: &impl Serialize) -> CommandResult {
     Ok(write_stdout((serde_json::to_string_pretty(value)? + "\n").as_bytes())?)
 }
 
-/// Exits with status 0 if the reader has closed the pipe, as `head` does.
+/// Drops `bytes` if the reader has closed the pipe, so that the command still reports its own result.
 pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
+    write_stream_chunk(bytes).map(drop)
+}
+
+/// Returns false if the reader has closed the pipe, as `head` does.
+pub fn write_stream_chunk(bytes: &[u8]) -> io::Result<bool> {
     match io::stdout().write_all(bytes) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
-        result => result,
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        result => result.map(|()| true),
     }
 }
 

@@ -31,3 +31,18 @@ fn option_overrides_the_node_of_the_environment_and_a_conflict_is_refused() {
         );
     }
 }
+
+#[test]
+fn closed_stdout_does_not_change_the_exit_status() {
+    let (testbed, mut nodes) = Testbed::create(["alice", "bob"]);
+    testbed.start_nodes(&mut nodes);
+    let invoice = nodes[1].create_invoice();
+    for (arguments, expected_status) in
+        [(&["pay", &invoice.text][..], 3), (&["getinfo"], 0), (&["events"], 0), (&["export"], 0)]
+    {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let output = create_command(&nodes[0].directory, arguments).stdout(writer).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_status), "{arguments:?}: {output:?}");
+    }
+}

@@ -1,6 +1,6 @@
 use sablewire_http::ndjson::encode_line;
 
-use crate::{failure::CommandResult, node_connection::NodeConnection, output::write_stdout};
+use crate::{failure::CommandResult, node_connection::NodeConnection, output::write_stream_chunk};
 
 /// Prints payment, invoice, channel and alert events as JSON lines, until it is interrupted.
 #[derive(clap::Args)]
@@ -15,8 +15,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     arguments.node.call_api(async |client| -> anyhow::Result<()> {
         let mut events = client.stream_events(arguments.cursor).await?;
-        loop {
-            write_stdout(&encode_line(&events.read_event().await?))?;
-        }
+        while write_stream_chunk(&encode_line(&events.read_event().await?))? {}
+        Ok(())
     })
 }

@@ -1,5 +1,5 @@
 use crate::{
-    failure::CommandResult, history_damage::HistoryDamage, node_connection::NodeConnection, output::write_stdout,
+    failure::CommandResult, history_damage::HistoryDamage, node_connection::NodeConnection, output::write_stream_chunk,
     query_options::ForwardFilter, stderr::print_warning,
 };
 
@@ -18,7 +18,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
     arguments.node.query_history(async |client| {
         let mut download = client.export_forwards(&arguments.filter.to_query()).await?;
         while let Some(chunk) = download.read_chunk().await? {
-            write_stdout(&chunk)?;
+            if !write_stream_chunk(&chunk)? {
+                return Ok(());
+            }
         }
         download.retention_notice.iter().for_each(print_warning);
         arguments.damage.check_warnings(download.warning.as_slice(), "the intact forwards were exported")
