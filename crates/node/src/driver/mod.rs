@@ -23,6 +23,7 @@ pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::ChannelState;
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
 use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
+use sablewire_store::StoreError;
 use sablewire_switch::{ExitReason, Sequence, Switch};
 pub use storage::{DataFiles, Storage};
 use tokio::{
@@ -307,6 +308,6 @@ impl Driver {
 
 /// Returns why the node stopped, if it was for another process or for a rollback of its memory.
 pub fn find_exit_reason(error: &anyhow::Error) -> Option<ExitReason> {
-    let is_locked = matches!(error.downcast_ref(), Some(sablewire_store::StoreError::CopyInUse { .. }));
+    let is_locked = matches!(error.downcast_ref(), Some(StoreError::CopyInUse { .. } | StoreError::Locked { .. }));
     error.downcast_ref().copied().or(is_locked.then_some(ExitReason::Superseded))
 }

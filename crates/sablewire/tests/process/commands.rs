@@ -46,3 +46,12 @@ fn closed_stdout_does_not_change_the_exit_status() {
         assert_eq!(output.status.code(), Some(expected_status), "{arguments:?}: {output:?}");
     }
 }
+
+#[test]
+fn second_process_on_one_data_directory_exits_with_status_2() {
+    let (_testbed, [node]) = Testbed::create_chain(["node"]);
+    for arguments in [&["node"][..], &["node", "--standby"]] {
+        assert_command_fails(&node.directory, arguments, 2, "is locked by another process");
+    }
+    assert_eq!(node.get("/v1/getinfo")["is_synced"], true);
+}
