@@ -246,9 +246,10 @@ impl Client {
 
     async fn download(&self, path: &str) -> Result<Download> {
         let request = |pool: Arc<ConnectionPool>| async move {
-            pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await
+            let response = pool.request_stream(Method::GET, path, OutgoingBody::Complete(None)).await?;
+            Ok(Download::new(response, pool, Arc::clone(&self.members)))
         };
-        self.members.send_request(true, request).await.map(Download::new)
+        self.members.send_request(true, request).await
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

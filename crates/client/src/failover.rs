@@ -82,10 +82,11 @@ impl MemberPools {
     /// Returns once the other member has superseded that of `pool`, which may never close its connections.
     pub async fn wait_for_takeover(&self, pool: &Arc<ConnectionPool>) -> ClientError {
         let Some(partner) = self.find_partner(pool) else { return std::future::pending().await };
+        // A standby reports the incarnation of its primary, and only one member is the primary of an incarnation.
         let has_taken_over = async || {
             let probe = partner.request_json(Method::GET, "/v1/standby", OutgoingBody::Complete(None));
             matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(StandbyStatus { role: MemberRole::Primary, incarnation, .. }))
-                if incarnation > pool.get_incarnation())
+                if incarnation >= pool.get_incarnation())
         };
         // A node without a standby does not pay for the size of this future.
         Box::pin(async {
@@ -121,5 +122,73 @@ impl MemberPools {
             pool.close_idle_connections();
             std::mem::swap(primary, partner);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::{SocketAddr, TcpListener},
+    };
+
+    use sablewire_api::{INCARNATION_HEADER, PARTNER_HEADER};
+
+    use super::*;
+    use crate::Client;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Answers the first request of each connection with the next status, body and number of missing bytes, and then hangs.
+    fn serve_member(
+        listener: TcpListener,
+        (partner_address, incarnation): (SocketAddr, u64),
+        mut responses: impl Iterator<Item = (u16, String, usize)> + Send + 'static,
+    ) {
+        std::thread::spawn(move || {
+            let mut streams = Vec::new();
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                if let Some((status, body, missing_length)) = responses.next() {
+                    let headers = format!("{PARTNER_HEADER}: {partner_address}\r\n{INCARNATION_HEADER}: {incarnation}");
+                    let length = body.len() + missing_length;
+                    _ = write!(stream, "HTTP/1.0 {status} -\r\n{headers}\r\nContent-Length: {length}\r\n\r\n{body}");
+                }
+                streams.push(stream);
+            }
+        });
+    }
+
+    /// Returns the address of a member that gives one `response`. Its partner is the primary of incarnation 2.
+    fn start_pair(incarnation: u64, response: (u16, String, usize)) -> SocketAddr {
+        let [member, partner] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, partner_address] = [&member, &partner].map(|listener| listener.local_addr().unwrap());
+        let status = StandbyStatus { role: MemberRole::Primary, incarnation: 2, ..StandbyStatus::default() };
+        serve_member(member, (partner_address, incarnation), std::iter::once(response));
+        serve_member(partner, (address, 2), std::iter::repeat((200, serde_json::to_string(&status).unwrap(), 0)));
+        address
+    }
+
+    #[tokio::test]
+    async fn download_from_a_hung_primary_fails_after_the_takeover() {
+        let client = Client::new(start_pair(1, (200, "start".into(), 1)), "");
+        let result = timeout(TIMEOUT, async {
+            let mut download = client.download_backup().await?;
+            while download.read_chunk().await?.is_some() {}
+            Ok(())
+        });
+        assert!(matches!(result.await, Ok(Err(ClientError::Interrupted(_)))));
+    }
+
+    #[tokio::test]
+    async fn request_leaves_a_hung_standby_that_has_reported_the_current_incarnation() {
+        let refusal = serde_json::to_string(&ApiError::new(ErrorCode::NotPrimary, "")).unwrap();
+        let pool = Arc::new(ConnectionPool::new(start_pair(2, (503, refusal, 0)).to_string(), "", None));
+        let get_status = |pool: Arc<ConnectionPool>| async move {
+            pool.request_json::<StandbyStatus>(Method::GET, "/", OutgoingBody::Complete(None)).await
+        };
+        assert!(matches!(get_status(Arc::clone(&pool)).await, Err(ClientError::Api(_))));
+        let status = timeout(TIMEOUT, MemberPools::new(pool, true).send_request(true, get_status)).await;
+        assert_eq!(status.unwrap().unwrap().role, MemberRole::Primary);
     }
 }

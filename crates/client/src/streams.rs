@@ -12,6 +12,8 @@ use sablewire_http::ndjson::{LineReader, MAX_BODY_BYTES, RETENTION_HEADER, WARNI
 
 pub struct Download {
     body: Incoming,
+    pool: Arc<ConnectionPool>,
+    members: Arc<MemberPools>,
     /// The forwards that an export lacks because of the node's retention limits.
     pub retention_notice: Option<String>,
     /// After the last chunk, the defects of the node's forward history, if it has any. The rest was delivered.
@@ -19,15 +21,24 @@ pub struct Download {
 }
 
 impl Download {
-    pub(crate) fn new(response: hyper::Response<Incoming>) -> Self {
+    pub(crate) fn new(
+        response: hyper::Response<Incoming>,
+        pool: Arc<ConnectionPool>,
+        members: Arc<MemberPools>,
+    ) -> Self {
         let notice = response.headers().get(RETENTION_HEADER);
         let retention_notice = notice.map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
-        Self { body: response.into_body(), retention_notice, warning: None }
+        Self { body: response.into_body(), pool, members, retention_notice, warning: None }
     }
 
     /// Returns `None` at the end of a complete download, and an error for a truncated one.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
-        let Some(frame) = self.body.frame().await.transpose()? else { return Ok(None) };
+        let frame = tokio::select! {
+            biased;
+            frame = self.body.frame() => frame,
+            error = self.members.wait_for_takeover(&self.pool) => return Err(error),
+        };
+        let Some(frame) = frame.transpose()? else { return Ok(None) };
         if let Some(warning) = frame.trailers_ref().and_then(|trailers| trailers.get(WARNING_TRAILER)) {
             self.warning = Some(String::from_utf8_lossy(warning.as_bytes()).into_owned());
         }
