@@ -80,7 +80,7 @@ impl Driver {
 
     pub fn subscribe_to_events(&mut self) -> watch::Receiver<EventBuffer> {
         if !self.events.is_enabled() {
-            self.published_states = self.switch.list_channels().map(|channel| (channel.scid, channel.state)).collect();
+            self.published_states = self.switch.list_ledger_states().collect();
         }
         self.events.subscribe(self.wall_time)
     }
@@ -89,8 +89,10 @@ impl Driver {
         if !self.events.is_enabled() {
             return;
         }
-        for channel in self.switch.list_channels() {
-            if self.published_states.insert(channel.scid, channel.state) != Some(channel.state) {
+        for (scid, state) in self.switch.list_ledger_states() {
+            if self.published_states.insert(scid, state) != Some(state)
+                && let Some(channel) = self.switch.find_channel(scid)
+            {
                 self.events.publish(|| EventKind::Channel(Box::new(channel)));
             }
         }

@@ -143,3 +143,23 @@ fn python_example_pays_an_invoice() {
     network.wait_until_drained();
     assert_eq!(network.carol.get("/v1/getinfo")["totals"]["received_msat"], 25_000);
 }
+
+#[tokio::test]
+async fn cancelled_close_causes_no_channel_event() {
+    let network = Network::start();
+    let payment_hash = network.start_held_payment(1000);
+    let mut events = network.carol.create_client().stream_events(None).await.unwrap();
+    events.read_event().await.unwrap();
+    let close_path = format!("/v1/channels/{}/close", network.scids[1]);
+    assert_eq!(network.carol.post(&close_path, json!({}))["state"], "closing");
+    // The ledger's news of another channel makes the node compare all states.
+    let request = json!({"peer": network.alice.node_id, "capacity_msat": CAPACITY_MSAT});
+    let new_scid = get_integer(&network.carol.post("/v1/channels", request), "/scid");
+    assert_eq!(network.carol.post(&close_path, json!({"cancel": true}))["state"], "open");
+    network.settle_held_payment(&payment_hash);
+    let mut scids = Vec::new();
+    while let EventKind::Channel(channel) = events.read_event().await.unwrap().kind {
+        scids.push(channel.scid.0);
+    }
+    assert_eq!(scids, [new_scid]);
+}

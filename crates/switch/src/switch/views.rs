@@ -89,6 +89,15 @@ impl Switch {
         peers
     }
 
+    /// Returns each channel's state on the ledger, which is `Open` throughout the negotiation of a cooperative close.
+    pub fn list_ledger_states(&self) -> impl Iterator<Item = (Scid, ChannelState)> {
+        self.state.links.iter().map(|link| match link.info().record.status {
+            ChannelStatus::Open => (link.scid(), ChannelState::Open),
+            ChannelStatus::Closed { .. } => (link.scid(), ChannelState::Closed),
+            _ => (link.scid(), ChannelState::Closing),
+        })
+    }
+
     /// Returns every channel, closed ones too, in order of scid.
     pub fn list_channels(&self) -> impl Iterator<Item = ChannelView> {
         self.state.links.iter().map(|link| self.describe_link(link))
