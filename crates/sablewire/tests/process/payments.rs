@@ -163,3 +163,21 @@ async fn cancelled_close_causes_no_channel_event() {
     }
     assert_eq!(scids, [new_scid]);
 }
+
+#[test]
+fn generated_idempotency_key_differs_from_those_of_clients() {
+    let network = Network::start();
+    let invoice = network.carol.post("/v1/invoices", json!({"amount_msat": 1000}));
+    let pay = |key: Option<&str>| {
+        network
+            .alice
+            .post("/v1/payments", json!({"invoice": invoice["invoice"], "idempotency_key": key, "fee_limit_msat": 0}))
+    };
+    let first_key = pay(None)["idempotency_key"].as_str().unwrap().to_owned();
+    let client_key = format!("{}2", first_key.strip_suffix('0').unwrap());
+    let expected = pay(Some(&client_key));
+    assert_eq!([&expected["index"], &pay(None)["index"]], [1, 2]);
+    assert_eq!(pay(Some(&client_key)), expected);
+    let numbered_key = format!("{}-0", invoice["fields"]["payment_hash"].as_str().unwrap());
+    assert_eq!(pay(Some(&numbered_key))["index"], 3);
+}

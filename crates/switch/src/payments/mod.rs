@@ -144,7 +144,10 @@ impl OutboundPayments {
         mut options: PaymentOptions,
     ) -> PaymentView {
         let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
-        let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| format!("{payment_hash}-{index}"));
+        let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| {
+            let mut keys = (index..).map(|number| format!("{payment_hash}-generated-{number}"));
+            keys.find(|key| self.find_by_key(key).is_none()).expect("the keys in use are finite")
+        });
         let active = ActivePayment::new(invoice, options);
         let record = PaymentRecord {
             index,
