@@ -123,6 +123,13 @@ impl Outbox {
         self.discard_outputs(|output| matches!(output, Output::Ledger(_)));
     }
 
+    /// Drops the rejection of the command with `nonce`, if it still awaits a record.
+    pub fn discard_rejection(&mut self, nonce: u64) {
+        self.discard_outputs(|output| {
+            matches!(output, Output::Receipt { nonce: other, receipt: Receipt::Rejected(_) } if *other == nonce)
+        });
+    }
+
     pub fn require_commit(&mut self) {
         self.is_commit_required = true;
     }

@@ -12,6 +12,7 @@ mod hidden_data_loss;
 mod invoices;
 mod jamming;
 mod late_settles;
+mod ledger_commands;
 mod mass_events;
 mod model_traces;
 mod payment_flow;

@@ -110,10 +110,13 @@ impl Switch {
         if node_id == self.context.node_id {
             return Err(CommandError::InvalidArgument(format!("{field} {node_id} is this node")));
         }
-        if !self.ledger.is_ready() {
+        let purpose = Purpose::Command { nonce };
+        if !self.ledger.is_ready() && !self.submissions.is_pending(&purpose) {
             return Err(CommandError::Unavailable("the ledger is unreachable".into()));
         }
-        self.submissions.submit(&mut self.context, Purpose::Command { nonce }, operation);
+        // Every unanswered request with `nonce` gets the receipt of the newest submission.
+        self.context.outbox.discard_rejection(nonce);
+        self.submissions.submit(&mut self.context, purpose, operation);
         Ok(())
     }
 

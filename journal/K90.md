@@ -1,0 +1,20 @@
+# K90: a repeated transfer got the first request's 409, and was executed
+
+**Found by** a model tester, on real processes (`clients/rejected_transfer_is_executed.py`).
+
+**Symptom.** The ledger rejected a transfer while the node's disk was stalled. Funds arrived, and the client repeated the request with
+its key. The repeat got 409, and the ledger then executed it. Channel opens share the code.
+
+**Cause.** The rejection waited in the outbox for a WAL record. The repeat made a new submission, and the driver gives a receipt to
+every request that waits for its nonce.
+
+**Fix.** A new submission discards the undelivered rejection of its nonce, so every waiting request gets the newest submission's result.
+Numbering the submissions was rejected: the first request would still get 409 while its key can take effect.
+
+The search for the same mistake found a 503 for the repeat of a transaction that was pending when the ledger connection broke.
+That repeat now waits with the first request. A restarted process cannot know its predecessor's submissions, and a repeat counts against
+the limit of 512 waiting requests, so a 503 still covers only the request that gets it. docs/api.md says so.
+
+**Tests.** `ledger_commands` in the simulator. Both tests fail without the fix.
+
+**Cost.** One scan of the outbox for each transfer or open.
