@@ -361,7 +361,10 @@ impl LedgerService {
         if submitter != author && !self.state.is_dispute_response(transaction) {
             return Err(Receipt::Rejected(format!("submitter {submitter} differs from author {author}")));
         }
-        self.state.check_pending_transaction(transaction)?;
+        // A queued transaction can still be applied, so its resubmission must await the same receipt.
+        if !self.submitters.contains_key(&(author, transaction.nonce)) {
+            self.state.check_pending_transaction(transaction)?;
+        }
         self.verify_signatures(signed).map_err(Receipt::Rejected)
     }
 

@@ -130,3 +130,25 @@ fn carrier_pays_one_late_settle_and_only_while_the_payee_can_claim_it() {
     );
     assert_eq!(harness.service.state().late_settles(harness.keys[B].node_id()), [create_late_settle(1, 100)]);
 }
+
+#[test]
+fn resubmission_of_a_queued_transaction_gets_its_final_receipt() {
+    let [author, payee] = [A, C].map(|node| Harness::new(0).keys[node].node_id());
+    let amount = Msat(BALANCE.0 * 3 / 5);
+    for (operation, expected) in [
+        (Operation::Transfer { payee, amount }, Receipt::Transferred { payee, amount }),
+        (create_open(payee, amount.0, 0), Receipt::ChannelOpened(SCID)),
+    ] {
+        let mut harness = Harness::new(0);
+        let queued = harness.create_transaction(A, operation);
+        harness.send_request(A, LedgerRequest::Submit(Box::new(queued.clone())));
+        // Blocks without room for `queued` lower its author's balance, and restore it.
+        for (payer, payee) in [(A, payee), (B, author)] {
+            let transactions = vec![harness.create_transaction(payer, Operation::Transfer { payee, amount }).body];
+            harness.service.apply_block(&Block { transactions, ..Block::default() });
+            harness.send_request(A, LedgerRequest::Submit(Box::new(queued.clone())));
+        }
+        harness.advance_ticks(1);
+        assert_eq!(harness.drain_events(), [LedgerEvent::Receipt { nonce: queued.body.nonce, receipt: expected }]);
+    }
+}
