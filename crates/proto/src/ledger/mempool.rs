@@ -20,6 +20,25 @@ pub(super) enum TransactionClass {
 /// The divisors of the block capacity that give the reserved shares, in the order of [`TransactionClass`].
 const SHARE_DIVISORS: [u64; 3] = [2, 4, 4];
 
+/// A value from a node's configuration. Each process publishes its own, so only the newest transaction for it matters.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum NodeSetting {
+    Announcement,
+    ChannelRules,
+}
+
+impl NodeSetting {
+    pub const ALL: [Self; 2] = [Self::Announcement, Self::ChannelRules];
+
+    pub fn from_operation(operation: &Operation) -> Option<Self> {
+        match operation {
+            Operation::AnnounceNode(_) => Some(Self::Announcement),
+            Operation::SetChannelRules(_) => Some(Self::ChannelRules),
+            _ => None,
+        }
+    }
+}
+
 pub(super) fn compute_weight(operation: &Operation) -> u64 {
     match operation {
         Operation::RegisterPreimages(claims) => 4 + claims.len() as u64,
@@ -42,6 +61,8 @@ struct FairQueue {
     transactions: BTreeMap<(u64, u64), Transaction>,
     /// The last finish tag and the pending transaction count of each author that has any.
     authors: BTreeMap<NodeId, (u64, usize)>,
+    /// The key in `transactions` of each author's setting.
+    setting_keys: BTreeMap<(NodeId, NodeSetting), (u64, u64)>,
     virtual_time: u64,
     arrival_count: u64,
     weight: u64,
@@ -55,7 +76,11 @@ impl FairQueue {
         *pending_count += 1;
         self.arrival_count += 1;
         self.weight += weight;
-        self.transactions.insert((*last_tag, self.arrival_count), transaction);
+        let key = (*last_tag, self.arrival_count);
+        if let Some(setting) = NodeSetting::from_operation(&transaction.operation) {
+            self.setting_keys.insert((transaction.author, setting), key);
+        }
+        self.transactions.insert(key, transaction);
     }
 
     fn pop_first(&mut self) -> Option<Transaction> {
@@ -73,6 +98,9 @@ impl FairQueue {
     fn remove(&mut self, key: (u64, u64)) -> Transaction {
         let transaction = self.transactions.remove(&key).expect("the caller found the key");
         self.weight -= compute_weight(&transaction.operation);
+        if let Some(setting) = NodeSetting::from_operation(&transaction.operation) {
+            self.setting_keys.remove(&(transaction.author, setting));
+        }
         let (_, pending_count) = self.authors.get_mut(&transaction.author).expect("a pending author has an entry");
         *pending_count -= 1;
         if *pending_count == 0 {
@@ -93,6 +121,11 @@ impl Mempool {
         let queue = &mut self.queues[class as usize];
         queue.insert(transaction);
         std::iter::from_fn(|| if queue.weight > MAX_QUEUE_WEIGHT { queue.evict_last() } else { None }).collect()
+    }
+
+    /// Removes the transaction of `author` for `setting`. Call it before inserting another one.
+    pub fn remove_setting(&mut self, author: NodeId, setting: NodeSetting) -> Option<Transaction> {
+        self.queues.iter_mut().find_map(|queue| Some(queue.remove(*queue.setting_keys.get(&(author, setting))?)))
     }
 
     /// Removes and returns the transactions of the general class that satisfy `predicate`.

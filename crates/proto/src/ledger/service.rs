@@ -8,7 +8,7 @@ use std::{
 use super::{
     Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, MAX_PREDECESSOR_COUNT, Operation,
     Receipt, RegistryAnswer, StandbyEvent, StandbyRecord, StandbyRequest, Transaction,
-    mempool::{Mempool, TransactionClass},
+    mempool::{Mempool, NodeSetting, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
 };
 use crate::{
@@ -305,6 +305,8 @@ impl LedgerService {
             self.events.extend(connections.map(|id| (id, build_standby_event(record.clone()))));
         }
         for grant in &block.grants {
+            // The new process compares its configuration with the published values once.
+            NodeSetting::ALL.into_iter().for_each(|setting| self.drop_queued_setting(grant.body.node_id, setting));
             self.ownership.apply_grant(grant, &mut self.events);
             // The peers then refuse the previous process even if the new one cannot reach them.
             if grant.body.incarnation > 1 {
@@ -410,7 +412,17 @@ impl LedgerService {
         }
     }
 
+    fn drop_queued_setting(&mut self, author: NodeId, setting: NodeSetting) {
+        if let Some(transaction) = self.mempool.remove_setting(author, setting) {
+            let reason = format!("a newer transaction or process of author {author} has replaced this one");
+            self.deliver_receipt(author, transaction.nonce, Receipt::Rejected(reason));
+        }
+    }
+
     fn insert_into_mempool(&mut self, transaction: Transaction) {
+        if let Some(setting) = NodeSetting::from_operation(&transaction.operation) {
+            self.drop_queued_setting(transaction.author, setting);
+        }
         let class = match transaction.operation {
             Operation::RegisterPreimages(_) => TransactionClass::Registration,
             _ if self.state.is_dispute_response(&transaction) => TransactionClass::DisputeResponse,

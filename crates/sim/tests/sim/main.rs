@@ -17,6 +17,7 @@ mod mass_events;
 mod model_traces;
 mod payment_flow;
 mod peer_input;
+mod published_settings;
 mod random_peers;
 mod registrations;
 mod regressions;

@@ -125,6 +125,8 @@ impl Switch {
         let rules = &self.context.config.channel_rules;
         if rules != published_rules {
             let operation = Operation::SetChannelRules(rules.clone());
+            // The ledger replaces a queued transaction with this one.
+            self.submissions.cancel(&Purpose::ChannelRules);
             self.submissions.submit(&mut self.context, Purpose::ChannelRules, operation);
         }
     }
@@ -206,7 +208,6 @@ impl Switch {
                 self.state.links.get_mut(scid).record_published_policy(policy);
                 self.context.waits.wake(Task::Link(scid));
             }
-            (_, Operation::SetChannelRules(rules), _) => self.publish_channel_rules(&rules),
             _ => {}
         }
     }

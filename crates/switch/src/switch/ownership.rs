@@ -66,6 +66,10 @@ impl Switch {
                     self.start_takeover_grace();
                 }
                 if self.state.ownership.record_grant(grant) {
+                    // An unconfirmed disk has withdrawn them before, so its pending policies are newer than the loss.
+                    if !self.is_disk_unconfirmed() {
+                        self.withdraw_policies();
+                    }
                     self.report_stale_disk("another process has run this node since".into());
                     self.withdraw_statements();
                     self.withdraw_acceptances();

@@ -29,6 +29,7 @@ impl Switch {
             DiskState::Stale => {
                 self.report_stale_disk("it is a backup or a copy, or has lost a durable write".into());
                 self.withdraw_statements();
+                self.withdraw_policies();
             }
             DiskState::Empty => self.mark_stale(true),
             // The lost period lasts until a process has run from the restored disk.
@@ -63,6 +64,12 @@ impl Switch {
             });
             failed.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.withdraw_failure(key));
             self.wake_link(scid);
+        }
+    }
+
+    pub(super) fn withdraw_policies(&mut self) {
+        for scid in self.state.links.list_scids() {
+            self.state.links.get_mut(scid).withdraw_stored_policy();
         }
     }
 

@@ -127,6 +127,7 @@ pub(crate) struct Link {
     /// The later proofs, each with its record, oldest first.
     committed_proofs: VecDeque<(Sequence, CommittedProof)>,
     is_rebuilt_since_start: bool,
+    is_policy_set_since_start: bool,
     is_info_changed: bool,
     unsaved_events: Vec<LinkEvent>,
 }
@@ -152,6 +153,7 @@ impl Link {
             durable_proof: CommittedProof::default(),
             committed_proofs: VecDeque::new(),
             is_rebuilt_since_start: false,
+            is_policy_set_since_start: false,
             is_info_changed: true,
             unsaved_events: Vec::new(),
         }
@@ -205,18 +207,28 @@ impl Link {
     }
 
     pub fn set_record(&mut self, record: ChannelRecord) {
-        if self.info.record == record {
-            return;
+        // Only its receipt confirms an own policy, because an older transaction may be queued behind `record`.
+        if self.info.is_policy_published {
+            // A stale disk has an old policy, and the ledger the current one.
+            match record.policies[self.info.side.index()] {
+                Some(policy) if policy != self.info.policy => self.info_mut().policy = policy,
+                Some(_) => {}
+                None => self.info_mut().is_policy_published = false,
+            }
         }
-        let info = self.info_mut();
-        // A stale disk has an old policy, and the ledger the current one.
-        let published_policy = record.policies[info.side.index()];
-        if let Some(policy) = published_policy.filter(|policy| info.is_policy_published || *policy == info.policy) {
-            (info.policy, info.is_policy_published) = (policy, true);
+        if self.info.record != record {
+            self.info_mut().record = record;
         }
-        info.record = record;
     }
 
+    /// Lets the ledger's next record replace the stored policy of a stale disk, which a lost period may have changed.
+    pub fn withdraw_stored_policy(&mut self) {
+        if !self.is_policy_set_since_start && !self.info.is_policy_published {
+            self.info_mut().is_policy_published = true;
+        }
+    }
+
+    /// Requires a transaction even for an unchanged `policy`, since one of an earlier process may still be queued.
     pub fn set_policy(&mut self, policy: ChannelPolicy, now: NodeTime) {
         if self.info.policy != policy {
             let info = self.info_mut();
@@ -231,8 +243,9 @@ impl Link {
                 }
                 None => info.previous_policies.insert(0, (info.policy, grace_end)),
             }
-            (info.policy, info.is_policy_published) = (policy, false);
+            info.policy = policy;
         }
+        (self.info_mut().is_policy_published, self.is_policy_set_since_start) = (false, true);
     }
 
     pub fn record_published_policy(&mut self, policy: ChannelPolicy) {
