@@ -112,6 +112,9 @@ impl LedgerState {
             self.grant_table.grants.remove(&node_id);
             self.standby_records.remove(&node_id);
             self.token_generations.remove(&node_id);
+            if !self.accounts.contains_key(&node_id) {
+                self.channel_rules.remove(&node_id);
+            }
         }
     }
 

@@ -15,10 +15,13 @@ pub(super) enum TransactionClass {
     Registration,
     DisputeResponse,
     General,
+    /// Has an allowance beyond the block capacity, so it neither delays the other classes nor waits for them.
+    FreeRules,
 }
 
 /// The divisors of the block capacity that give the reserved shares, in the order of [`TransactionClass`].
 const SHARE_DIVISORS: [u64; 3] = [2, 4, 4];
+const FREE_RULES_DIVISOR: u64 = 16;
 
 /// A value from a node's configuration. Each process publishes its own, so only the newest transaction for it matters.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +115,7 @@ impl FairQueue {
 
 #[derive(Clone, Default)]
 pub(super) struct Mempool {
-    queues: [FairQueue; 3],
+    queues: [FairQueue; 4],
 }
 
 impl Mempool {
@@ -142,22 +145,29 @@ impl Mempool {
         mut should_include: impl FnMut(&Transaction) -> bool,
     ) -> Vec<Transaction> {
         let mut selected = Vec::new();
+        // Returns the weight that it has selected, which is at most `budget`.
+        let mut select_from_queue = |queue: &mut FairQueue, share: u64, budget: u64| {
+            let mut selected_weight = 0;
+            // A weight counts as at most the share, so that every valid transaction fits in some block.
+            while let Some((_, transaction)) = queue.transactions.first_key_value()
+                && let weight = compute_weight(&transaction.operation).min(share)
+                && selected_weight + weight <= budget
+            {
+                if let Some(transaction) = queue.pop_first().filter(&mut should_include) {
+                    selected_weight += weight;
+                    selected.push(transaction);
+                }
+            }
+            selected_weight
+        };
+        let [queues @ .., free_rules_queue] = &mut self.queues;
+        let allowance = block_capacity.div_ceil(FREE_RULES_DIVISOR);
+        select_from_queue(free_rules_queue, allowance, allowance);
         let mut free_weight = block_capacity;
         for is_reserved_pass in [true, false] {
-            for (queue, divisor) in self.queues.iter_mut().zip(SHARE_DIVISORS) {
+            for (queue, divisor) in queues.iter_mut().zip(SHARE_DIVISORS) {
                 let share = block_capacity / divisor;
-                let mut budget = if is_reserved_pass { share } else { free_weight };
-                // A weight counts as at most the share, so that every valid transaction fits in some block.
-                while let Some((_, transaction)) = queue.transactions.first_key_value()
-                    && let weight = compute_weight(&transaction.operation).min(share)
-                    && weight <= budget
-                {
-                    if let Some(transaction) = queue.pop_first().filter(&mut should_include) {
-                        budget -= weight;
-                        free_weight -= weight;
-                        selected.push(transaction);
-                    }
-                }
+                free_weight -= select_from_queue(queue, share, if is_reserved_pass { share } else { free_weight });
             }
         }
         selected

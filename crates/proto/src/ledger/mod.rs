@@ -8,6 +8,7 @@ mod close;
 pub mod format_1;
 pub mod format_2;
 pub mod format_3;
+mod free_rules;
 mod genesis;
 mod grants;
 mod mempool;

@@ -249,9 +249,13 @@ impl LedgerState {
                         "allowed_peers has {peer_count} entries, and the limit is {MAX_ALLOWED_PEER_COUNT}"
                     ));
                 }
+                if rule_set >= RuleSet::Format4 && self.has_free_rules(author) {
+                    return self.check_free_allowlist(author, peer_count).map(|()| Some(Msat::ZERO));
+                }
                 if self.get_channel_rules(author) == *rules {
-                    // It still enters a block, to follow a pending change. An unfunded author can pay for none.
-                    return Ok(self.is_funded(author).then_some(Msat::ZERO));
+                    // It still enters the mempool, to replace a pending change.
+                    let is_free = rule_set >= RuleSet::Format4 && base_fee == Msat::ZERO;
+                    return Ok((is_free || self.is_funded(author)).then_some(Msat::ZERO));
                 }
                 self.check_credit(author, base_fee)
             }
@@ -298,7 +302,7 @@ impl LedgerState {
         Ok(())
     }
 
-    fn check_credit(&self, author: &NodeId, fee: Msat) -> Result<Option<Msat>, String> {
+    pub(super) fn check_credit(&self, author: &NodeId, fee: Msat) -> Result<Option<Msat>, String> {
         let account = self.get_account(*author);
         let credit_limit = self.accounts.get(author).map_or(Msat::ZERO, |account| account.credit_limit);
         if account.balance_msat >= fee || account.fee_debt_msat < credit_limit {
@@ -344,6 +348,10 @@ impl LedgerState {
     ) {
         let changed_scid = self.apply_operation(transaction, rule_set, outcome);
         outcome.changed_scids.extend(changed_scid);
+        // Free channel rules create no account, which would be permanent.
+        if rule_set >= RuleSet::Format4 && fee == Msat::ZERO && !self.accounts.contains_key(&transaction.author) {
+            return;
+        }
         let account = self.accounts.entry(transaction.author).or_default();
         account.charge_fee(fee);
         account.record_nonce(transaction.nonce);

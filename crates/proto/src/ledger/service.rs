@@ -425,6 +425,9 @@ impl LedgerService {
         }
         let class = match transaction.operation {
             Operation::RegisterPreimages(_) => TransactionClass::Registration,
+            Operation::SetChannelRules(_) if self.state.has_free_rules(&transaction.author) => {
+                TransactionClass::FreeRules
+            }
             _ if self.state.is_dispute_response(&transaction) => TransactionClass::DisputeResponse,
             _ => TransactionClass::General,
         };

@@ -31,12 +31,14 @@ pub enum ClockAction {
 }
 
 /// The rules under which a block was first applied, and under which it must be replayed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum RuleSet {
     /// Has no channel rules, paid proofs or storage fees.
     Format1,
-    #[default]
+    /// Also of format 3. Rejects the channel rules of an author that cannot pay their fee.
     Format2,
+    #[default]
+    Format4,
 }
 
 /// One step of the state machine. The mempool has already verified every signature in it.

@@ -67,3 +67,93 @@ fn push_to_an_unknown_peer_needs_the_override() {
         assert!(matches!(harness.execute_operation(A, create_checked_open(1)), Receipt::ChannelOpened(_)));
     }
 }
+
+fn grant_nodes(harness: &mut Harness, node_ids: impl IntoIterator<Item = NodeId>) {
+    let instance_id = crate::InstanceId::default();
+    let grants =
+        node_ids.into_iter().map(|node_id| NodeGrant { node_id, instance_id, incarnation: 1, base_incarnation: 1 });
+    harness.service.apply_block(&Block { grants: grants.map(Signed::without_signature).collect(), ..Block::default() });
+}
+
+fn list_identities(count: usize) -> impl Iterator<Item = NodeId> {
+    (0..count).map(|index| NodeId(blake3::hash(&index.to_le_bytes()).into()))
+}
+
+fn create_allowlist(peer_count: usize) -> Operation {
+    let allowed_peers = Some(list_identities(peer_count).collect());
+    Operation::SetChannelRules(ChannelRules { allowed_peers, ..ChannelRules::default() })
+}
+
+#[test]
+fn rules_of_a_node_that_cannot_pay_for_them_are_enforced() {
+    for balance in [Msat::ZERO, Msat(999)] {
+        let mut harness = Harness::new(0);
+        let peer = harness.keys[C].node_id();
+        harness.execute_operation(A, Operation::Transfer { payee: peer, amount: balance });
+        grant_nodes(&mut harness, [peer]);
+        let accounts = Vec::from_iter(harness.service.state().accounts());
+        harness.submit_operation(C, create_allowlist(MAX_ALLOWED_PEER_COUNT));
+        for _ in 0..2 {
+            assert_rejected(harness.execute_operation(A, create_open(peer, 1_000_000, 0)), "is not in allowed_peers");
+            harness.restart_service();
+        }
+        assert_eq!(Vec::from_iter(harness.service.state().accounts()), accounts);
+
+        grant_nodes(&mut harness, list_identities(grants::MAX_RECENT_IDENTITY_COUNT));
+        assert_eq!(harness.service.state().channel_rules.contains_key(&peer), balance > Msat::ZERO);
+    }
+}
+
+#[test]
+fn free_rules_with_long_allowlists_are_limited() {
+    let mut harness = Harness::new(0);
+    let node_id = harness.keys[C].node_id();
+    grant_nodes(&mut harness, list_identities(256).chain([node_id]));
+    let transactions =
+        list_identities(256).map(|author| Transaction { author, nonce: 0, operation: create_allowlist(17) });
+    harness.service.apply_block(&Block { transactions: transactions.collect(), ..Block::default() });
+    assert_rejected(harness.execute_operation(C, create_allowlist(17)), "allowed_peers has 17 entries");
+    assert_eq!(harness.execute_operation(C, create_allowlist(16)), Receipt::Applied);
+}
+
+#[test]
+fn earlier_block_is_replayed_without_free_rules() {
+    let mut harness = Harness::new(0);
+    let transaction = harness.create_transaction(C, create_allowlist(1)).body;
+    grant_nodes(&mut harness, [transaction.author]);
+    harness.service.apply_block(&Block {
+        rule_set: RuleSet::Format2,
+        transactions: vec![transaction],
+        ..Block::default()
+    });
+    assert!(harness.service.state().channel_rules.is_empty());
+}
+
+#[test]
+fn newer_rules_replace_the_queued_ones() {
+    let mut harness = Harness::new(0);
+    let node_id = harness.keys[C].node_id();
+    grant_nodes(&mut harness, [node_id]);
+    for author in [A, C] {
+        harness.submit_operation(author, create_allowlist(1));
+        harness.submit_operation(author, Operation::SetChannelRules(ChannelRules::default()));
+        assert_eq!(harness.service.pending_transaction_count(), 1);
+        harness.advance_ticks(1);
+        assert!(harness.service.state().channel_rules.is_empty());
+    }
+}
+
+#[test]
+fn grant_drops_the_queued_settings_of_earlier_processes() {
+    let mut harness = Harness::new(0);
+    let [node_id, payee] = [A, B].map(|node| harness.keys[node].node_id());
+    harness.submit_operation(A, create_allowlist(1));
+    harness.submit_operation(A, create_announcement(&harness.keys[A], "old"));
+    harness.submit_operation(A, Operation::Transfer { payee, amount: Msat(1) });
+    harness.submit_operation(B, create_allowlist(1));
+    grant_nodes(&mut harness, [node_id]);
+    harness.advance_ticks(1);
+    let expected = TransactionCounts { transfer: 1, set_channel_rules: 1, ..TransactionCounts::default() };
+    assert_eq!(harness.service.state().transaction_counts(), expected);
+    assert_eq!(harness.service.pending_transaction_count(), 0);
+}

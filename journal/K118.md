@@ -1,0 +1,23 @@
+# K118: the channel rules of a node with an empty account were not enforced
+
+**Found by** a model tester, on real processes (`services/ledger_unfunded_rules.py`).
+
+**Symptom.** A node outside `allowed_peers` opened a channel to a node without a balance.
+
+**Cause.** The ledger rejected the rules for lack of credit, and kept the defaults.
+
+**Fix.** An author that cannot pay sets its rules for free. Identities cost nothing, so three bounds keep them from harming funded nodes:
+
+- The transactions have their own queue, and an allowance beyond the block capacity.
+- They create no account. The rules of an identity without one are dropped with its grant, of which the ledger keeps 16,384.
+- Only 256 such identities can store over 16 allowed peers. Otherwise they could store 512 MiB.
+
+A stored block can hold rules that were rejected when it was applied, so new blocks have a new `RuleSet`.
+
+Keeping the rules with the node's connection would need no new format, but would not enforce them while the node is down.
+
+**Tests.** `rules_of_a_node_that_cannot_pay_for_them_are_enforced` and `free_rules_with_long_allowlists_are_limited` in `sablewire-proto`
+fail without the fix. `earlier_block_is_replayed_without_free_rules` guards the replay.
+
+**Cost.** At most 16 MiB of node ids in the state, and a fourth queue. 16,384 newer identities displace the rules of a node that has never had
+funds, until it reconnects.
