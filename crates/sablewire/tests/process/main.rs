@@ -21,6 +21,7 @@ mod launcher;
 mod limits;
 mod metrics;
 mod network;
+mod new_nodes;
 mod operator_errors;
 mod other_network;
 mod ownership;

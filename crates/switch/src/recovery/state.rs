@@ -49,7 +49,7 @@ pub(crate) struct RecoveryRecord {
     pub stale_scids: BTreeSet<Scid>,
     /// The ledger may have channels that were opened in the lost period.
     pub is_channel_list_stale: bool,
-    /// Only an empty disk suggests `lost_period`, which is forgotten if no channel shows a loss.
+    /// Only an empty disk suggests `lost_period`, which is forgotten if the ledger or every channel shows no loss.
     pub may_be_new_node: bool,
     pub has_lost_data: bool,
     pub lost_period: LostPeriod,
@@ -187,14 +187,22 @@ impl Recovery {
         *record = RecoveryRecord { stale_scids, is_channel_list_stale, may_be_new_node, lost_period, ..take(record) };
     }
 
+    /// Makes an empty disk current, unless a missed grant or a channel has shown a loss. Its channels stay unverified.
+    pub fn confirm_new_node(&mut self) {
+        if self.record.may_be_new_node {
+            self.record_mut().stale_scids.clear();
+            self.end_lost_period(Timestamp::default());
+        }
+    }
+
     pub fn record_data_loss(&mut self) {
         let record = self.record_mut();
         (record.has_lost_data, record.may_be_new_node) = (true, false);
     }
 
-    /// Keeps the lost period open until `time`, or until no channel is stale.
+    /// Keeps the lost period open until `time`, or until no channel is stale. A new node has no predecessor with another disk.
     pub fn extend_lost_period(&mut self, time: Timestamp) {
-        if self.is_stale() && self.record.lost_period.end < time {
+        if self.is_stale() && !self.record.may_be_new_node && self.record.lost_period.end < time {
             self.record_mut().lost_period.end = time;
         }
     }

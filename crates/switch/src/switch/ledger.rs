@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sablewire_proto::{
-    LockHash, Tick,
+    LockHash, Msat, Tick,
     graph::GraphNode,
     ledger::{
         ChannelRules, Claim, Heartbeat, LedgerEvent, LedgerRequest, MAX_CLAIM_COUNT, Operation, Receipt, Registration,
@@ -142,6 +142,10 @@ impl Switch {
         }
         state.admission_control.forwarded_onions.prune_tags(heartbeat.tick);
         state.payments.wake_waiting_payments(context);
+        // The grant has revealed any earlier disk, except one from before the ledger stored grants. That has paid fees.
+        if heartbeat.account.fee_paid_msat.max(heartbeat.fee_debt) == Msat::ZERO {
+            state.recovery.confirm_new_node();
+        }
         self.bound_predecessors();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
         self.state.invoices.cancel_expired_invoices(&mut self.context);

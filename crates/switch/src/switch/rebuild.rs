@@ -24,7 +24,6 @@ use crate::{
 
 impl Switch {
     pub(super) fn apply_disk_state(&mut self, disk_state: DiskState) {
-        let record = self.state.recovery.record();
         match disk_state {
             DiskState::Stale => {
                 self.report_stale_disk("it is a backup or a copy, or has lost a durable write".into());
@@ -32,8 +31,10 @@ impl Switch {
                 self.withdraw_policies();
             }
             DiskState::Empty => self.mark_stale(true),
-            // The lost period lasts until a process has run from the restored disk.
-            DiskState::Current if record.is_channel_list_stale => self.mark_stale(record.may_be_new_node),
+            // The lost period lasts until a process of the restored disk has a grant.
+            DiskState::Current if self.is_disk_unconfirmed() => {
+                self.state.recovery.extend_lost_period(self.context.clock.compute_start_time())
+            }
             DiskState::Current => {}
         }
     }
