@@ -172,3 +172,37 @@ fn node_subscribes_although_a_request_of_its_previous_connection_is_answered() {
     assert_eq!(world.find_switch(A).unwrap().find_channel(AB).unwrap().state, ChannelState::Closing);
     assert_promises(&mut world);
 }
+
+#[test]
+fn restart_between_a_restore_and_its_grant_keeps_the_new_invoices() {
+    let mut world = start_line();
+    let restored_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.back_up_disk(B);
+    restore_disk(&mut world, B, Restore::Backup, 10);
+    world.partition_hosts(B, LEDGER, 1000);
+    world.run_for(100);
+    let new_invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.inject_fault(B, Kill, 0);
+    world.run_for(2000);
+    let statuses = [&restored_invoice, &new_invoice].map(|invoice| get_invoice_status(&world, B, invoice));
+    assert_eq!(statuses, [InvoiceStatus::OutcomeUnknown, InvoiceStatus::Open]);
+}
+
+#[test]
+fn starts_without_the_ledger_do_not_forget_an_unreceived_grant() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let grants =
+        capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Event(LedgerEvent::Ownership(_))));
+    world.inject_fault(B, Kill, 0);
+    wait_until(&mut world, |_| !grants.borrow().is_empty());
+    world.partition_hosts(B, LEDGER, 4000);
+    world.set_interceptor(|_, _| true);
+    for _ in 0..300 {
+        world.inject_fault(B, Kill, 0);
+        world.run_for(10);
+    }
+    wait_until(&mut world, |world| is_synced(world, B));
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
+    assert_promises(&mut world);
+}

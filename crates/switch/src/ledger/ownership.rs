@@ -9,6 +9,9 @@ use sablewire_proto::{
     proof::Signed,
 };
 
+/// Stands for the last processes of a disk while none of them has asked for a grant.
+const UNLISTED_INSTANCE: (InstanceId, bool) = (InstanceId(0), false);
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OwnershipRecord {
     /// The processes of this disk from the last granted one on, each with whether it has provably ended.
@@ -32,7 +35,6 @@ pub(crate) struct NodeOwnership {
 }
 
 impl NodeOwnership {
-    /// The change must be durable before the ledger hears of `instance_id`.
     pub fn start_instance(
         &mut self,
         instance_id: InstanceId,
@@ -40,13 +42,22 @@ impl NodeOwnership {
         ended_instance_id: Option<InstanceId>,
     ) {
         let instances = &mut self.record.instances;
-        instances.last_mut().into_iter().for_each(|(_, has_ended)| *has_ended = has_predecessor_ended);
-        if instances.len() == MAX_PREDECESSOR_COUNT {
-            // If that process got a grant and never heard of it, the disk passes for stale, which is safe.
-            instances.remove(1);
+        if instances.last() != Some(&UNLISTED_INSTANCE) {
+            instances.last_mut().into_iter().for_each(|(_, has_ended)| *has_ended = has_predecessor_ended);
+            if instances.len() == MAX_PREDECESSOR_COUNT {
+                // If that process got a grant and never heard of it, the disk passes for stale, which is safe.
+                instances.remove(1);
+            }
+            instances.push(UNLISTED_INSTANCE);
         }
-        instances.push((instance_id, false));
         (self.instance_id, self.ended_instance_id, self.is_changed) = (instance_id, ended_instance_id, true);
+    }
+
+    /// Lists this process among those of the disk. The change must be durable before the ledger hears of its id.
+    pub fn record_instance(&mut self) {
+        if let Some(instance) = self.record.instances.last_mut().filter(|instance| **instance == UNLISTED_INSTANCE) {
+            (instance.0, self.is_changed) = (self.instance_id, true);
+        }
     }
 
     pub fn instance_id(&self) -> InstanceId {

@@ -54,6 +54,7 @@ impl Switch {
     }
 
     pub(super) fn acquire_node(&mut self) {
+        self.state.ownership.record_instance();
         let address = self.context.identity.address.clone();
         let acquisition = self.state.ownership.build_acquisition(address, self.is_disk_unconfirmed());
         self.ledger.acquire_node(&mut self.context, acquisition);
