@@ -13,6 +13,8 @@ use tokio::io::{Interest, unix::AsyncFd};
 
 /// Keeps a timer's delay within the range of a `Timespec`.
 const MAX_TIMER_DELAY_MS: u64 = 3_600_000;
+/// Far below the smallest difference between the two clocks that the switch takes for a step.
+const MAX_READ_DURATION: Duration = Duration::from_millis(10);
 
 /// Reads the wall clock and `CLOCK_BOOTTIME`, which counts a suspend and never steps. Deadlines use the latter.
 ///
@@ -28,12 +30,14 @@ impl Clock {
     pub fn new() -> io::Result<Self> {
         let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         let timer = register_descriptor(timer, Interest::READABLE)?;
-        Ok(Self { boot_time_at_start: read_boot_time(), wall_time_at_start: read_wall_time(), timer, deadline: None })
+        let (boot_time_at_start, wall_time_at_start) = read_both_clocks(read_boot_time, read_wall_time);
+        Ok(Self { boot_time_at_start, wall_time_at_start, timer, deadline: None })
     }
 
     pub fn read_time(&self) -> Time {
-        let monotonic = self.wall_time_at_start + read_boot_time().saturating_sub(self.boot_time_at_start);
-        let [monotonic, wall] = [monotonic, read_wall_time()].map(|time| Timestamp(time.as_millis() as u64));
+        let (boot_time, wall_time) = read_both_clocks(read_boot_time, read_wall_time);
+        let monotonic = self.wall_time_at_start + boot_time.saturating_sub(self.boot_time_at_start);
+        let [monotonic, wall] = [monotonic, wall_time].map(|time| Timestamp(time.as_millis() as u64));
         Time { monotonic, wall }
     }
 
@@ -68,10 +72,43 @@ pub fn register_descriptor(descriptor: OwnedFd, interest: Interest) -> io::Resul
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, interest) }?)
 }
 
+/// Returns the boot time and the wall time. A preemption between the two readings would look like a step of the wall clock.
+fn read_both_clocks(
+    read_boot_time: impl Fn() -> Duration,
+    read_wall_time: impl Fn() -> Duration,
+) -> (Duration, Duration) {
+    loop {
+        let (boot_time, wall_time) = (read_boot_time(), read_wall_time());
+        if read_boot_time().saturating_sub(boot_time) < MAX_READ_DURATION {
+            return (boot_time, wall_time);
+        }
+    }
+}
+
 fn read_wall_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 fn read_boot_time() -> Duration {
     rustix::time::clock_gettime(ClockId::Boottime).try_into().expect("CLOCK_BOOTTIME is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn preemption_does_not_separate_the_clocks() {
+        for preempted_read_index in 0..4 {
+            let read_count = Cell::new(0);
+            let read_clock = || {
+                let read_index = read_count.replace(read_count.get() + 1);
+                Duration::from_millis(if read_index < preempted_read_index { 0 } else { 100 })
+            };
+            let (boot_time, wall_time) = read_both_clocks(read_clock, read_clock);
+            assert_eq!(boot_time, wall_time, "preempted_read_index {preempted_read_index}");
+        }
+    }
 }
