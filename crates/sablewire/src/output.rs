@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use sablewire_api::{ChannelState, ChannelView, Page};
+use sablewire_proto::NodeId;
 use sablewire_report::format_table;
 use sablewire_scenario::files::values::escape_control_characters;
 use serde::Serialize;
@@ -14,7 +15,7 @@ use crate::{
 };
 
 /// A heading, and the JSON pointer of its value within a row. Of several pointers separated by `|`, the first
-/// whose value is present and not an empty string applies.
+/// whose value is present applies, unless it is an alias that is empty or could be taken for a node id.
 pub type Column = (&'static str, &'static str);
 
 const CHANNEL_COLUMNS: &[Column] = &[
@@ -115,8 +116,10 @@ pub fn write_stream_chunk(bytes: &[u8]) -> io::Result<bool> {
 }
 
 fn select_value<'a>(row: &'a Value, pointers: &str) -> &'a Value {
-    let mut values = pointers.split('|').filter_map(|pointer| row.pointer(pointer));
-    values.find(|value| value.as_str() != Some("")).unwrap_or(&Value::Null)
+    let values = pointers.split('|').filter_map(|pointer| row.pointer(pointer));
+    let is_unusable = |alias: &str| alias.is_empty() || alias.parse::<NodeId>().is_ok();
+    let value = values.reduce(|value, next| if value.as_str().is_some_and(is_unusable) { next } else { value });
+    value.filter(|value| *value != "").unwrap_or(&Value::Null)
 }
 
 fn collect_fields(path: &str, value: &Value, rows: &mut Vec<Vec<String>>) {

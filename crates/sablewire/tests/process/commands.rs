@@ -55,3 +55,14 @@ fn second_process_on_one_data_directory_exits_with_status_2() {
     }
     assert_eq!(node.get("/v1/getinfo")["is_synced"], true);
 }
+
+#[test]
+fn tables_do_not_show_an_alias_that_is_a_node_id_as_the_peer() {
+    let (testbed, mut nodes) = Testbed::create(["alice", "bob"]);
+    let alias = "11".repeat(32);
+    nodes[1].set_config_value("alias", &*alias);
+    testbed.start_chain(&mut nodes);
+    wait_until("alice knows the alias", || nodes[0].get("/v1/channels")[0]["peer_alias"] == alias);
+    let table = nodes[0].run_command(&["listchannels"]);
+    assert!(table.contains(&nodes[1].node_id.to_string()) && !table.contains(&alias), "{table}");
+}

@@ -34,12 +34,14 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("OUT_SCID", "/alert/scid"),
         ("OUT_PEER", "/alert/peer_alias|/alert/peer"),
         ("IN_SCID", "/source/scid"),
-        ("IN_PEER", "/source/peer_alias|/source/peer"),
+        // The operator limits this peer, and an attacker chooses its own alias.
+        ("IN_PEER", "/source/peer"),
         ("REFUSED", "/source/refused_count"),
         ("FAILED", "/source/failed_count"),
         ("PENDING", "/source/pending_htlc_count"),
         ("PENDING_MSAT", "/source/pending_msat"),
         ("STARTED_AT_MS", "/alert/started_at_ms"),
+        ("IN_ALIAS", "/source/peer_alias"),
     ];
     arguments.format.print_table(&rows, columns)
 }
