@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+const DAMAGE_SEPARATOR: &str = ", but results are missing: ";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommandError {
     #[error("{0}")]
@@ -56,6 +58,19 @@ impl ApiError {
             message = [head, tail].map(Option::unwrap_or_default).join(ELLIPSIS);
         }
         Self { code, message }
+    }
+
+    /// Makes a `NotFound` error name the first of the unreadable files in `damage`, which may hold the item.
+    pub fn add_damage(self, damage: &[String]) -> Self {
+        match damage.first().filter(|_| self.code == ErrorCode::NotFound) {
+            Some(damage) => Self { message: format!("{self}{DAMAGE_SEPARATOR}{damage}"), ..self },
+            None => self,
+        }
+    }
+
+    /// Returns whether the node has no such item, and no unreadable file that may hold it.
+    pub fn is_item_absent(&self) -> bool {
+        self.code == ErrorCode::NotFound && !self.message.contains(DAMAGE_SEPARATOR)
     }
 }
 

@@ -112,6 +112,7 @@ impl Client {
         self.post("/v1/invoices/batch", batch).await
     }
 
+    /// Fails with `NotFound`, instead of returning `None`, if an unreadable file may hold the invoice.
     pub async fn find_invoice(&self, payment_hash: &PaymentHash) -> Result<Option<InvoiceView>> {
         convert_not_found(self.get(&format!("/v1/invoices/{payment_hash}")).await)
     }
@@ -138,6 +139,7 @@ impl Client {
         self.send_post("/v1/payments?wait=false", request, request.options.idempotency_key.is_some()).await
     }
 
+    /// Fails with `NotFound`, instead of returning `None`, if an unreadable file may hold the payment.
     pub async fn find_payment(&self, idempotency_key: &str) -> Result<Option<PaymentView>> {
         convert_not_found(self.get(&format_payment_path(idempotency_key, false)).await)
     }
@@ -287,7 +289,7 @@ fn format_payment_path(idempotency_key: &str, wait: bool) -> String {
 
 fn convert_not_found<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(ClientError::Api(ApiError { code: ErrorCode::NotFound, .. })) => Ok(None),
+        Err(ClientError::Api(error)) if error.is_item_absent() => Ok(None),
         result => result.map(Some),
     }
 }

@@ -179,11 +179,11 @@ pub fn warn_about_history(info: &NodeInfo) {
 }
 
 fn classify_error(error: anyhow::Error) -> Failure {
-    match error.downcast_ref() {
-        Some(ClientError::Api(cause)) if !matches!(cause.code, ErrorCode::Internal | ErrorCode::Unavailable) => {
-            Failure::InvalidInput(error)
-        }
-        _ => Failure::Incomplete(error),
+    let Some(ClientError::Api(cause)) = error.downcast_ref() else { return Failure::Incomplete(error) };
+    match cause.code {
+        ErrorCode::Internal | ErrorCode::Unavailable => Failure::Incomplete(error),
+        ErrorCode::NotFound if !cause.is_item_absent() => Failure::Incomplete(error),
+        _ => Failure::InvalidInput(error),
     }
 }
 

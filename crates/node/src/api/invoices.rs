@@ -8,15 +8,18 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Api, ApiResult,
-    payments::build_not_found_error,
     request::{reject_argument, validate_page_limit},
     response::collect_page,
 };
-use crate::driver::DriverHandle;
+use crate::driver::{Driver, DriverHandle};
 
 /// How long the cancellation of a hold waits for the payer to remove the HTLC.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+fn convert_error(driver: &Driver, error: CommandError) -> ApiError {
+    ApiError::from(error).add_damage(&driver.switch.list_invoice_damage())
+}
 
 impl Api {
     pub(super) async fn create_invoice(&self, request: InvoiceRequest) -> ApiResult<CreatedInvoice> {
@@ -58,10 +61,7 @@ impl Api {
     pub(super) async fn get_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
         let call = self.driver.call(move |driver| {
             driver.switch.find_invoice(&payment_hash).ok_or_else(|| {
-                build_not_found_error(
-                    format!("no invoice has payment_hash {payment_hash}"),
-                    driver.switch.list_invoice_damage(),
-                )
+                convert_error(driver, CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
             })
         });
         call.await
@@ -81,13 +81,19 @@ impl Api {
         payment_hash: PaymentHash,
         request: SettleInvoiceRequest,
     ) -> ApiResult<InvoiceView> {
-        self.driver.call(move |driver| Ok(driver.switch.settle_invoice(&payment_hash, request.preimage)?)).await
+        let call = self.driver.call(move |driver| {
+            driver.switch.settle_invoice(&payment_hash, request.preimage).map_err(|error| convert_error(driver, error))
+        });
+        call.await
     }
 
     pub(super) async fn cancel_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
         let deadline = Instant::now() + CANCELLATION_TIMEOUT;
+        let cancel = move |driver: &mut Driver| {
+            driver.switch.cancel_invoice(&payment_hash).map_err(|error| convert_error(driver, error))
+        };
         let mut invoice = loop {
-            match self.driver.call(move |driver| Ok(driver.switch.cancel_invoice(&payment_hash)?)).await {
+            match self.driver.call(cancel).await {
                 // A node that has just started has no lease yet.
                 Err(error) if error.code == ErrorCode::Unavailable && Instant::now() < deadline => {
                     sleep(CANCELLATION_POLL_INTERVAL).await

@@ -24,12 +24,6 @@ fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
     serde_path_to_error::deserialize::<_, PaymentOptions>(fields).err().map(reject_argument)
 }
 
-/// `damage` describes the unreadable files that may hold the item.
-pub(super) fn build_not_found_error(message: String, damage: Vec<String>) -> ApiError {
-    let suffix = damage.first().map(|damage| format!(", but results are missing: {damage}"));
-    ApiError::new(ErrorCode::NotFound, message + &suffix.unwrap_or_default())
-}
-
 impl Api {
     pub(super) async fn send_payment(&self, body: &[u8], query: WaitQuery) -> ApiResult<PaymentView> {
         let request = parse_json(body).map_err(|error| find_invalid_option(body).unwrap_or(error))?;
@@ -54,7 +48,7 @@ impl Api {
         let reply = self.watch_payment(query.wait.unwrap_or(false), move |driver| {
             driver.switch.find_payment(&idempotency_key).ok_or_else(|| {
                 let message = format!("no payment has idempotency_key {idempotency_key:?}");
-                build_not_found_error(message, driver.switch.list_payment_damage())
+                ApiError::new(ErrorCode::NotFound, message).add_damage(&driver.switch.list_payment_damage())
             })
         });
         DriverHandle::receive_reply(reply.await).await?

@@ -1,5 +1,7 @@
 //! Which node a command calls, and its exit status.
 
+use std::fs;
+
 use serde_json::Value;
 
 use crate::{network::*, testbed::*};
@@ -65,4 +67,24 @@ fn tables_do_not_show_an_alias_that_is_a_node_id_as_the_peer() {
     wait_until("alice knows the alias", || nodes[0].get("/v1/channels")[0]["peer_alias"] == alias);
     let table = nodes[0].run_command(&["listchannels"]);
     assert!(table.contains(&nodes[1].node_id.to_string()) && !table.contains(&alias), "{table}");
+}
+
+#[test]
+fn commands_name_a_damaged_file_that_may_hold_their_item() {
+    let (testbed, mut nodes) = Testbed::create(["alice", "bob"]);
+    nodes.iter_mut().for_each(|node| node.set_config_value("switch.result_batch_size", 1));
+    testbed.start_chain(&mut nodes);
+    let invoice = nodes[1].create_invoice();
+    assert_command_fails(&nodes[0].directory, &["paymentstatus", &invoice.payment_hash], 2, "no payment has");
+    assert_status(&nodes[0].pay_invoice(&invoice), "settled");
+    nodes[1].wait_for_invoice_status(&invoice, "settled");
+    for (node, command) in [(&nodes[0], "paymentstatus"), (&nodes[1], "settleinvoice"), (&nodes[1], "cancelinvoice")] {
+        wait_until("the command names the file", || {
+            for entry in fs::read_dir(node.config.data_directory.join("results")).into_iter().flatten().flatten() {
+                _ = fs::File::options().write(true).truncate(true).open(entry.path());
+            }
+            let output = create_command(&node.directory, &[command, &invoice.payment_hash]).output().unwrap();
+            output.status.code() == Some(3) && String::from_utf8_lossy(&output.stderr).contains("-paid.")
+        });
+    }
 }
