@@ -12,8 +12,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{ClientError, connection::ConnectionPool};
 
-/// How long after its first failure a request looks for a primary.
+/// How long after the loss of a primary a request looks for the next one.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a primary keeps a request for this long. Another member refuses it earlier.
+const MIN_ACCEPTED_DURATION: Duration = Duration::from_secs(1);
+/// Ends a request that a primary keeps accepting and failing.
+const MAX_FAILOVER_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// How often an unanswered request asks the other member whether it has taken over.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,9 +49,9 @@ impl MemberPools {
         is_idempotent: bool,
         request: impl Fn(Arc<ConnectionPool>) -> F,
     ) -> Result<T, ClientError> {
-        let (mut deadline, mut interruption) = (None, None);
+        let (mut deadline, mut interruption, mut failover_count) = (None, None, 0);
         loop {
-            let pool = self.get_primary();
+            let (pool, started_at) = (self.get_primary(), Instant::now());
             let error = tokio::select! {
                 biased;
                 result = request(Arc::clone(&pool)) => match result {
@@ -62,6 +66,12 @@ impl MemberPools {
                 }
                 error => is_idempotent && error.may_have_executed(),
             };
+            if error.may_have_executed()
+                && started_at.elapsed() >= MIN_ACCEPTED_DURATION
+                && failover_count < MAX_FAILOVER_COUNT
+            {
+                (deadline, failover_count) = (None, failover_count + 1);
+            }
             // A later refusal does not show that an earlier attempt had no effect.
             let error = interruption.take().unwrap_or(error);
             if !is_repeatable
@@ -190,5 +200,18 @@ mod tests {
         assert!(matches!(get_status(Arc::clone(&pool)).await, Err(ClientError::Api(_))));
         let status = timeout(TIMEOUT, MemberPools::new(pool, true).send_request(true, get_status)).await;
         assert_eq!(status.unwrap().unwrap().role, MemberRole::Primary);
+    }
+
+    #[tokio::test]
+    async fn request_that_a_primary_has_kept_follows_a_second_takeover() {
+        let pool = ConnectionPool::new(start_pair(3, (200, "0".into(), 0)).to_string(), "", None);
+        pool.request_json::<u8>(Method::GET, "/", OutgoingBody::Complete(None)).await.unwrap();
+        let durations = Mutex::new(vec![FAILOVER_TIMEOUT, Duration::ZERO]);
+        let request = |_| async {
+            let Some(duration) = durations.lock().unwrap().pop() else { return Ok(()) };
+            sleep(duration).await;
+            Err(ClientError::Interrupted(String::new()))
+        };
+        MemberPools::new(Arc::new(pool), true).send_request(true, request).await.unwrap();
     }
 }
