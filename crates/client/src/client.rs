@@ -271,6 +271,9 @@ impl Client {
         body: &impl Serialize,
         is_idempotent: bool,
     ) -> Result<T> {
+        if !is_idempotent {
+            self.members.find_responsive_member().await?;
+        }
         let body = &encode_line(body);
         let request = |pool: Arc<ConnectionPool>| async move {
             pool.request_json(Method::POST, path, OutgoingBody::Complete(Some(body.clone()))).await

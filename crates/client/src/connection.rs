@@ -54,6 +54,7 @@ pub(crate) struct ConnectionPool {
 struct PartnerInfo {
     new_address: Option<String>,
     incarnation: u64,
+    answered_at: Option<Instant>,
 }
 
 impl ConnectionPool {
@@ -84,6 +85,10 @@ impl ConnectionPool {
     /// Returns 0 before the first response.
     pub fn get_incarnation(&self) -> u64 {
         self.partner.lock().unwrap().incarnation
+    }
+
+    pub fn has_answered_within(&self, duration: Duration) -> bool {
+        self.partner.lock().unwrap().answered_at.is_some_and(|time| time.elapsed() < duration)
     }
 
     pub fn close_idle_connections(&self) {
@@ -134,7 +139,8 @@ impl ConnectionPool {
         let get_header = |name| response.headers().get(name)?.to_str().ok();
         if let Some(address) = get_header(PARTNER_HEADER) {
             let incarnation = get_header(INCARNATION_HEADER).and_then(|value| value.parse().ok()).unwrap_or(0);
-            *self.partner.lock().unwrap() = PartnerInfo { new_address: Some(address.into()), incarnation };
+            *self.partner.lock().unwrap() =
+                PartnerInfo { new_address: Some(address.into()), incarnation, answered_at: Some(Instant::now()) };
         }
         if response.status().is_success() {
             return Ok((connection, response));

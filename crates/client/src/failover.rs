@@ -29,6 +29,10 @@ pub(crate) struct MemberPools {
     follows_primary: bool,
 }
 
+async fn request_status(pool: &ConnectionPool) -> Result<StandbyStatus, ClientError> {
+    pool.request_json(Method::GET, "/v1/standby", OutgoingBody::Complete(None)).await
+}
+
 impl MemberPools {
     pub fn new(pool: Arc<ConnectionPool>, follows_primary: bool) -> Arc<Self> {
         Arc::new(Self { pools: Mutex::new((pool, None)), follows_primary })
@@ -41,6 +45,19 @@ impl MemberPools {
     pub fn close_idle_connections(&self) {
         let (primary, partner) = &*self.pools.lock().unwrap();
         partner.iter().chain([primary]).for_each(|pool| pool.close_idle_connections());
+    }
+
+    /// Leaves a member that has been superseded and hangs. Call it before a request that cannot be repeated.
+    pub async fn find_responsive_member(&self) -> Result<(), ClientError> {
+        let pool = self.get_primary();
+        if pool.has_answered_within(PROBE_INTERVAL) || self.find_partner(&pool).is_none() {
+            return Ok(());
+        }
+        match Box::pin(self.send_request(true, |pool| async move { request_status(&pool).await })).await {
+            // The caller's request has not been sent.
+            Err(error) if error.may_have_executed() => Err(pool.describe_connect_error(error)),
+            result => result.map(drop),
+        }
     }
 
     /// Repeats a request that had no effect at the other member, and one that `is_idempotent` also after an interruption.
@@ -94,7 +111,7 @@ impl MemberPools {
         let Some(partner) = self.find_partner(pool) else { return std::future::pending().await };
         // A standby reports the incarnation of its primary, and only one member is the primary of an incarnation.
         let has_taken_over = async || {
-            let probe = partner.request_json(Method::GET, "/v1/standby", OutgoingBody::Complete(None));
+            let probe = request_status(&partner);
             matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(StandbyStatus { role: MemberRole::Primary, incarnation, .. }))
                 if incarnation >= pool.get_incarnation())
         };

@@ -1,5 +1,6 @@
 //! A node with a hot standby: promise 9, and the commands of docs/standby.md.
 
+mod commands;
 mod operation;
 mod revocation;
 mod settings;
