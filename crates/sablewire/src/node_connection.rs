@@ -181,7 +181,7 @@ pub fn warn_about_history(info: &NodeInfo) {
 fn classify_error(error: anyhow::Error) -> Failure {
     let Some(ClientError::Api(cause)) = error.downcast_ref() else { return Failure::Incomplete(error) };
     match cause.code {
-        ErrorCode::Internal | ErrorCode::Unavailable => Failure::Incomplete(error),
+        ErrorCode::Internal | ErrorCode::Unavailable | ErrorCode::NotPrimary => Failure::Incomplete(error),
         ErrorCode::NotFound if !cause.is_item_absent() => Failure::Incomplete(error),
         _ => Failure::InvalidInput(error),
     }
