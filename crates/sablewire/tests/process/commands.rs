@@ -1,6 +1,6 @@
 //! Which node a command calls, and its exit status.
 
-use std::fs;
+use std::{fs, thread};
 
 use serde_json::Value;
 
@@ -87,4 +87,16 @@ fn commands_name_a_damaged_file_that_may_hold_their_item() {
             output.status.code() == Some(3) && String::from_utf8_lossy(&output.stderr).contains("-paid.")
         });
     }
+}
+
+#[test]
+fn drain_fails_if_the_node_has_stopped_draining() {
+    let network = Network::start();
+    let (bob, payment_hash) = (&network.bob, network.start_held_payment(1000));
+    thread::scope(|scope| {
+        scope.spawn(|| assert_command_fails(&bob.directory, &["drain"], 3, "no longer draining"));
+        wait_until("bob is draining", || bob.get("/v1/getinfo")["is_draining"] == true);
+        bob.run_command(&["drain", "--resume"]);
+        network.settle_held_payment(&payment_hash);
+    });
 }

@@ -50,6 +50,11 @@ pub fn run(arguments: Arguments) -> CommandResult {
         }
         if arguments.stop {
             deadline.limit_request(super::stop::stop_node(&client)).await??;
+        } else {
+            anyhow::ensure!(
+                deadline.limit_request(client.get_info()).await??.is_draining,
+                "the node is no longer draining, because of a takeover, a restart or `drain --resume`"
+            );
         }
         Ok(())
     })
