@@ -31,7 +31,7 @@ use tokio_rustls::{
 
 use crate::ClientError;
 use sablewire_api::{INCARNATION_HEADER, PARTNER_HEADER};
-use sablewire_http::{convert_pem_error, ndjson::OutgoingBody};
+use sablewire_http::{convert_pem_error, ndjson::OutgoingBody, read_pem_file};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Below the server's idle timeout, so that no request races with the server's close.
@@ -199,7 +199,7 @@ async fn start_http(
 
 pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(certificate_file).map_err(convert_pem_error)? {
+    for certificate in CertificateDer::pem_slice_iter(&read_pem_file(certificate_file)?) {
         roots.add(certificate.map_err(convert_pem_error)?).map_err(io::Error::other)?;
     }
     if roots.is_empty() {

@@ -60,7 +60,8 @@ impl ServerCertVerifier for PinnedCertificate {
 pub(crate) fn load_pinned_connector(certificate_file: &Path) -> io::Result<TlsConnector> {
     let provider = create_tls_provider();
     let verifier = PinnedCertificate {
-        certificate: CertificateDer::from_pem_file(certificate_file).map_err(sablewire_http::convert_pem_error)?,
+        certificate: CertificateDer::from_pem_slice(&sablewire_http::read_pem_file(certificate_file)?)
+            .map_err(sablewire_http::convert_pem_error)?,
         algorithms: provider.signature_verification_algorithms,
     };
     let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();

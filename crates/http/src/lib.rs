@@ -3,4 +3,4 @@
 pub mod ndjson;
 mod tls;
 
-pub use tls::{convert_pem_error, create_tls_provider};
+pub use tls::{convert_pem_error, create_tls_provider, read_pem_file};

@@ -1,6 +1,6 @@
 //! The TLS algorithms of both the client and the server.
 
-use std::{io, sync::Arc};
+use std::{fs, io, path::Path, sync::Arc};
 
 use tokio_rustls::rustls::{
     crypto::{CryptoProvider, ring},
@@ -19,4 +19,10 @@ pub fn convert_pem_error(error: pem::Error) -> io::Error {
         pem::Error::NoItemsFound => io::Error::other(error),
         _ => io::Error::other("the file is not valid PEM"),
     }
+}
+
+/// Drops a byte order mark, which would hide the first section.
+pub fn read_pem_file(path: &Path) -> io::Result<Vec<u8>> {
+    let bytes = fs::read(path)?;
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
 }

@@ -1,13 +1,12 @@
 //! The API's certificate.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::Context;
-use sablewire_http::{convert_pem_error, create_tls_provider};
+use sablewire_http::{convert_pem_error, create_tls_provider, read_pem_file};
 use sablewire_store::files::replace_private_file;
 use tokio_rustls::{
     TlsAcceptor,
@@ -32,13 +31,14 @@ pub(crate) struct ServerIdentity {
 impl ServerIdentity {
     pub fn load(config: &TlsConfig) -> anyhow::Result<Self> {
         let describe_file = || format!("api.tls.certificate_file {}", config.certificate_file.display());
-        let certificate_pem = fs::read(&config.certificate_file).with_context(describe_file)?;
-        let certificates = Result::from_iter(CertificateDer::pem_slice_iter(&certificate_pem))
+        let certificate_pem = read_pem_file(&config.certificate_file).with_context(describe_file)?;
+        let certificates: Vec<_> = Result::from_iter(CertificateDer::pem_slice_iter(&certificate_pem))
             .map_err(convert_pem_error)
             .with_context(describe_file)?;
-        let key = PrivateKeyDer::from_pem_file(&config.key_file)
-            .map_err(convert_pem_error)
+        let key = read_pem_file(&config.key_file)
+            .and_then(|pem| PrivateKeyDer::from_pem_slice(&pem).map_err(convert_pem_error))
             .with_context(|| format!("api.tls.key_file {}", config.key_file.display()))?;
+        anyhow::ensure!(!certificates.is_empty(), "{} holds no PEM certificate", describe_file());
         let server_config = ServerConfig::builder_with_provider(create_tls_provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()

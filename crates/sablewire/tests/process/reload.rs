@@ -105,3 +105,15 @@ fn sighup_lowers_no_limit_that_deletes_results_or_closes_channels() {
         assert!(log.contains(&format!("{expected_text}={keys:?}")), "{log}");
     }
 }
+
+#[test]
+fn pem_files_may_start_with_a_byte_order_mark() {
+    let (_testbed, [mut node]) = crate::testbed::Testbed::create_chain(["node"]);
+    install_certificate(&mut node, "test");
+    for path in ["tls.crt", "tls.key"].map(|name| node.directory.join(name)) {
+        fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    assert!(reload_config(&mut node).contains("configuration reloaded"));
+    assert_eq!(node.run_json_command(&["getinfo"])["alias"], "node");
+    assert!(sablewire_client::Client::with_tls("", "", &node.directory.join("tls.crt")).is_ok());
+}
