@@ -33,7 +33,6 @@ pub struct Invoice {
     pub description: String,
     /// The binary encoding omits it. The text has it in its format version, and the signature in its domain.
     #[borsh(skip)]
-    #[serde(default)]
     pub lock_kind: LockKind,
 }
 

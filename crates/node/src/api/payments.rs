@@ -1,6 +1,7 @@
 //! Handlers for payments.
 
 use sablewire_api::*;
+use sablewire_proto::invoice::Invoice;
 use serde::Deserialize;
 use tokio::sync::oneshot;
 
@@ -17,10 +18,14 @@ pub struct WaitQuery {
     wait: Option<bool>,
 }
 
-/// serde loses the names of flattened fields, so an error is looked for among the options first.
+/// serde loses the names of flattened and untagged fields, so an error is looked for among those first.
 fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
-    fields.remove("invoice")?;
+    if let serde_json::Value::Object(invoice) = fields.remove("invoice")?
+        && let Err(error) = serde_path_to_error::deserialize::<_, Invoice>(invoice)
+    {
+        return Some(reject_argument(format!("invoice: {error}")));
+    }
     serde_path_to_error::deserialize::<_, PaymentOptions>(fields).err().map(reject_argument)
 }
 

@@ -181,3 +181,13 @@ fn generated_idempotency_key_differs_from_those_of_clients() {
     let numbered_key = format!("{}-0", invoice["fields"]["payment_hash"].as_str().unwrap());
     assert_eq!(pay(Some(&numbered_key))["index"], 3);
 }
+
+#[test]
+fn invoice_fields_without_lock_kind_are_refused() {
+    let (_testbed, [sender, receiver]) = crate::testbed::Testbed::create_chain(["sender", "receiver"]);
+    let mut fields = receiver.post("/v1/invoices", json!({"amount_msat": 1000}))["fields"].take();
+    fields.as_object_mut().unwrap().remove("lock_kind").unwrap();
+    let token = sender.read_token(sablewire_node::Scope::Admin);
+    let (status, body) = sender.send_request(&token, "POST", "/v1/payments", &json!({"invoice": fields}).to_string());
+    assert!(status == 400 && body.contains("missing field `lock_kind`"), "{status}: {body}");
+}
