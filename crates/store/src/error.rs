@@ -15,7 +15,9 @@ pub enum StoreError {
     MissingTail { marker_path: PathBuf },
     #[error("cannot open {path}: {error}")]
     Open { path: PathBuf, error: io::Error },
-    #[error("{path} is missing, but the log's other file has data; put the file back, or restore a backup")]
+    #[error(
+        "{path} is missing or empty, but the log's other files show that it was in use; put the file back, or restore a backup"
+    )]
     MissingFile { path: PathBuf },
     #[error("cannot write {path}: {error}")]
     Write { path: PathBuf, error: io::Error },

@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::process::{Resource, getrlimit};
 
-use crate::{SECTOR_SIZE, Segment, Storage, StoreError, files};
+use crate::{SECTOR_SIZE, Segment, Storage, StoreError, files, witness::ORIGIN_FILE_NAME};
 
 /// How a write is made durable. Both modes give the same guarantee.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -48,12 +48,18 @@ impl FileStorage {
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { directory }),
             Err(TryLockError::Error(error)) => return Err(wrap_error(error)),
         }
-        // Both files are durably created before either is written.
+        // These are durable in this order: the even file, the odd file, the first write, and the origin file.
         let [even_path, odd_path] = Segment::ALL.map(|segment| directory.join(segment.get_file_name()));
-        for (path, other_path) in [(&even_path, &odd_path), (&odd_path, &even_path)] {
-            if !fs::exists(path).map_err(wrap_error)? && other_path.metadata().is_ok_and(|other| other.len() > 0) {
-                return Err(StoreError::MissingFile { path: path.clone() });
+        let read_length = |path: &Path| match path.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(|metadata| Some(metadata.len())).map_err(wrap_error),
+        };
+        match (read_length(&even_path)?, read_length(&odd_path)?, read_length(&directory.join(ORIGIN_FILE_NAME))?) {
+            (None, Some(_), _) | (None, _, Some(_)) | (Some(0), Some(0), Some(_)) => {
+                return Err(StoreError::MissingFile { path: even_path });
             }
+            (Some(1..), None, _) | (_, None, Some(_)) => return Err(StoreError::MissingFile { path: odd_path }),
+            _ => {}
         }
         if !even_path.exists() {
             // Whoever created `directory` may not have synced its entry. A parent cannot be synced if it is
@@ -62,6 +68,8 @@ impl FileStorage {
                 Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {}
                 result => result.map_err(wrap_error)?,
             }
+            open_segment(&directory, Segment::Even)?;
+            directory_lock.sync_all().map_err(wrap_error)?;
         }
         let files = [open_segment(&directory, Segment::Even)?, open_segment(&directory, Segment::Odd)?];
         directory_lock.sync_all().map_err(wrap_error)?;

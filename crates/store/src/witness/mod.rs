@@ -23,10 +23,11 @@ use std::{
 pub(crate) use counter::Counter;
 pub use counter::{DIRECTORY_VARIABLE, get_counter_directory};
 pub use instance_lock::InstanceLock;
+pub(crate) use origin::ORIGIN_FILE_NAME;
 pub use verdict::{StaleReason, Verdict};
 
 use self::{
-    origin::{ORIGIN_FILE_NAME, Origin, read_file_ids},
+    origin::{Origin, read_file_ids},
     verdict::CounterFault,
 };
 use crate::{StoreError, Wal, WalPosition};

@@ -8,7 +8,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use sablewire_store::{Recovered, StoreError, SyncMode, Wal, WalOptions};
+use sablewire_store::{Recovered, SharedWal, StoreError, SyncMode, Wal, WalOptions};
 
 fn recover_log(directory: &Path) -> Result<Recovered, StoreError> {
     Wal::open(directory, WalOptions::default()).map(|(_, recovered)| recovered)
@@ -116,4 +116,22 @@ fn torn_snapshot_cannot_replace_the_records_that_follow_it() {
     content[8192..44 + 9000].fill(0xB0);
     fs::write(&path, content).unwrap();
     assert_eq!(recover_log(directory.path()).unwrap().records, [b"confirmed"]);
+}
+
+#[test]
+fn loss_of_the_only_written_file_is_an_error() {
+    let cases: [(&[&str], bool); 4] =
+        [(&["wal.0"], false), (&["wal.0", "wal.origin"], false), (&["wal.0", "wal.1"], false), (&["wal.0"], true)];
+    for (file_names, is_emptied) in cases {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || SharedWal::open(directory.path(), None, None, WalOptions::default());
+        open_log().unwrap().0.append(b"confirmed").unwrap();
+        for path in file_names.iter().map(|name| directory.path().join(name)) {
+            if is_emptied { fs::write(path, []) } else { fs::remove_file(path) }.unwrap();
+        }
+        for _ in 0..2 {
+            let message = open_log().map(drop).unwrap_err().to_string();
+            assert!(message.contains("wal.0 is missing"), "{file_names:?}: {message}");
+        }
+    }
 }

@@ -158,12 +158,14 @@ fn damaged_last_record_is_stale_after_a_kill_or_a_clean_stop() {
 }
 
 #[test]
-fn damaged_origin_is_stale_and_deleted_log_is_empty() {
+fn damaged_origin_is_stale_and_log_without_any_file_is_empty() {
     let machine = Machine::new();
     machine.append_record("node");
     File::options().write(true).open(machine.get_path("node/wal.origin")).unwrap().write_all_at(&[7], 16).unwrap();
     assert_eq!(machine.get_verdict("node"), Stale(InvalidOrigin));
     ["node/wal.0", "node/wal.1"].into_iter().for_each(|name| fs::remove_file(machine.get_path(name)).unwrap());
+    assert!(Wal::open(machine.get_path("node"), WalOptions::default()).is_err());
+    fs::remove_file(machine.get_path("node/wal.origin")).unwrap();
     assert_eq!(machine.get_verdict("node"), Empty);
 }
 
