@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem::take, sync::Arc};
 
 use crate::{
-    Directory, Job, JobOutcome, Manifest, NewRecord, Segment, TimeBounds, filter::compute_fingerprint, job::JobInput,
-    merge_sorted, segment::format_file_name,
+    Directory, Job, JobOutcome, Manifest, NewRecord, RankVersion, Segment, TimeBounds, filter::compute_fingerprint,
+    job::JobInput, merge::merge_records, segment::format_file_name,
 };
 
 /// This many segments of one tier are merged. A segment's tier is the logarithm of its length to this base.
@@ -18,6 +18,8 @@ const MAX_COMPACTION_COUNT: usize = 2;
 const MAX_MERGEABLE_COUNT: usize = 32;
 
 pub struct Archive {
+    /// Chooses among the versions of a record, which files of earlier releases can hold.
+    rank_version: RankVersion,
     name: String,
     directory: Arc<dyn Directory>,
     next_id: u64,
@@ -42,6 +44,7 @@ impl Archive {
     /// Creates an empty archive. `name` is the prefix of its files.
     pub fn new(directory: Arc<dyn Directory>, name: String) -> Self {
         Self {
+            rank_version: |_| 0,
             name,
             directory,
             next_id: 0,
@@ -55,6 +58,10 @@ impl Archive {
             obsolete_files: Vec::new(),
             reclaimable_bytes: 0,
         }
+    }
+
+    pub fn with_version_rank(self, rank_version: RankVersion) -> Self {
+        Self { rank_version, ..self }
     }
 
     /// Opens the segments of `manifest`. One that is unreadable stays listed, so a later start can find it intact.
@@ -81,21 +88,32 @@ impl Archive {
         }
         let fingerprint = compute_fingerprint(key);
         let matches = self.segments.iter().filter(|segment| segment.may_contain(fingerprint)).filter_map(|segment| {
-            segment.find_records(fingerprint).find_map(|record| Some((record.index, decode_match(&record.value)?)))
+            segment.find_records(fingerprint).find_map(|record| Some((decode_match(&record.value)?, record)))
         });
-        matches.max_by_key(|(index, _)| *index).map(|(_, value)| value)
+        matches.max_by_key(|(_, record)| (record.index, (self.rank_version)(&record.value))).map(|(value, _)| value)
     }
 
     /// Returns the values of the records from `start_index` on, in order of index.
     pub fn read_values(&self, start_index: u64) -> impl Iterator<Item = Vec<u8>> {
-        let sources = self.segments.iter().rev().map(move |segment| segment.read_records(start_index));
-        merge_sorted(sources, |record| record.index).map(|record| record.value)
+        let sources = self.segments.iter().map(move |segment| segment.read_records(start_index));
+        merge_records(sources, self.rank_version).map(|record| record.value)
     }
 
     /// Each record that was added, and that a preceding look-up has not found, is within one of these bounds.
     pub fn list_gaps(&self) -> impl Iterator<Item = TimeBounds> {
         let damaged = self.segments.iter().filter(|segment| segment.get_damage().is_some());
         damaged.map(|segment| segment.info.bounds).chain(self.dropped).chain(self.lost)
+    }
+
+    /// Returns whether a record with `times`, which a preceding look-up has not found, may be in a damaged segment.
+    pub fn may_hide_record(&self, times: TimeBounds) -> bool {
+        let mut damaged = self.segments.iter().filter(|segment| segment.get_damage().is_some());
+        damaged.any(|segment| segment.info.bounds.union(times) == segment.info.bounds)
+    }
+
+    /// Describes the loss of unexpired records whose file is no longer listed.
+    pub fn describe_loss(&self) -> Option<&str> {
+        self.lost.map(|_| "a damaged result file was deleted before its invoices had expired")
     }
 
     /// Records that the owner has dropped expired records within `bounds` without adding them.
@@ -114,6 +132,7 @@ impl Archive {
 
     /// Returns the next merge or prune. Beyond `max_bytes`, it drops the oldest records that have expired by `now_ms`.
     pub fn start_compaction(&mut self, max_bytes: u64, now_ms: u64) -> Option<Job> {
+        self.lost.take_if(|lost| lost.expires_at_ms <= now_ms).into_iter().for_each(|lost| self.add_gap(lost));
         if !take(&mut self.may_need_compaction) {
             return None;
         }
@@ -159,22 +178,30 @@ impl Archive {
     fn create_job(&mut self, input: JobInput) -> Job {
         let id = self.next_id;
         self.next_id += 1;
-        Job { id, directory: self.directory.clone(), file_name: format_file_name(&self.name, id), input }
+        Job {
+            id,
+            directory: self.directory.clone(),
+            file_name: format_file_name(&self.name, id),
+            input,
+            rank_version: self.rank_version,
+        }
     }
 
-    /// Skips the segments of which less than half has expired, so that pruning copies no more than it frees.
+    /// Skips the segments of which less than half has expired, so that pruning copies no more than it frees. A damaged
+    /// segment cannot be pruned, and stays until all of it has expired.
     fn apply_retention(&mut self, max_bytes: u64, now_ms: u64) -> Option<JobInput> {
+        let is_due = |segment: &&Arc<Segment>| match segment.get_damage() {
+            Some(_) => segment.info.bounds.expires_at_ms <= now_ms,
+            None => segment.info.median_expiry_ms <= now_ms,
+        };
         while self.sum_lengths() > max_bytes {
-            let segment = self.segments.iter().find(|segment| segment.info.median_expiry_ms <= now_ms)?.clone();
+            let segment = self.segments.iter().find(is_due)?.clone();
             if self.is_compacting(&segment) {
                 return None;
-            } else if segment.info.bounds.expires_at_ms <= now_ms {
-                self.add_gap(segment.info.bounds);
-            } else if segment.get_damage().is_some() {
-                segment.info.bounds.add_to(&mut self.lost);
-            } else {
+            } else if segment.info.bounds.expires_at_ms > now_ms {
                 return Some(JobInput::Prune { segment, now_ms });
             }
+            self.add_gap(segment.info.bounds);
             self.remove_segment(segment.info.id);
         }
         None

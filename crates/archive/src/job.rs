@@ -3,10 +3,11 @@
 use std::{io, sync::Arc};
 
 use crate::{
-    Directory, Segment, TimeBounds,
+    Directory, RankVersion, Segment, TimeBounds,
     block::{KeyEntry, Record},
     filter::compute_fingerprint,
     manifest::SegmentInfo,
+    merge::merge_records,
     merge_sorted,
     segment::write_segment,
 };
@@ -28,6 +29,7 @@ pub struct Job {
     pub(crate) directory: Arc<dyn Directory>,
     pub(crate) file_name: String,
     pub(crate) input: JobInput,
+    pub(crate) rank_version: RankVersion,
 }
 
 pub(crate) enum JobInput {
@@ -108,7 +110,7 @@ impl Job {
             info.key_count += segment.info.key_count;
             info.bounds = info.bounds.union(segment.info.bounds);
         }
-        let records = merge_sorted(segments.iter().map(|segment| segment.read_records(0)), |record| record.index);
+        let records = merge_records(segments.iter().map(|segment| segment.read_records(0)), self.rank_version);
         let keys = merge_sorted(segments.iter().map(|segment| segment.read_keys(0)), KeyEntry::get_sort_key);
         self.create_segment(info, records, keys)
     }

@@ -18,5 +18,5 @@ pub use archive::Archive;
 pub use directory::{Directory, MemoryDirectory, ReadAt};
 pub use job::{Job, JobOutcome, NewRecord};
 pub use manifest::{Manifest, TimeBounds};
-pub use merge::merge_sorted;
-pub use segment::Segment;
+pub use merge::{RankVersion, merge_sorted};
+pub use segment::{SECTOR_BYTES, Segment};

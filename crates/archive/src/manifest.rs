@@ -28,7 +28,7 @@ pub struct Manifest {
     pub(crate) segments: Vec<SegmentInfo>,
     /// Of the expired records that retention has dropped.
     pub(crate) dropped: Option<TimeBounds>,
-    /// Of the damaged segments that retention has dropped before all their records had expired.
+    /// Of the damaged segments that an earlier release has dropped before all their records had expired.
     pub(crate) lost: Option<TimeBounds>,
 }
 

@@ -14,6 +14,8 @@ use crate::{
 };
 
 const EXPIRY_SAMPLE_COUNT: u64 = 1024;
+/// The unit in which a disk fails to read.
+pub const SECTOR_BYTES: u64 = 4096;
 
 /// Reads skip what is damaged, and record the damage.
 pub struct Segment {
@@ -98,6 +100,20 @@ impl Segment {
     /// Returns the file and its length, unless it could not be opened.
     pub fn get_file(&self) -> Option<(&dyn ReadAt, u64)> {
         Some((&*self.content.as_ref()?.file, self.info.length))
+    }
+
+    /// Fills `buffer` with the file's bytes from `offset`, a multiple of [`SECTOR_BYTES`], and with zeros for each
+    /// unreadable sector. A copy thus has every block that the original has.
+    pub fn copy_bytes(&self, buffer: &mut [u8], offset: u64) {
+        let Some((file, _)) = self.get_file() else { return buffer.fill(0) };
+        if file.read_exact_at(buffer, offset).is_ok() {
+            return;
+        }
+        for (sector, offset) in buffer.chunks_mut(SECTOR_BYTES as usize).zip((offset..).step_by(SECTOR_BYTES as usize))
+        {
+            sector.fill(0);
+            self.record_damage(file.read_exact_at(sector, offset));
+        }
     }
 
     /// Describes the first read that has failed.

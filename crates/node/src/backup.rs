@@ -76,7 +76,7 @@ pub struct BackupSummary {
 
 /// Passes the file to `write_chunk`, one history segment at a time. Returns a description of each defect of the history.
 pub(crate) fn write_backup(
-    (state, result_segments): (NodeState, Vec<Arc<Segment>>),
+    (state, result_segments, result_loss): (NodeState, Vec<Arc<Segment>>, Option<String>),
     history_directory: &Path,
     history_end: Option<HistoryPosition>,
     next_forward_index: u64,
@@ -100,7 +100,7 @@ pub(crate) fn write_backup(
         }))
     })?;
     write_chunk(encode_frame(&Entry::End))?;
-    Ok([result_warnings, verifier.describe_defects(next_forward_index)].concat())
+    Ok([result_warnings, Vec::from_iter(result_loss), verifier.describe_defects(next_forward_index)].concat())
 }
 
 /// Checks that the file is complete and undamaged, that it is this node's, and that its state loads.
@@ -210,6 +210,9 @@ fn read_backup(
         pending_htlc_count: info.pending_htlc_count,
         history_segment_count,
         result_file_count: switch.list_result_segments().count(),
-        history_warnings: result_warnings.chain(verifier.describe_defects(switch.next_forward_index())).collect(),
+        history_warnings: result_warnings
+            .chain(switch.describe_result_loss())
+            .chain(verifier.describe_defects(switch.next_forward_index()))
+            .collect(),
     })
 }

@@ -42,6 +42,10 @@ pub(crate) trait HistoryEntry: Clone + BorshSerialize + BorshDeserialize {
     fn classify_result(&self) -> Option<ResultClass>;
     /// When the entry was created, and when its invoice expires.
     fn get_times(&self) -> TimeBounds;
+    /// Of two archived versions of an entry, that with the higher rank is the later one.
+    fn rank_version(&self) -> u8 {
+        0
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize)]
@@ -105,7 +109,8 @@ impl<T: HistoryEntry> History<T> {
             indices_by_idempotency_key: Default::default(),
             changed_indices: Vec::new(),
             partitions: ["paid", "unpaid"].map(|class_name| Partition {
-                archive: Archive::new(directory.clone(), format!("{}-{class_name}", T::NAME)),
+                archive: Archive::new(directory.clone(), format!("{}-{class_name}", T::NAME))
+                    .with_version_rank(|value| decode_entry::<T>(value).rank_version()),
                 waiting_indices: BTreeSet::new(),
                 batch_indices: BTreeSet::new(),
             }),
@@ -254,7 +259,8 @@ impl<T: HistoryEntry> History<T> {
 
     /// Describes each file that a read has found damaged or missing.
     pub fn list_damage(&self) -> impl Iterator<Item = &str> {
-        self.list_archives().flat_map(Archive::segments).filter_map(|segment| segment.get_damage())
+        let damage = self.list_archives().flat_map(Archive::segments).filter_map(|segment| segment.get_damage());
+        damage.chain(self.list_archives().filter_map(Archive::describe_loss))
     }
 
     pub fn start_job(&mut self, context: &Context) -> Option<(ResultClass, Job)> {
@@ -296,14 +302,17 @@ impl<T: HistoryEntry> History<T> {
         (!records.is_empty()).then(|| partition.archive.start_batch(records))
     }
 
-    /// Returns `None` for an entry that is archived already. If it was revised, it stays in memory, because a second
-    /// version could be dropped or damaged before the first.
+    /// Returns `None` for an entry that is or may be archived already. If it was revised, it stays in memory, because a
+    /// second version could be dropped or damaged before the first.
     fn prepare_record(&mut self, index: u64) -> Option<NewRecord> {
         let entry = &*self.entries[&index];
         let (value, classes) = (encode_value(entry), if T::IS_REVISABLE { &ResultClass::ALL[..] } else { &[] });
         let archived =
             self.find_archived(Key::Hash(entry.payment_hash()), classes).find(|other| other.index() == index);
         let Some(archived) = archived else {
+            if classes.iter().any(|class| self.get_archive(*class).may_hide_record(entry.get_times())) {
+                return None;
+            }
             let keys = list_keys(entry).map(|key| encode_value(&key)).collect();
             return Some(NewRecord { index, keys, times: entry.get_times(), value });
         };
@@ -330,6 +339,110 @@ impl<T: HistoryEntry> History<T> {
             entry.idempotency_key().filter(|key| self.indices_by_idempotency_key.get(*key) == Some(&index))
         {
             self.indices_by_idempotency_key.remove(key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_api::HoldAction;
+    use sablewire_archive::MemoryDirectory;
+    use sablewire_proto::{Msat, NodeId, PaymentSecret, Preimage, invoice::Invoice, lock::LockKind};
+
+    use super::*;
+    use crate::invoices::{InvoiceRecord, InvoiceState};
+
+    fn build_invoice(index: u8, state: InvoiceState) -> InvoiceRecord {
+        InvoiceRecord {
+            index: index.into(),
+            invoice: Invoice {
+                receiver: NodeId([0; 32]),
+                payment_hash: Preimage([index; 32]).compute_hash(),
+                payment_secret: PaymentSecret(Default::default()),
+                amount_msat: Msat(1),
+                created_at_ms: Timestamp(index.into()),
+                expires_at_ms: Timestamp(1000),
+                hold_ms: 0,
+                description: String::new(),
+                lock_kind: LockKind::Plain,
+            },
+            lock_kind: LockKind::Plain,
+            preimage: None,
+            hold_action: HoldAction::Wait,
+            state,
+            is_provisional: false,
+            accepted_at: None,
+            resolved_at: None,
+            deadline: None,
+        }
+    }
+
+    fn open_history(
+        directory: &Arc<MemoryDirectory>,
+        previous: Option<History<InvoiceRecord>>,
+    ) -> History<InvoiceRecord> {
+        let mut history = History::new(&(directory.clone() as Arc<dyn Directory>));
+        if let Some(previous) = previous {
+            history.load_manifest(previous.build_manifest());
+            previous.list_live().for_each(|record| history.insert(record.clone()));
+        }
+        history
+    }
+
+    /// Inserts an invoice, and runs the jobs that are then due.
+    fn archive_invoice(history: &mut History<InvoiceRecord>, index: u8, state: InvoiceState) {
+        history.insert(build_invoice(index, state));
+        history.drain_changes().for_each(drop);
+        for class in ResultClass::ALL {
+            while let Some(job) = (history.start_batch(class, 1))
+                .or_else(|| history.partitions[class as usize].archive.start_compaction(u64::MAX, 0))
+            {
+                history.finish_job(class, job.run());
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_first_invoice_is_settled(history: &History<InvoiceRecord>) {
+        let payment_hash = Preimage([0; 32]).compute_hash();
+        for record in [history.find_by_index(0), history.find_by_hash(&payment_hash), history.list_from(0).next()] {
+            assert!(record.is_some_and(|record| record.index == 0 && record.state == InvoiceState::Settled));
+        }
+    }
+
+    #[test]
+    fn revised_invoice_stays_in_memory_while_its_file_is_missing() {
+        for old_state in [InvoiceState::OutcomeUnknown, InvoiceState::Cancelled] {
+            let directory = Arc::new(MemoryDirectory::default());
+            let mut history = open_history(&directory, None);
+            archive_invoice(&mut history, 0, old_state);
+            let (name, content) = directory.list_files().pop_first().unwrap();
+            directory.delete_file(&name);
+            let mut history = open_history(&directory, Some(history));
+            (0..3).for_each(|index| archive_invoice(&mut history, index, InvoiceState::Settled));
+            assert_eq!(history.live_count(), 1);
+
+            directory.list_files().keys().for_each(|name| directory.delete_file(name));
+            directory.write_file(&name, &mut |writer| writer.write_all(&content)).unwrap();
+            assert_first_invoice_is_settled(&open_history(&directory, Some(history)));
+        }
+    }
+
+    #[test]
+    fn settled_version_outranks_an_unknown_outcome_in_any_file_order() {
+        let states = [InvoiceState::OutcomeUnknown, InvoiceState::Settled];
+        for states in [states, [states[1], states[0]]] {
+            let mut history = open_history(&Arc::default(), None);
+            for record in states.map(|state| build_invoice(0, state)) {
+                let keys = list_keys(&record).map(|key| encode_value(&key)).collect();
+                let record = NewRecord { index: 0, keys, times: record.get_times(), value: encode_value(&record) };
+                let job = history.partitions[ResultClass::Paid as usize].archive.start_batch(vec![record]);
+                history.finish_job(ResultClass::Paid, job.run());
+            }
+            for index in 1..20 {
+                assert_first_invoice_is_settled(&history);
+                archive_invoice(&mut history, index, InvoiceState::Settled);
+            }
         }
     }
 }

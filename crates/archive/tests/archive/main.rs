@@ -142,7 +142,9 @@ fn every_damaged_or_missing_record_is_in_a_gap() {
         assert!(archive.segments().iter().any(|segment| segment.get_damage().is_some_and(|text| text.contains(&name))));
 
         add_records(&mut archive, 1000..1100, 1);
-        assert!(archive.segments().iter().all(|segment| segment.scan_for_damage().is_none()));
+        // Record 57 never expires, so its file stays listed and can still be repaired.
+        let damaged = archive.segments().iter().filter(|segment| segment.scan_for_damage().is_some());
+        assert!(damaged.map(|segment| segment.file_name()).eq([&name]));
         assert!((40..60).all(|index| is_in_gap(&archive, index)));
     }
 }
@@ -179,4 +181,68 @@ fn absent_key_rarely_causes_a_read() {
     archive.finish_job(job.run());
     assert!((0..LOOKUP_COUNT).all(|index| !has_record(&archive, 1_000_000 + index)));
     assert!(read_count.load(Relaxed) < LOOKUP_COUNT * 6 / 1000, "{read_count:?} reads");
+}
+
+#[test]
+fn retention_keeps_a_damaged_file_until_all_its_records_have_expired() {
+    let (directory, mut archive) = create_archive();
+    let times = |index| TimeBounds { created_at_ms: 0, expires_at_ms: if index < 400 { 100 } else { 5000 } };
+    let job =
+        archive.start_batch((0..500).map(|index| NewRecord { times: times(index), ..build_record(index) }).collect());
+    archive.finish_job(job.run());
+    let (name, content) = directory.list_files().pop_last().unwrap();
+    directory.write_file(&name, &mut |writer| writer.write_all(&[&[!content[0]], &content[1..]].concat())).unwrap();
+
+    let mut archive = open_archive(directory, archive.build_manifest());
+    add_records(&mut archive, 1000..1200, 1);
+    assert!((400..500).all(|index| has_record(&archive, index)));
+    assert!(archive.segments()[0].get_damage().is_some() && !has_record(&archive, 1000));
+    add_records(&mut archive, 5000..5100, 1);
+    assert!(archive.take_obsolete_files().contains(&name));
+}
+
+/// Fails each read of `T` that includes its second sector.
+struct BadSector<T>(T);
+
+impl Directory for BadSector<Arc<MemoryDirectory>> {
+    fn write_file(&self, name: &str, write: &mut dyn FnMut(&mut dyn Write) -> io::Result<()>) -> io::Result<()> {
+        self.0.write_file(name, write)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn ReadAt>> {
+        Ok(Arc::new(BadSector(self.0.open_file(name)?)))
+    }
+}
+
+impl ReadAt for BadSector<Arc<dyn ReadAt>> {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if offset < 8192 && offset + buffer.len() as u64 > 4096 {
+            return Err(io::Error::other("unreadable sector"));
+        }
+        self.0.read_exact_at(buffer, offset)
+    }
+}
+
+#[test]
+fn copy_lacks_only_the_unreadable_sector() {
+    let (directory, mut archive) = create_archive();
+    let job = archive.start_batch((0..500).map(build_record).collect());
+    archive.finish_job(job.run());
+    let mut expected = directory.list_files().pop_last().unwrap().1.to_vec();
+    expected[4096..8192].fill(0);
+    let archive = open_archive(Arc::new(BadSector(directory)), archive.build_manifest());
+    let mut copy = vec![1; expected.len()];
+    archive.segments()[0].copy_bytes(&mut copy, 0);
+    assert!(copy == expected && archive.segments()[0].get_damage().is_some());
+}
+
+#[test]
+fn loss_by_an_earlier_release_is_reported_until_its_records_have_expired() {
+    let bounds = TimeBounds { created_at_ms: 10, expires_at_ms: 500 };
+    let manifest = borsh::to_vec(&(1_u64, Vec::<u8>::new(), None::<TimeBounds>, Some(bounds))).unwrap();
+    let mut archive = open_archive(Arc::new(MemoryDirectory::default()), borsh::from_slice(&manifest).unwrap());
+    for now_ms in [499, 500] {
+        assert!(archive.start_compaction(NO_LIMIT, now_ms).is_none() && archive.list_gaps().eq([bounds]));
+        assert_eq!(archive.describe_loss().is_some(), now_ms < 500);
+    }
 }

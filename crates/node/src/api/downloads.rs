@@ -97,7 +97,8 @@ impl Api {
                 created_at: driver.wall_time,
                 snapshot: driver.switch.encode_snapshot(),
             };
-            let state = (state, driver.switch.list_result_segments().cloned().collect());
+            let state =
+                (state, driver.switch.list_result_segments().cloned().collect(), driver.switch.describe_result_loss());
             (download, state, driver.switch.next_forward_index())
         });
         let ((download, state, end_index), history_end) = call.await?;

@@ -31,10 +31,10 @@ pub fn write_result_files(
     write_chunk(encode_frame(
         &files.clone().map(|(segment, (_, length))| (segment.file_name(), length)).collect::<Vec<_>>(),
     ))?;
-    for (segment, (file, length)) in files {
+    for (segment, (_, length)) in files {
         let mut hasher = crc32fast::Hasher::new();
         for (offset, mut chunk) in split_into_chunks(length) {
-            segment.record_damage(file.read_exact_at(&mut chunk, offset));
+            segment.copy_bytes(&mut chunk, offset);
             hasher.update(&chunk);
             write_chunk(chunk)?;
         }

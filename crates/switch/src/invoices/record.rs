@@ -86,4 +86,8 @@ impl HistoryEntry for InvoiceRecord {
     fn get_times(&self) -> TimeBounds {
         TimeBounds { created_at_ms: self.invoice.created_at_ms.0, expires_at_ms: self.invoice.expires_at_ms.0 }
     }
+
+    fn rank_version(&self) -> u8 {
+        (self.state == InvoiceState::Settled).into()
+    }
 }

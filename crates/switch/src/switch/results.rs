@@ -67,6 +67,11 @@ impl Switch {
         self.list_archives().flat_map(Archive::segments)
     }
 
+    /// Describes the loss of unexpired results whose file is no longer among [`Self::list_result_segments`].
+    pub fn describe_result_loss(&self) -> Option<String> {
+        self.list_archives().find_map(Archive::describe_loss).map(String::from)
+    }
+
     fn list_archives(&self) -> impl Iterator<Item = &Archive> {
         self.state.invoices.history().list_archives().chain(self.state.payments.history().list_archives())
     }
