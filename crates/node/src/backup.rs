@@ -24,7 +24,7 @@ use crate::{
     config::NodeConfig,
     environment::create_environment,
     frame::{encode_frame, read_frame},
-    history::{self, DeletedPrefix, HistoryPart, HistoryPosition, HistoryVerifier, get_history_directory},
+    history::{DeletedPrefix, HistoryPart, HistoryPosition, HistorySnapshot, HistoryVerifier, get_history_directory},
     results::{BackupDirectory, ResultDirectory, write_result_files},
     token,
 };
@@ -82,6 +82,7 @@ pub(crate) fn write_backup(
     next_forward_index: u64,
     write_chunk: &dyn Fn(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<Vec<String>> {
+    let history = HistorySnapshot::open(history_directory, history_end, next_forward_index)?;
     write_chunk(MAGIC.into())?;
     let state_frame = encode_frame(&state);
     drop(state);
@@ -91,7 +92,7 @@ pub(crate) fn write_backup(
     let token_generation = token::read_generation(&files::get_parent_directory(history_directory)?);
     write_chunk(encode_frame(&Entry::TokenGeneration(token_generation)))?;
     let mut verifier = HistoryVerifier::default();
-    history::read_parts(history_directory, history_end, next_forward_index, |part| {
+    history.read_parts(|part| {
         verifier.add_part(&part);
         write_chunk(encode_frame(&match part {
             HistoryPart::Segment { first_index, content } => Entry::HistorySegment { first_index, content },

@@ -5,7 +5,10 @@ use std::{cell::RefCell, fs, ops::Range, path::Path};
 use sablewire_api::*;
 use sablewire_node::{
     config::HistoryConfig,
-    history::{HistoryReader, HistoryWriter, export_csv, get_segment_path, list_segments, truncate_history},
+    history::{
+        HistoryPart, HistoryReader, HistorySnapshot, HistoryVerifier, HistoryWriter, export_csv, get_segment_path,
+        list_segments, truncate_history,
+    },
 };
 use sablewire_proto::{Msat, Scid, Timestamp};
 
@@ -461,4 +464,191 @@ fn loss_of_the_oldest_or_of_all_files_is_a_gap() {
         writer.sync().unwrap();
         assert_loss_is_reported(directory.path(), &events, std::slice::from_ref(&(0..lost_count)));
     }
+}
+
+fn parse_first_index(path: &Path) -> u64 {
+    path.file_stem().unwrap().to_str().unwrap().parse().unwrap()
+}
+
+fn contains_file(directory: &Path, content: &[u8]) -> bool {
+    list_files(directory, "").iter().any(|path| fs::read(path).unwrap() == content)
+}
+
+/// Backs up and restores a history, and calls `after_part` after each part. Also returns the verifier's defects.
+fn copy_history(directory: &Path, mut after_part: impl FnMut()) -> (tempfile::TempDir, Vec<String>) {
+    let (target, mut verifier) = (tempfile::tempdir().unwrap(), HistoryVerifier::default());
+    let writer = HistoryWriter::open(directory, ONE_MIB).unwrap();
+    let copy_part = |part| {
+        after_part();
+        verifier.add_part(&part);
+        part.write_file(target.path())
+    };
+    HistorySnapshot::open(directory, writer.get_end_position().unwrap(), writer.next_index())
+        .unwrap()
+        .read_parts(copy_part)
+        .unwrap();
+    (target, verifier.describe_defects(writer.next_index()))
+}
+
+#[test]
+fn backup_that_overlaps_a_compaction_has_every_settled_forward_and_fee() {
+    for end_index in [14_000, 20_000, 40_000] {
+        let directory = tempfile::tempdir().unwrap();
+        append_mixed_events(directory.path(), 0..10_000, 8);
+        let (copy, defects) =
+            copy_history(directory.path(), || append_mixed_events(directory.path(), 10_000..end_index, 8));
+        assert_eq!(defects, [""; 0]);
+        for next_index in [10_000, 30_000] {
+            append_mixed_events(copy.path(), 10_000..next_index, 8);
+            assert!(list_settled_indices(copy.path(), false).into_iter().eq((0..next_index).step_by(8)), "{end_index}");
+            assert_eq!(list_export_warnings(copy.path(), next_index), [""; 0]);
+            let report = HistoryReader::open(copy.path(), next_index).unwrap().compute_fee_report(TimeRange::default());
+            assert_eq!(report.unwrap().total.upfront_fee_msat, Msat(2 * next_index));
+        }
+    }
+}
+
+/// Earlier releases have written such backups.
+#[test]
+fn backup_whose_compacted_files_cover_its_last_segment_is_restored_whole() {
+    let [directory, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    append_mixed_events(directory.path(), 0..10_000, 8);
+    let content = fs::read(get_segment_path(directory.path(), 0)).unwrap();
+    HistoryPart::Segment { first_index: 0, content }.write_file(copy.path()).unwrap();
+    append_mixed_events(directory.path(), 10_000..40_000, 8);
+    for path in list_files(directory.path(), ".settled1") {
+        let part = HistoryPart::Compacted { first_index: parse_first_index(&path), content: fs::read(path).unwrap() };
+        part.write_file(copy.path()).unwrap();
+    }
+    let end_index = list_segments(directory.path()).unwrap()[0];
+    for next_index in [end_index, end_index + 10] {
+        append_mixed_events(copy.path(), end_index..next_index, 8);
+        let reader = HistoryReader::open(copy.path(), next_index).unwrap();
+        assert!((0..next_index).step_by(512).all(|index| reader.find_event(index).unwrap().is_some()));
+        assert_eq!(list_export_warnings(copy.path(), next_index), [""; 0]);
+    }
+}
+
+#[test]
+fn damaged_byte_of_a_compacted_file_costs_only_its_frame() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    append_mixed_events(directory, 0..40_000, 8);
+    let path = &list_files(directory, ".settled1")[1];
+    let (content, first_index) = (fs::read(path).unwrap(), parse_first_index(path));
+    for (offset, expected_lost_count) in [(20, 0), (200, 64), (content.len() / 3, 64), (content.len() - 30, 64)] {
+        let mut damaged_content = content.clone();
+        damaged_content[offset] ^= 1;
+        fs::write(path, damaged_content).unwrap();
+        let mut indices = list_settled_indices(directory, false);
+        assert_eq!(5000 - indices.len(), expected_lost_count, "offset {offset}");
+        let reader = HistoryReader::open(directory, 40_000).unwrap();
+        for index in (first_index..first_index + 8192).step_by(128) {
+            let expected = indices.contains(&index).then_some(true);
+            assert_eq!(reader.find_event(index).ok().map(|event| event.is_some()), expected, "index {index}");
+        }
+
+        let (warnings, (copy, defects)) = (list_export_warnings(directory, 40_000), copy_history(directory, || {}));
+        assert!(warnings.len() == 1 && warnings[0].ends_with(".settled1 is damaged"), "{warnings:?}");
+        assert_eq!([&defects, &list_export_warnings(copy.path(), 40_000)], [&warnings; 2]);
+        assert!(list_settled_indices(copy.path(), false) == indices);
+
+        let end_index = first_index + 8100;
+        truncate_history(copy.path(), end_index, tempfile::tempdir().unwrap().path()).unwrap();
+        indices.retain(|index| *index < end_index);
+        append_mixed_events(copy.path(), end_index..end_index + 1, 8);
+        assert!(list_settled_indices(copy.path(), false) == indices);
+        assert_eq!(list_export_warnings(copy.path(), end_index).len(), 1);
+    }
+}
+
+#[test]
+fn unreadable_file_is_damage_to_readers_backups_and_retention() {
+    for suffix in [".forwards1", ".settled1"] {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        append_mixed_events(directory, 0..30_000, 8);
+        let paths = list_files(directory, suffix);
+        let lost_indices = parse_first_index(&paths[0])..parse_first_index(&paths[1]);
+        // A read of this file at offset 0 fails with EIO.
+        fs::remove_file(&paths[0]).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", &paths[0])).unwrap();
+        for end_index in [30_000, 40_000] {
+            append_mixed_events(directory, 30_000..end_index, 8);
+            let (copy, defects) = copy_history(directory, || {});
+            assert!(!defects.is_empty());
+            for directory in [directory, copy.path()] {
+                let expected = (0..end_index).step_by(8).filter(|index| !lost_indices.contains(index));
+                assert!(list_settled_indices(directory, false).into_iter().eq(expected));
+                let message = format!("forwards {} to {} are missing", lost_indices.start, lost_indices.end - 1);
+                assert!(list_export_warnings(directory, end_index)[0].starts_with(&message));
+            }
+        }
+        // The error may be transient, so compaction must not delete the file.
+        assert!(list_files(directory, "").iter().any(|path| path.is_symlink()));
+    }
+}
+
+#[test]
+fn misnamed_file_is_kept_and_costs_no_forward_of_another_file() {
+    type Rename = fn(u64) -> String;
+    let renames: [Rename; 4] = [
+        |index| format!("{:020}", index + 1_000_000_000),
+        |index| format!("{:020}", index - 1000),
+        |_| format!("{:020}", 1),
+        |index| format!("{index:019}"),
+    ];
+    for (rename, suffix) in renames.into_iter().flat_map(|rename| [(rename, ".settled1"), (rename, ".forwards1")]) {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        append_mixed_events(directory, 0..26_000, 8);
+        let writer = HistoryWriter::open(directory, ONE_MIB).unwrap();
+        writer.apply_retention().unwrap();
+        let path = &list_files(directory, suffix)[1];
+        let next_path = list_files(directory, "1").into_iter().find(|other| other > path).unwrap();
+        let lost_indices = parse_first_index(path)..parse_first_index(&next_path);
+        let (content, new_name) = (fs::read(path).unwrap(), rename(lost_indices.start) + suffix);
+        fs::rename(path, directory.join(&new_name)).unwrap();
+
+        writer.apply_retention().unwrap();
+        let expected = (0..26_000).step_by(8).filter(|index| !lost_indices.contains(index));
+        assert!(list_settled_indices(directory, false).into_iter().eq(expected), "{new_name}");
+        let warnings = list_export_warnings(directory, 26_000);
+        let message = format!("forwards {} to {} are missing", lost_indices.start, lost_indices.end - 1);
+        assert!(warnings.len() == 1 && warnings[0].starts_with(&message), "{new_name}: {warnings:?}");
+
+        append_mixed_events(directory, 26_000..45_000, 1);
+        assert!(list_settled_indices(directory, false).ends_with(&Vec::from_iter(35_000..45_000)), "{new_name}");
+        assert!(contains_file(directory, &content), "{new_name}");
+        // A file whose name has 19 digits is no part of the history.
+        if new_name.len() == 19 + suffix.len() {
+            fs::remove_file(directory.join(new_name)).unwrap();
+        }
+        assert_size_is_bounded(directory);
+    }
+}
+
+#[test]
+fn empty_file_with_a_high_index_costs_no_forward() {
+    let directory = tempfile::tempdir().unwrap();
+    append_mixed_events(directory.path(), 0..18_000, 8);
+    fs::write(directory.path().join("00000000001000000000.settled1"), []).unwrap();
+    let mut writer = HistoryWriter::open(directory.path(), ONE_MIB).unwrap();
+    writer.running_time.initial_ms += 401 * DAY_MS;
+    writer.apply_retention().unwrap();
+    append_mixed_events(directory.path(), 18_000..40_000, 1);
+    assert!(list_settled_indices(directory.path(), false).ends_with(&Vec::from_iter(30_000..40_000)));
+    assert_eq!(list_export_warnings(directory.path(), 40_000), [""; 0]);
+}
+
+#[test]
+fn replaced_segment_is_kept_if_its_compacted_file_is_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, segment_path) = (directory.path(), get_segment_path(directory.path(), 0));
+    append_mixed_events(directory, 0..10_000, 8);
+    let content = fs::read(&segment_path).unwrap();
+    append_mixed_events(directory, 10_000..18_000, 8);
+    fs::write(segment_path, &content).unwrap();
+    fs::File::options().write(true).open(&list_files(directory, ".settled1")[0]).unwrap().set_len(1000).unwrap();
+    HistoryWriter::open(directory, ONE_MIB).unwrap().apply_retention().unwrap();
+    assert!(contains_file(directory, &content));
 }

@@ -29,7 +29,7 @@ pub fn export_csv(
         let first_index = query.start_index.filter(|_| !query.reverse).unwrap_or(0).max(index.deleted.end_index);
         if first_index < new_index.deleted.end_index {
             let cause = "retention deleted them during the export".to_owned();
-            gaps.push(Gap { indices: first_index..new_index.deleted.end_index, cause });
+            gaps.push(Gap::new(first_index..new_index.deleted.end_index, cause));
         }
         reopened_index = Some(new_index);
     }

@@ -89,7 +89,9 @@ impl SegmentIndex {
             return Ok(Default::default());
         }
         let mut file = CompactedFile::read_file(&self.directory, first_index)?;
-        file.truncate_events(end_index);
+        // Retention may have added listed segments to the file. An intact header outranks the name of the next file.
+        let first_segment_index = self.get_compacted_bound(self.compacted_indices.len());
+        file.truncate_events(if file.header.is_some() { first_segment_index } else { end_index });
         let gaps = file.list_gaps(end_index);
         Ok((file.events, gaps))
     }

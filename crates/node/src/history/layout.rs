@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,9 +11,10 @@ use sablewire_proto::Timestamp;
 use sablewire_store::files;
 
 use super::{
-    compacted::{self, CompactedHeader, get_compacted_path},
+    compacted::{self, CompactedHeader},
+    content::describe_file_error,
     header::Header,
-    segment::{Gap, get_segment_path, list_segments, read_header},
+    segment::{Gap, list_segments, read_header},
 };
 use crate::frame::{encode_frame, read_frame};
 
@@ -47,7 +48,7 @@ impl DeletedPrefix {
     /// `first_index` is that of the oldest file, or the end of a history without files.
     pub fn find_gap(&self, first_index: u64) -> Option<Gap> {
         let (indices, cause) = (self.end_index..first_index, "their files were deleted or emptied".to_owned());
-        (!indices.is_empty()).then_some(Gap { indices, cause })
+        (!indices.is_empty()).then_some(Gap::new(indices, cause))
     }
 }
 
@@ -57,8 +58,12 @@ pub struct Layout {
     pub compacted_indices: Vec<u64>,
     /// The first index of each segment.
     pub segment_indices: Vec<u64>,
-    /// The files that retention has replaced, and not yet removed.
-    pub obsolete_paths: Vec<PathBuf>,
+    /// The end of the deleted forwards and of the last compacted file with an intact header.
+    pub compacted_end: u64,
+    /// The first index of each segment that retention has replaced, and not yet removed.
+    pub obsolete_segment_indices: Vec<u64>,
+    /// The same for compacted files.
+    pub obsolete_compacted_indices: Vec<u64>,
 }
 
 impl Layout {
@@ -66,34 +71,49 @@ impl Layout {
     pub fn read_directory(directory: &Path) -> io::Result<Self> {
         let mut segment_indices = list_segments(directory)?;
         let mut compacted_indices = list_files(directory, compacted::FILE_SUFFIX)?;
-        let last_header = compacted_indices.last().and_then(|index| CompactedHeader::read_file(directory, *index));
-        let deleted = DeletedPrefix::read_file(directory).unwrap_or_else(|| match segment_indices.first() {
+        let last_header =
+            compacted_indices.iter().rev().find_map(|index| CompactedHeader::read_file(directory, *index));
+        // Retention never deletes the newest segment.
+        let max_end_index = segment_indices.last().copied().unwrap_or(u64::MAX);
+        let deleted = DeletedPrefix::read_file(directory).filter(|prefix| prefix.end_index <= max_end_index);
+        let deleted = deleted.unwrap_or_else(|| match segment_indices.first() {
             Some(&index) if index > 0 && compacted_indices.is_empty() => {
                 DeletedPrefix::infer_from_segment(index, read_header(directory, index).ok().as_ref())
             }
             _ => DeletedPrefix::default(),
         });
         let compacted_end = last_header.map_or(0, |header| header.indices.end).max(deleted.end_index);
-        let min_segment_index = compacted_end.min(segment_indices.last().copied().unwrap_or(0));
-        let obsolete_segments = segment_indices.extract_if(.., |index| *index < min_segment_index);
-        let obsolete_files = compacted_indices.extract_if(.., |index| *index < deleted.end_index);
-        let obsolete_paths = (obsolete_segments.map(|index| get_segment_path(directory, index)))
-            .chain(obsolete_files.map(|index| get_compacted_path(directory, index)))
-            .collect();
-        Ok(Self { deleted, compacted_indices, segment_indices, obsolete_paths })
+        let obsolete_segment_indices =
+            segment_indices.extract_if(.., |index| *index < compacted_end.min(max_end_index)).collect();
+        let obsolete_compacted_indices = compacted_indices.extract_if(.., |index| *index < deleted.end_index).collect();
+        compacted_indices.retain(|index| segment_indices.first().is_none_or(|first_index| index < first_index));
+        Ok(Self {
+            deleted,
+            compacted_indices,
+            segment_indices,
+            compacted_end,
+            obsolete_segment_indices,
+            obsolete_compacted_indices,
+        })
     }
 }
 
-/// Returns the number in each file name that ends with `suffix`, in ascending order. A missing `directory` has none.
+/// Returns the number in each file name that consists of 20 digits and `suffix`, in ascending order. A missing
+/// `directory` has none.
 pub fn list_files(directory: &Path, suffix: &str) -> io::Result<Vec<u64>> {
     let mut first_indices = Vec::new();
     let entries = match fs::read_dir(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(first_indices),
-        result => result?,
+        result => result.map_err(describe_file_error("list", directory))?,
     };
+    let is_index = |text: &&str| text.len() == 20 && text.bytes().all(|byte| byte.is_ascii_digit());
     for entry in entries {
-        let file_name = entry?.file_name();
-        first_indices.extend(file_name.to_str().and_then(|name| name.strip_suffix(suffix)?.parse::<u64>().ok()));
+        let entry = entry.map_err(describe_file_error("list", directory))?;
+        if entry.file_type().is_ok_and(|file_type| file_type.is_file()) || entry.path().is_file() {
+            let file_name = entry.file_name();
+            let digits = file_name.to_str().and_then(|name| name.strip_suffix(suffix)).filter(is_index);
+            first_indices.extend(digits.and_then(|digits| digits.parse::<u64>().ok()));
+        }
     }
     first_indices.sort_unstable();
     Ok(first_indices)

@@ -6,12 +6,14 @@
 //! before each snapshot. At the size limit, the oldest segments become compacted files, which hold only settled forwards.
 
 mod compacted;
+mod content;
 mod export;
 mod fees;
 mod header;
 mod index;
 mod layout;
 mod power_loss;
+mod quarantine;
 mod reader;
 mod retention;
 mod running_time;
@@ -29,6 +31,6 @@ pub(crate) use power_loss::{POSITION_FILE_NAME, record_synced_position};
 pub use reader::HistoryReader;
 pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list_segments};
 pub(crate) use summary::get_known_outgoing_scid;
-pub(crate) use transfer::{HistoryPart, HistoryVerifier, read_parts};
+pub use transfer::{HistoryPart, HistorySnapshot, HistoryVerifier};
 pub use truncation::truncate_history;
 pub use writer::{FRAME_EVENT_COUNT, HistoryWriter};

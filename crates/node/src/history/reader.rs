@@ -30,9 +30,10 @@ impl HistoryReader {
             (_, Some(file_index)) => self.index.read_compacted_file(file_index, &ForwardQuery::default())?,
             _ => (Vec::new(), Vec::from_iter(self.index.deleted.find_gap(self.index.get_compacted_bound(0)))),
         };
+        let event = events.into_iter().find(|event| event.index == index);
         match gaps.iter().find(|gap| gap.indices.contains(&index)) {
-            Some(gap) => Err(io::Error::other(gap.to_string())),
-            None => Ok(events.into_iter().find(|event| event.index == index)),
+            Some(gap) if event.is_none() => Err(io::Error::other(gap.to_string())),
+            _ => Ok(event),
         }
     }
 
@@ -44,7 +45,7 @@ impl HistoryReader {
         let mut notices = Vec::new();
         if min_index < index.deleted.end_index && start_ms <= index.deleted.max_resolved_at {
             let cause = "they exceeded history.max_size_mib or history.max_age_days".to_owned();
-            notices.push(Gap { indices: 0..index.deleted.end_index, cause }.to_string());
+            notices.push(Gap::new(0..index.deleted.end_index, cause).to_string());
         }
         if min_index.max(compacted.start) < compacted.end
             && query.status != Some(ForwardStatus::Settled)

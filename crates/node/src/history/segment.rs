@@ -1,20 +1,21 @@
 //! The format of a segment file: one header frame, then frames of events.
 
 use std::{
-    fmt,
-    fs::{self, File},
-    io,
-    ops::{Range, RangeInclusive},
+    fmt, io,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
 use sablewire_api::ForwardEvent;
 
-use super::{header::Header, layout::list_files};
-use crate::frame::read_frame;
+use super::{
+    content::{Frames, InvalidRegion, decode_frames, describe_file_error, open_content, read_content},
+    header::Header,
+    layout::list_files,
+    writer::FRAME_EVENT_COUNT,
+};
+use crate::frame::{encode_frame, read_frame};
 
-/// Generous bounds on an encoded event. They only speed up the search for the frame after a damaged one.
-const EVENT_BYTES: RangeInclusive<u32> = 40..=1024;
 /// Ends with the format version.
 const FILE_SUFFIX: &str = ".forwards1";
 
@@ -34,14 +35,7 @@ pub struct Segment {
     /// In the order of their offsets.
     pub invalid_regions: Vec<InvalidRegion>,
     /// The index of the first event, if it shows that the file has another segment's name.
-    foreign_index: Option<u64>,
-}
-
-/// Bytes that are damaged, or an incomplete last frame.
-#[derive(Clone, Copy)]
-pub struct InvalidRegion {
-    pub offset: u64,
-    pub preceding_event_count: usize,
+    pub foreign_index: Option<u64>,
 }
 
 /// Forwards that the history should hold and does not.
@@ -49,11 +43,20 @@ pub struct InvalidRegion {
 pub struct Gap {
     pub indices: Range<u64>,
     pub cause: String,
+    /// Some forwards of `indices` are readable.
+    pub is_partial: bool,
+}
+
+impl Gap {
+    pub fn new(indices: Range<u64>, cause: String) -> Self {
+        Self { indices, cause, is_partial: false }
+    }
 }
 
 impl fmt::Display for Gap {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "forwards {} to {} are missing: {}", self.indices.start, self.indices.end - 1, self.cause)
+        let state = if self.is_partial { "may be missing in part" } else { "are missing" };
+        write!(formatter, "forwards {} to {} {state}: {}", self.indices.start, self.indices.end - 1, self.cause)
     }
 }
 
@@ -77,65 +80,39 @@ pub fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
 
 /// Fails with `InvalidData` if the header is damaged or belongs to another segment.
 pub fn read_header(directory: &Path, first_index: u64) -> io::Result<Header> {
-    read_file(directory, first_index, |path| {
-        let mut file = File::open(path)?;
-        let header = read_frame(&mut file).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => io::ErrorKind::InvalidData.into(),
-            _ => error,
-        })?;
-        match read_frame::<Vec<ForwardEvent>>(&mut file).as_deref() {
-            Ok([event, ..]) if event.index != first_index => Err(io::ErrorKind::InvalidData.into()),
-            _ => Ok(header),
-        }
-    })
+    let path = get_segment_path(directory, first_index);
+    let mut file = open_content(&path)?;
+    let header = read_frame(&mut file).ok().filter(|_| {
+        !matches!(read_frame::<Vec<ForwardEvent>>(&mut file).as_deref(), Ok([event, ..]) if event.index != first_index)
+    });
+    header.ok_or_else(|| describe_file_error("read", &path)(io::ErrorKind::InvalidData.into()))
 }
 
 pub fn read_segment(directory: &Path, first_index: u64) -> io::Result<Segment> {
-    read_file(directory, first_index, |path| Ok(Segment::decode(first_index, &fs::read(path)?)))
-}
-
-fn read_file<T>(directory: &Path, first_index: u64, read: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-    let path = get_segment_path(directory, first_index);
-    read(&path).map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
-}
-
-/// Checks the frame's length against its event count, which is far cheaper than its checksum.
-fn is_plausible_frame(mut bytes: &[u8]) -> bool {
-    let fields: io::Result<[u32; 3]> = borsh::BorshDeserialize::deserialize(&mut bytes);
-    fields.is_ok_and(|[length, _, event_count]| {
-        length as usize <= bytes.len() + size_of::<u32>()
-            && length.checked_div(event_count).is_some_and(|event_bytes| EVENT_BYTES.contains(&event_bytes))
-    })
+    Ok(Segment::decode(first_index, &read_content(&get_segment_path(directory, first_index))?))
 }
 
 impl Segment {
     pub fn decode(first_index: u64, bytes: &[u8]) -> Self {
-        let mut segment =
-            Self { first_index, header: None, events: Vec::new(), invalid_regions: Vec::new(), foreign_index: None };
-        let mut offset = 0;
-        while offset == 0 || offset < bytes.len() {
-            let mut unread = &bytes[offset..];
-            let result = match offset {
-                0 => read_frame(&mut unread).map(|header| segment.header = Some(header)),
-                _ => read_frame(&mut unread).map(|mut events| segment.events.append(&mut events)),
-            };
-            if result.is_ok() {
-                offset = bytes.len() - unread.len();
-                continue;
-            }
-            let region = InvalidRegion { offset: offset as u64, preceding_event_count: segment.events.len() };
-            segment.invalid_regions.push(region);
-            match (offset + 1..bytes.len()).find(|offset| is_plausible_frame(&bytes[*offset..])) {
-                Some(next_offset) => offset = next_offset,
-                None => break,
-            }
-        }
+        let Frames { header, events, invalid_regions, .. } = decode_frames(bytes);
+        let mut segment = Self { first_index, header, events, invalid_regions, foreign_index: None };
         if let Some(index) = segment.events.first().map(|event| event.index)
             && (index < first_index || (index > first_index && segment.find_invalid_region(0).is_none()))
         {
             (segment.header, segment.events, segment.foreign_index) = (None, Vec::new(), Some(index));
         }
         segment
+    }
+
+    /// A damaged header stays invalid.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut content = self.header.as_ref().map_or_else(|| encode_frame(&()), encode_frame);
+        content.extend(self.events.chunks(FRAME_EVENT_COUNT).flat_map(|events| encode_frame(&events)));
+        content
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.header.is_some() && self.invalid_regions.is_empty()
     }
 
     pub fn describe_header_damage(&self) -> Option<String> {
@@ -152,10 +129,7 @@ impl Segment {
         let (mut gaps, mut expected_index) = (Vec::new(), self.first_index);
         for (event_count, index) in self.events.iter().map(|event| event.index).chain([end_index]).enumerate() {
             if index > expected_index {
-                gaps.push(Gap {
-                    indices: expected_index..index,
-                    cause: self.describe_gap(event_count, expected_index),
-                });
+                gaps.push(Gap::new(expected_index..index, self.describe_gap(event_count, expected_index)));
             }
             expected_index = index.saturating_add(1);
         }

@@ -1,14 +1,16 @@
 //! The history as a sequence of parts, which a backup stores, verifies and restores one at a time.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use sablewire_store::files;
 
 use super::{
     compacted::{CompactedFile, get_compacted_path},
+    content::read_content,
     layout::{DeletedPrefix, Layout},
     power_loss::record_synced_position,
-    segment::{Gap, HistoryPosition, Segment, get_segment_path},
+    retention::remove_obsolete_segment,
+    segment::{Gap, HistoryPosition, Segment, get_segment_path, list_segments},
 };
 
 pub enum HistoryPart {
@@ -25,32 +27,49 @@ fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Passes the history up to `end_position`, where its next index was `end_index`, to `handle_part`.
-pub fn read_parts(
-    directory: &Path,
-    end_position: Option<HistoryPosition>,
-    end_index: u64,
-    mut handle_part: impl FnMut(HistoryPart) -> io::Result<()>,
-) -> io::Result<()> {
-    for first_index in Layout::read_directory(directory)?.segment_indices {
-        let Some(end) = end_position.filter(|end| first_index <= end.segment_first_index) else { break };
-        let Some(mut content) = ignore_missing_file(fs::read(get_segment_path(directory, first_index)))? else {
-            continue;
-        };
-        if first_index == end.segment_first_index {
-            content.truncate(end.segment_length as usize);
+/// The history up to one moment. It holds the last segment, whose header has the totals of all earlier forwards, so
+/// retention can compact that file while the others are read.
+pub struct HistorySnapshot<'a> {
+    directory: &'a Path,
+    /// The first index of the last segment, or the end of the history if that segment is missing.
+    prefix_end: u64,
+    last_segment: Option<Vec<u8>>,
+}
+
+impl<'a> HistorySnapshot<'a> {
+    /// The history's next index was `end_index` at `end_position`.
+    pub fn open(directory: &'a Path, end_position: Option<HistoryPosition>, end_index: u64) -> io::Result<Self> {
+        if let Some(HistoryPosition { segment_first_index, segment_length }) = end_position
+            && let path = get_segment_path(directory, segment_first_index)
+            && let Some(mut content) = ignore_missing_file(read_content(&path))?
+        {
+            content.truncate(segment_length as usize);
+            return Ok(Self { directory, prefix_end: segment_first_index, last_segment: Some(content) });
         }
-        handle_part(HistoryPart::Segment { first_index, content })?;
+        Ok(Self { directory, prefix_end: end_index, last_segment: None })
     }
-    for first_index in
-        Layout::read_directory(directory)?.compacted_indices.into_iter().filter(|index| *index < end_index)
-    {
-        let Some(mut file) = ignore_missing_file(CompactedFile::read_file(directory, first_index))? else { continue };
-        file.truncate_events(end_index);
-        handle_part(HistoryPart::Compacted { first_index, content: file.encode() })?;
+
+    /// Passes the segments, the compacted files and the deleted prefix to `handle_part`, in this order.
+    pub fn read_parts(self, mut handle_part: impl FnMut(HistoryPart) -> io::Result<()>) -> io::Result<()> {
+        let Self { directory, prefix_end, last_segment } = self;
+        let is_in_prefix = |first_index: &u64| *first_index < prefix_end;
+        for first_index in Layout::read_directory(directory)?.segment_indices.into_iter().filter(is_in_prefix) {
+            if let Some(content) = ignore_missing_file(read_content(&get_segment_path(directory, first_index)))? {
+                handle_part(HistoryPart::Segment { first_index, content })?;
+            }
+        }
+        if let Some(content) = last_segment {
+            handle_part(HistoryPart::Segment { first_index: prefix_end, content })?;
+        }
+        for first_index in Layout::read_directory(directory)?.compacted_indices.into_iter().filter(is_in_prefix) {
+            if let Some(content) = ignore_missing_file(read_content(&get_compacted_path(directory, first_index)))? {
+                let content = CompactedFile::truncate_content(first_index, content, prefix_end);
+                handle_part(HistoryPart::Compacted { first_index, content })?;
+            }
+        }
+        let deleted = Layout::read_directory(directory)?.deleted;
+        handle_part(HistoryPart::Deleted(DeletedPrefix { end_index: deleted.end_index.min(prefix_end), ..deleted }))
     }
-    let deleted = Layout::read_directory(directory)?.deleted;
-    handle_part(HistoryPart::Deleted(DeletedPrefix { end_index: deleted.end_index.min(end_index), ..deleted }))
 }
 
 impl HistoryPart {
@@ -63,7 +82,11 @@ impl HistoryPart {
                 record_synced_position(directory, position)
             }
             Self::Compacted { first_index, ref content } => {
-                files::create_private_file(&get_compacted_path(directory, first_index), content).map(drop)
+                files::create_private_file(&get_compacted_path(directory, first_index), content)?;
+                // Retention may have compacted a segment after the backup had read it.
+                let Some(header) = CompactedFile::decode(first_index, content).header else { return Ok(()) };
+                let mut indices = list_segments(directory)?.into_iter().filter(|index| header.indices.contains(index));
+                indices.try_for_each(|index| remove_obsolete_segment(directory, index, header.indices.clone()))
             }
             Self::Deleted(prefix) => prefix.write_file(directory),
         }
@@ -74,29 +97,32 @@ impl HistoryPart {
 #[derive(Default)]
 pub struct HistoryVerifier {
     deleted: Option<DeletedPrefix>,
-    /// Each file's first index, and its gaps if no file followed it.
+    /// Each segment's first index, and its gaps if no file followed it.
+    segments: Vec<(u64, Vec<Gap>)>,
+    /// The same for each compacted file.
     files: Vec<(u64, Vec<Gap>)>,
     header_warnings: Vec<String>,
 }
 
 impl HistoryVerifier {
-    /// The parts must be in the order of [`read_parts`].
+    /// The parts must be in the order of [`HistorySnapshot::read_parts`].
     pub fn add_part(&mut self, part: &HistoryPart) {
         match *part {
             HistoryPart::Segment { first_index, ref content } => {
                 let segment = Segment::decode(first_index, content);
                 self.deleted.get_or_insert(DeletedPrefix::infer_from_segment(first_index, segment.header.as_ref()));
                 self.header_warnings.extend(segment.describe_header_damage());
-                self.files.push((first_index, segment.list_gaps(u64::MAX)));
+                self.segments.push((first_index, segment.list_gaps(u64::MAX)));
             }
             HistoryPart::Compacted { first_index, ref content } => {
                 let file = CompactedFile::decode(first_index, content);
                 if let Some(header) = &file.header {
-                    self.files.retain(|(index, _)| !header.indices.contains(index));
+                    self.segments.retain(|(index, _)| *index >= header.indices.end);
                 }
                 self.files.push((first_index, file.list_gaps(u64::MAX)));
             }
             HistoryPart::Deleted(prefix) => {
+                self.segments.retain(|(index, _)| *index >= prefix.end_index);
                 self.files.retain(|(index, _)| *index >= prefix.end_index);
                 self.deleted = Some(prefix);
             }
@@ -105,6 +131,7 @@ impl HistoryVerifier {
 
     /// The history should reach `end_index`.
     pub fn describe_defects(mut self, end_index: u64) -> Vec<String> {
+        self.files.append(&mut self.segments);
         self.files.sort_by_key(|(first_index, _)| *first_index);
         let bounds = Vec::from_iter(self.files.iter().map(|(first_index, _)| *first_index).chain([end_index]));
         let mut gaps = Vec::from_iter(self.deleted.unwrap_or_default().find_gap(bounds[0]));

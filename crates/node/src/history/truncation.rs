@@ -6,12 +6,11 @@ use sablewire_store::files;
 
 use super::{
     compacted::{CompactedFile, get_compacted_path},
+    content::read_content,
     layout::{DeletedPrefix, Layout},
     power_loss::record_synced_position,
     segment::{HistoryPosition, get_segment_path, list_segments, read_segment},
-    writer::FRAME_EVENT_COUNT,
 };
-use crate::frame::encode_frame;
 
 fn truncate_prefix(directory: &Path, end_index: u64, archive_directory: &Path) -> io::Result<()> {
     let Layout { deleted, compacted_indices, segment_indices, .. } = Layout::read_directory(directory)?;
@@ -20,12 +19,13 @@ fn truncate_prefix(directory: &Path, end_index: u64, archive_directory: &Path) -
     }
     for first_index in compacted_indices.into_iter().rev() {
         let [path, archive_path] = [directory, archive_directory].map(|parent| get_compacted_path(parent, first_index));
-        let content = fs::read(&path)?;
+        let content = read_content(&path)?;
         files::replace_private_file(&archive_path, &content)?;
         if first_index < end_index {
-            let mut file = CompactedFile::decode(first_index, &content);
-            file.truncate_events(end_index);
-            return files::replace_private_file(&path, &file.encode());
+            return files::replace_private_file(
+                &path,
+                &CompactedFile::truncate_content(first_index, content, end_index),
+            );
         }
         fs::remove_file(&path)?;
     }
@@ -40,7 +40,7 @@ pub fn truncate_history(directory: &Path, end_index: u64, archive_directory: &Pa
     truncate_prefix(directory, end_index, archive_directory)?;
     for first_index in list_segments(directory)?.into_iter().rev() {
         let [path, archive_path] = [directory, archive_directory].map(|parent| get_segment_path(parent, first_index));
-        files::replace_private_file(&archive_path, &fs::read(&path)?)?;
+        files::replace_private_file(&archive_path, &read_content(&path)?)?;
         if first_index >= end_index {
             fs::remove_file(&path)?;
             files::sync_parent_directory(&path)?;
@@ -48,9 +48,7 @@ pub fn truncate_history(directory: &Path, end_index: u64, archive_directory: &Pa
         }
         let mut segment = read_segment(directory, first_index)?;
         segment.events.retain(|event| event.index < end_index);
-        // A damaged header stays invalid.
-        let mut content = segment.header.map_or_else(|| encode_frame(&()), |header| encode_frame(&header));
-        content.extend(segment.events.chunks(FRAME_EVENT_COUNT).flat_map(|events| encode_frame(&events)));
+        let content = segment.encode();
         files::replace_private_file(&path, &content)?;
         let position = HistoryPosition { segment_first_index: first_index, segment_length: content.len() as u64 };
         return record_synced_position(directory, position);

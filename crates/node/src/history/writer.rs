@@ -1,7 +1,8 @@
 //! Appends events.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    cell::RefCell,
+    fs::{File, OpenOptions},
     io::{self, Write},
     mem,
     os::unix::fs::MetadataExt,
@@ -13,8 +14,11 @@ use sablewire_proto::Timestamp;
 use sablewire_store::files;
 
 use super::{
+    content::describe_file_error,
     header::{Header, Run},
+    layout::Layout,
     power_loss::{read_synced_length, record_synced_position},
+    quarantine::{NameChecker, quarantine_file},
     retention::Retention,
     running_time::RunningTime,
     segment::{HistoryPosition, get_segment_path, list_segments, read_segment},
@@ -34,6 +38,8 @@ struct OpenSegment {
     event_count: usize,
     last_resolved_at: Timestamp,
     needs_sync: bool,
+    /// `None` if the file takes no further events, because it is damaged or overlaps a compacted file.
+    appendable_inode: Option<u64>,
 }
 
 pub struct HistoryWriter {
@@ -42,6 +48,7 @@ pub struct HistoryWriter {
     pub running_time: RunningTime,
     config: HistoryConfig,
     directory: PathBuf,
+    name_checker: RefCell<NameChecker>,
     segment: Option<OpenSegment>,
     unwritten_events: Vec<ForwardEvent>,
     next_index: u64,
@@ -61,21 +68,23 @@ impl HistoryWriter {
             config,
             running_time: RunningTime::load(directory),
             directory: directory.to_owned(),
+            name_checker: RefCell::default(),
             segment: None,
             unwritten_events: Vec::new(),
             next_index: 0,
             last_resolved_at: Timestamp(0),
         };
+        writer.name_checker.get_mut().quarantine_misnamed_files(directory)?;
         for first_index in list_segments(directory)?.into_iter().rev() {
             let path = get_segment_path(directory, first_index);
-            files::drop_cached_pages(&File::open(&path)?)?;
+            let file =
+                OpenOptions::new().read(true).append(true).open(&path).map_err(describe_file_error("open", &path))?;
+            files::drop_cached_pages(&file)?;
             let mut segment = read_segment(directory, first_index)?;
             if segment.header.is_none() && segment.events.is_empty() {
-                tracing::warn!(?path, "setting aside a history segment that holds nothing valid under its name");
-                fs::rename(&path, path.with_extension("invalid"))?;
+                quarantine_file(&path, "it holds nothing valid")?;
                 continue;
             }
-            let file = OpenOptions::new().append(true).open(&path)?;
             // The WAL replays what was not synced. Earlier damage stays, because intact frames may follow it.
             let synced_length = read_synced_length(directory, first_index).unwrap_or(1);
             if let Some(region) = segment.invalid_regions.iter().find(|region| region.offset >= synced_length) {
@@ -92,7 +101,18 @@ impl HistoryWriter {
             writer.running_time.initial_ms = writer.running_time.initial_ms.max(header.running_time_ms);
             writer.last_resolved_at = last_resolved_at;
             let event_count = segment.events.len();
-            writer.segment = Some(OpenSegment { file, first_index, event_count, last_resolved_at, needs_sync: true });
+            // An append to an unreadable sector fails.
+            let is_appendable = segment.invalid_regions.iter().all(|region| region.offset >= synced_length)
+                && first_index >= Layout::read_directory(directory)?.compacted_end;
+            let appendable_inode = is_appendable.then_some(file.metadata()?.ino());
+            writer.segment = Some(OpenSegment {
+                file,
+                first_index,
+                event_count,
+                last_resolved_at,
+                needs_sync: true,
+                appendable_inode,
+            });
             break;
         }
         Ok(writer)
@@ -138,8 +158,9 @@ impl HistoryWriter {
             segment.event_count < self.segment_event_count
                 && segment.last_resolved_at <= events[0].resolved_at_ms
                 && (segment.event_count > 0 || segment.first_index == events[0].index)
-                // Events that are appended to a deleted or emptied file would be lost too.
-                && segment.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0 && metadata.len() > 0)
+                // Events that are appended to a deleted, renamed or emptied file would be lost too.
+                && (get_segment_path(&self.directory, segment.first_index).metadata())
+                    .is_ok_and(|metadata| Some(metadata.ino()) == segment.appendable_inode && metadata.len() > 0)
         };
         if !self.segment.as_ref().is_some_and(can_continue) {
             self.start_segment(&events[0])?;
@@ -201,13 +222,21 @@ impl HistoryWriter {
         let path = get_segment_path(&self.directory, first_index);
         files::replace_private_file(&path, &encode_frame(&header))?;
         let file = OpenOptions::new().append(true).open(path)?;
-        self.segment =
-            Some(OpenSegment { file, first_index, event_count: 0, last_resolved_at: started_at, needs_sync: false });
+        let appendable_inode = Some(file.metadata()?.ino());
+        self.segment = Some(OpenSegment {
+            file,
+            first_index,
+            event_count: 0,
+            last_resolved_at: started_at,
+            needs_sync: false,
+            appendable_inode,
+        });
         Ok(())
     }
 
     pub fn apply_retention(&self) -> io::Result<()> {
-        Retention::open(&self.directory, self.config, self.running_time.read_ms())?
+        self.name_checker.borrow_mut().quarantine_misnamed_files(&self.directory)?;
+        Retention::open(&self.directory, self.config, self.running_time.read_ms(), self.next_index)?
             .enforce_limits(self.segment_event_count / 2)
     }
 }
