@@ -33,6 +33,8 @@ use crate::{
 const MAGIC: [u8; 19] = *b"sablewire backup 2\n";
 /// This format has no result files.
 const FORMAT_1_MAGIC: [u8; 19] = *b"sablewire backup 1\n";
+/// The subdirectory of the data directory in which a restore builds the files.
+const STAGING_DIRECTORY_NAME: &str = "restore.partial";
 
 /// The first frame.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -109,25 +111,65 @@ pub fn verify_backup(path: &Path, config: &NodeConfig, seed: &Seed) -> anyhow::R
     read_backup(path, config, seed, None).with_context(|| format!("backup {} is not usable", path.display()))
 }
 
-/// Creates the data directory from a backup, atomically. The directory must be missing or empty.
+/// Fails unless `data_directory` is missing, or has only what a new volume or an interrupted restore has.
+pub fn validate_restore_target(data_directory: &Path) -> anyhow::Result<()> {
+    let mut names =
+        fs::read_dir(data_directory).into_iter().flatten().map(|entry| entry.map(|entry| entry.file_name()));
+    ensure!(
+        names.all(|name| name.is_ok_and(|name| name == STAGING_DIRECTORY_NAME || name == "lost+found")),
+        "data_directory {} is not empty; stop the node and move its content elsewhere first",
+        data_directory.display()
+    );
+    Ok(())
+}
+
+/// Fills the data directory from a backup. It writes only inside that directory, which may be a mount point. A node never
+/// starts with a part of the backup.
 pub fn restore_backup(path: &Path, config: &NodeConfig, seed: &Seed) -> anyhow::Result<BackupSummary> {
-    // A rename does not follow a symbolic link at its destination.
-    let data_directory = &fs::canonicalize(&config.data_directory).unwrap_or_else(|_| config.data_directory.clone());
-    let parent_directory = files::get_parent_directory(data_directory)?;
-    files::create_private_directory(&parent_directory)?;
-    let staging_root =
-        tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir_in(&parent_directory)?;
-    let staging_directory = staging_root.path().join("data");
-    let summary = read_backup(path, config, seed, Some(&staging_directory))?;
-    if let Some(owner) = find_node_owner([data_directory, &config.seed_file, &parent_directory]) {
+    let data_directory = &config.data_directory;
+    let describe_failure = || format!("cannot create data_directory {}", data_directory.display());
+    let owner = find_node_owner([data_directory, &config.seed_file, &files::get_parent_directory(data_directory)?]);
+    let directory = lock_restore_target(data_directory).with_context(describe_failure)?;
+    let staging_directory = data_directory.join(STAGING_DIRECTORY_NAME);
+    let summary = read_backup(path, config, seed, Some(&staging_directory))
+        .inspect_err(|_| _ = fs::remove_dir_all(&staging_directory))?;
+    if let Some(owner) = owner {
         change_owner(&staging_directory, &owner)
+            .and_then(|()| fchown(&directory, Some(owner.uid()), Some(owner.gid())))
             .with_context(|| format!("cannot give the data directory to uid {}", owner.uid()))?;
     }
-    // A rename never replaces a directory that has entries.
-    fs::rename(&staging_directory, data_directory)
-        .with_context(|| format!("cannot create data_directory {}", data_directory.display()))?;
-    files::sync_parent_directory(data_directory)?;
+    move_staged_files(&staging_directory, data_directory).with_context(describe_failure)?;
     Ok(summary)
+}
+
+/// Creates `data_directory` without a staging directory, and takes the lock that a running node holds.
+fn lock_restore_target(data_directory: &Path) -> anyhow::Result<File> {
+    files::create_private_directory(data_directory)?;
+    let directory = File::open(data_directory)?;
+    directory.try_lock().context("another process uses it")?;
+    validate_restore_target(data_directory)?;
+    match directory.set_permissions(fs::Permissions::from_mode(0o700)) {
+        // The root of a volume can belong to another user. Each restored file is private by itself.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+        result => result?,
+    }
+    match fs::remove_dir_all(data_directory.join(STAGING_DIRECTORY_NAME)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(directory),
+    }
+}
+
+/// Moves one WAL file first and the other one last, because a node does not start with only one of them.
+fn move_staged_files(staging_directory: &Path, data_directory: &Path) -> io::Result<()> {
+    let [last_name, first_name] = sablewire_store::Segment::ALL.map(sablewire_store::Segment::get_file_name);
+    let mut names: Vec<_> =
+        fs::read_dir(staging_directory)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+    names.sort_by_key(|name| (name != first_name, name == last_name));
+    for name in names {
+        fs::rename(staging_directory.join(&name), data_directory.join(name))?;
+        files::sync_parent_directory(staging_directory)?;
+    }
+    fs::remove_dir(staging_directory)
 }
 
 /// If this process is root, returns the metadata of the first of `paths` that another user owns.

@@ -1,6 +1,6 @@
 //! Finished payments and invoices: their final statuses, their files, and the loss of those files.
 
-use std::{fs, path::PathBuf, thread};
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, thread};
 
 use sablewire_node::Scope;
 use serde_json::{Value, json};
@@ -216,5 +216,26 @@ fn payment_that_format_2_has_dropped_gives_a_conflict() {
         fs::remove_file(directory.path().join("node.backup")).unwrap();
         sender.create_backup();
         sender.delete_data();
+    }
+}
+
+/// The data directory may be a mount point, or have a read-only parent.
+#[test]
+fn restore_writes_only_inside_the_data_directory() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    let (invoice, directory) = (node.create_invoice(), node.config.data_directory.clone());
+    node.create_backup();
+    for subdirectory in ["", "lost+found", "restore.partial/history"] {
+        node.delete_data();
+        fs::create_dir_all(directory.join(subdirectory)).unwrap();
+        let read_identity = || {
+            (directory.metadata().unwrap().ino(), directory.parent().unwrap().metadata().unwrap().modified().unwrap())
+        };
+        let expected_identity = read_identity();
+        node.run_command(&["restore", "node.backup"]);
+        assert_eq!(read_identity(), expected_identity);
+        assert!(directory.metadata().unwrap().mode() & 0o777 == 0o700 && !directory.join("restore.partial").exists());
+        node.restart();
+        assert_status(&node.get_invoice(&invoice), "outcome_unknown");
     }
 }

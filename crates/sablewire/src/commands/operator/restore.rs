@@ -1,7 +1,6 @@
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::anyhow;
-use sablewire_node::backup::{restore_backup, verify_backup};
+use sablewire_node::backup::{restore_backup, validate_restore_target, verify_backup};
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -22,12 +21,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let (config, seed) = arguments.config_file.load_with_seed()?;
-    if fs::read_dir(&config.data_directory).is_ok_and(|mut entries| entries.next().is_some()) {
-        let path = config.data_directory.display();
-        return Err(Failure::InvalidInput(anyhow!(
-            "data_directory {path} is not empty; stop the node and rename it first"
-        )));
-    }
+    validate_restore_target(&config.data_directory).map_err(Failure::InvalidInput)?;
     verify_backup(&arguments.backup_file, &config, &seed).map_err(Failure::InvalidInput)?;
     let summary = restore_backup(&arguments.backup_file, &config, &seed)?;
     summary.history_warnings.iter().for_each(print_warning);
