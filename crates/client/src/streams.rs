@@ -42,6 +42,10 @@ impl Download {
         if let Some(warning) = frame.trailers_ref().and_then(|trailers| trailers.get(WARNING_TRAILER)) {
             self.warning = Some(String::from_utf8_lossy(warning.as_bytes()).into_owned());
         }
+        if let Some(notice) = frame.trailers_ref().and_then(|trailers| trailers.get(RETENTION_HEADER)) {
+            let prefix = self.retention_notice.take().map(|notice| notice + "; ").unwrap_or_default();
+            self.retention_notice = Some(prefix + &String::from_utf8_lossy(notice.as_bytes()));
+        }
         Ok(Some(frame.into_data().unwrap_or_default()))
     }
 }

@@ -17,7 +17,7 @@ pub const MAX_BODY_BYTES: usize = 1 << 20;
 
 /// The trailer field of a download that names a defect of the forward history.
 pub const WARNING_TRAILER: &str = "sablewire-warning";
-/// The header field of an export that names the forwards that retention has removed.
+/// The header or trailer field of an export that names the forwards that retention has removed.
 pub const RETENTION_HEADER: &str = "sablewire-retention";
 
 pub enum OutgoingBody {

@@ -37,7 +37,7 @@ const FORMAT_1_MAGIC: [u8; 19] = *b"sablewire backup 1\n";
 const STAGING_DIRECTORY_NAME: &str = "restore.partial";
 
 /// The first frame.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct NodeState {
     pub node_id: NodeId,
     pub network_id: NodeId,

@@ -91,7 +91,7 @@ fn assert_queries_equal_a_full_scan(create_event: fn(u64) -> ForwardEvent) {
     for indices in [0..1000, 1000..2560, 2560..EVENT_COUNT] {
         write_events(directory.path(), config, indices.map(create_event));
     }
-    let reader = HistoryReader::open(directory.path(), 0).unwrap();
+    let reader = HistoryReader::open(directory.path(), EVENT_COUNT).unwrap();
     for (start_ms, end_ms) in [
         (None, None),
         (Some(1003), Some(1016)),
@@ -232,7 +232,7 @@ fn assert_loss_is_reported(directory: &Path, events: &[ForwardEvent], lost_indic
         let matches = || events.iter().filter(|event| query.matches(event));
         let expected: Vec<_> = matches().filter(|event| !is_lost(event)).map(|event| event.index).collect();
         assert_eq!(read_all_pages(directory, query), expected, "{lost_indices:?} {query:?}");
-        let warnings = export_csv(&reader, &query, &|_| Ok(())).unwrap();
+        let warnings = export_csv(&reader, &query, &|_| Ok(())).unwrap().warnings;
         assert!(!warnings.is_empty() || expected.len() == matches().count(), "{lost_indices:?} {query:?}");
         assert!(warnings.is_empty() || !lost_indices.is_empty(), "{warnings:?}");
         let report = reader.compute_fee_report(TimeRange { start_ms, end_ms }).unwrap();
@@ -316,7 +316,9 @@ fn list_files(directory: &Path, suffix: &str) -> Vec<std::path::PathBuf> {
 }
 
 fn list_export_warnings(directory: &Path, end_index: u64) -> Vec<String> {
-    export_csv(&HistoryReader::open(directory, end_index).unwrap(), &ForwardQuery::default(), &|_| Ok(())).unwrap()
+    export_csv(&HistoryReader::open(directory, end_index).unwrap(), &ForwardQuery::default(), &|_| Ok(()))
+        .unwrap()
+        .warnings
 }
 
 #[track_caller]
@@ -421,7 +423,7 @@ fn export_continues_when_its_next_segment_is_compacted() {
         Ok(())
     };
     let reader = HistoryReader::open(directory.path(), 20_000).unwrap();
-    assert_eq!(export_csv(&reader, &ForwardQuery::default(), &write_chunk).unwrap(), [""; 0]);
+    assert_eq!(export_csv(&reader, &ForwardQuery::default(), &write_chunk).unwrap().warnings, [""; 0]);
     let text = text.into_inner();
     let indices = text.lines().filter_map(|row| row.split_once(",settled,")?.0.parse::<u64>().ok());
     assert!(indices.take(200).eq((0..20_000).step_by(100)));
@@ -651,4 +653,31 @@ fn replaced_segment_is_kept_if_its_compacted_file_is_damaged() {
     fs::File::options().write(true).open(&list_files(directory, ".settled1")[0]).unwrap().set_len(1000).unwrap();
     HistoryWriter::open(directory, ONE_MIB).unwrap().apply_retention().unwrap();
     assert!(contains_file(directory, &content));
+}
+
+#[test]
+fn export_names_exactly_the_forwards_that_retention_removes_meanwhile() {
+    for (settled_interval, reverse) in [(100, false), (100, true), (2, false), (2, true)] {
+        let directory = tempfile::tempdir().unwrap();
+        append_mixed_events(directory.path(), 0..10_000, settled_interval);
+        let indices = RefCell::new(std::collections::BTreeSet::new());
+        let write_chunk = |chunk| {
+            let text = String::from_utf8(chunk).unwrap();
+            indices.borrow_mut().extend(text.lines().filter_map(|row| row.split_once(',')?.0.parse::<u64>().ok()));
+            if !indices.borrow().is_empty() {
+                append_mixed_events(directory.path(), 10_000..28_000, settled_interval);
+            }
+            Ok(())
+        };
+        let reader = HistoryReader::open(directory.path(), 10_000).unwrap();
+        let omissions = export_csv(&reader, &ForwardQuery { reverse, ..Default::default() }, &write_chunk).unwrap();
+        assert!(omissions.warnings.is_empty() && !omissions.retention_notices.is_empty());
+        let mut indices = indices.into_inner();
+        for notice in omissions.retention_notices {
+            let bounds = Vec::from_iter(notice.split([' ', ',']).filter_map(|word| word.parse::<u64>().ok()));
+            let is_removed = |index: &u64| notice.contains("deleted") || !index.is_multiple_of(settled_interval);
+            assert!((bounds[0]..=bounds[1]).filter(is_removed).all(|index| indices.insert(index)), "{notice}");
+        }
+        assert!(indices.into_iter().eq(0..10_000));
+    }
 }

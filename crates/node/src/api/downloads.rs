@@ -1,6 +1,6 @@
 //! The export and the backup. Each holds a blocking thread and a permit until its last byte has reached the socket.
 
-use std::{io, path::Path, sync::Arc};
+use std::{cell::Cell, io, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use hyper::{
@@ -18,20 +18,25 @@ use tokio::{
 
 use super::{
     Api, ApiResult,
+    history::convert_internal_error,
     request::{Request, parse_query},
     response::{Response, build_response},
 };
 use crate::{
     backup::{NodeState, write_backup},
-    history::{HistoryReader, export_csv},
+    history::{HistoryReader, Omissions, export_csv},
     limits::MAX_DOWNLOAD_COUNT,
 };
 
 /// Keeps the trailer within the limits of HTTP clients.
 const MAX_WARNING_COUNT: usize = 20;
 
+type WriteChunk<'a> = dyn Fn(Vec<u8>) -> io::Result<()> + 'a;
+
 pub struct Download {
     accepts_trailers: bool,
+    /// Set if only the length can tell the client that the response is complete.
+    content_length: Option<u64>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -51,22 +56,47 @@ fn accepts_trailers(request: &Request) -> bool {
     request.version() == Version::HTTP_11 && request.headers().get(header::TE).is_some_and(|value| value == "trailers")
 }
 
+fn build_fields(omissions: &Omissions) -> io::Result<HeaderMap> {
+    let mut fields = HeaderMap::new();
+    for (name, items) in [(WARNING_TRAILER, &omissions.warnings), (RETENTION_HEADER, &omissions.retention_notices)] {
+        let mut text = items[..items.len().min(MAX_WARNING_COUNT)].join("; ");
+        if items.len() > MAX_WARNING_COUNT {
+            text += &format!("; and {} more", items.len() - MAX_WARNING_COUNT);
+        }
+        if !items.is_empty() {
+            fields.insert(name, text.parse().map_err(io::Error::other)?);
+        }
+    }
+    Ok(fields)
+}
+
 impl Download {
-    /// Without trailers, only an aborted response can tell the client that something is missing.
-    fn build_last_frame(&self, warnings: &[String]) -> io::Result<Option<Frame<Bytes>>> {
-        if warnings.is_empty() {
-            return Ok(None);
+    /// Returns the trailers. Without them, only an aborted response can tell the client that something is missing.
+    fn write_body(
+        &self,
+        produce: impl FnOnce(&WriteChunk) -> io::Result<Omissions>,
+        write_chunk: &WriteChunk,
+    ) -> io::Result<Option<Frame<Bytes>>> {
+        let build_length_error = || io::Error::other("the history has changed since its Content-Length was measured");
+        let (byte_count, last_chunk) = (Cell::new(0), Cell::new(None));
+        let fields = build_fields(&produce(&|chunk| {
+            byte_count.set(byte_count.get() + chunk.len() as u64);
+            match self.content_length {
+                Some(length) if byte_count.get() > length => return Err(build_length_error()),
+                // The response could not be aborted after this chunk.
+                Some(length) if byte_count.get() == length && !chunk.is_empty() => last_chunk.set(Some(chunk)),
+                _ => write_chunk(chunk)?,
+            }
+            Ok(())
+        })?)?;
+        if !fields.is_empty() && !self.accepts_trailers {
+            return Err(io::Error::other(Vec::from_iter(fields.values().flat_map(HeaderValue::to_str)).join("; ")));
         }
-        let mut text = warnings[..warnings.len().min(MAX_WARNING_COUNT)].join("; ");
-        if warnings.len() > MAX_WARNING_COUNT {
-            text += &format!("; and {} more", warnings.len() - MAX_WARNING_COUNT);
+        if self.content_length.is_some_and(|length| length != byte_count.get()) {
+            return Err(build_length_error());
         }
-        if !self.accepts_trailers {
-            return Err(io::Error::other(text));
-        }
-        let mut trailers = HeaderMap::new();
-        trailers.insert(WARNING_TRAILER, text.parse().map_err(io::Error::other)?);
-        Ok(Some(Frame::trailers(trailers)))
+        last_chunk.take().map(write_chunk).transpose()?;
+        Ok((!fields.is_empty()).then(|| Frame::trailers(fields)))
     }
 }
 
@@ -75,11 +105,13 @@ impl Api {
         let query: ForwardQuery = parse_query(&request)?;
         let download = self.reserve_download(accepts_trailers(&request))?;
         let (end_index, _) = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
-        let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, reader));
+        let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, Arc::new(reader)));
         let (notices, reader) = self.run_history_query(end_index, open_reader).await?;
-        let mut response = self.start_download(download, "text/csv; charset=utf-8", move |_, write_chunk| {
-            export_csv(&reader, &query, write_chunk)
-        });
+        let mut response = self
+            .serve_download(request.version(), download, "text/csv; charset=utf-8", move |_, write_chunk| {
+                export_csv(&reader, &query, write_chunk)
+            })
+            .await?;
         if !notices.is_empty() {
             response.headers_mut().insert(RETENTION_HEADER, notices.join("; ").parse().expect("a notice is ASCII"));
         }
@@ -102,9 +134,11 @@ impl Api {
             (download, state, driver.switch.next_forward_index())
         });
         let ((download, state, end_index), history_end) = call.await?;
-        Ok(self.start_download(download, "application/octet-stream", move |directory, write_chunk| {
-            write_backup(state, directory, history_end?, end_index, write_chunk)
-        }))
+        let history_end = history_end.map_err(convert_internal_error)?;
+        self.serve_download(request.version(), download, "application/octet-stream", move |directory, write_chunk| {
+            write_backup(state, directory, history_end, end_index, write_chunk).map(Omissions::from)
+        })
+        .await
     }
 
     pub(super) fn reserve_download(&self, accepts_trailers: bool) -> ApiResult<Download> {
@@ -112,16 +146,46 @@ impl Api {
             let message = format!("{MAX_DOWNLOAD_COUNT} exports and backups are already in progress");
             ApiError::new(ErrorCode::Unavailable, message)
         })?;
-        Ok(Download { accepts_trailers, _permit })
+        Ok(Download { accepts_trailers, content_length: None, _permit })
     }
 
-    /// `produce` receives the history directory, and a function that blocks until the socket has taken a chunk. It
-    /// returns the defects of the history.
+    /// HTTP/1.0 has no chunks, so an aborted response looks complete unless it has a `Content-Length`. A first run of
+    /// `produce` measures that.
+    async fn serve_download(
+        &self,
+        version: Version,
+        download: Download,
+        content_type: &'static str,
+        produce: impl FnOnce(&Path, &WriteChunk) -> io::Result<Omissions> + Clone + Send + 'static,
+    ) -> ApiResult<Response> {
+        if version != Version::HTTP_10 {
+            return Ok(self.start_download(download, content_type, produce));
+        }
+        let (directory, produce_once) = (self.history_directory.clone(), produce.clone());
+        let task = task::spawn_blocking(move || {
+            let byte_count = Cell::new(0);
+            let Omissions { warnings, .. } = produce_once(&directory, &|chunk| {
+                byte_count.set(byte_count.get() + chunk.len() as u64);
+                Ok(())
+            })?;
+            // A damaged download delivers all that is intact, and still ends one byte early.
+            let content_length = Some(byte_count.get() + u64::from(!warnings.is_empty()));
+            io::Result::Ok((Download { content_length, ..download }, build_fields(&warnings.into())?))
+        });
+        let (download, headers) = task.await.map_err(convert_internal_error)?.map_err(convert_internal_error)?;
+        let length_header = download.content_length.map(|length| (header::CONTENT_LENGTH, HeaderValue::from(length)));
+        let mut response = self.start_download(download, content_type, produce);
+        response.headers_mut().extend(headers);
+        response.headers_mut().extend(length_header);
+        Ok(response)
+    }
+
+    /// `produce` receives the history directory, and a function that blocks until the socket has taken a chunk.
     pub(super) fn start_download(
         &self,
         download: Download,
         content_type: &'static str,
-        produce: impl FnOnce(&Path, &dyn Fn(Vec<u8>) -> io::Result<()>) -> io::Result<Vec<String>> + Send + 'static,
+        produce: impl FnOnce(&Path, &WriteChunk) -> io::Result<Omissions> + Send + 'static,
     ) -> Response {
         let (frames, body) = mpsc::channel(1);
         let directory = self.history_directory.clone();
@@ -136,7 +200,7 @@ impl Api {
                 });
                 Ok(())
             };
-            let result = produce(&directory, &write_chunk).and_then(|warnings| download.build_last_frame(&warnings));
+            let result = download.write_body(|write_chunk| produce(&directory, write_chunk), &write_chunk);
             let result = result.inspect_err(|error| tracing::warn!(%error, "a download was aborted"));
             if let Some(last_frame) = result.transpose() {
                 let _ = frames.blocking_send(last_frame);
@@ -145,7 +209,9 @@ impl Api {
             drop(download);
         });
         let mut response = build_response(content_type, OutgoingBody::Framed(body));
-        response.headers_mut().insert(header::TRAILER, HeaderValue::from_static(WARNING_TRAILER));
+        for name in [WARNING_TRAILER, RETENTION_HEADER] {
+            response.headers_mut().append(header::TRAILER, HeaderValue::from_static(name));
+        }
         response
     }
 }

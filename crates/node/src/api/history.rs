@@ -8,7 +8,7 @@ use tokio::task;
 use super::{Api, ApiResult, request::validate_page_limit};
 use crate::{explain::describe_forward, history::HistoryReader};
 
-fn convert_internal_error(error: impl ToString) -> ApiError {
+pub(super) fn convert_internal_error(error: impl ToString) -> ApiError {
     ApiError::new(ErrorCode::Internal, error)
 }
 

@@ -96,12 +96,13 @@ async fn unread_pipeline_stops_at_its_limit_and_loses_no_result() {
 async fn download_beyond_the_limit_is_refused_until_a_client_disconnects() {
     let directory = tempfile::tempdir().unwrap();
     let api = create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 });
-    let start_download = || {
-        let download = api.reserve_download(false)?;
-        ApiResult::Ok(
-            api.start_download(download, "text/csv", |_, write_chunk| write_chunk(vec![0]).map(|()| Vec::new())),
-        )
-    };
+    let start_download =
+        || {
+            let download = api.reserve_download(false)?;
+            ApiResult::Ok(api.start_download(download, "text/csv", |_, write_chunk| {
+                write_chunk(vec![0]).map(|()| Default::default())
+            }))
+        };
     let mut responses: Vec<_> = (0..MAX_DOWNLOAD_COUNT).map(|_| start_download().unwrap()).collect();
     assert_eq!(start_download().err().map(|error| error.code), Some(ErrorCode::Unavailable));
 

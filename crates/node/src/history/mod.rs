@@ -24,7 +24,7 @@ mod transfer;
 mod truncation;
 mod writer;
 
-pub use export::export_csv;
+pub use export::{Omissions, export_csv};
 pub(crate) use layout::DeletedPrefix;
 pub use power_loss::discard_unsynced_writes;
 pub(crate) use power_loss::{POSITION_FILE_NAME, record_synced_position};

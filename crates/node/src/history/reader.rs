@@ -1,6 +1,6 @@
 //! Queries over the segment files. They share no state with the writer and run on any thread.
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 
 use sablewire_api::{FeeReport, ForwardEvent, ForwardQuery, ForwardStatus, Page, TimeRange};
 
@@ -51,11 +51,7 @@ impl HistoryReader {
             && query.status != Some(ForwardStatus::Settled)
             && index.has_events_before_segments(start_ms)?
         {
-            notices.push(format!(
-                "of forwards {} to {}, only the settled ones remain: the others exceeded history.max_size_mib",
-                compacted.start,
-                compacted.end - 1
-            ));
+            notices.push(describe_compaction(compacted));
         }
         Ok(notices)
     }
@@ -82,4 +78,12 @@ impl HistoryReader {
     pub fn compute_fee_report(&self, range: TimeRange) -> io::Result<FeeReport> {
         fees::compute_fee_report(&self.index, range)
     }
+}
+
+pub(super) fn describe_compaction(indices: Range<u64>) -> String {
+    format!(
+        "of forwards {} to {}, only the settled ones remain: the others exceeded history.max_size_mib",
+        indices.start,
+        indices.end - 1
+    )
 }

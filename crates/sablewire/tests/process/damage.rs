@@ -2,6 +2,8 @@
 
 use std::{
     fs,
+    io::{Read, Write},
+    net::TcpStream,
     path::{Path, PathBuf},
 };
 
@@ -225,4 +227,28 @@ fn wrong_seed_is_refused_by_a_directory_that_has_only_invoices() {
     wait_until("the node exits", || process.child.try_wait().unwrap().is_some());
     let message = process.read_log();
     assert!(message.contains("seed") && message.contains(&dave.node_id.to_string()), "{message}");
+}
+
+/// Returns the header section and the body.
+fn download_over_http_1_0(node: &Node, path: &str) -> (String, Vec<u8>) {
+    let (mut stream, mut response) = (TcpStream::connect(node.config.api.listen_address).unwrap(), Vec::new());
+    write!(stream, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", node.read_token(Scope::Admin)).unwrap();
+    stream.read_to_end(&mut response).unwrap();
+    let body = response.split_off(response.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4);
+    (String::from_utf8(response).unwrap(), body)
+}
+
+#[test]
+fn http_1_0_download_reaches_its_content_length_only_without_damage() {
+    let network = Network::start();
+    forward_payments(&network, 2);
+    for is_damaged in [false, true] {
+        for path in ["/v1/forwards.csv", "/v1/backup"] {
+            let (headers, body) = download_over_http_1_0(&network.bob, path);
+            let expected_length = body.len() + usize::from(is_damaged);
+            assert!(headers.contains(&format!("content-length: {expected_length}\r\n")), "{path}: {headers}");
+            assert_eq!(headers.contains("sablewire-warning: forwards 1 to 1 are missing"), is_damaged, "{headers}");
+        }
+        flip_bit(&list_history_files(&network.bob)[0].1, |content| content.len() - 1);
+    }
 }
