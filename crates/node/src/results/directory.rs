@@ -13,7 +13,8 @@ use sablewire_archive::{Directory, ReadAt};
 use sablewire_proto::Timestamp;
 use sablewire_store::files;
 use sablewire_switch::Switch;
-use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
+
+use super::handles;
 
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// A merge syncs after this many bytes, so that a WAL write never queues behind all of its output.
@@ -46,10 +47,7 @@ impl ResultDirectory {
     }
 
     pub(super) fn delete_file(&self, name: impl AsRef<Path>) -> io::Result<()> {
-        match fs::remove_file(self.0.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        handles::delete_file(&self.0.join(name))
     }
 
     /// Logs the files that the newly recovered `switch` cannot read, and removes those that it does not use. Normally a
@@ -61,6 +59,7 @@ impl ResultDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             entries => entries?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?,
         };
+        unused_names.retain(|name| self.0.join(name).is_file());
         unused_names.retain(|name| switch.list_result_segments().all(|segment| name != segment.file_name()));
         if unused_names.is_empty() || (is_wal_current && damage.is_empty()) {
             return unused_names.iter().try_for_each(|name| self.delete_file(name));
@@ -72,8 +71,20 @@ impl ResultDirectory {
             "moving result files that the WAL does not list"
         );
         files::create_private_directory(&target_directory)?;
-        unused_names.iter().try_for_each(|name| fs::rename(self.0.join(name), target_directory.join(name)))
+        unused_names.iter().try_for_each(|name| move_file(&self.0.join(name), &target_directory.join(name)))
     }
+}
+
+/// The result directory may be a volume of its own.
+fn move_file(path: &Path, target_path: &Path) -> io::Result<()> {
+    let result = match fs::rename(path, target_path) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => fs::copy(path, target_path)
+            .and_then(|_| File::open(target_path)?.sync_all())
+            .and_then(|()| files::sync_parent_directory(target_path))
+            .and_then(|()| fs::remove_file(path)),
+        result => result,
+    };
+    result.map_err(|error| io::Error::new(error.kind(), format!("cannot move {}: {error}", path.display())))
 }
 
 impl Directory for ResultDirectory {
@@ -95,10 +106,7 @@ impl Directory for ResultDirectory {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn ReadAt>> {
-        // The file stays open, so it must leave the reserved descriptors to the WAL and the history.
-        let descriptor =
-            rustix::io::fcntl_dupfd_cloexec(File::open(self.0.join(name))?, RESERVED_DESCRIPTOR_COUNT.into())?;
-        Ok(Arc::new(FileSection { file: Arc::new(descriptor.into()), start_offset: 0 }))
+        handles::open_file(self.0.join(name))
     }
 }
 

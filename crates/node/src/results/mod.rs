@@ -2,6 +2,7 @@
 
 mod backup;
 mod directory;
+mod handles;
 mod writer;
 
 pub use backup::{BackupDirectory, write_result_files};

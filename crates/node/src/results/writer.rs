@@ -41,9 +41,7 @@ impl ResultDirectory {
         let directory = self.clone();
         task::spawn_blocking(move || {
             for name in names {
-                let _ = directory
-                    .delete_file(&name)
-                    .inspect_err(|error| tracing::warn!("cannot delete result file {name}: {error}"));
+                let _ = directory.delete_file(&name).inspect_err(|error| tracing::warn!("{error}"));
             }
         });
     }

@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, thread};
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use sablewire_node::Scope;
 use serde_json::{Value, json};
 
@@ -238,4 +239,39 @@ fn restore_writes_only_inside_the_data_directory() {
         node.restart();
         assert_status(&node.get_invoice(&invoice), "outcome_unknown");
     }
+}
+
+#[test]
+fn subdirectory_of_the_results_is_ignored() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    let (invoice, path) = (node.create_invoice(), get_result_directory(&node).join("lost+found"));
+    fs::create_dir_all(&path).unwrap();
+    node.restart();
+    assert_status(&node.get_invoice(&invoice), "open");
+    assert!(path.is_dir());
+}
+
+#[test]
+fn result_files_keep_at_most_an_eighth_of_the_descriptors_for_connections() {
+    let (testbed, mut nodes) = Testbed::create(["node"]);
+    nodes[0].set_config_value("switch.result_batch_size", 1);
+    // With this limit, only the smallest of many files are merged.
+    nodes[0].set_config_value("switch.max_unpaid_results_mib", 1);
+    testbed.start_chain(&mut nodes);
+    let (node, limit) = (&nodes[0], Rlimit { current: Some(128), maximum: Some(128) });
+    let child = &node.process.as_ref().unwrap().child;
+    prlimit(Some(Pid::from_child(child)), Resource::Nofile, limit).unwrap();
+    let requests = vec![json!({"amount_msat": 1, "expiry_ms": 1, "description": "x".repeat(400)}); 70];
+    for _ in 0..20 {
+        let old_paths = list_result_files(node);
+        node.post("/v1/invoices/batch", json!({"requests": requests, "omit_text": true}));
+        wait_until("a file is written", || list_result_files(node).iter().any(|path| !old_paths.contains(path)));
+    }
+    assert_eq!(list_all_items(node, "/v1/invoices", 1000).len(), 1400);
+    node.create_backup();
+    assert!(get_integer(&node.run_json_command(&["verifybackup", "node.backup"]), "/result_file_count") > 8);
+    let entries = fs::read_dir(format!("/proc/{}/fd", child.id())).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.file_name().to_str().unwrap().parse::<u16>().unwrap() >= 64);
+    let paths = entries.filter_map(|entry| entry.path().read_link().ok());
+    assert!(paths.filter(|path| path.parent().is_some_and(|parent| parent.ends_with("results"))).count() <= 8);
 }
