@@ -20,9 +20,12 @@ pub struct PaymentOptions {
     /// The default is true unless the invoice announces a hold of more than one second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub endorsed: Option<bool>,
-    /// The last hop's expiry.
+    /// The last hop's expiry. That of a swap's outgoing leg can be earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expiry_tick: Option<Tick>,
+    /// The latest expiry of the first hop. It marks the outgoing leg of a swap whose incoming leg another node holds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_expiry_tick: Option<Tick>,
     /// The nodes after the sender. A given route is attempted once.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub route: Option<Vec<NodeId>>,

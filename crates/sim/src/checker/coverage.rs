@@ -34,7 +34,11 @@ impl World {
         coverage.add(Situation::Message, self.message_count);
         coverage.add(Situation::Fault, self.fault_count);
         coverage.add(Situation::ExpiredHtlc, switches.map(|switch| switch.totals().expired_htlc_count).sum());
+        let swaps = checker.list_swaps().filter_map(|(_, incoming, outgoing)| outgoing.filter(|_| incoming.1.is_paid));
+        let paid_legs: Vec<_> = swaps.map(|(_, record)| record).collect();
         for (situation, count) in [
+            (Situation::CompletedSwap, paid_legs.len()),
+            (Situation::ForwardedSwap, paid_legs.iter().filter(|record| record.next_onion_id.is_some()).count()),
             (Situation::SettledPayment, count_payments(PaymentStatus::Settled)),
             (Situation::FailedPayment, count_payments(PaymentStatus::Failed)),
             (Situation::Registration, ledger.registrations().len()),

@@ -13,6 +13,11 @@ fn fault_schedules_violate_no_promise() {
     let counts = [Situation::SettledPayment, Situation::ExpiredHtlc, Situation::Registration, Situation::Close]
         .map(|situation| coverage.get_count(situation));
     assert!(counts.iter().all(|count| *count >= 100), "{coverage:?}");
+    for (situation, min_count) in
+        [(Situation::CompletedSwap, 100), (Situation::ForwardedSwap, 30), (Situation::SwapOutage, 15)]
+    {
+        assert!(coverage.get_count(situation) >= min_count, "{situation:?} in {coverage:?}");
+    }
     let rare_counts = [Situation::LateSettle, Situation::SecondPayer, Situation::RefusedProcess]
         .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");

@@ -30,4 +30,5 @@ mod routing;
 mod scenario;
 mod stalled_connections;
 mod support;
+mod swaps;
 mod wal;

@@ -256,6 +256,14 @@ impl OutgoingHtlc {
         matches!(self.state, OutgoingState::Offered | OutgoingState::Answered)
     }
 
+    /// The HTLC is an own payment whose plain lock this node is registering. That can pay the incoming leg of a swap, so
+    /// the registry alone decides the HTLC, even if it is released or detached.
+    pub fn awaits_registration(&self) -> bool {
+        matches!(self.source, Source::Payment { .. })
+            && self.fulfilled_at.is_some()
+            && self.htlc.lock.hash.kind() == LockKind::Plain
+    }
+
     /// The opening may have travelled upstream. A fulfill is relayed without a write, so a restart can forget one.
     pub fn may_be_relayed(&self) -> bool {
         self.fulfilled_at.is_some() || !self.is_added_since_start || self.may_have_lost_fulfill

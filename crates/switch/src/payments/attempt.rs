@@ -12,7 +12,7 @@ use sablewire_proto::{
 use sablewire_routing::{AttemptOutcome, Limit, Router};
 
 use super::{
-    record::{ActivePayment, Attempt},
+    record::{ActivePayment, Attempt, ExpiryTerms},
     route::{PricedRoute, RoutePlanner},
 };
 use crate::{circuit::Offer, context::Context, link::LinkTable};
@@ -73,7 +73,7 @@ impl ActivePayment {
         route.map_err(|limit| match limit {
             _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
             Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),
-            Limit::Expiry if self.terms.final_expiry.is_some() => {
+            Limit::Expiry if !matches!(self.terms.expiry, ExpiryTerms::Default) => {
                 Step::FailAtLimit(FailureCode::ExpiryOutOfRange.as_str(), limit)
             }
             _ => Step::FailAtLimit("no_route", limit),

@@ -15,7 +15,7 @@ pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Timestamp,
+    LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
     invoice::Invoice,
     onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
     wire::RouteQueue,
@@ -94,6 +94,17 @@ impl OutboundPayments {
 
     pub fn find_by_key(&self, idempotency_key: &str) -> Option<PaymentRecord> {
         self.history.find_newest(Key::Idempotency(idempotency_key), &ResultClass::ALL)
+    }
+
+    pub fn get_active(&self, index: u64) -> Option<&ActivePayment> {
+        self.history.get(index)?.active()
+    }
+
+    /// Gives the further attempts of the payment `index` a plain lock, and a first hop that expires by `max_expiry`.
+    pub fn restrict_swap_leg(&mut self, index: u64, max_expiry: Option<Tick>) {
+        if let Some(active) = self.get_active_mut(index) {
+            active.restrict_swap_leg(max_expiry);
+        }
     }
 
     pub fn is_settled(&self, payment_hash: PaymentHash) -> bool {
@@ -472,6 +483,11 @@ pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> R
     options.idempotency_key.as_deref().map(validate_idempotency_key).transpose()?;
     if let Some(count) = options.max_attempt_count.filter(|count| !(1..=MAX_ATTEMPT_COUNT).contains(count)) {
         return Err(format!("max_attempt_count {count} is outside 1 to {MAX_ATTEMPT_COUNT}"));
+    }
+    if let Some((expiry, max_expiry)) = options.expiry_tick.zip(options.max_expiry_tick)
+        && expiry > max_expiry
+    {
+        return Err(format!("expiry_tick {expiry} exceeds max_expiry_tick {max_expiry}"));
     }
     match &options.route {
         Some(route) if route.len() > MAX_HOP_COUNT => {

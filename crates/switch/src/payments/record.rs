@@ -67,10 +67,41 @@ pub(crate) struct ActivePayment {
 pub(crate) struct PaymentTerms {
     pub fee_limit: Msat,
     pub is_endorsed: bool,
-    pub final_expiry: Option<Tick>,
+    pub expiry: ExpiryTerms,
     pub route: Option<Vec<NodeId>>,
     pub max_attempt_count: u32,
     pub headroom: Headroom,
+}
+
+/// The first two variants have the encoding of the `Option<Tick>` of storage formats 2 and 3.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ExpiryTerms {
+    Default,
+    /// The last hop's expiry.
+    Final(Tick),
+    /// The outgoing leg of a swap. Its last hop is shortened so that its first hop expires by `max_expiry`.
+    Bounded {
+        final_expiry: Option<Tick>,
+        max_expiry: Tick,
+    },
+}
+
+impl ExpiryTerms {
+    pub fn get_final_expiry(self) -> Option<Tick> {
+        match self {
+            Self::Default => None,
+            Self::Final(expiry) => Some(expiry),
+            Self::Bounded { final_expiry, .. } => final_expiry,
+        }
+    }
+
+    pub fn get_max_expiry(self) -> Option<Tick> {
+        if let Self::Bounded { max_expiry, .. } = self { Some(max_expiry) } else { None }
+    }
+
+    pub fn is_bounded(self) -> bool {
+        self.get_max_expiry().is_some()
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -86,12 +117,12 @@ impl ActivePayment {
         let terms = PaymentTerms {
             fee_limit: options.fee_limit_msat.unwrap_or(DEFAULT_BASE_FEE_LIMIT + Msat(invoice.amount_msat.0 / 100)),
             is_endorsed: options.endorsed.unwrap_or(invoice.hold_ms <= MAX_ENDORSED_HOLD_MS),
-            final_expiry: options.expiry_tick,
+            expiry: options.expiry_tick.map_or(ExpiryTerms::Default, ExpiryTerms::Final),
             route: options.route,
             max_attempt_count: options.max_attempt_count.unwrap_or(DEFAULT_ATTEMPT_COUNT),
             headroom: options.headroom.unwrap_or(Headroom::UNLIMITED),
         };
-        Self {
+        let mut payment = Self {
             lock_kind: invoice.lock_kind,
             invoice: Invoice { description: String::new(), ..invoice },
             terms,
@@ -99,6 +130,19 @@ impl ActivePayment {
             has_refreshed_graph: false,
             last_failure: None,
             attempt: None,
+        };
+        if options.max_expiry_tick.is_some() {
+            payment.restrict_swap_leg(options.max_expiry_tick);
+        }
+        payment
+    }
+
+    /// A receiver accepts a plain lock for any invoice.
+    pub(super) fn restrict_swap_leg(&mut self, max_expiry: Option<Tick>) {
+        let expiry = &mut self.terms.expiry;
+        self.lock_kind = LockKind::Plain;
+        if let Some(max_expiry) = max_expiry.into_iter().chain(expiry.get_max_expiry()).min() {
+            *expiry = ExpiryTerms::Bounded { final_expiry: expiry.get_final_expiry(), max_expiry };
         }
     }
 

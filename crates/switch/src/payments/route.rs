@@ -6,11 +6,13 @@ use sablewire_proto::{
 };
 use sablewire_routing::{ExpiryLimits, HtlcTerms, Limit, RouteHop, RouteQuery, Router};
 
-use super::record::ActivePayment;
+use super::record::{ActivePayment, ExpiryTerms};
 use crate::{circuit::MIN_EXPIRY_TICKS, context::Context, link::LinkTable};
 
 /// Keeps a default expiry below the forwarders' limit even if their clocks are behind.
 const EXPIRY_MARGIN_TICKS: u64 = 60;
+/// The last hop of a swap's outgoing leg is shortened to no less than this, plus the hold that its default expiry covers.
+const MIN_SHORTENED_EXPIRY_TICKS: u64 = 10;
 
 /// The first hop's HTLC and the instructions for every hop.
 pub(crate) struct PricedRoute {
@@ -43,7 +45,7 @@ impl RoutePlanner<'_> {
             max_fee: fee_budget,
             max_hop_count: MAX_HOP_COUNT,
             max_upfront_fee_ppm: context.config.max_upfront_fee_ppm,
-            expiry: self.compute_expiry_limits(),
+            expiry: self.apply_max_expiry(self.compute_expiry_limits()),
             excluded_channels: &payment.excluded_channels,
             get_spendable_balance: &|scid| {
                 links
@@ -59,12 +61,27 @@ impl RoutePlanner<'_> {
             Some(nodes) => router.resolve_route(&query, nodes)?,
             None => router.find_route(&query)?,
         };
-        Ok(self.build_payloads(hops))
+        let route = self.build_payloads(hops);
+        // `resolve_route` does not enforce `max_ticks`.
+        let is_too_late = payment.terms.expiry.get_max_expiry().is_some_and(|max_expiry| route.expiry > max_expiry);
+        if is_too_late { Err(Limit::Expiry) } else { Ok(route) }
+    }
+
+    fn apply_max_expiry(&self, limits: ExpiryLimits) -> ExpiryLimits {
+        let Self { context, payment, .. } = *self;
+        let ExpiryTerms::Bounded { final_expiry, max_expiry } = payment.terms.expiry else { return limits };
+        let hold_ms = if final_expiry.is_some() { 0 } else { payment.invoice.hold_ms };
+        let min_ticks = hold_ms.div_ceil(context.ticks.tick_ms).saturating_add(MIN_SHORTENED_EXPIRY_TICKS);
+        ExpiryLimits {
+            final_ticks: limits.final_ticks,
+            min_final_ticks: limits.final_ticks.min(min_ticks),
+            max_ticks: limits.max_ticks.min(max_expiry.ticks_since(context.tick())),
+        }
     }
 
     fn compute_expiry_limits(&self) -> ExpiryLimits {
         let Self { context, payment, .. } = *self;
-        if let Some(final_expiry) = payment.terms.final_expiry {
+        if let Some(final_expiry) = payment.terms.expiry.get_final_expiry() {
             let final_ticks = final_expiry.ticks_since(context.tick());
             return ExpiryLimits { final_ticks, min_final_ticks: final_ticks, max_ticks: MAX_EXPIRY_TICKS };
         }
@@ -82,7 +99,7 @@ impl RoutePlanner<'_> {
     fn build_payloads(&self, hops: Vec<RouteHop>) -> PricedRoute {
         let Self { context, payment: ActivePayment { invoice, terms, .. }, attempt_secret, .. } = *self;
         // A given expiry that has passed counts as 0 ticks.
-        let base_tick = terms.final_expiry.map_or(context.tick(), |expiry| expiry.min(context.tick()));
+        let base_tick = terms.expiry.get_final_expiry().map_or(context.tick(), |expiry| expiry.min(context.tick()));
         let compute_expiry = |hop: &RouteHop| base_tick.saturating_add(hop.htlc.expiry_ticks);
         let build_payload = |hop_index: usize| match hops.get(hop_index + 1) {
             Some(next_hop) => {

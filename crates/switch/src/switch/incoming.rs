@@ -44,7 +44,10 @@ impl Switch {
                 return self.cancel_expired_hold(key);
             }
             IncomingState::Fulfilled(_) => Downstream::Fulfilled,
-            IncomingState::Rejected(_) => Downstream::HiddenUntil(self.find_release_tick(key, incoming)),
+            IncomingState::Rejected(_) => {
+                let leg_expiry = self.find_outgoing_leg_expiry(key, incoming).unwrap_or_default();
+                Downstream::HiddenUntil(leg_expiry.max(self.find_release_tick(key, incoming)))
+            }
             IncomingState::Pending => self.describe_downstream(key, incoming),
         };
         let invoice_index = if let Successor::Invoice { index, .. } = incoming.successor { Some(index) } else { None };

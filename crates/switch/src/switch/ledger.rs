@@ -98,12 +98,19 @@ impl Switch {
 
     /// Registers `opening` for `htlc`, once: a payee can repeat its fulfill any number of times.
     pub(super) fn claim_htlc(&mut self, htlc: HtlcRef, opening: Opening) {
-        if let Some((lock, progress @ (RegistryProgress::Idle | RegistryProgress::ClaimDue(_)))) =
+        self.claim_htlc_before(htlc, opening, Tick(u64::MAX));
+    }
+
+    /// As `claim_htlc`, but the ledger also drops the claim from `deadline` on. Returns whether the claim is new.
+    pub(super) fn claim_htlc_before(&mut self, htlc: HtlcRef, opening: Opening, deadline: Tick) -> bool {
+        let Some((lock, progress @ (RegistryProgress::Idle | RegistryProgress::ClaimDue(_)))) =
             self.state.circuits.get_progress_mut(htlc)
-        {
-            *progress = RegistryProgress::Claimed;
-            self.registry.queue_claim(htlc, Claim { opening, deadline: lock.expiry });
-        }
+        else {
+            return false;
+        };
+        *progress = RegistryProgress::Claimed;
+        self.registry.queue_claim(htlc, Claim { opening, deadline: lock.expiry.min(deadline) });
+        true
     }
 
     pub(super) fn send_registry_requests(&mut self) {

@@ -266,7 +266,7 @@ impl Switch {
         }
     }
 
-    fn may_be_swap_leg(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
+    pub(super) fn may_be_swap_leg(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
         incoming.is_unanswered()
             && incoming.release_delay == ReleaseDelay::SwapLeg
             && !self.has_orphan_successor(key, incoming)

@@ -2,6 +2,7 @@
 
 use sablewire_admission::Resolution;
 use sablewire_proto::{
+    PaymentHash,
     lock::{LockKind, Opening},
     onion::FailurePacket,
     wire::RemovalKind,
@@ -28,8 +29,8 @@ impl Switch {
         let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
         let (link, answer, expiry) =
             (self.state.links.get(key.scid), outgoing.registry.to_answer(), outgoing.htlc.lock.expiry);
-        let is_released =
-            outgoing.placement == Placement::Detached || link.channel().outgoing.release.body.contains(key.id);
+        let is_released = !outgoing.awaits_registration()
+            && (outgoing.placement == Placement::Detached || link.channel().outgoing.release.body.contains(key.id));
         if outgoing.is_undecided() && (is_released || answer == Some(Answer::Expired)) {
             return self.fail_outgoing(key, None);
         }
@@ -68,13 +69,14 @@ impl Switch {
         let Some(outgoing) = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.is_undecided()) else {
             return;
         };
-        let (source, now) = (outgoing.source, self.context.now());
+        let (source, expiry, now) = (outgoing.source, outgoing.htlc.lock.expiry, self.context.now());
         if outgoing.fulfilled_at.is_none() {
             self.free_slot(key, true);
             self.state.circuits.update_outgoing(key, |outgoing| outgoing.fulfilled_at = Some(now));
         }
         match source {
             Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, opening),
+            Source::Payment { index } if self.register_swap(index, key, expiry, opening) => self.advance_outgoing(key),
             Source::Payment { index } if index >= self.state.recovery.lost_period().first_new_payment_index => {
                 self.settle_outgoing(key, opening)
             }
@@ -90,7 +92,7 @@ impl Switch {
     /// Handles the payee's release with `packet`, or the expiry if that is `None`.
     pub(super) fn fail_outgoing(&mut self, key: HtlcKey, mut packet: Option<FailurePacket>) {
         let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
-        if outgoing.is_undecided() {
+        if outgoing.is_undecided() && !(packet.is_some() && outgoing.awaits_registration()) {
             let (mut source, hash) = (outgoing.source, outgoing.htlc.lock.hash);
             if outgoing.holds_slot() && outgoing.registry.to_answer() == Some(Answer::Expired) {
                 self.state.accounting.increment(Counter::Expiry);
@@ -108,6 +110,9 @@ impl Switch {
                         packet.take(),
                     );
                     source = Source::None;
+                    if hash.kind() == LockKind::Plain {
+                        self.wake_incoming_leg(PaymentHash(hash.0));
+                    }
                 }
                 Source::Unknown => self.wake_orphans(hash),
                 Source::None => {}
@@ -135,6 +140,7 @@ impl Switch {
                 self.fulfill_incoming(incoming_key, opening);
             }
             Some((Source::Payment { index }, htlc, queue)) => {
+                let payment_hash = state.payments.history().get(index).map(|record| record.payment_hash);
                 if let Some((amount, success_fee)) =
                     state.payments.settle_payment(context, index, &mut self.router, opening.preimage, queue)
                 {
@@ -151,6 +157,7 @@ impl Switch {
                 }
                 self.wake_orphans(htlc.lock.hash);
                 self.wake_swap_legs(htlc.lock.hash);
+                payment_hash.into_iter().for_each(|hash| self.fulfill_incoming_leg(hash, opening.preimage));
             }
             Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
             Some((Source::None, ..)) | None => {}

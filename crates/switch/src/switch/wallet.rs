@@ -168,40 +168,6 @@ impl Switch {
         }
     }
 
-    /// Handles the payment `index` if an invoice from before the start has accepted its plain lock. A lost period may have
-    /// released that HTLC, so the payment waits until its channel is verified, and fails if the HTLC can no longer be
-    /// claimed. Returns whether the payment waits or fails.
-    fn block_outgoing_swap_leg(&mut self, index: u64) -> bool {
-        let Self { context, state, .. } = self;
-        let active = state.payments.history().get(index).and_then(|record| record.active());
-        let invoice = active
-            .filter(|active| active.lock_kind == LockKind::Plain && active.attempt.is_none())
-            .filter(|active| active.invoice.receiver != context.node_id)
-            .and_then(|active| state.invoices.history().find_by_hash(&active.invoice.payment_hash))
-            .filter(|record| record.accepted_at.is_some() && record.index < state.invoices.history().first_new_index());
-        match invoice.map(|record| record.state) {
-            Some(InvoiceState::Accepted(key)) => match state.circuits.get_incoming(key) {
-                Some(incoming) if incoming.opening().is_some() => return false,
-                Some(IncomingHtlc {
-                    state: IncomingState::Pending,
-                    placement: crate::circuit::Placement::InChannel,
-                    ..
-                }) => {
-                    let must_wait = !state.recovery.is_verified(key.scid);
-                    if must_wait {
-                        context.schedule_after(Task::Payment { index }, RETRY_INTERVAL_MS);
-                    }
-                    return must_wait;
-                }
-                _ => {}
-            },
-            Some(InvoiceState::OutcomeUnknown) => {}
-            _ => return false,
-        }
-        state.payments.fail_payment(context, state.recovery.lost_period(), index, FailureCode::PaymentRejected);
-        true
-    }
-
     /// Matches the last hop's HTLC to an invoice.
     pub(super) fn receive_htlc(&mut self, key: HtlcKey, htlc: Htlc, payload: HopPayload) {
         let HopPayload::Receive { amount, expiry, payment_secret, payment_hash, attempt_secret } = payload else {
@@ -327,7 +293,11 @@ impl Switch {
     }
 
     fn reject_hold(&mut self, key: HtlcKey) {
-        if let Some((index, IncomingHtlc { state: IncomingState::Pending, .. })) = self.find_hold(key) {
+        if let Some((index, incoming @ IncomingHtlc { state: IncomingState::Pending, .. })) = self.find_hold(key) {
+            // A release would void the registration by which the outgoing leg of a swap can still be paid.
+            if self.find_outgoing_leg_expiry(key, incoming).is_some() {
+                return self.reject_incoming(key, FailureCode::PaymentRejected, true);
+            }
             let is_stored = index < self.state.invoices.history().first_new_index();
             self.reject_incoming(key, FailureCode::PaymentRejected, is_stored);
         }
@@ -347,7 +317,7 @@ impl Switch {
         }
     }
 
-    /// Fails the last hop `key` with `code`. If it `may_be_claimed` in a lost period, the registry is asked first.
+    /// Fails the last hop `key` with `code`. If it `may_be_claimed`, as in a lost period, the registry is asked first.
     fn reject_incoming(&mut self, key: HtlcKey, code: FailureCode, may_be_claimed: bool) {
         if may_be_claimed {
             // The operator's own cancellation of a hold needs no delay.

@@ -323,6 +323,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         max_attempt_count,
         headroom,
         idempotency_key: None,
+        max_expiry_tick: None,
     };
     ActivePayment {
         excluded_channels: active.excluded_channels,
