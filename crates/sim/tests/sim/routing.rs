@@ -147,3 +147,21 @@ fn failure_names_the_limit_that_no_route_meets() {
         assert_eq!((view.status, view.attempt_count), (PaymentStatus::Failed, 0));
     }
 }
+
+#[test]
+fn draining_sender_starts_no_attempt() {
+    for (drain_ms, expected_status) in [(3000, PaymentStatus::Settled), (15_000, PaymentStatus::Failed)] {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, C, build_request(sablewire_api::HoldAction::Settle, 0));
+        world.execute_command(B, |switch| switch.set_draining(true));
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.run_for(300);
+        world.execute_command(A, |switch| switch.set_draining(true));
+        world.execute_command(B, |switch| switch.set_draining(false));
+        world.run_for(drain_ms);
+        assert_eq!(get_totals(&world, A).outgoing_add_count, 1);
+        world.execute_command(A, |switch| switch.set_draining(false));
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, invoice.payment_hash), expected_status);
+    }
+}

@@ -101,9 +101,10 @@ impl ActivePayment {
     pub(super) fn interpret_refusal(&mut self, scid: Scid, error: &ForwardError) -> Step {
         let reason = error.failure_code().as_str();
         match error {
-            ForwardError::Overloaded | ForwardError::LedgerUnreachable | ForwardError::ExpiryOutOfRange { .. } => {
-                Step::Fail(reason)
-            }
+            ForwardError::Overloaded
+            | ForwardError::Draining
+            | ForwardError::LedgerUnreachable
+            | ForwardError::ExpiryOutOfRange { .. } => Step::Fail(reason),
             _ => self.exclude_channel(scid, reason),
         }
     }

@@ -21,7 +21,7 @@ use crate::{
     waits::{Deadline, Task},
 };
 
-/// How often a finished hold, or a payment from before the start, checks whether it can continue.
+/// How often a finished hold, or a payment from before the start or a drain, checks whether it can continue.
 const RETRY_INTERVAL_MS: u64 = 100;
 /// How long after a start or a pause a new payment waits for the ledger's heartbeat.
 const SYNC_TIMEOUT_MS: u64 = 10_000;
@@ -143,6 +143,14 @@ impl Switch {
             && state.payments.can_delay_payment(context.now(), index)
         {
             return state.payments.delay_payment(context, index, sync_timeout_ms);
+        }
+        // A planned restart ends the drain in time for the payment to continue.
+        if state.admission_control.is_draining() {
+            return if state.payments.can_delay_payment(context.now(), index) {
+                state.payments.delay_payment(context, index, RETRY_INTERVAL_MS)
+            } else {
+                state.payments.refuse_attempt(context, lost_period, index, Scid::default(), &ForwardError::Draining)
+            };
         }
         if state.admission_control.load() == Load::Saturated {
             return state.payments.refuse_attempt(
