@@ -326,3 +326,31 @@ fn settle_of_an_earlier_pass_does_not_pay_the_orphan_of_a_later_one() {
     world.run_for(5000);
     assert_eq!(get_totals(&world, C).received_msat, Msat::ZERO);
 }
+
+/// B forgets the fulfill and fails the forward at its expiry. A's settle then arrives in the channel, or through the ledger.
+#[test]
+fn forward_that_is_settled_after_its_failure_has_one_event() {
+    for is_closed_first in [false, true] {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, C, build_request(Settle, 500));
+        pay_invoice(&mut world, &[A, B, C], &invoice, None);
+        world.run_for(100);
+        drop_messages(&mut world, A, B);
+        wait_until(&mut world, |world| count_results(world, PaymentStatus::Settled) == 1);
+        let outage_ms = 300 * TICK_MS + if is_closed_first { get_dispute_window_ms(&world) } else { 0 };
+        world.allow_long_outages();
+        for (node, outage_ms) in [(A, outage_ms), (B, 0), (C, outage_ms)] {
+            world.inject_fault(node, sablewire_scenario::FaultAction::PowerLoss, outage_ms);
+        }
+        reconnect_hosts(&mut world, A, B);
+        world.run_for(200 * TICK_MS);
+        if is_closed_first {
+            world.close_channel(B, AB, true);
+        }
+        world.run_for(outage_ms);
+        assert_promises(&mut world);
+        let totals = get_totals(&world, B);
+        assert_eq!((totals.settled_forward_count, totals.failed_forward_count), (1, 0));
+        assert_eq!(totals.received_late_settle_count, u64::from(is_closed_first));
+    }
+}
