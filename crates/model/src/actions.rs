@@ -154,23 +154,28 @@ impl Configuration {
         }
     }
 
-    /// Returns whether only the incoming leg of a swap is unexpired. A swap is atomic only for a node that reaches its
-    /// peers and the ledger in that interval, so the tick waits for every guaranteed action, and for claims.
+    /// Returns whether only the incoming leg of an unregistered swap is unexpired. That is atomic only for a node that reaches
+    /// its peers and the ledger in that interval, so the tick waits for every guaranteed action, and for claims.
     fn is_swap_due(&self, state: &State) -> bool {
-        self.swap_hop.is_some_and(|hop| state.tick + 1 == self.hops[hop].expiry)
+        self.has_unregistered_swap && self.swap_hop.is_some_and(|hop| state.tick + 1 == self.hops[hop].expiry)
     }
 
     fn visit_invoice_steps(&self, state: &State, endpoint: usize, mut visit: impl FnMut(Fairness, NodeStep)) {
         let status = state.endpoints[endpoint].status;
         let is_swap = self.swap_hop.is_some_and(|hop| self.hops[hop].invoice_index == endpoint);
         let outgoing_status = state.endpoints[1].status;
+        let is_leg_known =
+            outgoing_status == Status::Failed || (outgoing_status == Status::Pending && !self.has_unregistered_swap);
         if matches!(status, Status::Open | Status::Pending)
-            && (!is_swap || !state.is_payment_started[1] || outgoing_status == Status::Failed)
+            && (!is_swap || !state.is_payment_started[1] || is_leg_known)
         {
             visit(Optional, NodeStep::CancelInvoice { endpoint });
         }
         if status == Status::Pending && (!is_swap || outgoing_status == Status::Settled) {
-            visit(if is_swap { Guaranteed } else { Optional }, NodeStep::RevealPreimage { endpoint });
+            visit(
+                if is_swap && self.has_unregistered_swap { Guaranteed } else { Optional },
+                NodeStep::RevealPreimage { endpoint },
+            );
         }
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Configuration {
     pub lock_kind: LockKind,
     /// The incoming leg of a swap. The next hop is its outgoing leg.
     pub swap_hop: Option<usize>,
+    /// The outgoing leg was paid without a registration, as in the data of storage format 3.
+    pub has_unregistered_swap: bool,
     has_staggered_expiries: bool,
     pub cheater: Option<usize>,
     pub crashing_nodes: Vec<usize>,
@@ -130,6 +132,7 @@ impl Configuration {
             hops,
             lock_kind: LockKind::Attempt,
             swap_hop: None,
+            has_unregistered_swap: false,
             has_staggered_expiries: false,
             cheater: None,
             crashing_nodes: Vec::new(),
@@ -167,6 +170,10 @@ impl Configuration {
             self.routes
         );
         Self { swap_hop: Some(hop), ..self.with_plain_lock().delay_first_payment(outgoing.expiry) }
+    }
+
+    pub fn with_unregistered_swap(self) -> Self {
+        Self { has_unregistered_swap: true, ..self.with_swap() }
     }
 
     pub fn with_cheater(self, node_name: char) -> Self {
@@ -223,7 +230,18 @@ impl Configuration {
         Self { has_eager_peers: true, ..self }
     }
 
-    pub fn without_rule(self, rule: Rule) -> Self {
+    /// Without the rules for a swap's lock and expiry, its counterparty chooses them.
+    pub fn without_rule(mut self, rule: Rule) -> Self {
+        match (rule, self.swap_hop) {
+            (Rule::SwapLegHasPlainLock, Some(hop)) => {
+                self.hops[hop + 1..].iter_mut().for_each(|hop| hop.lock_index = 1)
+            }
+            (Rule::SwapLegExpiresFirst, Some(hop)) => {
+                self.hops[hop + 1].expiry = self.hops[hop].expiry + 1;
+                self.last_tick = self.last_tick.max(self.hops[hop + 1].expiry);
+            }
+            _ => {}
+        }
         Self { removed_rule: Some(rule), ..self }
     }
 
@@ -243,6 +261,11 @@ impl Configuration {
         self.swap_hop.is_some_and(|incoming_hop| incoming_hop + 1 == hop)
     }
 
+    /// Returns whether `hop` is an outgoing leg that is paid only if its lock is registered.
+    pub fn is_registered_swap_leg(&self, hop: usize) -> bool {
+        self.is_outgoing_swap_leg(hop) && !self.has_unregistered_swap
+    }
+
     /// Lists the hops of which `node_index` is either end.
     pub fn list_adjacent_hops(&self, node_index: usize) -> impl Iterator<Item = usize> {
         self.incoming_hops[node_index].iter().chain(&self.outgoing_hops[node_index]).copied()
@@ -260,6 +283,7 @@ impl fmt::Display for Configuration {
         let parts = [
             Some(self.routes.into()),
             (self.lock_kind == LockKind::Plain).then(|| self.swap_hop.map_or("plain lock", |_| "swap").into()),
+            self.has_unregistered_swap.then(|| "format 3".into()),
             self.has_staggered_expiries.then(|| "staggered".into()),
             self.cheater.map(|index| format!("cheater {}", get_node_name(index))),
             self.rollback.map(|(index, rollback)| {

@@ -51,7 +51,8 @@ const CARRIER_RULES: [(CarrierRule, bool); 6] = [
 
 fn list_payment_rules() -> Vec<(Rule, Configuration)> {
     let route = Configuration::new;
-    let swap = || route("AB+BC").with_swap().with_rollback('B', Known).with_held_payments().with_eager_peers();
+    let swap =
+        || route("AB+BC").with_unregistered_swap().with_rollback('B', Known).with_held_payments().with_eager_peers();
     let shared_hash =
         || route("ACD+BCE").with_plain_lock().with_rollback('C', Known).with_held_payments().with_eager_peers();
     let two_forwarders = || route("ABC").with_rollback('B', Known).with_two_processes().with_eager_peers();
@@ -103,6 +104,11 @@ fn list_payment_rules() -> Vec<(Rule, Configuration)> {
         (Rule::OrphanIsPairedByTag, route("ABCBD").with_rollback('B', Known).with_held_payments().with_eager_peers()),
         (Rule::OrphanIsPairedByTag, shared_hash()),
         (Rule::EvidenceListsTags, stale_close("ABC")),
+        (Rule::SwapLegExpiresFirst, route("AB+BCD").with_swap().with_held_payments()),
+        (Rule::SwapLegHasPlainLock, route("AB+BCD").with_swap().with_held_payments()),
+        (Rule::SwapLegAwaitsRegistration, route("AB+BCD").with_swap().with_held_payments()),
+        (Rule::FulfilledLegIgnoresRelease, route("AB+BCD").with_swap().with_crashes("C").with_held_payments()),
+        (Rule::CancellationAwaitsOutgoingLeg, route("AB+BCD").with_swap().with_held_payments()),
         (Rule::PossibleSwapLegIsHeld, swap()),
         (Rule::ReestablishListsReceivedSettles, swap()),
         (Rule::OverpaidNodeRefunds, stale_close("AB").with_missed_dispute_windows()),

@@ -18,10 +18,12 @@ impl Configuration {
         })
     }
 
-    /// Each forwarder passes on what it receives.
+    /// Each forwarder, and the node between the legs of a swap, passes on what it receives.
     pub(crate) fn is_every_hop_or_none_paid(&self, state: &State) -> bool {
         (0..self.hops.len()).all(|hop| {
-            self.hops[hop].is_last
+            // A restored node can have lost the fulfill that preceded its registration.
+            let is_swap = self.is_registered_swap_leg(hop + 1) && state.restore_count == 0;
+            (self.hops[hop].is_last && !is_swap)
                 || self.is_paid(state, hop) == self.is_paid(state, hop + 1)
                 || self.is_second_payer_charged(state, hop)
                 || self.is_late_settle_lost(state, hop)
@@ -137,10 +139,11 @@ impl Configuration {
             && !self.is_paid(state, hop + 1)
     }
 
-    /// Exception: a restored node has paid `hop`, the outgoing leg of a swap, and its channel is closed. No
-    /// `Reestablish` then returns the opening.
+    /// Exception: a restored node has paid `hop`, the outgoing leg of an unregistered swap, and its channel is closed.
+    /// No `Reestablish` then returns the opening.
     pub(crate) fn is_swap_opening_lost(&self, state: &State, hop: usize) -> bool {
-        self.is_outgoing_swap_leg(hop)
+        self.has_unregistered_swap
+            && self.is_outgoing_swap_leg(hop)
             && self.has_rolled_back(state, self.hops[hop].payer)
             && state.channels[hop].is_closed
             && !state.is_registered_in_time(&self.hops[hop - 1])

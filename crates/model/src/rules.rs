@@ -97,6 +97,16 @@ pub(crate) enum Rule {
     EvidenceListsTags,
     /// After a loss, an incoming HTLC with a plain lock and no known successor is held until its expiry.
     PossibleSwapLegIsHeld,
+    /// The first hop of a swap's outgoing leg expires before the incoming leg, whatever the deltas of its route.
+    SwapLegExpiresFirst,
+    /// That leg has a plain lock, whatever its invoice requests.
+    SwapLegHasPlainLock,
+    /// At its fulfill it is registered, and it is paid only if it is owed.
+    SwapLegAwaitsRegistration,
+    /// From then on it ignores a release.
+    FulfilledLegIgnoresRelease,
+    /// A cancelled incoming leg is not released while the outgoing one is pending.
+    CancellationAwaitsOutgoingLeg,
     /// A payee returns the openings of the plain locks that a restored payer has settled.
     ReestablishListsReceivedSettles,
     /// A payer that missed the dispute window refunds the settles of HTLCs that the paid proof does not have.

@@ -176,6 +176,21 @@ pub(crate) const AMBIGUOUS_ORPHANS: Situation = Situation {
     },
 };
 
+pub(crate) const COMPLETED_SWAP: Situation = Situation {
+    name: "both legs of a swap are paid",
+    matches_hop: |configuration, state, _| (0..configuration.hops.len()).all(|hop| configuration.is_paid(state, hop)),
+};
+
+pub(crate) const UNATTENDED_SWAP: Situation = Situation {
+    name: "the incoming leg of a swap is paid, although its receiver has not learned the preimage before the expiry",
+    matches_hop: |configuration, state, hop| {
+        configuration.swap_hop == Some(hop)
+            && state.tick >= configuration.hops[hop].expiry
+            && state.payees[hop].htlc.state == IncomingState::Pending
+            && state.payers[hop].link.proof == Proof::Settled
+    },
+};
+
 pub(crate) const RECOVERED_SWAP_LEG: Situation = Situation {
     name: "a restored node claims a swap's leg with an opening that its peer returned",
     matches_hop: |configuration, state, hop| {

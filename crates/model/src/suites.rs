@@ -73,7 +73,14 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
             &[PAYMENT, SECOND_RESTORE],
         ),
         check_payments(
-            route("AB+BC").with_swap().with_rollback('B', Known).with_held_payments(),
+            route("AB+BCD").with_swap().with_crashes("B").with_held_payments(),
+            &[COMPLETED_SWAP, UNATTENDED_SWAP],
+        ),
+        check_payments(route("AB+BCD").with_swap().with_crashes("C").with_held_payments(), &[COMPLETED_SWAP]),
+        check_payments(route("AB+BC").with_swap().with_cheater('C').with_crashes("B"), &[COMPLETED_SWAP]),
+        check_payments(route("AB+BC").with_swap().with_rollback('B', Known).with_held_payments(), &[COMPLETED_SWAP]),
+        check_payments(
+            route("AB+BC").with_unregistered_swap().with_rollback('B', Known).with_held_payments(),
             &[PAYMENT, RECOVERED_SWAP_LEG],
         ),
         check_payments(
@@ -300,13 +307,36 @@ pub fn list_full_checks() -> Vec<Box<dyn Check>> {
             route("ACD+BCE").with_plain_lock().with_rollback('C', Known).with_held_payments().with_eager_peers(),
             &[PAYMENT, AMBIGUOUS_ORPHANS],
         ),
-        check_payments(route("AB+BC").with_swap().with_rollback('B', Known), &[PAYMENT, RECOVERED_SWAP_LEG]),
         check_payments(
-            route("AB+BC").with_swap().with_rollback('B', Known).with_two_processes(),
+            route("AB+BCD").with_swap().with_crashes("BC").with_held_payments(),
+            &[COMPLETED_SWAP, UNATTENDED_SWAP],
+        ),
+        check_payments(route("AB+BCD").with_swap().with_closes(1).with_held_payments(), &[COMPLETED_SWAP]),
+        check_payments(route("AB+BCD").with_swap().with_cheater('D').with_crashes("B"), &[COMPLETED_SWAP]),
+        check_payments(
+            route("AB+BC").with_swap().with_cheater('C').with_crashes("B").with_closes(1),
+            &[COMPLETED_SWAP],
+        ),
+        check_payments(
+            route("AB+BC").with_swap().with_cheater('A').with_crashes("B").with_closes(1),
+            &[COMPLETED_SWAP],
+        ),
+        check_payments(route("AB+BC").with_swap().with_rollback('B', Known), &[COMPLETED_SWAP]),
+        check_payments(route("AB+BC").with_swap().with_rollback('B', Known).with_two_processes(), &[COMPLETED_SWAP]),
+        check_payments(
+            route("AB+BC").with_swap().with_rollback('B', Known).with_closes(1).with_eager_peers(),
+            &[COMPLETED_SWAP],
+        ),
+        check_payments(
+            route("AB+BC").with_unregistered_swap().with_rollback('B', Known),
             &[PAYMENT, RECOVERED_SWAP_LEG],
         ),
         check_payments(
-            route("AB+BC").with_swap().with_rollback('B', Known).with_closes(1).with_eager_peers(),
+            route("AB+BC").with_unregistered_swap().with_rollback('B', Known).with_two_processes(),
+            &[PAYMENT, RECOVERED_SWAP_LEG],
+        ),
+        check_payments(
+            route("AB+BC").with_unregistered_swap().with_rollback('B', Known).with_closes(1).with_eager_peers(),
             &[PAYMENT, RECOVERED_SWAP_LEG, LOST_SWAP_OPENING_EXCEPTION],
         ),
         check_ownership(4, 1),
@@ -408,7 +438,7 @@ pub fn list_large_checks() -> Vec<Box<dyn Check>> {
             &[PAYMENT, AMBIGUOUS_ORPHANS],
         ),
         check_payments(
-            route("AB+BC").with_swap().with_rollback('B', Known).with_closes(1),
+            route("AB+BC").with_unregistered_swap().with_rollback('B', Known).with_closes(1),
             &[PAYMENT, RECOVERED_SWAP_LEG, LOST_SWAP_OPENING_EXCEPTION],
         ),
         check_ownership(4, 2),

@@ -18,7 +18,9 @@ impl Configuration {
             (state.payers[hop].link.is_active, state.payees[hop].link.is_active) = (true, true);
         }
         if self.has_held_payments {
-            state = self.apply_action(&state, Action::Node(self.get_rollback_node(), NodeStep::TakeBackup));
+            if let Some((index, _)) = self.rollback {
+                state = self.apply_action(&state, Action::Node(index, NodeStep::TakeBackup));
+            }
             for &hop in &self.first_hops {
                 state = self.apply_action(&state, Action::Payer(hop, PayerStep::SendPayment));
             }

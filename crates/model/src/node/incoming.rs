@@ -21,7 +21,9 @@ impl Node<'_> {
             IncomingState::None | IncomingState::Paid | IncomingState::Lapsed => return,
             IncomingState::Failed => return self.cancel_expired_hold(hop),
             IncomingState::Fulfilled => Downstream::Fulfilled,
-            IncomingState::Rejected => Downstream::HiddenUntil(self.find_release_tick(hop)),
+            IncomingState::Rejected => Downstream::HiddenUntil(
+                self.find_release_tick(hop).max(self.find_outgoing_leg_expiry(hop).unwrap_or_default()),
+            ),
             IncomingState::Pending => self.describe_downstream(hop),
         };
         let circuit = Circuit {

@@ -60,7 +60,7 @@ impl Node<'_> {
         self.pay_orphan(hop);
         self.state.payers[hop].htlc.task = Task::None;
         let PayerEnd { link, htlc: outgoing, .. } = self.state.payers[hop];
-        let is_released = outgoing.is_detached || link.release == Release::Named;
+        let is_released = (outgoing.is_detached || link.release == Release::Named) && !self.awaits_registration(hop);
         if outgoing.is_undecided() && (is_released || outgoing.registry == RegistryProgress::Expired) {
             return self.fail_outgoing(hop);
         }
@@ -92,6 +92,11 @@ impl Node<'_> {
         match outgoing.source {
             Source::Forward if self.has_rule(Rule::SettleFollowsUpstream) => self.fulfill_incoming(hop - 1),
             Source::Payment
+                if self.configuration.is_registered_swap_leg(hop) && self.has_rule(Rule::SwapLegAwaitsRegistration) =>
+            {
+                self.claim_htlc(hop, PAYER)
+            }
+            Source::Payment
                 if self.state.endpoints[self.get_payment_index(hop)].is_restored
                     && self.has_rule(Rule::RestoredPaymentAwaitsRegistration) =>
             {
@@ -114,7 +119,14 @@ impl Node<'_> {
                 self.state.payees[hop - 1].htlc.successor = Successor::Prepaid;
                 self.fulfill_incoming(hop - 1);
             }
-            Source::Payment => self.set_status(self.get_payment_index(hop), Status::Settled),
+            Source::Payment => {
+                self.set_status(self.get_payment_index(hop), Status::Settled);
+                if self.configuration.is_registered_swap_leg(hop) && self.is_hold(hop - 1) {
+                    let invoice_index = self.get_invoice_index(hop - 1);
+                    self.state.histories[invoice_index].has_revealed_preimage = true;
+                    self.fulfill_incoming(hop - 1);
+                }
+            }
             Source::Unknown | Source::None => {}
         }
     }
@@ -126,6 +138,14 @@ impl Node<'_> {
     pub(super) fn may_be_relayed(&self, hop: usize) -> bool {
         let outgoing = &self.state.payers[hop].htlc;
         outgoing.is_fulfilled || (!outgoing.is_added_since_start && self.has_rule(Rule::RestartAssumesRelay))
+    }
+
+    fn awaits_registration(&self, hop: usize) -> bool {
+        let outgoing = &self.state.payers[hop].htlc;
+        outgoing.source == Source::Payment
+            && outgoing.is_fulfilled
+            && self.configuration.lock_kind == LockKind::Plain
+            && self.has_rule(Rule::FulfilledLegIgnoresRelease)
     }
 
     fn fail_outgoing(&mut self, hop: usize) {

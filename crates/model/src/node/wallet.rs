@@ -1,5 +1,7 @@
 //! A sender's payment and a receiver's invoice. The parameter `index` is the index of an endpoint.
 
+use sablewire_proto::Tick;
+
 use super::Node;
 use crate::{
     rules::Rule,
@@ -40,8 +42,15 @@ impl Node<'_> {
             }
         } else if self.is_hold(hop) && self.state.payees[hop].htlc.state == IncomingState::Pending {
             self.state.is_swap_cancelled |= self.configuration.swap_hop == Some(hop);
-            self.reject_incoming(hop, invoice.is_stored);
+            self.reject_incoming(hop, invoice.is_stored || self.find_outgoing_leg_expiry(hop).is_some());
         }
+    }
+
+    pub(super) fn find_outgoing_leg_expiry(&self, hop: usize) -> Option<Tick> {
+        let is_pending = self.configuration.is_registered_swap_leg(hop + 1)
+            && self.state.payers[hop + 1].htlc.source == Source::Payment
+            && self.is_hold(hop);
+        (is_pending && self.has_rule(Rule::CancellationAwaitsOutgoingLeg)).then(|| self.get_expiry(hop + 1))
     }
 
     pub(super) fn receive_htlc(&mut self, hop: usize, is_admitted: bool) {
