@@ -4,13 +4,12 @@ import hashlib
 import random
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from client import Client
 from payments import MANUAL_HOLD, Payment, is_pending, prepare_payment
+from recorder import JsonObject
 from topology import EXPIRY_DELTA_TICKS, LONG_EXPIRY_TICKS
-
-# A swap's initiator reveals the preimage only while this much time remains, which exceeds every fault under swaps.
-MIN_SWAP_TICKS = LONG_EXPIRY_TICKS * 3 // 4
 
 
 def get_second_machine(client: Client, node: str) -> str:
@@ -48,28 +47,52 @@ def is_accepted(payment: Payment) -> bool:
     return response.status == 200 and response.body["status"] == "accepted"
 
 
-def run_swap(client: Client, payment_class: str, initiator: str, responder: str, variation: float) -> None:
-    """Exchange two equal payments with one hash, whose expiries differ by less than one expiry delta."""
-    generator = random.Random(variation)
+@dataclass(frozen=True)
+class Swap:
+    """The initiator pays `first`, and the responder pays `second`."""
+
+    first: Payment
+    second: Payment
+    settle_request: JsonObject
+
+    def send_second_leg(self) -> None:
+        keys = [leg.request["idempotency_key"] for leg in (self.second, self.first)]
+        self.first.client.recorder.write_entry("swap", keys=keys)
+        self.second.start_payment()
+        self.second.wait_for_acceptance()
+
+    def reveal_preimage(self) -> None:
+        leg = self.second
+        leg.client.retry_request(leg.receiver, f"{leg.invoice_path}/settle", self.settle_request)
+
+
+def start_swap(
+    client: Client, initiator: str, responder: str, generator: random.Random, *, requests_attempt_lock: bool
+) -> Swap:
+    """Prepare two equal payments with one hash, whose expiries differ by at most one delta, and send the first."""
     preimage = generator.randbytes(32)
-    options = {**MANUAL_HOLD, "payment_hash": hashlib.sha256(preimage).hexdigest()}
-    first = prepare_payment(client, payment_class, initiator, responder, options)
+    options = MANUAL_HOLD | ({} if requests_attempt_lock else {"payment_hash": hashlib.sha256(preimage).hexdigest()})
+    expiry_ticks = LONG_EXPIRY_TICKS - generator.randint(1, EXPIRY_DELTA_TICKS)
+    second = prepare_payment(client, "swap", responder, initiator, options, expiry_ticks=expiry_ticks)
+    options = MANUAL_HOLD | {name: second.invoice_fields[name] for name in ("payment_hash", "amount_msat")}
+    first = prepare_payment(client, "swap", initiator, responder, options)
     first.start_payment()
     first.wait_for_acceptance()
+    return Swap(first, second, {} if requests_attempt_lock else {"preimage": preimage.hex()})
+
+
+def run_swap(client: Client, _payment_class: str, initiator: str, responder: str, variation: float) -> None:
+    generator = random.Random(variation)
+    swap = start_swap(client, initiator, responder, generator, requests_attempt_lock=generator.random() < 0.3)
+    first, second = swap.first, swap.second
     if not is_accepted(first):
         return
-    options["amount_msat"] = first.invoice_fields["amount_msat"]
-    expiry_ticks = first.request["expiry_tick"] - generator.randrange(EXPIRY_DELTA_TICKS) - client.ledger_tick
-    second = prepare_payment(client, payment_class, responder, initiator, options, expiry_ticks=expiry_ticks)
-    second.start_payment()
-    second.wait_for_acceptance()
-    legs = (second, first)
-    if not all(map(is_accepted, legs)) or second.request["expiry_tick"] - client.ledger_tick < MIN_SWAP_TICKS:
-        for leg in legs:
-            leg.cancel_invoice()
+    swap.send_second_leg()
+    if not all(map(is_accepted, (second, first))):
+        second.cancel_invoice()
+        first.cancel_invoice()
         return
-    client.recorder.write_entry("swap", keys=[leg.request["idempotency_key"] for leg in legs])
-    client.retry_request(initiator, f"{second.invoice_path}/settle", {"preimage": preimage.hex()})
+    swap.reveal_preimage()
     path = f"/v1/payments/{second.request['idempotency_key']}"
     client.wait_until(lambda: not is_pending(client.retry_request(responder, path)), f"the result of {path}")
     # The responder's client knows the preimage only if its node reports it.

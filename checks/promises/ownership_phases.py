@@ -16,6 +16,7 @@ from outage_phases import force_close_channels, interrupt_settles, wait_for_chan
 from ownership_faults import copy_running_node, cut_link, record_lists, run_second_process
 from payments import MANUAL_HOLD, prepare_payment
 from phases import is_route_usable, open_channels
+from swap_phases import run_swap_outage_phase
 from topology import CHANNELS, EXPIRY_DELTA_TICKS, HUBS, LEDGER, NODES
 
 MAX_STALL_TICKS = 100
@@ -187,6 +188,7 @@ def run_force_close_phase(client: Client, generator: random.Random, _duration_se
 
 OWNERSHIP_PHASES: dict[str, Callable[[Client, random.Random, float], None]] = {
     "link_cuts": run_link_cut_phase,
+    "swap_outages": run_swap_outage_phase,
     "refused_copy": run_refused_copy_phase,
     "forwarder_takeover": partial(run_takeover_phase, "hub2"),
     "receiver_takeover": partial(run_takeover_phase, "carol"),
