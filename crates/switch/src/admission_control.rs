@@ -258,7 +258,7 @@ impl AdmissionControl {
 }
 
 pub(crate) fn check_expiry(context: &Context, expiry: Tick, max_expiry: Tick) -> Result<(), ForwardError> {
-    let min_expiry = context.tick().saturating_add(MIN_EXPIRY_TICKS);
+    let min_expiry = context.estimate_latest_tick().saturating_add(MIN_EXPIRY_TICKS);
     let max_expiry = max_expiry.min(context.tick().saturating_add(MAX_EXPIRY_TICKS));
     if (min_expiry..=max_expiry).contains(&expiry) {
         return Ok(());
@@ -272,14 +272,19 @@ fn check_fees_and_expiry(
     incoming: &IncomingHtlc,
     offer: &Offer,
 ) -> Result<(), ForwardError> {
-    let max_expiry = Tick(incoming.htlc.lock.expiry.0.saturating_sub(policy.expiry_delta_ticks()))
-        .min(context.tick().saturating_add(context.config.max_forward_expiry_ticks));
+    let max_expiry = Tick(incoming.htlc.lock.expiry.0.saturating_sub(policy.expiry_delta_ticks())).min(
+        context
+            .tick()
+            .saturating_add(context.ticks.estimate_peer_lead(context.now()))
+            .saturating_add(context.config.max_forward_expiry_ticks),
+    );
     check_expiry(context, offer.lock.expiry, max_expiry)?;
     let required_msat = offer.amount.saturating_add(policy.compute_success_fee(offer.amount));
     if incoming.htlc.amount < required_msat {
         return Err(ForwardError::FeeInsufficient { offered_msat: incoming.htlc.amount, required_msat });
     }
-    let remaining_ticks = offer.lock.expiry.ticks_since(context.tick()).saturating_sub(CLOCK_TOLERANCE_TICKS);
+    let remaining_ticks =
+        offer.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(CLOCK_TOLERANCE_TICKS);
     let required_msat = offer.upfront_fee.saturating_add(policy.compute_upfront_fee(offer.amount, remaining_ticks));
     let offered_msat = incoming.unbooked_fee.unwrap_or_default();
     if offered_msat < required_msat {
@@ -331,7 +336,7 @@ fn build_request(context: &Context, incoming_link: Option<&Link>, link: &Link, u
         amount_msat: offer.amount.0,
         base_fee_msat: policy.base_fee_msat.0,
         fee_rate_ppm: policy.fee_rate_ppm,
-        remaining_ticks: offer.lock.expiry.ticks_since(context.tick()),
+        remaining_ticks: offer.lock.expiry.ticks_since(context.estimate_latest_tick()),
         tick_ms: context.ticks.tick_ms,
         is_endorsed: offer.routing.is_endorsed,
         headroom: Headroom(offer.routing.headroom),

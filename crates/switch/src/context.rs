@@ -41,8 +41,14 @@ impl Context {
         self.now() < self.lease_end
     }
 
+    /// Without a ledger connection, this is the lower bound of the ledger's tick.
     pub fn tick(&self) -> Tick {
         self.ticks.estimate_tick(self.now())
+    }
+
+    /// Returns the upper bound of the ledger's tick, which equals [`Self::tick`] while the ledger is connected.
+    pub fn estimate_latest_tick(&self) -> Tick {
+        self.ticks.estimate_latest_tick(self.now())
     }
 
     /// Returns the tick at which the node stops waiting for a peer to decide an HTLC with `expiry`.

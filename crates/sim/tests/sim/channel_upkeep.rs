@@ -97,7 +97,8 @@ fn long_dispute_window_does_not_extend_a_heartbeat() {
     world.partition_hosts(A, LEDGER, 2000 * TICK_MS);
     for (tick, expected) in [(900, true), (1300, false)] {
         wait_for_tick(&mut world, Tick(tick));
-        assert_eq!(is_synced(&world, A), expected, "tick {tick}");
+        let payment_hash = send_payment(&mut world, &[A, B], HoldAction::Settle, 0);
+        assert_eq!(get_status(&world, A, payment_hash) == PaymentStatus::Settled, expected, "tick {tick}");
     }
 }
 

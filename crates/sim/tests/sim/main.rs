@@ -13,6 +13,7 @@ mod invoices;
 mod jamming;
 mod late_settles;
 mod ledger_commands;
+mod ledger_outages;
 mod mass_events;
 mod model_traces;
 mod payment_flow;

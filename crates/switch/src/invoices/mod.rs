@@ -124,7 +124,8 @@ impl InvoiceRegistry {
         }
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
-        record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(remaining_ticks - MIN_EXPIRY_TICKS))));
+        let hold_ticks = htlc.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(MIN_EXPIRY_TICKS);
+        record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(hold_ticks))));
         context.schedule_after(Task::Invoice { index }, record.invoice.hold_ms);
         self.set_state(context, index, InvoiceState::Accepted(key));
         Ok(())

@@ -5,5 +5,5 @@ mod session;
 mod submissions;
 
 pub(crate) use ownership::{NodeOwnership, OwnershipRecord};
-pub(crate) use session::LedgerSession;
+pub(crate) use session::{LedgerSession, MAX_HEARTBEAT_AGE_TICKS};
 pub(crate) use submissions::{Purpose, Submissions};

@@ -18,7 +18,7 @@ use crate::{
 /// The tick estimate can lag by a heartbeat's round trip. After a longer one than this, the node asks again at once.
 const MAX_HEARTBEAT_DELAY_TICKS: u64 = 4;
 /// A heartbeat is recent for this long, or for four heartbeat intervals if that is longer.
-const MAX_HEARTBEAT_AGE_TICKS: u64 = 1008;
+pub(crate) const MAX_HEARTBEAT_AGE_TICKS: u64 = 1008;
 /// The node uses this much of its lease, because its clock may be slower than the ledger's.
 const USABLE_LEASE_PERCENT: u64 = 90;
 /// A smaller difference between the two clocks is an error of reading them.
@@ -119,10 +119,11 @@ impl LedgerSession {
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context) {
+        if self.is_ready() {
+            context.ticks.handle_disconnected(context.now());
+        }
         (self.phase, self.is_heartbeat_pending) = (Phase::Disconnected, false);
         context.outbox.discard_ledger_requests();
-        // Ticks stop while the ledger is down.
-        context.ticks.set_running(context.now(), false);
     }
 
     /// Counts a forward step of the wall clock as elapsed time. A virtual machine that was paused sees nothing else.
@@ -166,9 +167,7 @@ impl LedgerSession {
     /// Handles the answer to a request from `requested_at`.
     pub fn handle_heartbeat(&mut self, context: &mut Context, heartbeat: Heartbeat, requested_at: NodeTime) {
         let now = context.now();
-        context.ticks.tick_ms = heartbeat.tick_ms.max(1);
-        context.ticks.observe_tick(heartbeat.tick, requested_at, now);
-        context.ticks.set_running(now, heartbeat.is_ticking);
+        context.ticks.observe_heartbeat(&heartbeat, requested_at, now);
         let max_age_ms = (context.ticks.to_ms(MAX_HEARTBEAT_AGE_TICKS).max(4 * context.config.heartbeat_interval_ms))
             .min(context.ticks.to_ms(heartbeat.dispute_window_ticks) / 2);
         self.fresh_until = requested_at.add_ms(max_age_ms);

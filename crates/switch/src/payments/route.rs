@@ -90,7 +90,10 @@ impl RoutePlanner<'_> {
         let claim_ticks = config.final_expiry_ticks.max(config.min_final_expiry_ms.div_ceil(tick_ms));
         let min_final_ticks = config.final_expiry_ticks.max(hold_ticks.saturating_add(MIN_EXPIRY_TICKS));
         ExpiryLimits {
-            final_ticks: claim_ticks.saturating_add(hold_ticks),
+            // The expiry and the upfront fees must suit every tick that a hop may assume around a ledger outage.
+            final_ticks: claim_ticks
+                .saturating_add(hold_ticks)
+                .saturating_add(context.ticks.estimate_peer_lead(context.now())),
             min_final_ticks: if payment.terms.route.is_some() { 0 } else { min_final_ticks },
             max_ticks: MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS,
         }

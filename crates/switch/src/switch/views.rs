@@ -28,7 +28,7 @@ impl Switch {
             alias: context.identity.alias.clone(),
             address: context.identity.address.clone(),
             tick: context.tick(),
-            is_synced: self.ledger.has_recent_heartbeat(context.now()),
+            is_synced: self.ledger.is_ready() && self.ledger.has_recent_heartbeat(context.now()),
             is_draining: state.admission_control.is_draining(),
             is_stale: state.recovery.is_stale(),
             witness_warning: None,

@@ -292,9 +292,15 @@ impl Switch {
             )));
         }
         let expiry = incoming.htlc.lock.expiry;
-        if expiry.ticks_since(self.context.tick()) < MIN_EXPIRY_TICKS - 1 && !is_paid_swap() {
+        let is_too_late = |tick| expiry.ticks_since(tick) < MIN_EXPIRY_TICKS - 1 && !is_paid_swap();
+        if is_too_late(self.context.tick()) {
             // A release would void a registration by the other leg of a swap, so the expiry decides the HTLC.
             return Err(CommandError::Conflict(format!("the HTLC expires at tick {expiry}, too soon to be claimed")));
+        }
+        if is_too_late(self.context.estimate_latest_tick()) {
+            return Err(CommandError::Unavailable(format!(
+                "the ledger is unreachable, and may have reached the HTLC's expiry at tick {expiry}"
+            )));
         }
         self.fulfill_incoming(key, Opening { preimage, attempt_secret });
         Ok(())

@@ -1,0 +1,76 @@
+//! A node without a ledger connection cannot tell whether the ticks continue.
+
+use sablewire_api::{CommandError, ForwardError, HoldAction, PaymentStatus};
+use sablewire_proto::Tick;
+use sablewire_scenario::FaultAction::{Kill, Pause};
+use sablewire_sim::LEDGER;
+
+use crate::support::*;
+
+#[test]
+fn node_without_its_ledger_connection_pays_forwards_and_receives() {
+    for node in [A, B, C] {
+        let mut world = start_line();
+        world.run_for(100);
+        world.partition_hosts(node, LEDGER, 1000 * TICK_MS);
+        for tick in (100..=900).step_by(100) {
+            wait_for_tick(&mut world, Tick(tick));
+            assert_route_is_usable(&mut world, &[A, B, C]);
+        }
+        assert!(!is_synced(&world, node));
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn stopped_ledger_fails_no_payment_whichever_node_reconnects_last() {
+    for node in [A, B, C] {
+        let mut world = start_line();
+        world.run_for(100);
+        world.inject_fault(LEDGER, Kill, 15_000);
+        world.partition_hosts(node, LEDGER, 25_000);
+        for _ in 0..60 {
+            world.run_for(500);
+            assert_route_is_usable(&mut world, &[A, B, C]);
+        }
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn disconnected_receiver_reveals_no_preimage_that_may_have_expired() {
+    for is_ledger_stopped in [false, true] {
+        let mut world = start_line();
+        let payment_hash = send_payment(&mut world, &[A, B], HoldAction::Wait, 0);
+        world.inject_fault(A, Pause, 20_000);
+        if is_ledger_stopped {
+            world.inject_fault(LEDGER, Kill, 20_000);
+        } else {
+            world.partition_hosts(B, LEDGER, 20_000);
+        }
+        world.run_for(19_000);
+        let result = world.execute_command(B, |switch| switch.settle_invoice(&payment_hash, None)).unwrap();
+        assert!(matches!(result, Err(CommandError::Unavailable(_))), "{result:?}");
+        wait_until(&mut world, |world| is_synced(world, B));
+        let result = world.execute_command(B, |switch| switch.settle_invoice(&payment_hash, None)).unwrap();
+        assert_eq!(result.is_ok(), is_ledger_stopped, "{result:?}");
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, payment_hash) == PaymentStatus::Settled, is_ledger_stopped);
+    }
+}
+
+#[test]
+fn disconnected_forwarder_refuses_an_expired_htlc() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+    world.run_for(100);
+    world.partition_hosts(B, LEDGER, 30_000);
+    world.run_for(5000);
+    world.inject_fault(B, Pause, 15_000);
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(Tick(150)));
+    world.run_for(20);
+    world.inject_fault(A, Pause, 20_000);
+    world.run_for(16_000);
+    assert!(matches!(world.refusals[..], [(B, ForwardError::ExpiryOutOfRange { .. })]), "{:?}", world.refusals);
+    assert_promises(&mut world);
+}
