@@ -133,6 +133,8 @@ pub struct Reestablish {
     pub tags: [Vec<CircuitTag>; 2],
     /// The last HTLCs with a plain lock that the receiver has paid. One may open the other leg of a swap.
     pub received_settles: Vec<(SettledHtlc, CircuitTag)>,
+    /// The receiver's last incarnation that has used the channel, or 0. It dates the signatures in `evidence`.
+    pub receiver_incarnation: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

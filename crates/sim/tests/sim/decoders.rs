@@ -102,6 +102,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
     let release = Release { scid, payer: Side::Second, sequence: 0, htlc_ids: vec![HtlcId(0)] };
     for message in [
         PeerMessage::Reestablish(Box::new(Reestablish {
+            receiver_incarnation: 0,
             has_agreed_to_close: false,
             scid,
             evidence,

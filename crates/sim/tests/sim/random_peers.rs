@@ -102,6 +102,7 @@ impl Peers {
                 let evidence = channel.sign_evidence(&keyring, &self.network_id);
                 let acknowledged_sequence = channel.outgoing.proof.header.body.sequence;
                 PeerMessage::Reestablish(Box::new(Reestablish {
+                    receiver_incarnation: 0,
                     has_agreed_to_close: false,
                     scid,
                     evidence,

@@ -6,7 +6,7 @@ use sablewire_api::{
     HtlcState, InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus,
 };
 use sablewire_proto::{Tick, ledger::LedgerEvent, wire::PeerMessage};
-use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, Pause};
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, Pause, PowerLoss};
 use sablewire_sim::{LEDGER, Payload};
 
 use crate::support::*;
@@ -167,4 +167,28 @@ fn invoice_that_settled_after_the_backup_is_unknown_while_the_peer_is_paused() {
     assert_promises(&mut world);
     assert!(!get_info(&world, C).is_stale);
     assert_gain(&world, C, 1);
+}
+
+#[test]
+fn late_evidence_of_a_known_loss_keeps_the_invoices_from_before_a_restart() {
+    for (action, is_closed) in combine_cases([Kill, PowerLoss], [false, true]) {
+        let mut world = start_line();
+        world.back_up_disk(B);
+        send_payment(&mut world, &[B, C], Settle, 0);
+        world.run_for(1000);
+        world.inject_fault(C, action, 20_000);
+        restore_disk(&mut world, B, Restore::Backup, 0);
+        world.run_for(1000);
+        if is_closed {
+            world.close_channel(B, BC, true);
+        }
+        let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+        world.run_for(10_000);
+        world.inject_fault(B, action, 0);
+        wait_until(&mut world, |world| world.find_switch(B).is_some_and(|switch| !switch.get_info().is_stale));
+        assert!(get_info(&world, B).has_lost_data);
+        pay_invoice(&mut world, &[A, B], &invoice, None);
+        assert_promises(&mut world);
+        assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
+    }
 }

@@ -69,6 +69,11 @@ impl NodeOwnership {
         self.record.newest_grant.as_ref().filter(|grant| self.was_granted && grant.body.instance_id == self.instance_id)
     }
 
+    /// Returns the incarnation of this process, or the lowest that it can get.
+    pub fn get_min_incarnation(&self) -> u64 {
+        self.record.incarnation + u64::from(!self.was_granted)
+    }
+
     pub fn build_acquisition(&self, address: String, is_disk_stale: bool) -> Acquisition {
         let (predecessors, newest_grant) = (self.record.instances.clone(), self.record.newest_grant.clone());
         let Self { instance_id, ended_instance_id, was_granted, .. } = *self;

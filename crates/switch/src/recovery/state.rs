@@ -81,6 +81,10 @@ pub(crate) struct Recovery {
     unverified_scids: BTreeSet<Scid>,
     has_channel_list: bool,
     is_marked_since_start: bool,
+    /// No earlier incarnation has run from this disk since it was last found stale. It is stored with `record`.
+    first_new_incarnation: u64,
+    /// The channels that no process has used between that time and this start.
+    unused_scids: BTreeSet<Scid>,
     /// Paid incoming HTLCs whose outgoing HTLC may be an orphan, or may still become one.
     orphan_settles: BTreeMap<Fingerprint, SettledHtlc>,
     /// The keys of the `orphan_settles` from this run. A channel that was verified before a return to a memory snapshot can
@@ -121,9 +125,23 @@ impl Recovery {
         self.record.is_channel_list_stale || !self.record.stale_scids.is_empty()
     }
 
-    /// The disk was found stale in this run.
-    pub fn is_marked_since_start(&self) -> bool {
-        self.is_marked_since_start
+    /// Returns whether the stored lost period explains whatever the channel `scid` shows. A disk that was found stale in
+    /// an earlier run can have been rolled back again.
+    pub fn is_loss_known(&self, scid: Scid) -> bool {
+        self.is_channel_stale(scid) && (self.is_marked_since_start || self.unused_scids.contains(&scid))
+    }
+
+    /// Records that the channel `scid` has no signature from after the stored lost period.
+    pub fn exclude_later_loss(&mut self, scid: Scid) {
+        self.unused_scids.insert(scid);
+    }
+
+    pub fn get_first_new_incarnation(&self) -> u64 {
+        self.first_new_incarnation
+    }
+
+    pub fn set_first_new_incarnation(&mut self, incarnation: u64) {
+        (self.first_new_incarnation, self.is_record_changed) = (incarnation, true);
     }
 
     pub fn lost_period(&self) -> LostPeriod {

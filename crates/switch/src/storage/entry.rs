@@ -79,4 +79,5 @@ pub(crate) enum Entry<'a> {
     ReplayTags(Cow<'a, [ReplayTag]>),
     /// The network whose ledger has answered this node.
     Network(NodeId),
+    FirstNewIncarnation(u64),
 }

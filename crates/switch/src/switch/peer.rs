@@ -78,8 +78,14 @@ impl Switch {
         VerifiedMessage { peer, message, onions }: VerifiedMessage,
     ) -> Result<(), Violation> {
         let scid = message.scid();
-        let link = self.state.links.find(scid).filter(|link| link.peer() == peer);
-        match (link.map(|link| link.session()), message) {
+        let session = self.state.links.find(scid).filter(|link| link.peer() == peer).map(|link| link.session());
+        if matches!(session, Some(Session::Active { .. }))
+            && matches!(message, PeerMessage::Update(_) | PeerMessage::Release { .. } | PeerMessage::Fulfill { .. })
+            && let Some(grant) = self.state.ownership.find_peer_grant(&peer)
+        {
+            self.state.links.get_mut(scid).record_peer_incarnation(grant.body.incarnation);
+        }
+        match (session, message) {
             (_, PeerMessage::Superseded(grant)) => self.handle_superseded(*grant),
             (Some(_), PeerMessage::QueryDetached { ids, .. }) => self.answer_detached_query(scid, ids),
             (Some(_), PeerMessage::Abandoned { ids, .. }) => self.handle_abandoned(scid, ids),
@@ -121,6 +127,9 @@ impl Switch {
 
     fn handle_reestablish(&mut self, message: Reestablish) {
         let scid = message.scid;
+        if message.receiver_incarnation < self.state.recovery.get_first_new_incarnation() {
+            self.state.recovery.exclude_later_loss(scid);
+        }
         if self.can_reveal_rollback(scid) && is_loss_proven_by_peer(&self.context, self.state.links.get(scid), &message)
         {
             return self.record_data_loss(scid);

@@ -24,6 +24,10 @@ use crate::{
 
 impl Switch {
     pub(super) fn apply_disk_state(&mut self, disk_state: DiskState) {
+        // Nothing is signed on a frozen channel.
+        for link in self.state.links.iter().filter(|link| matches!(link.info().phase, LinkPhase::Frozen(_))) {
+            self.state.recovery.exclude_later_loss(link.scid());
+        }
         match disk_state {
             DiskState::Stale => {
                 self.report_stale_disk("it is a backup or a copy, or has lost a durable write".into());
@@ -124,8 +128,7 @@ impl Switch {
         if self.can_reveal_rollback(scid) {
             self.exit_reason = Some(ExitReason::Rollback(scid));
         }
-        // A disk that was stale in an earlier run can have been rolled back again.
-        if !self.state.recovery.is_channel_stale(scid) || !self.state.recovery.is_marked_since_start() {
+        if !self.state.recovery.is_loss_known(scid) {
             self.report_stale_disk(format!("channel {scid} has a newer signature of this node"));
         }
         self.state.recovery.record_data_loss();
@@ -264,6 +267,7 @@ impl Switch {
             first_new_payment_index: state.payments.history().first_new_index(),
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
+        state.recovery.set_first_new_incarnation(state.ownership.get_min_incarnation());
         state.invoices.mark_stored_invoices_unknown(context);
         state.payments.mark_results_unknown(context);
         for htlc in state.circuits.list_orphans().collect::<Vec<_>>() {

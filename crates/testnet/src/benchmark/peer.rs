@@ -117,6 +117,7 @@ impl Peer<'_> {
                 ensure!(!self.is_established, "the hub restarted the session of channel {scid}");
                 let evidence = self.channel.sign_evidence(&*self.keyring, &load.network_id);
                 let message = Reestablish {
+                    receiver_incarnation: 0,
                     has_agreed_to_close: false,
                     scid,
                     evidence,

@@ -49,6 +49,7 @@ pub(crate) enum LinkEvent {
     ReleaseReceived(Signed<Release>),
     Replaced(Box<Channel>, SettleLog),
     PlainSettleReceived(SettledHtlc, CircuitTag),
+    PeerIncarnationObserved(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +107,8 @@ pub(crate) struct Link {
     settle_log: SettleLog,
     /// The last HTLCs with a plain lock that the peer has paid, oldest first.
     received_settles: VecDeque<(SettledHtlc, CircuitTag)>,
+    /// The peer's last incarnation that has used the channel, or 0.
+    peer_incarnation: u64,
     session: Session,
     liveness: Liveness,
     /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
@@ -139,6 +142,7 @@ impl Link {
             info,
             settle_log: SettleLog::default(),
             received_settles: VecDeque::new(),
+            peer_incarnation: 0,
             session: Session::Inactive,
             liveness: Liveness::Idle,
             add_deadlines: VecDeque::new(),
@@ -280,12 +284,21 @@ impl Link {
     /// Returns events that recreate the stored state, apart from the `LinkInfo`.
     pub fn list_snapshot_events(&self) -> impl Iterator<Item = LinkEvent> {
         let settles = self.received_settles.iter().map(|&(settle, tag)| LinkEvent::PlainSettleReceived(settle, tag));
-        settles.chain([LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone())])
+        settles.chain([
+            LinkEvent::PeerIncarnationObserved(self.peer_incarnation),
+            LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone()),
+        ])
     }
 
     /// Keeps a paid incoming HTLC for its payer, since it may be the leg of a swap.
     pub fn record_plain_settle(&mut self, settle: SettledHtlc, tag: CircuitTag) {
         self.log_event(LinkEvent::PlainSettleReceived(settle, tag));
+    }
+
+    pub fn record_peer_incarnation(&mut self, incarnation: u64) {
+        if self.peer_incarnation != incarnation {
+            self.log_event(LinkEvent::PeerIncarnationObserved(incarnation));
+        }
     }
 
     pub fn apply_event(&mut self, event: &LinkEvent) {
@@ -310,6 +323,7 @@ impl Link {
                 }
                 self.received_settles.push_back((settle, tag));
             }
+            LinkEvent::PeerIncarnationObserved(incarnation) => self.peer_incarnation = *incarnation,
             LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),
             LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
             LinkEvent::Replaced(replacement, settle_log) => {

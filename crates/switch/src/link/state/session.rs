@@ -124,6 +124,7 @@ impl Link {
             recent_settles: has_recent_settles.then(|| self.settle_log.list_settles()),
             tags: Side::BOTH.map(|payer| self.list_tags(circuits, payer)),
             received_settles: settles.copied().collect(),
+            receiver_incarnation: self.peer_incarnation,
         }));
         context.outbox.push_durable(Output::Message { peer: self.peer(), message });
     }
