@@ -107,3 +107,18 @@ fn queued_channel_rules_do_not_replace_newer_ones() {
         assert_eq!(rules, ChannelRules::default(), "is_reloaded {is_reloaded}");
     }
 }
+
+#[test]
+fn alias_follows_a_pending_announcement() {
+    // The first is the alias in the genesis.
+    for expected_alias in ["0", "newest"] {
+        let mut world = start_pair();
+        for alias in ["pending", expected_alias] {
+            world.execute_command(A, |switch| switch.set_alias(alias.into()));
+        }
+        world.run_for(5 * LONG_TICK_MS);
+        let state = world.get_ledger_state();
+        assert!(state.build_graph_snapshot().nodes.iter().any(|node| node.alias == expected_alias));
+        assert_eq!(state.transaction_counts().announce_node, 2);
+    }
+}

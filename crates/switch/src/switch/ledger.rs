@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sablewire_proto::{
     LockHash, Msat, Tick,
-    graph::GraphNode,
+    graph::{GraphNode, GraphUpdate},
     ledger::{
         ChannelRules, Claim, Heartbeat, LedgerEvent, LedgerRequest, MAX_CLAIM_COUNT, Operation, Receipt, Registration,
         RegistryAnswer,
@@ -214,6 +214,11 @@ impl Switch {
             (Purpose::LostPayments { .. }, _, Receipt::Registered(registrations)) => {
                 self.own_registrations.extend(index_registrations(registrations));
                 self.state.links.list_scids().into_iter().for_each(|scid| self.apply_own_registrations(scid));
+            }
+            // The alias can have changed while the transaction was pending.
+            (_, Operation::AnnounceNode(node), _) => {
+                self.router.graph.apply_update(GraphUpdate::UpsertNode(node));
+                self.announce_node();
             }
             (_, Operation::UpdatePolicy { scid, policy }, _) => {
                 self.state.links.get_mut(scid).record_published_policy(policy);
