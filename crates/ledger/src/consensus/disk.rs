@@ -30,7 +30,7 @@ pub(super) struct DiskRecord {
     /// By replica index. Each catch-up raises the replica's number on all replicas, which marks its earlier disks as
     /// replaced even where their own witnesses cannot know it.
     pub incarnations: BTreeMap<u64, u64>,
-    /// How often the operator has accepted a loss of blocks.
+    /// Rises to the Unix time in ms whenever the operator accepts a loss of blocks, so that two restores of one copy differ.
     pub reset_count: u64,
 }
 

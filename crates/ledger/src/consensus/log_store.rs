@@ -145,7 +145,10 @@ impl LogStore {
         if disk.state == DiskState::Incomplete && !allows_data_loss {
             return disk.state.reject_stale_disk(config);
         }
-        disk.reset_count += u64::from(allows_data_loss);
+        if allows_data_loss {
+            let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            disk.reset_count = now_ms.max(disk.reset_count + 1);
+        }
         disk.state = DiskState::Trusted;
         Ok(durable.finish_opening().with_context(|| describe_directory(config))?)
     }

@@ -12,7 +12,7 @@ use borsh::BorshSerialize;
 use openraft::error::{CheckIsLeaderError, RaftError};
 use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement, EventMessage, LedgerStatus};
 use sablewire_proto::{
-    NodeId,
+    NodeId, Scid,
     crypto::Keyring,
     encode,
     ledger::{Block, ConnectionId, LedgerRequest, LedgerService},
@@ -152,8 +152,11 @@ impl Sequencer {
 
     async fn serve_as_leader(&mut self, input_receiver: &mut mpsc::Receiver<Input>) -> anyhow::Result<Infallible> {
         self.confirm_leadership().await?;
+        // A ledger opens fewer than one channel per millisecond on average.
+        let last_reserved_scid = Scid(self.store.get_reset_count());
         // A restarted leader keeps its term but not its commit index, which this empty block establishes again.
-        self.commit_block(&Block { new_epoch_id: Some(rand::random()), ..Block::default() }).await?;
+        self.commit_block(&Block { new_epoch_id: Some(rand::random()), last_reserved_scid, ..Block::default() })
+            .await?;
         self.hints.is_leader.send_replace(true);
         tracing::info!(tick = self.service.lock().state().tick().0, "serving as the leader");
 

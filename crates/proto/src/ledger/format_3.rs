@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 
 use super::{Block, LedgerState};
 
-/// `standby_records`, which format 3 omits while it is empty, and the collections that follow it.
-const APPENDED_COLLECTION_COUNT: usize = 2;
+/// `standby_records`, which format 3 omits while it is empty, and the fields that follow it.
+const MAX_APPENDED_BYTES: usize = 2 * size_of::<u32>() + size_of::<crate::Scid>();
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
     decode_with_empty_collections(bytes)
@@ -19,5 +19,5 @@ pub fn decode_block(bytes: &[u8]) -> io::Result<Block> {
 
 /// An empty collection is encoded as its length, a `u32`.
 fn decode_with_empty_collections<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
-    T::deserialize_reader(&mut bytes.chain(&[0; APPENDED_COLLECTION_COUNT * size_of::<u32>()][..]))
+    T::deserialize_reader(&mut bytes.chain(&[0; MAX_APPENDED_BYTES][..]))
 }

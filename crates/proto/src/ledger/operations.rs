@@ -53,6 +53,7 @@ impl LedgerState {
         }
         self.is_ticking |= block.clock != ClockAction::Hold;
         self.checkpoints.record_block(block.new_epoch_id);
+        self.last_assigned_scid = self.last_assigned_scid.max(block.last_reserved_scid);
         block.grants.iter().for_each(|grant| self.store_grant(grant));
         block.standby_records.iter().for_each(|(node_id, record)| self.store_standby_record(*node_id, record));
         block

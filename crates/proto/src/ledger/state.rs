@@ -52,6 +52,8 @@ pub struct Block {
     pub grants: Vec<Signed<NodeGrant>>,
     pub standby_records: Vec<(NodeId, StandbyRecord)>,
     pub token_generations: BTreeMap<NodeId, u32>,
+    /// No scid up to this one is assigned any more, because lost blocks may have done so.
+    pub last_reserved_scid: Scid,
 }
 
 /// The applied transactions by operation. Repeats, rejections and transactions without effect are not counted.

@@ -18,6 +18,7 @@ mod invoice_rules;
 mod jamming_controls;
 mod late_settles;
 mod launcher;
+mod ledger_data_loss;
 mod limits;
 mod metrics;
 mod network;

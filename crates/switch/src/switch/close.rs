@@ -30,7 +30,11 @@ impl Switch {
             ChannelStatus::Open => GraphUpdate::UpsertChannel(record.to_graph_channel()),
             _ => GraphUpdate::RemoveChannel(scid),
         });
-        if self.state.links.find(scid).is_some() {
+        if let Some(link) = self.state.links.find(scid) {
+            // A ledger that lost blocks before storage format 4 can have assigned the scid again.
+            if (link.info().record.nodes, link.info().record.deposits) != (record.nodes, record.deposits) {
+                return;
+            }
             self.state.links.get_mut(scid).set_record(record);
         } else {
             self.state.set_link_info(LinkInfo::new(record, side, self.context.config.default_policy));
@@ -40,6 +44,12 @@ impl Switch {
         }
         let link = self.state.links.get_mut(scid);
         link.expect_first_session(self.context.now());
+        // The ledger's operator has accepted the loss of the payout.
+        if !link.is_closed()
+            && matches!(link.info().phase, LinkPhase::PaidOut | LinkPhase::Frozen(CloseReason::Cooperative))
+        {
+            link.set_phase(LinkPhase::Frozen(CloseReason::OperatorRequest));
+        }
         // A link that was rebuilt in this cycle has not yet repeated the close agreement of its lost period.
         if matches!(status, ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }) {
             link.advance_cooperative_close(&mut self.context);

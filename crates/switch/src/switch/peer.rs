@@ -61,6 +61,7 @@ impl Switch {
         let link = self.state.links.get(scid);
         let peer = link.peer();
         if link.session() == Session::Inactive
+            && link.is_listed()
             && self.ledger.has_recent_heartbeat(self.context.now())
             && let Some(connection) = self.state.links.find_connection_mut(&peer)
         {

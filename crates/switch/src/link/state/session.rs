@@ -75,6 +75,11 @@ impl Link {
             || matches!(self.liveness, Liveness::Pinged { timeout_at, .. } if timeout_at <= now)
     }
 
+    /// The ledger has listed the channel to this process.
+    pub fn is_listed(&self) -> bool {
+        self.connecting_until.is_some()
+    }
+
     pub fn is_usable(&self, now: NodeTime) -> bool {
         self.is_in_service() && self.is_answering(now)
     }
