@@ -296,8 +296,8 @@ pub struct RegistryAnswer {
     pub registrations: Vec<Registration>,
     /// The queried locks with `expiry <= tick` and no registration before `expiry`, if there are any.
     pub statement: Option<Signed<ExpiryStatement>>,
-    /// A transaction of the querying node from another connection is still queued. It may be a claim that a restored
-    /// node has forgotten.
+    /// A registration of the querying node from another connection is still queued. A restored node may have
+    /// forgotten it.
     pub has_foreign_submission: bool,
 }
 

@@ -45,6 +45,8 @@ pub struct LedgerService {
     subscriptions: BTreeSet<(NodeId, ConnectionId)>,
     /// The connections that await the receipt of each pending `(author, nonce)`.
     submitters: BTreeMap<(NodeId, u64), Vec<ConnectionId>>,
+    /// The keys of `submitters` whose transactions register a lock.
+    pending_registrations: BTreeSet<(NodeId, u64)>,
     ownership: OwnershipTable,
     /// The newest update of each connection that the next [`Self::propose_grants`] judges.
     standby_updates: BTreeMap<ConnectionId, (NodeId, StandbyRecord)>,
@@ -65,6 +67,7 @@ impl LedgerService {
             connections: BTreeMap::new(),
             subscriptions: BTreeSet::new(),
             submitters: BTreeMap::new(),
+            pending_registrations: BTreeSet::new(),
             ownership: OwnershipTable::new(),
             standby_updates: BTreeMap::new(),
             token_generations: BTreeMap::new(),
@@ -408,6 +411,9 @@ impl LedgerService {
         submitters.retain(|id| *id != connection_id && self.connections.contains_key(id));
         submitters.push(connection_id);
         if !is_pending {
+            if let Operation::RegisterPreimages(_) | Operation::SettleLateInChannel { .. } = transaction.operation {
+                self.pending_registrations.insert((transaction.author, transaction.nonce));
+            }
             self.insert_into_mempool(transaction);
         }
     }
@@ -438,6 +444,7 @@ impl LedgerService {
     }
 
     fn deliver_receipt(&mut self, author: NodeId, nonce: u64, receipt: Receipt) {
+        self.pending_registrations.remove(&(author, nonce));
         for connection_id in self.submitters.remove(&(author, nonce)).unwrap_or_default() {
             self.events.push_back((connection_id, LedgerEvent::Receipt { nonce, receipt: receipt.clone() }));
         }
@@ -456,8 +463,8 @@ impl LedgerService {
         let statement = (!locks.is_empty())
             .then(|| Signed::new(ExpiryStatement { locks }, &*self.keyring, &self.keyring.node_id()));
         let author = self.connections[&connection_id].node_id;
-        let mut pending = self.submitters.range((author, 0)..=(author, u64::MAX));
-        let has_foreign_submission = pending.any(|(_, submitters)| !submitters.contains(&connection_id));
+        let mut pending = self.pending_registrations.range((author, 0)..=(author, u64::MAX));
+        let has_foreign_submission = pending.any(|key| !self.submitters[key].contains(&connection_id));
         LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement, has_foreign_submission })
     }
 }

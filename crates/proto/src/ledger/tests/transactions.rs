@@ -172,6 +172,8 @@ fn registry_answer_shows_a_queued_transaction_of_an_earlier_connection() {
         };
         answer.has_foreign_submission
     };
+    harness.submit_operation(A, Operation::Transfer { payee: harness.keys[B].node_id(), amount: Msat(1) });
+    assert!(!has_foreign_submission(&mut harness, new_connection));
     harness.submit_operation(A, create_registration(0..1, 9));
     let connections = [new_connection, ConnectionId(A as u64), ConnectionId(B as u64)];
     assert_eq!(connections.map(|id| has_foreign_submission(&mut harness, id)), [true, false, false]);
