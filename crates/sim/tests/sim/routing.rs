@@ -119,6 +119,17 @@ fn unknown_channel_failure_refreshes_the_graph_and_retries() {
 }
 
 #[test]
+fn accepted_channel_is_usable_before_its_first_policy_is_published() {
+    // The checker models only the channels of the genesis state.
+    let mut world = start_network(&[[A, B]], |config| (config.is_checked, config.ledger.tick_ms) = (false, 4000));
+    let (peer, push) = (world.plan.node_ids[B as usize], DEPOSIT + DEPOSIT);
+    world.execute_command(A, |switch| switch.open_channel(1, peer, push, push, false).unwrap());
+    wait_until(&mut world, |world| get_info(world, B).active_channel_count == 2);
+    world.run_for(100);
+    assert_settled(&complete_payment(&mut world, [B, A], DEPOSIT + AMOUNT, PaymentOptions::default()), 1);
+}
+
+#[test]
 fn first_hop_can_spend_its_whole_balance_including_an_htlc_that_just_failed() {
     let mut world = start_line();
     let request = InvoiceRequest { amount_msat: DEPOSIT, ..build_request(HoldAction::Fail, 0) };

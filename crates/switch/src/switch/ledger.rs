@@ -59,6 +59,7 @@ impl Switch {
             LedgerEvent::PeerGrants(grants) => grants.iter().for_each(|grant| self.handle_peer_grant(grant)),
             LedgerEvent::Channels(records) => {
                 records.into_iter().for_each(|record| self.handle_channel_record(record));
+                self.add_unpublished_policies_to_graph();
                 self.state.recovery.complete_channel_list(self.context.clock.wall_time());
                 self.wake_all_orphans();
             }
@@ -73,10 +74,12 @@ impl Switch {
             LedgerEvent::GraphSnapshot(snapshot) => {
                 self.ledger.set_graph_version(snapshot.version);
                 self.router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
+                self.add_unpublished_policies_to_graph();
             }
             LedgerEvent::GraphUpdates { version, updates } => {
                 self.ledger.set_graph_version(version);
                 updates.into_iter().for_each(|update| self.router.graph.apply_update(update));
+                self.add_unpublished_policies_to_graph();
             }
         }
         self.run_ready_tasks();
@@ -135,6 +138,17 @@ impl Switch {
             // The ledger replaces a queued transaction with this one.
             self.submissions.cancel(&Purpose::ChannelRules);
             self.submissions.submit(&mut self.context, Purpose::ChannelRules, operation);
+        }
+    }
+
+    /// Lets own payments use an accepted channel before the ledger has applied this node's first policy for it.
+    fn add_unpublished_policies_to_graph(&mut self) {
+        for info in self.state.links.iter().filter(|link| link.is_in_service()).map(|link| link.info()) {
+            if info.record.policies[info.side.index()].is_none() {
+                let mut channel = info.record.to_graph_channel();
+                channel.policies[info.side.index()] = Some(info.policy);
+                self.router.graph.apply_update(GraphUpdate::UpsertChannel(channel));
+            }
         }
     }
 
