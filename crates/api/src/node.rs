@@ -125,7 +125,7 @@ pub struct NodeInfo {
     pub address: String,
     /// An estimate from the last heartbeat.
     pub tick: Tick,
-    /// The node has a recent ledger heartbeat.
+    /// The node has a ledger connection, and a recent heartbeat on it.
     pub is_synced: bool,
     pub is_draining: bool,
     /// The disk is a backup, a copy or empty, and some channel has not been rebuilt yet.

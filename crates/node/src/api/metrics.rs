@@ -79,7 +79,7 @@ impl Scrape {
     fn encode_node_state(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let info = &self.info;
         let gauges = [
-            ("is_synced", info.is_synced.into(), "1 if the node has a recent ledger heartbeat."),
+            ("is_synced", info.is_synced.into(), "1 if the ledger connection has a recent heartbeat."),
             ("is_draining", info.is_draining.into(), "1 if the node is draining."),
             ("is_stale", info.is_stale.into(), "1 while a channel awaits its rebuild after a stale start."),
             ("has_lost_data", info.has_lost_data.into(), "1 if totals and histories omit a lost period."),
