@@ -135,7 +135,7 @@ fn cover_price(
     let charge = Charge::Collateral {
         locked_msat: collateral_msat as f32,
         pair_msat: (locked_fraction * records.fees_msat) as f32,
-        outgoing_msat: (locked_fraction * outgoing_fees_msat) as f32,
+        outgoing_msat: collateral_msat as f32,
     };
     Ok((charge, Price { allowance: stall * price.allowance, collateral }))
 }
