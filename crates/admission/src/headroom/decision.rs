@@ -131,11 +131,13 @@ fn cover_price(
         let limit_msat = UNENDORSED_SHARE * reputation_msat;
         Rule::Collateral.check_reputation(exposure.unendorsed_locked_msat, collateral_msat, limit_msat)?;
     }
-    let locked_fraction = (collateral_msat / reputation_msat).min(1.0);
+    let passed_price = Price { allowance: stall * price.allowance, collateral };
+    let locked_msat = collateral_msat.min(scoring::compute_max_stake_msat(context.config, passed_price.allowance));
+    let locked_fraction = (locked_msat / reputation_msat).min(1.0);
     let charge = Charge::Collateral {
-        locked_msat: collateral_msat as f32,
+        locked_msat: locked_msat as f32,
         pair_msat: (locked_fraction * records.fees_msat) as f32,
-        outgoing_msat: collateral_msat as f32,
+        outgoing_msat: locked_msat as f32,
     };
-    Ok((charge, Price { allowance: stall * price.allowance, collateral }))
+    Ok((charge, passed_price))
 }

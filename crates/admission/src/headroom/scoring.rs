@@ -32,6 +32,13 @@ pub(crate) fn compute_allowance(score: &ChannelScore, decay: Decay) -> f64 {
     if credit >= 0.0 { 1.0 + credit.sqrt() } else { 1.0 / (1.0 - CREDIT_PENALTY * credit) }
 }
 
+/// Returns the most that an HTLC may lock and forfeit if it is passed on with `allowance_price`. Where an allowance can
+/// cover that price, the holder need not stake any collateral, so each unit of it counts as one payment.
+pub(super) fn compute_max_stake_msat(config: &AdmissionConfig, allowance_price: f64) -> f64 {
+    let max_allowance = 1.0 + f64::from(config.max_credit).sqrt();
+    if allowance_price <= max_allowance { allowance_price * NOMINAL_FEE_MSAT } else { f64::INFINITY }
+}
+
 pub(crate) fn count_payments(score: &ChannelScore, decay: Decay) -> f64 {
     (score.revenue.get_value(decay) + score.outgoing_fees.get_value(decay)) / NOMINAL_FEE_MSAT
 }
