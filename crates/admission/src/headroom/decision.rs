@@ -28,6 +28,10 @@ const MIN_SENDER_SHARE: f64 = 1.0 / 4096.0;
 const MAX_RANK_STALL: f64 = 16.0;
 const MAX_ALLOWANCE_STALL: f64 = 4.0;
 const MAX_COLLATERAL_STALL: f64 = 32.0;
+/// Any new identity covers this allowance price.
+const NEWCOMER_ALLOWANCE: f64 = 1.0;
+/// Collateral up to this part of a pair's reputation is small. A jam raises its own price beyond it.
+const SMALL_COLLATERAL_SHARE: f64 = 1.0 / 128.0;
 
 /// The records of a request's pair of peers.
 struct PairRecords<'a> {
@@ -112,26 +116,35 @@ fn cover_price(
     if price.is_zero() {
         return Ok((Charge::None, Price::default()));
     }
-    let (exposure, stall) = (&records.exposure, records.stall.min(MAX_ALLOWANCE_STALL));
+    let exposure = &records.exposure;
     let revenue_msat = records.incoming.revenue.get_value(decay).max(1.0);
     let outgoing_fees_msat = records.outgoing.outgoing_fees.get_value(decay).max(0.0);
     let outgoing_share = (outgoing_fees_msat / context.reputation.total_fees.get_value(decay).max(1.0)).min(1.0);
     let reputation_msat =
         (1.0 - OUTGOING_CHANNEL_WEIGHT) * records.fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
     // No pair covers more than the whole revenue, so the bound only keeps the number finite.
-    let collateral_msat = (records.stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
-    let collateral = collateral_msat / (DELEGATED_SHARE * reputation_msat);
+    let compute_collateral_msat =
+        |stall: f64| (stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
+    let compute_passed_price = |stall: f64| Price {
+        allowance: stall.min(MAX_ALLOWANCE_STALL) * price.allowance,
+        collateral: compute_collateral_msat(stall) / (DELEGATED_SHARE * reputation_msat),
+    };
 
-    let cost = stall * price.allowance * pricing::compute_expiry_factor(request);
+    let base_cost = price.allowance * pricing::compute_expiry_factor(request);
+    let cost = records.stall.min(MAX_ALLOWANCE_STALL) * base_cost;
     if cost <= compute_allowance(records.outgoing, decay) - exposure.allowance_cost {
-        return Ok((Charge::Allowance { cost: cost as f32 }, Price { collateral, ..price }));
+        return Ok((Charge::Allowance { cost: cost as f32 }, compute_passed_price(1.0)));
     }
+
+    // Anyone can stall a pair of honest forwarders, and only a fulfill ends the stall, so low prices must pass it.
+    let is_small = is_endorsed && compute_collateral_msat(1.0) <= SMALL_COLLATERAL_SHARE * reputation_msat;
+    let stall = if is_small || (is_endorsed && base_cost <= NEWCOMER_ALLOWANCE) { 1.0 } else { records.stall };
+    let (collateral_msat, passed_price) = (compute_collateral_msat(stall), compute_passed_price(stall));
     Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
     if !is_endorsed {
         let limit_msat = UNENDORSED_SHARE * reputation_msat;
         Rule::Collateral.check_reputation(exposure.unendorsed_locked_msat, collateral_msat, limit_msat)?;
     }
-    let passed_price = Price { allowance: stall * price.allowance, collateral };
     let locked_msat = collateral_msat.min(scoring::compute_max_stake_msat(context.config, passed_price.allowance));
     let locked_fraction = (locked_msat / reputation_msat).min(1.0);
     let charge = Charge::Collateral {
