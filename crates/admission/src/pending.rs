@@ -45,11 +45,12 @@ impl PendingHtlcs {
         self.endorsed_progress.record_fulfill();
     }
 
-    /// Returns the lowest rank, no lower than `claimed`, that the pending HTLCs leave for one more.
-    pub fn find_rank(&self, claimed: Rank, amount_msat: u64) -> (Rank, RankClasses) {
+    /// Returns the lowest rank, no lower than `claimed`, that the pending HTLCs leave for one more. `stall` multiplies
+    /// only what the pair holds, so that the stalls of successive hops do not compound.
+    pub fn find_rank(&self, claimed: Rank, amount_msat: u64, stall: f64) -> (Rank, RankClasses) {
         let size = compute_sizes(amount_msat)[1] as f64;
-        let (slots, slot_class) = find_free_class(&self.class_sums[0], claimed.slots, 1.0);
-        let (liquidity, liquidity_class) = find_free_class(&self.class_sums[1], claimed.liquidity * size, size);
+        let (slots, slot_class) = find_free_class(&self.class_sums[0], claimed.slots, 1.0, stall);
+        let (liquidity, liquidity_class) = find_free_class(&self.class_sums[1], claimed.liquidity * size, size, stall);
         (Rank { slots, liquidity: liquidity / size }, [slot_class, liquidity_class])
     }
 
@@ -72,12 +73,12 @@ fn compute_sizes(amount_msat: u64) -> [u64; 2] {
     [1, amount_msat.div_ceil(UNIT_MSAT).max(1)]
 }
 
-fn find_free_class(sums: &[u64; CLASS_COUNT], claimed: f64, size: f64) -> (f64, u8) {
+fn find_free_class(sums: &[u64; CLASS_COUNT], claimed: f64, size: f64, stall: f64) -> (f64, u8) {
     let (mut class, mut bound, mut load) = (0, 1.0, size + sums[0] as f64);
     while claimed.max(load) > bound && class + 1 < CLASS_COUNT {
         class += 1;
         bound *= 2.0;
         load += sums[class] as f64;
     }
-    (claimed.max(load), class as u8)
+    (claimed.max(stall * load), class as u8)
 }

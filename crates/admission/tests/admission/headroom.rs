@@ -148,8 +148,8 @@ fn forged_rank_is_replaced_and_other_senders_keep_theirs() {
     line.settle_payments(&jam_route, 100);
     // Every jam claims the best rank. Eight codes are one doubling, and a lower code is a higher rank.
     let jams = [(); 64].map(|()| line.add_htlc(&jam_route, &build_request()).unwrap());
-    // 64 HTLCs, half of the reputation, and a stall of 16 at both hops.
-    assert_eq!(jams[63][1].headroom.0[2], u8::MAX - 8 * (6 + 1 + 4 + 4));
+    // 64 HTLCs, half of the reputation, and a stall of 16, which the second hop does not repeat.
+    assert_eq!(jams[63][1].headroom.0[2], u8::MAX - 8 * (6 + 1 + 4));
     // Half of the reputation, and the stall of the shared pair.
     assert_eq!(line.add_htlc(&victim_route, &build_request()).unwrap()[1].headroom.0[2], u8::MAX - 8 * (1 + 4));
 }
