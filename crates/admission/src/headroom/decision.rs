@@ -141,7 +141,10 @@ fn cover_price(
     let is_small = is_endorsed && compute_collateral_msat(1.0) <= SMALL_COLLATERAL_SHARE * reputation_msat;
     let stall = if is_small || (is_endorsed && base_cost <= NEWCOMER_ALLOWANCE) { 1.0 } else { records.stall };
     let (collateral_msat, passed_price) = (compute_collateral_msat(stall), compute_passed_price(stall));
-    Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
+    // The allowances of enough identities add up to any reputation.
+    if !is_small {
+        Rule::Collateral.check_reputation(exposure.locked_msat, collateral_msat, reputation_msat)?;
+    }
     if !is_endorsed {
         let limit_msat = UNENDORSED_SHARE * reputation_msat;
         Rule::Collateral.check_reputation(exposure.unendorsed_locked_msat, collateral_msat, limit_msat)?;

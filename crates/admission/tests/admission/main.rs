@@ -3,4 +3,5 @@ mod bolt;
 mod common;
 mod headroom;
 mod reserve;
+mod shared_pairs;
 mod support;

@@ -1,0 +1,245 @@
+//! Attacks on the accounts of honest forwarders that a customer shares with the attacker.
+
+use sablewire_admission::*;
+
+use crate::support::{build_link, build_request};
+
+const CUSTOMER_PAYMENT_COUNT: usize = 200;
+const PAYMENT_INTERVALS_MS: [u64; 3] = [100, 1000, 10_000];
+const PAYMENT_REPUTATION_MSAT: i64 = 1000;
+
+/// Forwarder `i` lies between the channels `i` and `i + 1` of the customer's route.
+struct Network {
+    forwarders: Vec<Admission>,
+    now_ms: u64,
+}
+
+/// A route that enters at the forwarder `first_index` and leaves at the forwarder `last_index`.
+#[derive(Clone, Copy)]
+struct Route {
+    sender_id: u64,
+    first_index: usize,
+    last_index: usize,
+    receiver_id: u64,
+}
+
+/// The grants of an HTLC, by forwarder index.
+type Htlc = Vec<(usize, Grant)>;
+
+impl Network {
+    fn new(hop_count: usize) -> Self {
+        let build_forwarder = |_| Admission::new(AdmissionConfig::default(), Reputation::default());
+        let mut network = Self { forwarders: (1..hop_count).map(build_forwarder).collect(), now_ms: 0 };
+        network.settle_payments(network.get_customer_route(), CUSTOMER_PAYMENT_COUNT);
+        network
+    }
+
+    fn get_customer_route(&self) -> Route {
+        let forwarder_count = self.forwarders.len();
+        Route { sender_id: 0, first_index: 0, last_index: forwarder_count - 1, receiver_id: forwarder_count as u64 }
+    }
+
+    fn add_htlc(&mut self, route: Route, template: &Request) -> Result<Htlc, Refusal> {
+        self.now_ms += 1;
+        let (mut request, mut htlc) = (Request { now_ms: self.now_ms, tick_ms: 1000, ..template.clone() }, Htlc::new());
+        for index in route.first_index..=route.last_index {
+            let incoming_id = if index == route.first_index { route.sender_id } else { index as u64 };
+            let outgoing_id = if index == route.last_index { route.receiver_id } else { index as u64 + 1 };
+            (request.incoming, request.outgoing) = (Some(build_link(incoming_id)), build_link(outgoing_id));
+            let grant = self.forwarders[index].evaluate(&request)?;
+            (request.is_endorsed, request.headroom) = (grant.is_endorsed, grant.headroom);
+            htlc.push((index, grant));
+        }
+        htlc.iter().for_each(|(index, grant)| self.forwarders[*index].occupy(grant));
+        Ok(htlc)
+    }
+
+    fn resolve_htlc(&mut self, htlc: &Htlc, hold_ms: u64, is_fulfilled: bool) {
+        let now_ms = self.now_ms;
+        for (index, grant) in htlc {
+            let forwarder = &mut self.forwarders[*index];
+            forwarder.resolve(grant, &Resolution { now_ms, hold_ms, is_fulfilled, was_peer_offline: false });
+            if is_fulfilled {
+                let settlement = Settlement { now_ms, delay_ms: 0, is_paid: true, was_peer_offline: false };
+                forwarder.record_settlement(grant, &settlement);
+            }
+        }
+    }
+
+    fn settle_payment(&mut self, route: Route) -> Result<(), Refusal> {
+        self.add_htlc(route, &build_request()).map(|htlc| self.resolve_htlc(&htlc, 0, true))
+    }
+
+    fn settle_payments(&mut self, route: Route, payment_count: usize) {
+        (0..payment_count).for_each(|_| self.settle_payment(route).unwrap());
+    }
+
+    /// Holds `slot_count` slots of the outgoing channel of the forwarder `index`, with receivers that have full credit.
+    fn jam_channel(&mut self, index: usize, slot_count: u32) {
+        let count_slots = |network: &Self| {
+            network.forwarders[index].describe_peer([index as u64 + 1], network.now_ms).outgoing_usage.htlc_count
+        };
+        let routes = (1000..1040).map(|sender_id| Route {
+            sender_id,
+            first_index: index,
+            last_index: index + 1,
+            receiver_id: 1000 + sender_id,
+        });
+        for route in routes.clone() {
+            self.settle_payments(route, 1);
+            self.settle_payments(Route { first_index: index + 1, ..route }, 8);
+        }
+        for route in routes {
+            while count_slots(self) < slot_count && self.add_htlc(route, &build_request()).is_ok() {}
+            if count_slots(self) >= slot_count {
+                return;
+            }
+        }
+        panic!("the jam holds {} of {slot_count} slots", count_slots(self));
+    }
+
+    fn assert_customer_settles(&mut self, interval_ms: u64, label: &str) {
+        for _ in 0..10 {
+            self.now_ms += interval_ms;
+            let result = self.settle_payment(self.get_customer_route());
+            assert_eq!(result, Ok(()), "{} forwarders, interval_ms {interval_ms}, {label}", self.forwarders.len());
+        }
+    }
+
+    /// Holds 12 HTLCs over the customer's forwarders, or as many as they admit.
+    fn stall_route(&mut self, route: Route) {
+        let add_htlc = |offset: u64| {
+            self.add_htlc(Route { receiver_id: route.receiver_id + offset % 4, ..route }, &build_request())
+        };
+        assert_ne!((0..12).map(add_htlc).filter(Result::is_ok).count(), 0);
+    }
+
+    /// Returns a route over the customer's forwarders whose receiver, and the next three, have full credit.
+    fn fund_holders(&mut self) -> Route {
+        let route = Route { sender_id: 100, receiver_id: 200, ..self.get_customer_route() };
+        (200..204).for_each(|receiver_id| self.settle_payments(Route { receiver_id, ..route }, 9));
+        route
+    }
+}
+
+/// Returns a request with the prices `2^allowance_exponent` and `2^collateral_exponent`.
+fn forge_request(allowance_exponent: i32, collateral_exponent: i32) -> Request {
+    let [allowance, collateral] = [allowance_exponent, collateral_exponent].map(|exponent| (48 - 8 * exponent) as u8);
+    Request { headroom: Headroom([allowance, collateral, u8::MAX, u8::MAX]), ..build_request() }
+}
+
+#[test]
+fn customer_passes_stalled_forwarders_after_a_jam() {
+    for hop_count in 3..=6 {
+        for interval_ms in PAYMENT_INTERVALS_MS {
+            for slot_count in [410, 425, 445] {
+                let mut network = Network::new(hop_count);
+                let route = network.fund_holders();
+                network.jam_channel(0, slot_count);
+                network.stall_route(route);
+                network.assert_customer_settles(interval_ms, &format!("slot_count {slot_count}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn customer_passes_stalled_forwarders_with_a_small_share_of_the_jammed_channel() {
+    for hop_count in 3..=6 {
+        let mut network = Network::new(hop_count);
+        let route = network.fund_holders();
+        let other_route = Route { sender_id: 0, first_index: 0, last_index: 1, receiver_id: 50 };
+        network.settle_payments(other_route, 50 * CUSTOMER_PAYMENT_COUNT);
+        network.jam_channel(0, 425);
+        network.stall_route(route);
+        network.assert_customer_settles(1000, "a share of 2%");
+    }
+}
+
+#[test]
+fn customer_passes_stalled_forwarders_on_both_sides_of_a_jam() {
+    for jammed_index in 1..=3 {
+        for interval_ms in PAYMENT_INTERVALS_MS {
+            let mut network = Network::new(6);
+            let route = network.fund_holders();
+            network.jam_channel(jammed_index, 435);
+            network.stall_route(route);
+            network.assert_customer_settles(interval_ms, &format!("jammed_index {jammed_index}"));
+        }
+    }
+}
+
+#[test]
+fn forged_prices_lock_no_more_than_the_attacker_has_staked() {
+    for hop_count in 3..=6 {
+        for interval_ms in PAYMENT_INTERVALS_MS {
+            let mut network = Network::new(hop_count);
+            let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+            network.settle_payments(route, 20);
+            for exponent in (-12..=2).rev().flat_map(|exponent| [exponent; 2]) {
+                _ = network.add_htlc(route, &Request { is_endorsed: false, ..forge_request(exponent, -25) });
+            }
+            for exponent in (-20..0).rev().flat_map(|exponent| [exponent; 3]) {
+                _ = network.add_htlc(Route { receiver_id: 201, ..route }, &forge_request(-11, exponent));
+            }
+            for (channel_id, forwarder) in (1..).zip(&network.forwarders) {
+                // 20 payments, and the allowances 4 and 1.
+                let locked_msat = forwarder.describe_peer([channel_id], network.now_ms).outgoing_locked_msat;
+                assert!(locked_msat <= 25 * PAYMENT_REPUTATION_MSAT, "{hop_count} hops, locked_msat {locked_msat}");
+            }
+            network.jam_channel(0, 430);
+            network.assert_customer_settles(interval_ms, "forged prices");
+        }
+    }
+}
+
+#[test]
+fn forged_prices_forfeit_no_more_than_the_attacker_has_staked() {
+    for hop_count in 3..=6 {
+        for first_index in 0..hop_count - 2 {
+            for (allowance_exponent, collateral_exponent) in
+                [-7, -3, 0, 3].into_iter().flat_map(|allowance| (-16..0).map(move |collateral| (allowance, collateral)))
+            {
+                let mut network = Network::new(hop_count);
+                let route = Route { sender_id: 100, first_index, receiver_id: 200, ..network.get_customer_route() };
+                network.settle_payments(route, 1);
+                // These use up the allowances, and stay pending.
+                for receiver_id in 201..206 {
+                    _ = network.add_htlc(
+                        Route { receiver_id, ..route },
+                        &Request { is_endorsed: false, ..forge_request(0, -25) },
+                    );
+                }
+                if let Ok(htlc) = network.add_htlc(route, &forge_request(allowance_exponent, collateral_exponent)) {
+                    network.resolve_htlc(&htlc, 2000, false);
+                }
+                for (channel_id, forwarder) in (1..).zip(&network.forwarders) {
+                    let penalty_msat = forwarder.describe_peer([channel_id], network.now_ms).outgoing_penalty_msat;
+                    assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "{hop_count} hops, penalty_msat {penalty_msat}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn customer_passes_forged_prices_to_300_new_receivers() {
+    for hop_count in 4..=6 {
+        let mut network = Network::new(hop_count);
+        let route =
+            Route { sender_id: 100, first_index: hop_count - 4, receiver_id: 200, ..network.get_customer_route() };
+        network.settle_payments(Route { last_index: route.first_index, ..route }, 100);
+        network.settle_payments(route, 1);
+        let mut receiver_id = 300;
+        for request in [0, -2]
+            .into_iter()
+            .flat_map(|allowance| (-24..-7).rev().map(move |collateral| forge_request(allowance, collateral)))
+        {
+            while receiver_id < 600 && network.add_htlc(Route { receiver_id, ..route }, &request).is_ok() {
+                receiver_id += 1;
+            }
+        }
+        let result = network.add_htlc(network.get_customer_route(), &forge_request(0, -10));
+        assert_eq!(result.err(), None, "{hop_count} hops");
+    }
+}

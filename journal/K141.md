@@ -1,0 +1,19 @@
+# K141: a forged headroom locks an honest pair's reputation
+
+**Found** by a model tester, with `jamming/forged_price_locks_honest_pair.py`. A customer went from 100% to 0%.
+
+**Cause.** The two prices are alternatives. With a tiny allowance price and a large collateral, an honest pair whose allowance was used up
+locked the collateral, while the holder behind it staked almost nothing.
+
+**Fix.** While the next hop may cover the price with an allowance, an HTLC locks at most one payment's reputation for each unit of that
+price. Hundreds of new identities can still add up to a small pair's reputation, so an endorsed HTLC whose collateral is at most 1/128 of
+that reputation passes whatever is locked.
+
+**Tests.** `forged_prices_lock_no_more_than_the_attacker_has_staked` and `customer_passes_forged_prices_to_300_new_receivers`.
+
+**Cost.** Collateral accumulates fully only above an allowance price of 4. With 483 small HTLCs, a pair can lock up to 3.8 times its reputation.
+
+**Rejected on paper.** Raising the passed allowance price once half is locked refuses small receivers beside any prepaid sink.
+Scaling the passed collateral by the sender's share lets a receiver lock all of a small sender's pair.
+
+**Remains.** Each new identity can still lock one payment's reputation, against HTLCs above 1/128.
