@@ -1,7 +1,8 @@
 //! Congestion control for a node's own payments.
 //!
 //! Refusing an add costs a forwarder nearly as much as forwarding it, so only senders can end an overload. While most of
-//! a sender's payments report a queue, it limits how many it has in flight and fails the others at once, without fees.
+//! a sender's payments report a queue, it limits how many it has in flight, and fails further ones over a queued hop at
+//! once, without fees. Other routes are never limited, because receivers can report any number of queues.
 
 use std::collections::BTreeMap;
 
@@ -16,11 +17,10 @@ const SHRINK_INTERVAL_MS: u64 = 500;
 /// An older payment is held or stalled, and uses no capacity.
 const MAX_COUNTED_AGE_MS: u64 = 4000;
 const MIN_WINDOW: usize = 2;
-const MAX_QUEUED_HOP_COUNT: usize = 16;
-/// With queues at this many hops that share no node, the window applies to every route, because most routes are never
-/// measured twice.
+const MAX_QUEUED_HOP_COUNT: usize = 64;
+/// With queues at this many hops that share no node, the window can fall to `MIN_WINDOW`, and no detour is tried.
 const WIDESPREAD_QUEUE_COUNT: usize = 3;
-/// Otherwise it applies to the routes through them, and only to a sender with enough payments to be their cause.
+/// Otherwise it applies only to a sender with enough payments to be their cause.
 const MIN_LOCAL_WINDOW: f32 = 16.0;
 /// The weight of one payment in the share of slow payments.
 const SAMPLE_WEIGHT: f32 = 0.125;
@@ -56,11 +56,9 @@ impl SendWindow {
         self.limit.take_if(|(_, reduced_at)| now.ms_since(*reduced_at) > MAX_COUNTED_AGE_MS);
         self.queued_hops.retain(|(_, reported_at)| now.ms_since(*reported_at) <= MAX_COUNTED_AGE_MS);
         let is_queued = |hop| self.queued_hops.iter().any(|(queued_hop, _)| *queued_hop == hop);
-        let (limit, hop_index) = match self.limit {
+        let (limit, hop_index) = match self.limit.and_then(|(limit, _)| Some((limit, route.position(is_queued)?))) {
             Some((limit, _)) if self.has_widespread_queues() => (limit, None),
-            Some((limit, _)) => route
-                .position(is_queued)
-                .map_or((f32::INFINITY, None), |index| (limit.max(MIN_LOCAL_WINDOW), Some(index))),
+            Some((limit, index)) => (limit.max(MIN_LOCAL_WINDOW), Some(index)),
             None => (f32::INFINITY, None),
         };
         let is_admitted = (self.in_flight.len() as f32) < if is_endorsed { limit } else { limit / 2.0 }
@@ -148,14 +146,28 @@ mod tests {
     }
 
     #[test]
-    fn only_widespread_queues_limit_other_routes() {
+    fn queues_never_limit_other_routes() {
+        let disjoint_hops: Vec<_> = (10..110).map(|node| [node, node + 100]).collect();
+        for hops in
+            [&[[0, 1], [2, 3]][..], &[[0, 1], [1, 2], [1, 3], [4, 1]], &[[8, 1], [8, 2], [3, 4]], &disjoint_hops]
+        {
+            let mut window = build_window(1000..1600, hops);
+            assert!(admit_payment(&mut window, 1600, 40, true, [8, 9]), "hops {hops:?}");
+            assert!(!admit_payment(&mut window, 1600, 41, true, hops[hops.len() - 1]), "hops {hops:?}");
+        }
+    }
+
+    #[test]
+    fn only_widespread_queues_limit_a_sender_with_few_payments() {
         for (hops, expected) in [
             (&[[0, 1], [2, 3]][..], true),
             (&[[0, 1], [1, 2], [1, 3], [4, 1]], true),
             (&[[0, 1], [1, 2], [2, 3]], false),
         ] {
-            let is_admitted = admit_payment(&mut build_window(1000..1600, hops), 1600, 40, true, [8, 9]);
-            assert_eq!(is_admitted, expected, "hops {hops:?}");
+            let mut window = build_window(1000..1600, hops);
+            (8..40).for_each(|index| window.finish_payment(index));
+            window.record_queue_delay(NodeTime(2100), 1000, build_hop(QUEUED_HOP));
+            assert_eq!(admit_payment(&mut window, 2100, 40, true, QUEUED_HOP), expected, "hops {hops:?}");
         }
     }
 }
