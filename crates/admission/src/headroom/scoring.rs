@@ -87,10 +87,6 @@ pub(crate) fn record_resolution(
         let add_share = |share: f64| (share + severity * f64::from(grant.excess.burst_share)).min(MAX_JAMMED_SHARE);
         reputation.get_score_mut(pair.1).jammed_share.update_value(build_jam_decay(decay), add_share);
     }
-    if grant.is_endorsed && period_count > 1.0 && !resolution.was_peer_offline {
-        let penalty_msat = severity * ENDORSEMENT_RISK * f64::from(grant.fee_msat);
-        reputation.get_score_mut(pair.0).incoming_penalty.add_value(decay, penalty_msat);
-    }
     match grant.charge {
         Charge::Allowance { cost } if grant.is_endorsed || !resolution.is_fulfilled => {
             let penalty = severity * CREDIT_PENALTY * f64::from(cost);

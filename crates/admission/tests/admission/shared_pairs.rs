@@ -243,3 +243,17 @@ fn customer_passes_forged_prices_to_300_new_receivers() {
         assert_eq!(result.err(), None, "{hop_count} hops");
     }
 }
+
+#[test]
+fn outage_of_a_distant_receiver_costs_no_standing() {
+    for is_fulfilled in [false, true] {
+        let mut network = Network::new(4);
+        let request = Request { fee_rate_ppm: 100_000, ..build_request() };
+        let htlc = network.add_htlc(network.get_customer_route(), &request).unwrap();
+        assert!(htlc.iter().all(|(_, grant)| grant.is_endorsed));
+        network.resolve_htlc(&htlc, 60_000, is_fulfilled);
+        for (channel_id, forwarder) in (0..).zip(&network.forwarders) {
+            assert_eq!(forwarder.describe_peer([channel_id], network.now_ms).incoming_penalty_msat, 0);
+        }
+    }
+}
