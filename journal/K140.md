@@ -8,12 +8,15 @@ which took a customer's discount at a jam further down its route.
 
 **Fix.** A hop that covers a price with its allowance passes it on without the stall. A stall does not multiply the collateral of an
 endorsed HTLC whose price a newcomer could cover, since a new identity gets that HTLC through anyway. Nor does it multiply collateral
-of at most 1/128 of the pair's reputation. In a rank, the stall multiplies only what the pair holds, not the received rank.
+of at most 1/256 of the pair's reputation. In a rank, the stall multiplies only what the pair holds, not the received rank.
 
 **Tests.** The three `customer_passes_stalled_forwarders_*` in `crates/admission/tests/admission/shared_pairs.rs`.
 `forged_rank_is_replaced_and_other_senders_keep_theirs` now expects one factor of 16, not two.
 
 **Cost.** A prepaid receiver takes the cheapest part of the reserve before its stall counts.
+
+**A failed attempt.** With a threshold of 1/128, `infrequent-one-pair-1x` fell from 99.8% to 87.2% (hub-heavy, seed 101). We halved the
+threshold, and a fully stalled pair now passes on an allowance price that no allowance covers, so that it locks the whole collateral. That run then kept 91.1%.
 
 **Rejected on paper.** Locking the stalled collateral but passing on the plain one lets a receiver lock 32 times its stake upstream.
 An attacker takes any probe that a stalled pair admits, and gains one HTLC whenever a stall lapses.

@@ -6,14 +6,14 @@
 locked the collateral, while the holder behind it staked almost nothing.
 
 **Fix.** While the next hop may cover the price with an allowance, an HTLC locks at most one payment's reputation for each unit of that
-price. Hundreds of new identities can still add up to a small pair's reputation, so an endorsed HTLC whose collateral is at most 1/128 of
+price. Hundreds of new identities can still add up to a small pair's reputation, so an endorsed HTLC whose collateral is at most 1/256 of
 that reputation passes whatever is locked.
 
 **Tests.** `forged_prices_lock_no_more_than_the_attacker_has_staked` and `customer_passes_forged_prices_to_300_new_receivers`.
 
-**Cost.** Collateral accumulates fully only above an allowance price of 4. With 483 small HTLCs, a pair can lock up to 3.8 times its reputation.
+**Cost.** Collateral accumulates fully only above an allowance price of 4. With 483 small HTLCs, a pair can lock up to 1.9 times its reputation.
 
 **Rejected on paper.** Raising the passed allowance price once half is locked refuses small receivers beside any prepaid sink.
 Scaling the passed collateral by the sender's share lets a receiver lock all of a small sender's pair.
 
-**Remains.** Each new identity can still lock one payment's reputation, against HTLCs above 1/128.
+**Remains.** Each new identity can still lock one payment's reputation, against HTLCs above 1/256.

@@ -31,7 +31,7 @@ const MAX_COLLATERAL_STALL: f64 = 32.0;
 /// Any new identity covers this allowance price.
 const NEWCOMER_ALLOWANCE: f64 = 1.0;
 /// Collateral up to this part of a pair's reputation is small. A jam raises its own price beyond it.
-const SMALL_COLLATERAL_SHARE: f64 = 1.0 / 128.0;
+const SMALL_COLLATERAL_SHARE: f64 = 1.0 / 256.0;
 
 /// The records of a request's pair of peers.
 struct PairRecords<'a> {
@@ -126,12 +126,15 @@ fn cover_price(
     // No pair covers more than the whole revenue, so the bound only keeps the number finite.
     let compute_collateral_msat =
         |stall: f64| (stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
+    let expiry_factor = pricing::compute_expiry_factor(request);
+    // At this bound, a price that no newcomer covers exceeds every allowance, so its whole collateral is locked.
+    let max_passed_stall = MAX_ALLOWANCE_STALL * if is_endorsed { expiry_factor } else { 1.0 };
     let compute_passed_price = |stall: f64| Price {
-        allowance: stall.min(MAX_ALLOWANCE_STALL) * price.allowance,
+        allowance: stall.min(max_passed_stall) * price.allowance,
         collateral: compute_collateral_msat(stall) / (DELEGATED_SHARE * reputation_msat),
     };
 
-    let base_cost = price.allowance * pricing::compute_expiry_factor(request);
+    let base_cost = price.allowance * expiry_factor;
     let cost = records.stall.min(MAX_ALLOWANCE_STALL) * base_cost;
     if cost <= compute_allowance(records.outgoing, decay) - exposure.allowance_cost {
         return Ok((Charge::Allowance { cost: cost as f32 }, compute_passed_price(1.0)));
