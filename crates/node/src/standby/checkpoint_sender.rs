@@ -17,7 +17,7 @@ use sablewire_transport::Connection;
 use tokio::{runtime, sync::oneshot};
 
 use super::messages::{
-    CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, REPLAY_DIRECTORY, RESULT_DIRECTORY,
+    CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, REPLAY_DIRECTORY, RESULT_DIRECTORY, Record,
 };
 use crate::{
     driver::DriverHandle,
@@ -43,7 +43,7 @@ struct FileVersion {
 struct FileSender {
     connection: Connection,
     data_directory: PathBuf,
-    /// The standby's files from earlier sessions that have not been compared yet.
+    /// The standby's files from earlier sessions that the first checkpoint has not compared yet.
     inventory: Inventory,
     /// Of the previous checkpoint and of the current one.
     versions: [BTreeMap<String, FileVersion>; 2],
@@ -84,14 +84,24 @@ impl FileSender {
             // Retention moves forwards to another file, which a listing from before the move lacks.
             while !self.send_directory(HISTORY_DIRECTORY, history_end).await? {}
             self.send_directory(REPLAY_DIRECTORY, None).await?;
-            self.versions[0] = mem::take(&mut self.versions[1]);
-            let end = CheckpointMessage::End {
-                snapshot,
-                file_names: self.versions[0].keys().cloned().collect(),
-                history_end: history_end.map(|end| (end.segment_first_index, end.segment_length)),
-            };
-            self.connection.writer.send_value(&end).await?;
+            self.end_checkpoint(snapshot, history_end).await?;
         }
+    }
+
+    async fn end_checkpoint(
+        &mut self,
+        snapshot: Option<Record>,
+        history_end: Option<HistoryPosition>,
+    ) -> anyhow::Result<()> {
+        self.versions[0] = mem::take(&mut self.versions[1]);
+        // The standby may delete each file that `file_names` lacks.
+        self.inventory.clear();
+        let end = CheckpointMessage::End {
+            snapshot,
+            file_names: self.versions[0].keys().cloned().collect(),
+            history_end: history_end.map(|end| (end.segment_first_index, end.segment_length)),
+        };
+        Ok(self.connection.writer.send_value(&end).await?)
     }
 
     /// A segment stays readable after a merge has deleted its file.
@@ -199,3 +209,6 @@ pub fn list_mirrored_files(data_directory: &Path, directory: &str) -> io::Result
     names.sort_unstable();
     Ok(names)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,71 @@
+use sablewire_proto::crypto::{Keyring, Keys};
+use sablewire_store::files;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use super::*;
+use crate::standby::{
+    checkpoint_receiver::CheckpointReceiver,
+    messages::{MIRRORED_DIRECTORIES, create_transport},
+};
+
+struct TestSession {
+    sender: FileSender,
+    receiver: CheckpointReceiver,
+    standby_directory: PathBuf,
+    _root: TempDir,
+}
+
+fn create_file(data_directory: &Path, name: &str) {
+    let path = data_directory.join(name);
+    files::create_private_directory(path.parent().unwrap()).unwrap();
+    fs::write(path, name).unwrap();
+}
+
+impl TestSession {
+    /// Returns after the initial copy from a primary without files to a standby that has `names`.
+    async fn start(names: &[&str]) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let [data_directory, standby_directory] = ["primary", "standby"].map(|name| root.path().join(name));
+        names.iter().for_each(|name| create_file(&standby_directory, name));
+        let keyring = Arc::new(Keys::from_seed(&[1; 32]));
+        let mut transport = create_transport(Arc::clone(&keyring), keyring.node_id());
+        transport.handshake_timeout *= 20;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async { transport.accept(listener.accept().await.unwrap().0).await };
+        let (mut connection, other) = tokio::try_join!(transport.connect(&address, keyring.node_id()), accept).unwrap();
+        let (ready, initial_copy) = oneshot::channel();
+        let receiver = CheckpointReceiver::spawn(other, standby_directory.clone(), ready);
+        let inventory = connection.reader.receive_value().await.unwrap();
+        let sender = FileSender { connection, data_directory, inventory, versions: Default::default() };
+        let mut session = Self { sender, receiver, standby_directory, _root: root };
+        session.answer_request().await;
+        initial_copy.await.unwrap();
+        session
+    }
+
+    async fn answer_request(&mut self) {
+        let CheckpointRequest { has_snapshot } = self.sender.connection.reader.receive_value().await.unwrap();
+        for directory in MIRRORED_DIRECTORIES {
+            assert!(self.sender.send_directory(directory, None).await.unwrap());
+        }
+        self.sender.end_checkpoint(has_snapshot.then(Record::default), None).await.unwrap();
+    }
+
+    async fn complete_checkpoint(&mut self) {
+        self.receiver.request_checkpoint();
+        self.answer_request().await;
+        self.receiver.receive_checkpoint().await.unwrap().completion.send(()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn file_that_the_standby_has_listed_and_deleted_is_sent() {
+    let mut session = TestSession::start(&["history/file"]).await;
+    let path = session.standby_directory.join("history/file");
+    assert!(!path.exists());
+    create_file(&session.sender.data_directory, "history/file");
+    session.complete_checkpoint().await;
+    assert_eq!(fs::read(path).unwrap(), b"history/file");
+}
