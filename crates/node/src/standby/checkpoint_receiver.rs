@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     checkpoint_sender::list_mirrored_files,
-    messages::{CheckpointMessage, CheckpointRequest, Inventory, MIRRORED_DIRECTORIES, Record},
+    messages::{CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, Record},
 };
 use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
 
@@ -49,9 +49,10 @@ impl CheckpointReceiver {
         let task = task::spawn_blocking(move || {
             let receive_checkpoints = async {
                 connection.writer.send_value(&build_inventory(&data_directory).await?).await?;
-                // A former primary can have history that its successor never confirmed.
                 let (_, file_names) = receive_files(&mut connection, &data_directory, false).await?;
-                delete_other_files(&data_directory, &file_names)?;
+                // A former primary can have history that its successor never confirmed. The stored snapshot still needs
+                // the files of the other directories.
+                delete_other_files(&data_directory, &[HISTORY_DIRECTORY], &file_names)?;
                 _ = ready.send(());
                 loop {
                     request_receiver.recv().await.context("the session has ended")?;
@@ -60,7 +61,7 @@ impl CheckpointReceiver {
                     _ = sender
                         .send(Ok(Checkpoint { snapshot: snapshot.context("the snapshot is missing")?, completion }));
                     completed.await?;
-                    delete_other_files(&data_directory, &file_names)?;
+                    delete_other_files(&data_directory, &MIRRORED_DIRECTORIES, &file_names)?;
                 }
             };
             runtime::Handle::current().block_on(async {
@@ -175,8 +176,8 @@ async fn receive_file(
     Ok(())
 }
 
-fn delete_other_files(data_directory: &Path, sorted_names: &[String]) -> io::Result<()> {
-    for directory in MIRRORED_DIRECTORIES {
+fn delete_other_files(data_directory: &Path, directories: &[&str], sorted_names: &[String]) -> io::Result<()> {
+    for directory in directories {
         let mut names = list_mirrored_files(data_directory, directory)?;
         names.retain(|name| sorted_names.binary_search(name).is_err());
         names.iter().try_for_each(|name| fs::remove_file(data_directory.join(name)))?;

@@ -69,3 +69,15 @@ async fn file_that_the_standby_has_listed_and_deleted_is_sent() {
     session.complete_checkpoint().await;
     assert_eq!(fs::read(path).unwrap(), b"history/file");
 }
+
+#[tokio::test]
+async fn files_of_the_stored_snapshot_are_deleted_only_after_the_next_one() {
+    let names = ["replay/file", "results/file"];
+    let mut session = TestSession::start(&names).await;
+    let paths = names.map(|name| session.standby_directory.join(name));
+    assert!(paths.iter().all(|path| path.exists()));
+    // The second request follows the deletions of the first.
+    session.complete_checkpoint().await;
+    session.complete_checkpoint().await;
+    assert!(!paths.iter().any(|path| path.exists()));
+}
