@@ -48,9 +48,11 @@ struct Standby<'a> {
 
 /// Returns the claim with which to start the node, or `None` after a stop request. The sockets and the WAL are then closed.
 pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader) -> anyhow::Result<Option<DiskClaim>> {
-    let (config, membership) = (pair.get_config(), pair.get_membership());
+    let config = pair.get_config();
     let mut wal = open_wal(&config)?;
     pair.record_disk_proof(wal.witness.has_predecessor_ended());
+    pair.update_membership(|membership| membership.was_refused |= membership.session.is_none())?;
+    let membership = pair.get_membership();
     // The directory must be complete whenever `preserve_directory` copies it.
     if config.host_directory.is_some() {
         wal.close()?;

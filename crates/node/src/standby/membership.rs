@@ -23,7 +23,7 @@ const FILE_NAME: &str = "membership";
 pub struct Membership {
     /// The last session that has written to this directory. A grant clears it.
     pub session: Option<SessionId>,
-    /// The ledger has refused the last process of this directory.
+    /// The member waits for a new session: it is joining, or the ledger has refused its last process.
     pub was_refused: bool,
     /// The next acquisition accepts the loss of the other member's data.
     pub is_forced: bool,
@@ -34,6 +34,11 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// Returns whether the member is a standby that has had neither a session nor a grant.
+    pub fn is_joining(&self) -> bool {
+        self.was_refused && self.lineage == 0
+    }
+
     pub fn read_file(data_directory: &Path) -> anyhow::Result<Option<Self>> {
         let path = data_directory.join(FILE_NAME);
         match File::open(&path).and_then(|mut file| read_frame(&mut file)) {
@@ -55,8 +60,9 @@ impl Membership {
     }
 }
 
-/// Returns the path of an empty file that outlives the data directory. With it, a member whose directory was lost or
-/// restored answers no request before the ledger has granted it the node.
+/// Returns the path of a file that outlives the data directory. With it, a member whose directory was lost or
+/// restored answers no request before the ledger has granted it the node. It holds the member's address while
+/// [`Membership::is_joining`], and is empty otherwise.
 pub fn get_marker_path(seed_file: &Path) -> PathBuf {
     let mut path = seed_file.as_os_str().to_owned();
     path.push(".paired");

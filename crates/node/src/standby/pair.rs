@@ -66,7 +66,10 @@ impl Pair {
     /// With `is_joining`, a data directory that belongs to no pair yet becomes a standby.
     pub fn open(config: &NodeConfig, keyring: Arc<Keys>, is_joining: bool) -> anyhow::Result<Arc<Self>> {
         let membership = Membership::read_file(&config.data_directory)?;
-        let is_member = is_joining || membership.is_some() || get_marker_path(&config.seed_file).exists();
+        let marker_path = get_marker_path(&config.seed_file);
+        let is_joining = is_joining
+            || fs::read(&marker_path).is_ok_and(|content| content == config.get_announced_address().as_bytes());
+        let is_member = is_joining || membership.is_some() || marker_path.exists();
         let role = match &membership {
             Some(Membership { is_forced: false, session, was_refused, .. }) if session.is_some() || *was_refused => {
                 MemberRole::Standby
@@ -232,8 +235,11 @@ impl Pair {
         self.is_member.store(true, Relaxed);
         if stored.is_none() {
             self.update_status(|status| status.state = StandbyState::Disconnected);
+        }
+        if stored.as_ref().map(Membership::is_joining) != Some(membership.is_joining()) {
             let path = get_marker_path(&config.seed_file);
-            if let Err(error) = sablewire_store::files::replace_private_file(&path, &[]) {
+            let content = if membership.is_joining() { self.member.address.as_bytes() } else { &[] };
+            if let Err(error) = sablewire_store::files::replace_private_file(&path, content) {
                 tracing::warn!(?path, %error, "cannot create the marker; after a loss of data_directory, start with --standby");
             }
         }

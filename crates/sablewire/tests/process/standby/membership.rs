@@ -1,0 +1,37 @@
+//! What a member remembers about its role and its disk across restarts and removals.
+
+use std::fs;
+
+use super::support::PairedChain;
+use crate::{network::*, ownership::ledger_control::*, testbed::*};
+
+/// Fails if `member` asks for the node after it has read the ledger's record.
+#[track_caller]
+fn assert_remains_standby(member: &Node) {
+    let has_record = |status: &serde_json::Value| status["incarnation"].as_u64() > Some(0);
+    let status = wait_for_value("the member has read the record", || member.get_standby_status(), has_record);
+    for _ in 0..10 {
+        let next_status = member.get_standby_status();
+        assert!(
+            next_status["role"] == "standby" && next_status["incarnation"] == status["incarnation"],
+            "{next_status}"
+        );
+    }
+}
+
+#[test]
+fn standby_remains_one_after_a_restart_before_its_first_session() {
+    let mut chain = PairedChain::create(|_| {});
+    let invoice = chain.primary.create_invoice();
+    chain.primary.stop_process();
+    chain.standby.spawn_process(&["node", "--standby"]);
+    assert_remains_standby(&chain.standby);
+    for end_process in [Node::kill_process, Node::delete_data] {
+        end_process(&mut chain.standby);
+        chain.standby.spawn_process(&["node"]);
+        assert_remains_standby(&chain.standby);
+    }
+    chain.primary.restart();
+    chain.wait_until_in_sync();
+    assert_status(&chain.primary.get_invoice(&invoice), "open");
+}
