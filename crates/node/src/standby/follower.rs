@@ -50,8 +50,10 @@ struct Standby<'a> {
 pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader) -> anyhow::Result<Option<DiskClaim>> {
     let config = pair.get_config();
     let mut wal = open_wal(&config)?;
-    pair.record_disk_proof(wal.witness.has_predecessor_ended());
-    pair.update_membership(|membership| membership.was_refused |= membership.session.is_none())?;
+    let is_disk_proven = wal.witness.has_predecessor_ended();
+    pair.record_disk_proof(is_disk_proven);
+    // The next opening finds this one's witness, and would take a volume snapshot for the current disk.
+    pair.update_membership(|membership| membership.was_refused |= membership.session.is_none() || !is_disk_proven)?;
     let membership = pair.get_membership();
     // The directory must be complete whenever `preserve_directory` copies it.
     if config.host_directory.is_some() {
@@ -180,7 +182,9 @@ impl Standby<'_> {
             Some(_) => StandbyState::CatchingUp,
         };
         self.pair.update_status(|status| (status.state, status.incarnation) = (state, record.incarnation));
-        Ok(self.follower.handle_record(record, self.read_time_ms()))
+        let membership = self.pair.get_membership();
+        let claim = self.follower.handle_record(record, self.read_time_ms());
+        Ok(claim.filter(|claim| !(membership.was_refused && matches!(claim, DiskClaim::Takeover(_)))))
     }
 
     async fn handle_connection(&mut self, hello: Hello, connection: Connection) -> anyhow::Result<()> {

@@ -23,7 +23,8 @@ const FILE_NAME: &str = "membership";
 pub struct Membership {
     /// The last session that has written to this directory. A grant clears it.
     pub session: Option<SessionId>,
-    /// The member waits for a new session: it is joining, or the ledger has refused its last process.
+    /// The member waits for a new session: it is joining, the ledger has refused its last process, or its disk may lack
+    /// records of `session`.
     pub was_refused: bool,
     /// The next acquisition accepts the loss of the other member's data.
     pub is_forced: bool,

@@ -35,3 +35,31 @@ fn standby_remains_one_after_a_restart_before_its_first_session() {
     chain.wait_until_in_sync();
     assert_status(&chain.primary.get_invoice(&invoice), "open");
 }
+
+#[test]
+fn standby_from_a_volume_snapshot_does_not_take_over() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 5000));
+    chain.start_standby();
+    let (directory, data_directory) = (chain.standby.directory.clone(), chain.standby.config.data_directory.clone());
+    copy_directory(&data_directory, &directory.join("snapshot"));
+    let invoice = chain.primary.create_invoice();
+    kill_ledger(&mut chain.testbed);
+    chain.primary.pause_process();
+    chain.standby.kill_process();
+    copy_directory(&directory.join("snapshot"), &data_directory);
+    start_ledger(&mut chain.testbed);
+    // The second start finds the witness of the first.
+    for _ in 0..2 {
+        chain.standby.kill_process();
+        let mut command = create_command(&directory, &["node"]);
+        command.env(WITNESS_DIRECTORY_VARIABLE, directory.join("witness"));
+        chain.standby.process = Some(Process::spawn(command, directory.join("node.log")));
+        assert_remains_standby(&chain.standby);
+    }
+    chain.primary.resume_process();
+    chain.standby.wait_for_role("standby", "in_sync");
+    assert_status(&chain.primary.get_invoice(&invoice), "open");
+    chain.primary.kill_process();
+    chain.wait_for_takeover();
+    assert_status(&chain.primary.get_invoice(&invoice), "open");
+}
