@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_proto::ledger::SessionId;
+use sablewire_proto::ledger::{NodeGrant, SessionId};
 use sablewire_store::{files, witness::StaleReason};
 
 use super::replica::open_wal;
@@ -29,7 +29,7 @@ pub struct Membership {
     /// The next acquisition accepts the loss of the other member's data.
     pub is_forced: bool,
     /// The last incarnation that started from a disk that may have lacked a write. Within one lineage the primary has all
-    /// that any member has confirmed.
+    /// that any member has confirmed. 0 if unknown.
     pub lineage: u64,
     pub partner_api_address: Option<String>,
 }
@@ -38,6 +38,12 @@ impl Membership {
     /// Returns whether the member is a standby that has had neither a session nor a grant.
     pub fn is_joining(&self) -> bool {
         self.was_refused && self.lineage == 0
+    }
+
+    /// Updates `lineage` for this process's `grant`. A directory without one may have lost data while it was in no pair.
+    pub fn update_lineage(&mut self, grant: NodeGrant, may_lack_writes: bool) {
+        let is_new = may_lack_writes || self.lineage == 0;
+        self.lineage = self.lineage.max(if is_new { grant.incarnation } else { grant.base_incarnation });
     }
 
     pub fn read_file(data_directory: &Path) -> anyhow::Result<Option<Self>> {

@@ -417,8 +417,7 @@ impl Primary {
 
     fn start_session(&mut self, standby: Member, (mut records, other): (Connection, Connection)) -> anyhow::Result<()> {
         // From here on, a restart answers no request before the ledger's grant.
-        self.pair
-            .update_membership(|membership| membership.lineage = membership.lineage.max(self.grant.base_incarnation))?;
+        self.pair.update_membership(|membership| membership.update_lineage(self.grant, false))?;
         self.pair.set_partner(&standby)?;
         let lineage = self.pair.get_membership().lineage;
         let mut state = self.shared.lock_state();

@@ -123,10 +123,9 @@ impl Replication {
     fn handle_grant(&mut self, grant: NodeGrant, switch: &Switch) -> anyhow::Result<()> {
         if self.pair.is_member() {
             let may_lack_writes = switch.is_disk_unconfirmed() || self.pair.may_be_rolled_back.load(Relaxed);
-            let lineage = if may_lack_writes { grant.incarnation } else { grant.base_incarnation };
             self.pair.update_membership(|membership| {
                 (membership.session, membership.was_refused, membership.is_forced) = (None, false, false);
-                membership.lineage = membership.lineage.max(lineage);
+                membership.update_lineage(grant, may_lack_writes);
             })?;
             self.start_primary(grant)?;
         }

@@ -63,3 +63,21 @@ fn standby_from_a_volume_snapshot_does_not_take_over() {
     chain.wait_for_takeover();
     assert_status(&chain.primary.get_invoice(&invoice), "open");
 }
+
+#[test]
+fn former_primary_keeps_its_data_after_a_promotion_and_its_removal() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
+    chain.start_standby();
+    chain.standby.stop_process();
+    chain.primary.wait_for_role("primary", "disconnected");
+    chain.primary.create_invoice();
+    chain.primary.kill_process();
+    std::mem::swap(&mut chain.primary, &mut chain.standby);
+    chain.primary.run_command(&["standby", "promote", "--accept-data-loss"]);
+    chain.primary.spawn_process(&["node"]);
+    chain.primary.remove_standby();
+    chain.standby.spawn_process(&["node"]);
+    chain.wait_until_in_sync();
+    let mut paths = fs::read_dir(&chain.standby.config.data_directory).unwrap().map(|entry| entry.unwrap().path());
+    assert!(paths.any(|path| path.file_stem().unwrap() == "replaced"));
+}

@@ -102,6 +102,13 @@ impl Node {
         )
     }
 
+    /// Waits until this member is the primary, and has noticed that its standby has stopped.
+    pub fn remove_standby(&self) {
+        wait_until("the standby is removed", || {
+            create_command(&self.directory, &["standby", "remove"]).output().unwrap().status.success()
+        });
+    }
+
     pub fn derive_admin_token(&self, token_generation: u32) -> String {
         derive_token(&read_seed_file(&self.config.seed_file).unwrap(), Scope::Admin, token_generation)
     }
