@@ -105,7 +105,7 @@ impl Daemon {
         let pair = Pair::open(&config, Arc::clone(&keyring), is_standby)?;
         let tokens = TokenStore::new(seed, config_path.clone(), config.data_directory.clone());
         let mut reloader = Box::new(Reloader::new(config_path, config, Arc::clone(&tokens), tls, logger, hangups));
-        let Some(disk_claim) = pair.wait_until_candidate(&mut reloader)? else { return Ok(()) };
+        let Some(disk_claim) = pair.wait_until_candidate(&mut reloader, clock.read_time())? else { return Ok(()) };
         reloader.effective.apply_inherited_settings()?;
         let config = reloader.effective.config.clone();
         let mut instance_lock = acquire_instance_lock(&config.data_directory);

@@ -10,7 +10,7 @@ use sablewire_store::{
     SharedWal,
     witness::{StaleReason, Verdict},
 };
-use sablewire_switch::STORAGE_VERSION;
+use sablewire_switch::{DiskState, STORAGE_VERSION, Switch, Time};
 use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, Transport, bind_listener};
 use tokio::{
     net::TcpStream,
@@ -22,12 +22,13 @@ use tokio::{
 use super::{
     Pair,
     ledger::{RecordClient, RecordEvent},
+    membership::Membership,
     messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
     replica::{ReplicaSession, SessionInput, open_wal, preserve_directory},
 };
 use crate::{
-    api::Api, config::NodeConfig, driver::DriverHandle, reload::Reloader, termination::TerminationSignals,
-    tls::create_acceptor,
+    api::Api, config::NodeConfig, driver::DriverHandle, environment::create_environment, reload::Reloader,
+    termination::TerminationSignals, tls::create_acceptor,
 };
 
 /// Of each listener.
@@ -44,24 +45,33 @@ struct Standby<'a> {
     follower: Follower,
     session: Option<ReplicaSession>,
     start_time: Instant,
+    /// Of the last grant to a joining member's directory, if that has provably lost no write.
+    disk_incarnation: Option<u64>,
 }
 
 /// Returns the claim with which to start the node, or `None` after a stop request. The sockets and the WAL are then closed.
-pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader) -> anyhow::Result<Option<DiskClaim>> {
+pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> anyhow::Result<Option<DiskClaim>> {
     let config = pair.get_config();
-    let mut wal = open_wal(&config)?;
+    let (mut wal, recovered) = open_wal(&config)?;
     let is_disk_proven = wal.witness.has_predecessor_ended();
     pair.record_disk_proof(is_disk_proven);
+    let is_first_start = pair.get_membership() == Membership::default();
     // The next opening finds this one's witness, and would take a volume snapshot for the current disk.
     pair.update_membership(|membership| membership.was_refused |= membership.session.is_none() || !is_disk_proven)?;
     let membership = pair.get_membership();
     // The directory must be complete whenever `preserve_directory` copies it.
     if config.host_directory.is_some() {
         wal.close()?;
-        wal = open_wal(&NodeConfig { host_directory: None, ..NodeConfig::clone(&config) })?;
+        (wal, _) = open_wal(&NodeConfig { host_directory: None, ..NodeConfig::clone(&config) })?;
     }
     reloader.tokens.issue_tokens(config.api.token_generation, wal.witness.get_verdict() == Verdict::Current)?;
     reloader.follow_settings(None)?;
+    let environment = create_environment(&reloader.effective.config, pair.keyring.clone(), None);
+    let recover_switch = move || {
+        Switch::recover(environment, time, DiskState::Current, recovered.snapshot.as_deref(), recovered.records).ok()
+    };
+    let switch = (is_first_start && is_disk_proven).then(recover_switch).flatten();
+    let disk_incarnation = switch.map(|switch| switch.get_disk_incarnation());
     // No request passes `Pair::admit_request`, so none needs a driver.
     let driver = DriverHandle { calls: mpsc::channel(1).0 };
     let api = Arc::new(Api::new(
@@ -75,7 +85,17 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader) -> anyhow::Resu
     let replica =
         ReplicaState { session: membership.session, is_current: wal.witness.get_verdict() == Verdict::Current };
     let follower = Follower::new(pair.timeouts, pair.member.clone(), replica);
-    let mut standby = Standby { pair, config, reloader, api, wal, follower, session: None, start_time: Instant::now() };
+    let mut standby = Standby {
+        pair,
+        config,
+        reloader,
+        api,
+        wal,
+        follower,
+        session: None,
+        start_time: Instant::now(),
+        disk_incarnation,
+    };
 
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let decision = runtime.block_on(async {
@@ -184,6 +204,12 @@ impl Standby<'_> {
         self.pair.update_status(|status| (status.state, status.incarnation) = (state, record.incarnation));
         let membership = self.pair.get_membership();
         let claim = self.follower.handle_record(record, self.read_time_ms());
+        // This member has removed its partner, and has been started with `--standby` again.
+        let is_owner = claim.is_some() || (record.version > 0 && self.disk_incarnation == Some(record.incarnation));
+        if membership.is_joining() && record.standby.is_none() && is_owner {
+            self.pair.end_membership().context("cannot remove the membership file")?;
+            return Ok(claim.or(Some(DiskClaim::Current)));
+        }
         Ok(claim.filter(|claim| !(membership.was_refused && matches!(claim, DiskClaim::Takeover(_)))))
     }
 

@@ -84,7 +84,7 @@ pub fn read_partner_api_address(data_directory: &Path) -> Option<String> {
 /// Makes the stopped member of `config` the primary at its next start, although the other one may have newer data.
 pub fn force_promotion(config: &NodeConfig) -> anyhow::Result<()> {
     sablewire_store::run_as_owner(&config.data_directory, || {
-        let mut wal = open_wal(config).context("stop this member first")?;
+        let (mut wal, _) = open_wal(config).context("stop this member first")?;
         let membership = Membership::read_file(&config.data_directory)?.unwrap_or_default();
         if membership.session.is_some() {
             wal.witness.mark_stale(StaleReason::Restored)?;

@@ -1,9 +1,9 @@
 //! What the tasks of one process share about its role in the pair.
 
 use std::{
-    fs,
+    fs, io,
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -15,7 +15,7 @@ use sablewire_proto::{
     ledger::{DiskClaim, Member},
 };
 use sablewire_standby::Timeouts;
-use sablewire_switch::ExitReason;
+use sablewire_switch::{ExitReason, Time};
 use tokio::{
     sync::{RwLock, RwLockReadGuard, watch},
     time::timeout,
@@ -104,12 +104,17 @@ impl Pair {
 
     /// Follows the primary for as long as this member is the standby. Returns the claim with which it then asks for the
     /// node, or `None` after a stop request.
-    pub fn wait_until_candidate(self: &Arc<Self>, reloader: &mut Reloader) -> anyhow::Result<Option<DiskClaim>> {
+    pub fn wait_until_candidate(
+        self: &Arc<Self>,
+        reloader: &mut Reloader,
+        time: Time,
+    ) -> anyhow::Result<Option<DiskClaim>> {
         if self.status.borrow().role != MemberRole::Standby {
             return Ok(Some(if self.get_membership().is_forced { DiskClaim::Forced } else { DiskClaim::Current }));
         }
-        let claim = follow_primary(self, reloader)?;
-        self.update_status(|status| (status.role, status.state) = (MemberRole::Candidate, StandbyState::Disconnected));
+        let claim = follow_primary(self, reloader, time)?;
+        let state = if self.is_member() { StandbyState::Disconnected } else { StandbyState::Absent };
+        self.update_status(|status| (status.role, status.state) = (MemberRole::Candidate, state));
         Ok(claim)
     }
 
@@ -184,18 +189,27 @@ impl Pair {
         }
         let max_duration = Duration::from_millis(self.timeouts.session_ms());
         let status = self.wait_for_status(max_duration, |status| status.role != MemberRole::Candidate).await;
-        let mut membership = self.membership.lock().unwrap();
+        let membership = self.membership.lock().unwrap();
         if (status.role, self.status.borrow().state) != (MemberRole::Primary, StandbyState::Disconnected) {
             return Err(ApiError::new(ErrorCode::Internal, "the ledger has not confirmed the removal"));
         }
-        let config = self.get_config();
-        Membership::remove_file(&config.data_directory).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
-        _ = fs::remove_file(get_marker_path(&config.seed_file));
+        self.remove_membership(membership).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        Ok(self.get_status())
+    }
+
+    pub(super) fn end_membership(&self) -> io::Result<()> {
+        self.remove_membership(self.membership.lock().unwrap())
+    }
+
+    fn remove_membership(&self, mut membership: MutexGuard<Option<Membership>>) -> io::Result<()> {
+        Membership::remove_file(&self.config.data_directory)?;
+        _ = fs::remove_file(get_marker_path(&self.config.seed_file));
         *membership = None;
         self.is_member.store(false, Relaxed);
-        self.status.send_replace(StandbyStatus { incarnation: status.incarnation, ..StandbyStatus::default() });
-        drop(membership);
-        Ok(self.get_status())
+        self.update_status(|status| {
+            *status = StandbyStatus { role: status.role, incarnation: status.incarnation, ..StandbyStatus::default() };
+        });
+        Ok(())
     }
 
     /// Makes a demotion end the process, and bounds how long a stop waits for the standby and the ledger.

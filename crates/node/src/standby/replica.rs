@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use sablewire_store::{Segment, SharedWal, WalOptions, files, witness::get_counter_directory};
+use sablewire_store::{Recovered, Segment, SharedWal, WalOptions, files, witness::get_counter_directory};
 use sablewire_transport::Connection;
 use tokio::sync::oneshot;
 
@@ -21,7 +21,7 @@ use crate::config::NodeConfig;
 /// A checkpoint costs more than a local snapshot, so a small standby's log grows this many times longer before one.
 const LOG_LENGTH_FACTOR: usize = 4;
 
-pub fn open_wal(config: &NodeConfig) -> anyhow::Result<SharedWal> {
+pub fn open_wal(config: &NodeConfig) -> anyhow::Result<(SharedWal, Recovered)> {
     let defaults = WalOptions::default();
     let options = WalOptions {
         sync_mode: config.wal_sync_mode,
@@ -31,7 +31,7 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<SharedWal> {
 
     let result =
         SharedWal::open(&config.data_directory, config.create_tail_server(), Some(&get_counter_directory()), options);
-    Ok(result.with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?.0)
+    result.with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))
 }
 
 /// Keeps the content of `data_directory` in a subdirectory, because the primary may lack some of it.

@@ -64,6 +64,10 @@ impl NodeOwnership {
         self.instance_id
     }
 
+    pub fn get_disk_incarnation(&self) -> u64 {
+        self.record.incarnation
+    }
+
     /// Returns the grant of this process, unless it has none or has seen a newer one.
     pub fn get_grant(&self) -> Option<&Signed<NodeGrant>> {
         self.record.newest_grant.as_ref().filter(|grant| self.was_granted && grant.body.instance_id == self.instance_id)

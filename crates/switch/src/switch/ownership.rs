@@ -35,6 +35,11 @@ impl Switch {
         self.state.ownership.get_grant().filter(|_| self.exit_reason.is_none())
     }
 
+    /// Returns the incarnation of the last grant to a process of this disk, or 0.
+    pub fn get_disk_incarnation(&self) -> u64 {
+        self.state.ownership.get_disk_incarnation()
+    }
+
     pub fn get_instance_id(&self) -> InstanceId {
         self.state.ownership.instance_id()
     }

@@ -81,3 +81,22 @@ fn former_primary_keeps_its_data_after_a_promotion_and_its_removal() {
     let mut paths = fs::read_dir(&chain.standby.config.data_directory).unwrap().map(|entry| entry.unwrap().path());
     assert!(paths.any(|path| path.file_stem().unwrap() == "replaced"));
 }
+
+#[test]
+fn standby_option_does_not_undo_a_removal() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
+    chain.start_standby();
+    chain.primary.stop_process();
+    chain.wait_for_takeover();
+    let node = &mut chain.primary;
+    node.remove_standby();
+    let mut address = node.config.listen_address;
+    for port in [address.port(), address.port() + 2] {
+        node.stop_process();
+        address.set_port(port);
+        node.set_config_value("listen_address", address.to_string());
+        node.spawn_process(&["node", "--standby"]);
+        node.wait_for_role("primary", "absent");
+        assert!(!node.directory.join("seed.paired").exists());
+    }
+}
