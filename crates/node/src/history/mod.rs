@@ -7,6 +7,7 @@
 
 mod compacted;
 mod content;
+mod coverage;
 mod export;
 mod fees;
 mod header;
@@ -24,6 +25,7 @@ mod transfer;
 mod truncation;
 mod writer;
 
+pub(crate) use coverage::has_unique_forwards;
 pub use export::{Omissions, export_csv};
 pub(crate) use layout::DeletedPrefix;
 pub use power_loss::discard_unsynced_writes;

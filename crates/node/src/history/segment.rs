@@ -17,7 +17,7 @@ use super::{
 use crate::frame::{encode_frame, read_frame};
 
 /// Ends with the format version.
-const FILE_SUFFIX: &str = ".forwards1";
+pub const FILE_SUFFIX: &str = ".forwards1";
 
 /// The end of the history at some moment.
 #[derive(Clone, Copy)]

@@ -21,6 +21,7 @@ use tokio::{
 use super::{
     checkpoint_sender::list_mirrored_files,
     messages::{CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, Record},
+    replaced_history::{link_history_file, release_history_files},
 };
 use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
 
@@ -170,6 +171,7 @@ async fn receive_file(
     file.sync_data()?;
     if offset == 0 {
         files::create_private_directory(&data_directory.join(directory))?;
+        link_history_file(data_directory, name)?;
         fs::rename(&partial_path, &path)?;
         files::sync_parent_directory(&path)?;
     }
@@ -180,8 +182,9 @@ fn delete_other_files(data_directory: &Path, directories: &[&str], sorted_names:
     for directory in directories {
         let mut names = list_mirrored_files(data_directory, directory)?;
         names.retain(|name| sorted_names.binary_search(name).is_err());
+        names.iter().try_for_each(|name| link_history_file(data_directory, name))?;
         names.iter().try_for_each(|name| fs::remove_file(data_directory.join(name)))?;
         names.first().map(|name| files::sync_parent_directory(&data_directory.join(name))).transpose()?;
     }
-    Ok(())
+    release_history_files(data_directory, sorted_names)
 }

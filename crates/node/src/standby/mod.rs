@@ -14,6 +14,7 @@ mod membership;
 mod messages;
 mod pair;
 mod primary;
+mod replaced_history;
 mod replica;
 mod replication;
 mod settings;

@@ -3,7 +3,7 @@
 use std::{
     fs,
     future::pending,
-    path::Path,
+    path::{Path, PathBuf},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -34,10 +34,14 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<(SharedWal, Recovered)> {
     result.with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))
 }
 
+pub fn build_replaced_path(data_directory: &Path) -> PathBuf {
+    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+    data_directory.join(format!("replaced.{time_ms}"))
+}
+
 /// Keeps the content of `data_directory` in a subdirectory, because the primary may lack some of it.
 pub fn preserve_directory(data_directory: &Path) -> anyhow::Result<()> {
-    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    let target_directory = data_directory.join(format!("replaced.{time_ms}"));
+    let target_directory = build_replaced_path(data_directory);
     tracing::warn!(
         ?target_directory,
         "the primary has lost data since this member last had its state; keeping that state"

@@ -1,0 +1,56 @@
+//! Keeps the standby's history files that the primary has lost, or has only with damage. A file that is replaced or
+//! obsolete first gets a hidden name, because only the complete checkpoint shows whether other files have its forwards.
+
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+
+use sablewire_store::files;
+
+use super::{messages::HISTORY_DIRECTORY, replica::build_replaced_path};
+use crate::history::{get_history_directory, has_unique_forwards};
+
+/// The inode and the original name follow it.
+const HIDDEN_PREFIX: &str = ".replaced.";
+
+fn strip_history_directory(name: &str) -> Option<&str> {
+    name.strip_prefix(HISTORY_DIRECTORY)?.strip_prefix('/')
+}
+
+/// Call it before the mirrored file `name` is replaced or deleted.
+pub fn link_history_file(data_directory: &Path, name: &str) -> io::Result<()> {
+    let path = data_directory.join(name);
+    let (Some(file_name), Ok(metadata)) = (strip_history_directory(name), path.metadata()) else { return Ok(()) };
+    let hidden_path = path.with_file_name(format!("{HIDDEN_PREFIX}{}.{file_name}", metadata.ino()));
+    if hidden_path.exists() { Ok(()) } else { fs::hard_link(path, hidden_path) }
+}
+
+/// Deletes the links of [`link_history_file`], or moves them to `replaced.TIME` if the checkpoint's `file_names` lack
+/// one of their forwards.
+pub fn release_history_files(data_directory: &Path, file_names: &[String]) -> io::Result<()> {
+    let directory = get_history_directory(data_directory);
+    let retained_names = Vec::from_iter(file_names.iter().filter_map(|name| strip_history_directory(name)));
+    let entries = match fs::read_dir(&directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let mut replaced_path = build_replaced_path(data_directory);
+    for entry in entries {
+        let hidden_name = entry?.file_name();
+        let parts = hidden_name.to_str().and_then(|name| name.strip_prefix(HIDDEN_PREFIX)?.split_once('.'));
+        let (Some((_, name)), path) = (parts, directory.join(&hidden_name)) else { continue };
+        if !has_unique_forwards(&directory, &retained_names, &path, name)? {
+            fs::remove_file(path)?;
+            continue;
+        }
+        // Interrupted checkpoints can leave several versions of one file.
+        while get_history_directory(&replaced_path).join(name).exists() {
+            replaced_path = build_replaced_path(data_directory);
+        }
+        let target_directory = get_history_directory(&replaced_path);
+        tracing::warn!(name, ?target_directory, "the primary lacks forwards of a history file; keeping that file");
+        files::create_private_directory(&replaced_path)?;
+        files::create_private_directory(&target_directory)?;
+        fs::rename(path, target_directory.join(name))?;
+        files::sync_parent_directory(&target_directory.join(name))?;
+    }
+    Ok(())
+}
