@@ -10,7 +10,7 @@ pub struct TimeBounds {
 }
 
 impl TimeBounds {
-    pub(crate) fn union(self, other: Self) -> Self {
+    pub fn union(self, other: Self) -> Self {
         Self {
             created_at_ms: self.created_at_ms.max(other.created_at_ms),
             expires_at_ms: self.expires_at_ms.max(other.expires_at_ms),

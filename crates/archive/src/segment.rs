@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    Directory, ReadAt,
+    Directory, ReadAt, TimeBounds,
     block::{BlockTable, Item, KeyEntry, Record, decode_block, read_range},
     filter::Filter,
     manifest::SegmentInfo,
@@ -95,6 +95,10 @@ impl Segment {
 
     pub fn file_name(&self) -> &str {
         &self.file_name
+    }
+
+    pub fn get_time_bounds(&self) -> TimeBounds {
+        self.info.bounds
     }
 
     /// Returns the file and its length, unless it could not be opened.

@@ -249,6 +249,12 @@ impl<T: HistoryEntry> History<T> {
         self.partitions[ResultClass::Paid as usize].archive.add_gap(bounds);
     }
 
+    /// Returns the latest times among the live and the archived entries.
+    pub fn compute_time_bounds(&self) -> TimeBounds {
+        let archived = self.list_archives().flat_map(Archive::segments).map(|segment| segment.get_time_bounds());
+        archived.chain(self.list_live().map(T::get_times)).fold(TimeBounds::default(), TimeBounds::union)
+    }
+
     pub fn get_archive(&self, class: ResultClass) -> &Archive {
         &self.partitions[class as usize].archive
     }

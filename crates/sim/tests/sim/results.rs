@@ -164,3 +164,29 @@ fn receiver_without_its_result_files_reports_an_unknown_outcome() {
     let result = world.execute_command(B, |switch| switch.create_invoices(vec![request])).unwrap();
     assert!(matches!(result, Err((0, CommandError::Conflict(_)))), "{result:?}");
 }
+
+#[test]
+fn corrected_clock_expires_invoices_and_drops_results_after_a_start_in_the_past() {
+    for offset_ms in [60_000, 30 * 86_400_000] {
+        let mut world = start_network(&[[A, B]], |config| {
+            (config.switch.result_batch_size, config.switch.max_paid_results_mib) = (1, 0);
+        });
+        let unpaid = create_short_invoice(&mut world, B);
+        let unexpired = create_invoice(&mut world, B, build_request(Settle, 0));
+        world.set_clock_skew(B, -offset_ms, 0);
+        world.inject_fault(B, Kill, 0);
+        world.run_for(500);
+        world.step_wall_clock(B, offset_ms);
+        let paid = [(); 2].map(|()| {
+            let invoice = create_short_invoice(&mut world, B);
+            pay_with_retries(&mut world, A, &invoice).unwrap();
+            world.run_for(EXPIRY_MS / 2);
+            assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
+            world.run_for(EXPIRY_MS);
+            invoice
+        });
+        assert_eq!(get_invoice_status(&world, B, &unpaid), InvoiceStatus::Cancelled);
+        assert_eq!(get_invoice_status(&world, B, &unexpired), InvoiceStatus::Open);
+        assert!(world.find_switch(B).unwrap().find_invoice(&paid[0].payment_hash).is_none());
+    }
+}

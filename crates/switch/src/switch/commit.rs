@@ -44,6 +44,7 @@ impl Switch {
         if self.ledger.handle_clock_step(&mut self.context, step_ms) {
             self.state.circuits.mark_fulfills_unknown();
         }
+        self.review_clock_step();
         self.context.rng.start_cycle();
     }
 

@@ -128,6 +128,7 @@ impl Switch {
         };
         let (mut state, stored_time) = State::load(&mut context, &result_directory, snapshot, records)?;
         context.clock = Clock::new(time, stored_time);
+        context.clock.stored_record_time.0 = results::compute_record_bounds(&state).created_at_ms;
         state.apply_settings(&context, state.tick_ms());
         // The memory may have been copied from a process that still runs.
         let (disk_state, has_predecessor_ended, ended_instance_id) = if state.recovery.follows_rollback() {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use sablewire_archive::{Archive, Job, JobOutcome, Segment};
+use sablewire_archive::{Archive, Job, JobOutcome, Segment, TimeBounds};
+use sablewire_proto::Timestamp;
 
 use super::Switch;
-use crate::history::ResultClass;
+use crate::{history::ResultClass, invoices::InvoiceState, storage::State, waits::Task};
 
 /// A snapshot that frees less waits until the WAL needs one.
 const MIN_RECLAIMABLE_BYTES: u64 = 32 << 20;
@@ -17,6 +18,10 @@ const ENTRY_BYTES: u64 = 256;
 pub struct ArchiveId {
     is_for_invoices: bool,
     class: ResultClass,
+}
+
+pub(super) fn compute_record_bounds(state: &State) -> TimeBounds {
+    state.invoices.history().compute_time_bounds().union(state.payments.history().compute_time_bounds())
 }
 
 impl Switch {
@@ -70,6 +75,16 @@ impl Switch {
     /// Describes the loss of unexpired results whose file is no longer among [`Self::list_result_segments`].
     pub fn describe_result_loss(&self) -> Option<String> {
         self.list_archives().find_map(Archive::describe_loss).map(String::from)
+    }
+
+    /// Lets retention and the expiry of invoices follow a forward step of the wall clock, once that is safe.
+    pub(super) fn review_clock_step(&mut self) {
+        let Self { context, state, .. } = self;
+        if context.clock.accept_step(|| Timestamp(compute_record_bounds(state).expires_at_ms)) {
+            let records = state.invoices.history().list_live().filter(|record| record.state == InvoiceState::Open);
+            // The hold of an HTLC that arrives in this cycle replaces a deadline, but would be ended by a wake-up.
+            records.for_each(|record| context.schedule_after(Task::Invoice { index: record.index }, 0));
+        }
     }
 
     fn list_archives(&self) -> impl Iterator<Item = &Archive> {
