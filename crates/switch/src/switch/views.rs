@@ -33,7 +33,8 @@ impl Switch {
             is_stale: state.recovery.is_stale(),
             witness_warning: None,
             has_lost_data: state.recovery.record().has_lost_data
-                || self.list_result_segments().any(|segment| segment.get_damage().is_some()),
+                || self.list_result_segments().any(|segment| segment.get_damage().is_some())
+                || self.describe_result_loss().is_some(),
             channel_count: links.clone().filter(|link| link.info().phase != LinkPhase::PaidOut).count(),
             active_channel_count: links.clone().filter(|link| self.is_reported_active(link)).count(),
             unconfirmed_channel_count: links.filter(|link| !self.is_balance_confirmed(link)).count(),
