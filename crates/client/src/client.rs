@@ -216,7 +216,8 @@ impl Client {
         self.post("/v1/drain", &DrainRequest { is_draining }).await
     }
 
-    /// The node exits shortly after the response, without waiting for pending HTLCs.
+    /// The node exits shortly after the response, without waiting for pending HTLCs. Without a standby, success means that
+    /// the clean stop is durable.
     pub async fn stop_node(&self) -> Result<NodeInfo> {
         self.pin_member().post("/v1/stop", &serde_json::Map::new()).await
     }

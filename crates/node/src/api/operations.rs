@@ -6,7 +6,7 @@ use sablewire_api::*;
 
 use super::{Api, ApiResult};
 
-/// Lets the response to a stop request reach its socket.
+/// Lets pending responses and settles reach their sockets.
 const STOP_DELAY: Duration = Duration::from_millis(200);
 use crate::driver::DriverHandle;
 
@@ -43,14 +43,21 @@ impl Api {
             let info = self.get_info().await?;
             return self.stop_member().map(|_| info);
         }
-        let info = self.set_draining(DrainRequest { is_draining: true }).await?;
+        let call = self.driver.call(|driver| {
+            driver.switch.set_draining(true);
+            Ok((driver.switch.get_info(), driver.stop_confirmation.subscribe()))
+        });
+        let (info, mut confirmation) = call.await?;
         tracing::info!("stopping on request");
         let driver = self.driver.clone();
         tokio::spawn(async move {
             tokio::time::sleep(STOP_DELAY).await;
             drop(driver.enqueue_call(|driver| driver.is_stopping = true).await);
         });
-        Ok(info)
+        let result = confirmation.wait_for(|is_confirmed| *is_confirmed).await;
+        result
+            .map(|_| info)
+            .map_err(|_| ApiError::new(ErrorCode::Internal, "the node could not stop cleanly; see its log"))
     }
 
     pub(super) async fn set_isolated(&self, isolation: Isolation) -> ApiResult<Isolation> {

@@ -27,9 +27,9 @@ use sablewire_store::StoreError;
 use sablewire_switch::{ExitReason, Sequence, Switch};
 pub use storage::{DataFiles, Storage};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     task,
-    time::Instant,
+    time::{Duration, Instant, sleep},
 };
 
 use self::{
@@ -48,12 +48,17 @@ use crate::{
     token_store::TokenStore,
 };
 
+/// Lets the response to a stop request reach its socket.
+const STOP_RESPONSE_DELAY: Duration = Duration::from_millis(200);
+
 pub struct Driver {
     pub switch: Switch,
     /// The monotonic time of this cycle.
     now: Timestamp,
     pub wall_time: Timestamp,
     pub is_stopping: bool,
+    /// Becomes true once the clean stop is durable.
+    pub stop_confirmation: watch::Sender<bool>,
     storage: Storage,
     /// The outputs of the records through this one have been dispatched.
     dispatched_sequence: Sequence,
@@ -97,6 +102,7 @@ impl Driver {
             now: clock.read_time().monotonic,
             wall_time: clock.read_time().wall,
             is_stopping: false,
+            stop_confirmation: watch::Sender::new(false),
             storage,
             dispatched_sequence: Sequence::default(),
             committed_replies: VecDeque::new(),
@@ -158,7 +164,11 @@ impl Driver {
                     return self.storage.finish_records().await.and(Err(reason.into()));
                 }
                 if self.is_stopping && self.replies.is_empty() && self.committed_replies.is_empty() {
-                    return self.storage.close();
+                    self.storage.close()?;
+                    if self.stop_confirmation.send(true).is_ok() {
+                        sleep(STOP_RESPONSE_DELAY).await;
+                    }
+                    return Ok(());
                 }
                 let is_stuck = self.is_stopping && self.storage.has_host() && self.storage.get_host_session().is_none();
                 anyhow::ensure!(!is_stuck, "the host daemon does not run; the next start needs it to recover");

@@ -100,3 +100,14 @@ fn drain_fails_if_the_node_has_stopped_draining() {
         network.settle_held_payment(&payment_hash);
     });
 }
+
+#[test]
+fn stop_fails_if_the_node_cannot_record_a_clean_stop() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    // The stop replaces this file by a rename.
+    let path = node.config.data_directory.join("wal.origin");
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    let output = create_command(&node.directory, &["stop"]).output().unwrap();
+    let node_status = node.process.as_mut().unwrap().child.wait().unwrap();
+    assert_eq!([output.status.code(), node_status.code()], [Some(3); 2], "{output:?}");
+}
