@@ -42,7 +42,7 @@ use tokio_rustls::TlsAcceptor;
 
 use self::{
     quota::{ClientConnection, ConnectionQuotas},
-    socket::{SharedStream, wait_for_failure},
+    socket::{BodyReaders, SharedStream, wait_for_failure},
 };
 use crate::{config::NodeConfig, driver::DriverHandle, limits::*, standby::Pair, token_store::TokenStore};
 
@@ -104,25 +104,26 @@ impl Api {
         stream.set_nodelay(true)?;
         // Ends an event stream whose client has vanished.
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        let readers = BodyReaders::default();
         tokio::select! {
             biased;
             () = clock_guard::detect_invalid_clock() => anyhow::bail!("the system clock is before 1970"),
             // A pipeline or an event stream presents its token only once.
             () = self.tokens.wait_for_revocation(self.tokens.get_generation()) => anyhow::bail!("the tokens were revoked"),
-            result = Arc::clone(&self).serve_stream(SharedStream(&stream), &slot) => result,
-            result = wait_for_failure(&stream, &slot) => Ok(result?),
+            result = Arc::clone(&self).serve_stream(SharedStream(&stream, &readers), &slot) => result,
+            result = wait_for_failure(&stream, &slot, &readers) => Ok(result?),
         }
     }
 
     async fn serve_stream(self: Arc<Self>, stream: SharedStream<'_>, slot: &ConnectionSlot) -> anyhow::Result<()> {
-        let tls = self.tls.read().unwrap().clone();
+        let (tls, readers) = (self.tls.read().unwrap().clone(), stream.1);
         match tls {
             Some(tls) => {
                 let handshake = timeout(self.read_timeout, tls.accept(stream));
                 let handshake = slot.run_until_evicted(async { handshake.await? });
-                Box::pin(self.serve_http(handshake.await?, slot)).await
+                Box::pin(self.serve_http(handshake.await?, slot, readers)).await
             }
-            None => self.serve_http(stream, slot).await,
+            None => self.serve_http(stream, slot, readers).await,
         }
     }
 
@@ -130,10 +131,12 @@ impl Api {
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         slot: &ConnectionSlot,
+        readers: &BodyReaders,
     ) -> anyhow::Result<()> {
         let quotas = self.quotas.get_or_init(|| ConnectionQuotas::new(slot.get_table_capacity()));
         let (api, client) = (&self, &ClientConnection::new(slot, quotas));
-        let service = service_fn(move |request| {
+        let service = service_fn(move |mut request: request::Request| {
+            request.extensions_mut().insert(readers.clone());
             let api = Arc::clone(api);
             Box::pin(async move { Ok::<_, Infallible>(api.handle_request(request, client).await) })
         });

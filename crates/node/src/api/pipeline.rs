@@ -12,6 +12,7 @@ use super::{
     Api, ApiResult,
     request::{Request, parse_json, reject_argument, require_scope},
     response::{NDJSON_CONTENT_TYPE, Response, build_response},
+    socket::BodyReaders,
 };
 use crate::{
     limits::{MAX_BODY_BYTES, MAX_CALL_COUNT, MAX_PIPELINED_ITEM_COUNT, MAX_UNSENT_RESULT_COUNT},
@@ -48,6 +49,7 @@ async fn read_available_lines(reader: &mut LineReader) -> Vec<LineResult> {
 impl Api {
     pub(super) async fn open_pipeline(self: Arc<Self>, request: Request, scope: Scope) -> Response {
         let token_generation = self.tokens.get_generation();
+        let reader_guard = request.extensions().get::<BodyReaders>().map(|readers| readers.0.subscribe());
         let expects_continue = request.headers().contains_key(hyper::header::EXPECT);
         let mut reader = LineReader::new(request.into_body(), MAX_BODY_BYTES);
         let mut first_line = None;
@@ -64,6 +66,7 @@ impl Api {
                 () = self.tokens.wait_for_revocation(token_generation) => {}
                 () = Arc::clone(&self).serve_pipeline(first_line, reader, responses, scope) => {}
             }
+            drop(reader_guard);
         });
         build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Streamed(response_body))
     }

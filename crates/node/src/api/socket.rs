@@ -12,25 +12,33 @@ use sablewire_transport::ConnectionSlot;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
+    sync::watch,
 };
 
 const HALF_CLOSED_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Has a receiver for each pipeline that has not reached the end of its request. Until then, a reset does not end the
+/// connection, because the socket still holds commands that arrived before it.
+#[derive(Clone, Default)]
+pub struct BodyReaders(pub watch::Sender<()>);
 
 /// Returns once the connection has failed.
 ///
 /// A client that has only stopped sending still expects its response, and looks like one that has closed its socket
 /// until a write or a probe is reset. Either may be evicted meanwhile.
-pub async fn wait_for_failure(stream: &TcpStream, slot: &ConnectionSlot) -> io::Result<()> {
+pub async fn wait_for_failure(stream: &TcpStream, slot: &ConnectionSlot, readers: &BodyReaders) -> io::Result<()> {
     // The socket is not registered for urgent data, so only the end of its input satisfies this interest.
     stream.ready(Interest::PRIORITY).await?;
     slot.allow_eviction();
     sockopt::set_tcp_keepidle(stream, HALF_CLOSED_PROBE_INTERVAL)?;
     sockopt::set_tcp_keepintvl(stream, HALF_CLOSED_PROBE_INTERVAL)?;
-    stream.ready(Interest::ERROR).await.map(drop)
+    stream.ready(Interest::ERROR).await?;
+    readers.0.closed().await;
+    Ok(())
 }
 
 /// tokio implements its I/O traits only for an exclusive reference.
-pub struct SharedStream<'a>(pub &'a TcpStream);
+pub struct SharedStream<'a>(pub &'a TcpStream, pub &'a BodyReaders);
 
 impl AsyncRead for SharedStream<'_> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
@@ -63,6 +71,10 @@ impl AsyncWrite for SharedStream<'_> {
             ready!(self.0.poll_write_ready(context))?;
             match self.0.try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                // hyper would stop reading.
+                Err(_) if !self.1.0.is_closed() => {
+                    return Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()));
+                }
                 result => return Poll::Ready(result),
             }
         }

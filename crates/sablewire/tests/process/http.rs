@@ -1,7 +1,7 @@
 //! The less common parts of HTTP, and clients and nodes that stop responding.
 
 use std::{
-    io::{self, BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpStream},
 };
 
@@ -121,4 +121,24 @@ fn drain_and_stop_time_out_on_a_paused_node() {
         assert_eq!(process.child.wait().unwrap().code(), Some(3));
         assert!(process.read_log().contains("did not answer within timeout_seconds 2"));
     }
+}
+
+#[test]
+fn closed_pipeline_still_starts_the_commands_that_have_arrived() {
+    const COMMAND_COUNT: usize = 300;
+    let (_testbed, [node]) = crate::testbed::Testbed::create_chain(["node"]);
+    let mut stream = TcpStream::connect(node.config.api.listen_address).unwrap();
+    let headers = format!("Authorization: Bearer {}\r\nTransfer-Encoding: chunked", node.read_token(Scope::Invoice));
+    stream.write_all(format!("POST /v1/pipeline HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    // The unread rest of the response makes the close a reset.
+    stream.read_exact(&mut [0]).unwrap();
+    node.pause_process();
+    let line = r#"{"id":1,"command":{"create_invoices":{"requests":[{"amount_msat":1}]}}}"#;
+    stream.set_nodelay(true).unwrap();
+    stream.write_all(format!("{:x}\r\n{line}\n\r\n", line.len() + 1).repeat(COMMAND_COUNT).as_bytes()).unwrap();
+    drop(stream);
+    node.resume_process();
+    wait_until("all invoices exist", || {
+        node.get("/v1/invoices?limit=1000")["items"].as_array().unwrap().len() == COMMAND_COUNT
+    });
 }
