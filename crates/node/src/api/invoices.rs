@@ -40,6 +40,11 @@ impl Api {
             )));
         }
         let call = self.driver.enqueue_call(move |driver| {
+            let has_hold_duration = |request: &InvoiceRequest| request.hold.is_some_and(|hold| hold.duration_ms > 0);
+            if !driver.switch.is_tick_length_known() && requests.iter().any(has_hold_duration) {
+                let message = "hold.duration_ms cannot be checked before the node has first reached the ledger";
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
             match driver.switch.create_invoices(requests).map_err(|(index, error)| (index, ApiError::from(error))) {
                 Ok(views) => Ok(views),
                 Err((_, error)) if request_count == 1 => Err(error),

@@ -1,5 +1,6 @@
 //! Invoices that share a payment hash, and the deadlines of holds.
 
+use sablewire_node::Scope;
 use serde_json::json;
 
 use crate::{network::*, testbed::*};
@@ -58,4 +59,17 @@ fn hold_is_not_accepted_over_a_route_that_shortens_it() {
         assert_status(&receiver.get_invoice(&invoice), "open");
         sender.get_payment(&invoice)["status"] == "failed"
     });
+}
+
+#[test]
+fn hold_is_refused_until_its_limit_is_known() {
+    let (mut testbed, [mut node]) = Testbed::create(["node"]);
+    crate::ownership::ledger_control::kill_ledger(&mut testbed);
+    node.restart();
+    let request = r#"{"amount_msat": 1000, "hold": {"duration_ms": 999999999, "action": "wait"}}"#;
+    let get_status = || node.send_request(&node.read_token(Scope::Invoice), "POST", "/v1/invoices", request).0;
+    assert_eq!(get_status(), 503);
+    crate::ownership::ledger_control::start_ledger(&mut testbed);
+    node.wait_until_synced();
+    assert_eq!(get_status(), 400);
 }

@@ -38,6 +38,11 @@ impl Switch {
         self.publish_channel_rules(&previous.channel_rules);
     }
 
+    /// Returns false until the first heartbeat of this disk. The limit on an invoice's hold depends on that length.
+    pub fn is_tick_length_known(&self) -> bool {
+        self.state.tick_ms().is_some()
+    }
+
     /// Applies and publishes `policy`. Limits apply at once; the previous fees are still accepted for ten minutes.
     pub fn set_channel_policy(&mut self, scid: Scid, policy: ChannelPolicy) -> Result<(), CommandError> {
         validate_policy(&policy)?;
