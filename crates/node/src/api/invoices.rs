@@ -81,11 +81,17 @@ impl Api {
         call.await
     }
 
+    async fn authorize_invoice_change(&self, payment_hash: PaymentHash) -> ApiResult<()> {
+        let Err(error) = self.require_confirmed_tokens() else { return Ok(()) };
+        self.get_invoice(payment_hash).await.and(Err(error))
+    }
+
     pub(super) async fn settle_invoice(
         &self,
         payment_hash: PaymentHash,
         request: SettleInvoiceRequest,
     ) -> ApiResult<InvoiceView> {
+        self.authorize_invoice_change(payment_hash).await?;
         let call = self.driver.call(move |driver| {
             driver.switch.settle_invoice(&payment_hash, request.preimage).map_err(|error| convert_error(driver, error))
         });
@@ -93,6 +99,7 @@ impl Api {
     }
 
     pub(super) async fn cancel_invoice(&self, payment_hash: PaymentHash) -> ApiResult<InvoiceView> {
+        self.authorize_invoice_change(payment_hash).await?;
         let deadline = Instant::now() + CANCELLATION_TIMEOUT;
         let cancel = move |driver: &mut Driver| {
             driver.switch.cancel_invoice(&payment_hash).map_err(|error| convert_error(driver, error))

@@ -45,6 +45,7 @@ impl Api {
             InvoiceSource::Text(text) => self.decode_invoice(&text)?,
             InvoiceSource::Fields(invoice) => invoice,
         };
+        self.require_confirmed_tokens()?;
         let reply = self.watch_payment(wait, |driver| Ok(driver.switch.send_payment(invoice, request.options)?)).await;
         Ok(async move { DriverHandle::receive_reply(reply).await? })
     }

@@ -124,7 +124,6 @@ impl Api {
         match command {
             PipelineCommand::Pay(request) => {
                 require_scope(scope, Scope::Admin)?;
-                self.require_confirmed_tokens()?;
                 let permit = self.reserve_items(scope, 1)?;
                 let payment = self.enqueue_payment(*request, true).await?;
                 Ok((id, Box::pin(async { payment.await.map(PipelineResult::Payment) }), permit))

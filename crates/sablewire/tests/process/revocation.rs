@@ -71,6 +71,10 @@ fn revocation_survives_a_recovery_from_an_older_backup_or_from_the_seed() {
         let (status, body) = node.send_request(&revoked_token, "GET", "/v1/backup", "");
         assert!(status == 503 && body.contains("whether the token is revoked"), "{status}: {body}");
         assert_eq!(node.request_transfer(&revoked_token), 503);
+        let TestInvoice { text, payment_hash } = node.create_invoice();
+        for arguments in [["pay", &text], ["settleinvoice", &payment_hash], ["cancelinvoice", &payment_hash]] {
+            assert_command_fails(&node.directory, &arguments, 3, "whether the token is revoked");
+        }
     }
     start_ledger(&mut testbed);
     node.wait_until_revoked(&revoked_token);
