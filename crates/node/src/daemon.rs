@@ -53,7 +53,7 @@ const CHANNELS_PER_WORKER: usize = 100;
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 /// For the history and result files and for the host names of peers and the ledger. The threads start on demand and exit when idle.
 const MAX_BLOCKING_THREAD_COUNT: usize =
-    MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_COUNT + 2 * MAX_LOOKUP_COUNT + Switch::MAX_ARCHIVE_JOB_COUNT;
+    2 * MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_COUNT + 2 * MAX_LOOKUP_COUNT + Switch::MAX_ARCHIVE_JOB_COUNT;
 
 /// A node whose input files have been read and validated.
 pub struct Daemon {

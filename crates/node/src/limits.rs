@@ -33,7 +33,7 @@ pub const MAX_HEADER_BYTES: usize = 64 << 10;
 pub const API_READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// The payments and invoices, over all pipelines of one token, whose result is not yet sent.
 pub const MAX_PIPELINED_ITEM_COUNT: usize = 65_536;
-/// Concurrent exports and backups.
+/// Concurrent exports, and separately backups, which a narrower token must not block.
 pub const MAX_DOWNLOAD_COUNT: usize = 4;
 /// Concurrent queries of the history files.
 pub const MAX_HISTORY_QUERY_COUNT: usize = 4;

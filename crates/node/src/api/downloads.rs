@@ -12,7 +12,7 @@ use sablewire_api::{ApiError, ErrorCode, ForwardQuery};
 use sablewire_http::ndjson::{OutgoingBody, RETENTION_HEADER, WARNING_TRAILER};
 use sablewire_proto::crypto::Keyring;
 use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     task,
 };
 
@@ -103,7 +103,7 @@ impl Download {
 impl Api {
     pub(super) async fn export_forwards(&self, request: Request) -> ApiResult<Response> {
         let query: ForwardQuery = parse_query(&request)?;
-        let download = self.reserve_download(accepts_trailers(&request))?;
+        let download = Self::reserve_download(&self.export_permits, accepts_trailers(&request))?;
         let (end_index, _) = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
         let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, Arc::new(reader)));
         let (notices, reader) = self.run_history_query(end_index, open_reader).await?;
@@ -119,7 +119,7 @@ impl Api {
     }
 
     pub(super) async fn download_backup(&self, request: Request) -> ApiResult<Response> {
-        let download = self.reserve_download(accepts_trailers(&request))?;
+        let download = Self::reserve_download(&self.backup_permits, accepts_trailers(&request))?;
         let (node_id, network_id) = (self.keyring.node_id(), self.network_id);
         // The call holds the permit, because it encodes the snapshot even if the client disconnects.
         let call = self.driver.read_committed_state(move |driver| {
@@ -141,9 +141,9 @@ impl Api {
         .await
     }
 
-    pub(super) fn reserve_download(&self, accepts_trailers: bool) -> ApiResult<Download> {
-        let _permit = Arc::clone(&self.download_permits).try_acquire_owned().map_err(|_| {
-            let message = format!("{MAX_DOWNLOAD_COUNT} exports and backups are already in progress");
+    pub(super) fn reserve_download(permits: &Arc<Semaphore>, accepts_trailers: bool) -> ApiResult<Download> {
+        let _permit = Arc::clone(permits).try_acquire_owned().map_err(|_| {
+            let message = format!("{MAX_DOWNLOAD_COUNT} downloads of this kind are already in progress");
             ApiError::new(ErrorCode::Unavailable, message)
         })?;
         Ok(Download { accepts_trailers, content_length: None, _permit })

@@ -98,7 +98,7 @@ async fn download_beyond_the_limit_is_refused_until_a_client_disconnects() {
     let api = create_api(directory.path(), DriverHandle { calls: mpsc::channel(1).0 });
     let start_download =
         || {
-            let download = api.reserve_download(false)?;
+            let download = Api::reserve_download(&api.export_permits, false)?;
             ApiResult::Ok(api.start_download(download, "text/csv", |_, write_chunk| {
                 write_chunk(vec![0]).map(|()| Default::default())
             }))
@@ -107,7 +107,7 @@ async fn download_beyond_the_limit_is_refused_until_a_client_disconnects() {
     assert_eq!(start_download().err().map(|error| error.code), Some(ErrorCode::Unavailable));
 
     responses.pop();
-    drop(timeout(API_READ_TIMEOUT, api.download_permits.acquire()).await.expect("the aborted download ends"));
+    drop(timeout(API_READ_TIMEOUT, api.export_permits.acquire()).await.expect("the aborted download ends"));
     assert!(start_download().is_ok());
 }
 
@@ -172,5 +172,27 @@ async fn read_timeout_ends_each_stage_of_a_request() {
         // Shorter than hyper's own default of 30 s.
         timeout(Duration::from_secs(25), stream.read_to_string(&mut response)).await.expect(stage).unwrap();
         assert!(started_at.elapsed() >= SHORT_TIMEOUT && response.contains(expected_text), "{stage}: {response}");
+    }
+}
+
+#[tokio::test]
+async fn exports_do_not_exclude_a_backup() {
+    let (directory, (calls, mut call_receiver)) = (tempfile::tempdir().unwrap(), mpsc::channel(1));
+    let api = Arc::new(create_api(directory.path(), DriverHandle { calls }));
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let token = crate::derive_token(&[1; 32], crate::Scope::Admin, 0);
+    let address = listener.local_addr().unwrap();
+    let serve = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
+    tokio::spawn(ConnectionTable::new(MAX_API_CONNECTION_COUNT).accept_connections(listener, serve));
+    let mut downloads = Vec::new();
+    for name in ["forwards.csv"; MAX_DOWNLOAD_COUNT].into_iter().chain(["backup"]) {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let request = format!("GET /v1/{name} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let call = tokio::select! {
+            call = call_receiver.recv() => call,
+            _ = stream.read_u8() => panic!("{name} was refused"),
+        };
+        downloads.push((stream, call));
     }
 }
