@@ -27,8 +27,8 @@ pub(super) enum DiskState {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DiskRecord {
     pub state: DiskState,
-    /// By replica index. Each catch-up raises the replica's number on all replicas, which marks its earlier disks as
-    /// replaced even where their own witnesses cannot know it.
+    /// By replica index. Each catch-up raises the replica's number on its disk and then on all others, which marks its
+    /// earlier disks as replaced even where their own witnesses cannot know it.
     pub incarnations: BTreeMap<u64, u64>,
     /// Rises to the Unix time in ms whenever the operator accepts a loss of blocks, so that two restores of one copy differ.
     pub reset_count: u64,

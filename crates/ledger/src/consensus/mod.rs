@@ -2,6 +2,7 @@
 
 mod disk;
 mod election;
+mod fence;
 mod identity;
 mod image;
 mod log_store;
@@ -16,6 +17,7 @@ use std::{
 };
 
 pub(crate) use election::ElectionTimer;
+pub(crate) use fence::IncarnationFence;
 pub(crate) use log_store::LogStore;
 pub(crate) use network::{ReplicaNetwork, ReplicaServer};
 use openraft::{EmptyNode, SnapshotPolicy};
@@ -46,6 +48,7 @@ pub(crate) async fn start_raft(
     store: LogStore,
     service: SharedService,
     network: ReplicaNetwork,
+    fence: &IncarnationFence,
     timer: Option<Arc<ElectionTimer>>,
 ) -> Result<Raft, LedgerError> {
     let mut raft_config = openraft::Config {
@@ -67,7 +70,7 @@ pub(crate) async fn start_raft(
         // With its timers off, `openraft` uses the minimum as the timeout of a vote, and the maximum as the leader's lease.
         raft_config.election_timeout_min = timeout_ms - 1;
         raft_config.election_timeout_max = timeout_ms;
-        recovery::catch_up(&store, &network, config).await?;
+        recovery::catch_up(&store, &network, fence, config).await?;
     }
     if store.get_status().last_log_id.is_none() {
         genesis_permission?;

@@ -19,7 +19,12 @@ use tokio::{
     time::timeout,
 };
 
-use super::{ElectionTimer, LogStore, RaftCell, TypeConfig, election::Candidacy, encode_postcard};
+use super::{
+    ElectionTimer, LogStore, RaftCell, TypeConfig,
+    election::Candidacy,
+    encode_postcard,
+    fence::{IncarnationFence, MessageHeader},
+};
 use crate::LedgerConfig;
 
 pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,7 +48,13 @@ pub(super) enum ReplicaRequest {
     AppendEntries(AppendEntriesRequest<TypeConfig>),
     InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
     PreVote(Candidacy),
-    RaiseIncarnation { replica_index: u64, incarnation: u64 },
+}
+
+impl ReplicaRequest {
+    /// A replica needs the statuses of the others to choose its incarnation.
+    fn is_fenced(&self) -> bool {
+        !matches!(self, Self::GetStatus)
+    }
 }
 
 struct Call {
@@ -57,6 +68,7 @@ struct Call {
 pub(crate) struct ReplicaClient {
     pub(super) replica_index: u64,
     call_sender: mpsc::Sender<Call>,
+    fence: Arc<IncarnationFence>,
     /// `openraft` creates a client for each confirmation of leadership, and keeps one for replication.
     has_appended: bool,
 }
@@ -65,13 +77,13 @@ pub(crate) struct ReplicaClient {
 pub(crate) struct ReplicaNetwork(BTreeMap<u64, ReplicaClient>);
 
 impl ReplicaNetwork {
-    pub fn spawn(config: &LedgerConfig, transport: &Transport) -> Self {
+    pub fn spawn(config: &LedgerConfig, transport: &Transport, fence: &Arc<IncarnationFence>) -> Self {
         let addresses = config.replication.iter().flat_map(|replication| &replication.replica_addresses);
         let mut clients = BTreeMap::new();
         for (replica_index, address) in (0..).zip(addresses).filter(|(index, _)| *index != config.replica_index()) {
             let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
             tokio::spawn(execute_calls(transport.clone(), address.clone(), call_receiver));
-            clients.insert(replica_index, ReplicaClient { replica_index, call_sender, has_appended: false });
+            clients.insert(replica_index, ReplicaClient::new(replica_index, call_sender, fence.clone()));
         }
         Self(clients)
     }
@@ -115,12 +127,24 @@ async fn execute_calls(transport: Transport, address: String, mut call_receiver:
 }
 
 impl ReplicaClient {
+    fn new(replica_index: u64, call_sender: mpsc::Sender<Call>, fence: Arc<IncarnationFence>) -> Self {
+        Self { replica_index, call_sender, fence, has_appended: false }
+    }
+
     pub(super) async fn call<T: DeserializeOwned>(&self, request: ReplicaRequest) -> anyhow::Result<T> {
         let timeout = if matches!(request, ReplicaRequest::GetImage) { IMAGE_TIMEOUT } else { RPC_TIMEOUT };
         let (response_sender, response_receiver) = oneshot::channel();
-        let request = encode_postcard(&(self.replica_index, request));
+        let is_fenced = request.is_fenced();
+        let request = encode_postcard(&(self.fence.create_header(), self.replica_index, request));
         self.call_sender.send(Call { request, timeout, response_sender }).await?;
-        Ok(postcard::from_bytes(&response_receiver.await??)?)
+        let response = response_receiver.await??;
+        let (header, body) = postcard::take_from_bytes(&response)?;
+        ensure!(
+            self.fence.accept_header(&header)? || !is_fenced,
+            "replica {} or this replica has a replaced disk or another genesis",
+            self.replica_index
+        );
+        Ok(postcard::from_bytes(body)?)
     }
 
     async fn call_raft<T: DeserializeOwned, E: std::error::Error + Serialize + DeserializeOwned>(
@@ -179,6 +203,7 @@ pub(crate) struct ReplicaServer {
     pub store: LogStore,
     pub raft: RaftCell,
     pub timer: Arc<ElectionTimer>,
+    pub fence: Arc<IncarnationFence>,
 }
 
 impl ReplicaServer {
@@ -186,9 +211,12 @@ impl ReplicaServer {
         ensure!(connection.remote_id == self.network_id, "node {} is not a replica", connection.remote_id);
         loop {
             let message = timeout(IDLE_TIMEOUT, connection.reader.receive()).await??;
-            let (target, request): (u64, ReplicaRequest) = postcard::from_bytes(message)?;
+            let (header, target, request): (MessageHeader, u64, ReplicaRequest) = postcard::from_bytes(message)?;
             ensure!(target == self.replica_index, "a call for replica {target} reached replica {}", self.replica_index);
-            let response = self.execute_request(request).await?;
+            let is_allowed = self.fence.accept_header(&header)? || !request.is_fenced();
+            let mut response = if is_allowed { self.execute_request(request).await? } else { Vec::new() };
+            // The header is created last, so that a caller that was replaced during its call discards the response.
+            response.splice(..0, encode_postcard(&self.fence.create_header()));
             timeout(IMAGE_TIMEOUT, connection.writer.send(&response)).await??;
         }
     }
@@ -198,10 +226,6 @@ impl ReplicaServer {
         let (response, is_contact) = match request {
             ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
             ReplicaRequest::GetImage => (encode_postcard(&self.store.get_image()), false),
-            ReplicaRequest::RaiseIncarnation { replica_index, incarnation } => {
-                self.store.update_disk_record(|disk| disk.raise_incarnation(replica_index, incarnation))?;
-                (encode_postcard(&()), false)
-            }
             ReplicaRequest::PreVote(candidacy) => {
                 (encode_postcard(&(self.raft.get().is_some() && self.timer.supports_candidacy(candidacy))), false)
             }
@@ -233,10 +257,16 @@ mod tests {
     use super::*;
     use crate::ReplicationConfig;
 
+    fn create_fence(directory: &tempfile::TempDir) -> Arc<IncarnationFence> {
+        let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
+        IncarnationFence::new(0, LogStore::open(&config, sablewire_proto::NodeId([1; 32])).unwrap())
+    }
+
     #[tokio::test]
     async fn backlog_refuses_confirmations_but_not_replication() {
         let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
-        let mut client = ReplicaClient { replica_index: 1, call_sender, has_appended: false };
+        let directory = tempfile::tempdir().unwrap();
+        let mut client = ReplicaClient::new(1, call_sender, create_fence(&directory));
         let is_queued = async |client: &mut ReplicaClient| {
             let (vote, prev_log_id, entries, leader_commit) = Default::default();
             let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
@@ -258,7 +288,9 @@ mod tests {
         let replication = Some(ReplicationConfig::new(address, vec![address.to_string(); 3], 0));
         let keys = Arc::new(Keys::from_seed(&[1; 32]));
         let transport = Transport::new(keys.clone(), keys.node_id(), 1024);
-        let network = ReplicaNetwork::spawn(&LedgerConfig { replication, ..LedgerConfig::default() }, &transport);
+        let (config, directory) =
+            (LedgerConfig { replication, ..LedgerConfig::default() }, tempfile::tempdir().unwrap());
+        let network = ReplicaNetwork::spawn(&config, &transport, &create_fence(&directory));
         let client = &network.0[&1];
         let enqueue_call = || {
             let (response_sender, response_receiver) = oneshot::channel();

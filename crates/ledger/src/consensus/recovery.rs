@@ -1,9 +1,10 @@
 //! What precedes a replica's participation in Raft, which assumes that a disk never forgets.
 //!
 //! A replica with an intact disk joins once a majority has confirmed that no other disk has replaced it. Any other
-//! replica first adopts the highest vote and the newest log among all replicas. Any vote that it once granted is durable
-//! at the candidate, and any entry that it once acknowledged is durable at the leader, so the adopted state covers every
-//! promise that it may have forgotten.
+//! replica first announces a new incarnation, which ends the participation of its earlier disks, and then adopts the
+//! highest vote and the newest log among all replicas. Any vote that it once granted is durable at the candidate, and
+//! any entry that it once acknowledged is durable at the leader, so the adopted state covers every promise that it may
+//! have forgotten.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use anyhow::{Context, ensure};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    Vote,
+    IncarnationFence, Vote,
     disk::DiskState,
     image::{Image, ReplicaStatus},
     log_store::LogStore,
@@ -28,10 +29,11 @@ type Answer = (ReplicaClient, ReplicaStatus);
 pub(super) async fn catch_up(
     store: &LogStore,
     network: &ReplicaNetwork,
+    fence: &IncarnationFence,
     config: &LedgerConfig,
 ) -> Result<(), LedgerError> {
     loop {
-        match try_catch_up(store, network, config).await {
+        match try_catch_up(store, network, fence, config).await {
             Err(LedgerError::Failed(error)) if !error.is::<sablewire_store::StoreError>() => {
                 tracing::warn!("the catch-up failed and starts again: {error:#}");
             }
@@ -41,37 +43,67 @@ pub(super) async fn catch_up(
     }
 }
 
-async fn try_catch_up(store: &LogStore, network: &ReplicaNetwork, config: &LedgerConfig) -> Result<(), LedgerError> {
-    let (local, replica_index) = (store.get_status(), config.replica_index());
-    let find_incarnation = |answers: &[Answer]| {
-        let incarnations = answers.iter().map(|(_, status)| status.disk.get_incarnation(replica_index));
-        incarnations.fold(local.disk.get_incarnation(replica_index), u64::max)
+async fn try_catch_up(
+    store: &LogStore,
+    network: &ReplicaNetwork,
+    fence: &IncarnationFence,
+    config: &LedgerConfig,
+) -> Result<(), LedgerError> {
+    let state = store.get_status().disk.state;
+    let confirm_disk = async {
+        let answers =
+            collect_answers(store, config, network, network.clients().count() / 2, DiskState::Trusted).await?;
+        // An intact log stays as the leader knows it. A trusted one may be behind without anyone knowing.
+        adopt_newest_state(store, if state == DiskState::Current { &[] } else { &answers })
+            .await
+            .map_err(LedgerError::from)
     };
-    let peer_count = network.clients().count();
-    if local.disk.state <= DiskState::Trusted {
-        let answers = collect_answers(store, config, network, peer_count / 2, DiskState::Trusted).await?;
-        if find_incarnation(&answers) == local.disk.get_incarnation(replica_index) {
-            // An intact log stays as the leader knows it. A trusted one may be behind without anyone knowing.
-            adopt_newest_state(store, if local.disk.state == DiskState::Current { &[] } else { &answers }).await?;
-            return Ok(store.update_disk_record(|disk| disk.state = DiskState::Current)?);
-        }
-        tracing::warn!("this replica has run on another disk since it last used data_directory");
-        store.mark_incomplete()?;
+    let is_confirmed = state <= DiskState::Trusted
+        && tokio::select! {
+            biased;
+            () = fence.wait_for_replacement() => false,
+            result = confirm_disk => result.map(|()| true)?,
+        };
+    if !is_confirmed {
+        let answers = announce_incarnation(store, network, config).await?;
+        adopt_newest_state(store, &answers).await?;
     }
+    Ok(store.update_disk_record(|disk| disk.state = DiskState::Current)?)
+}
 
-    let answers = collect_answers(store, config, network, peer_count, DiskState::Incomplete).await?;
-    adopt_newest_state(store, &answers).await?;
-    let incarnation = find_incarnation(&answers) + 1;
-    for client in network.clients() {
-        client.call::<()>(ReplicaRequest::RaiseIncarnation { replica_index, incarnation }).await?;
-    }
-    Ok(store.update_disk_record(|disk| {
-        for (&index, &incarnation) in answers.iter().flat_map(|(_, status)| &status.disk.incarnations) {
-            disk.raise_incarnation(index, incarnation);
+/// Gives this disk a new incarnation, and returns the status of every other replica once all know the same incarnations.
+/// No replaced disk of any replica is then among them, or has been heard by one of them since its answer.
+async fn announce_incarnation(
+    store: &LogStore,
+    network: &ReplicaNetwork,
+    config: &LedgerConfig,
+) -> Result<Vec<Answer>, LedgerError> {
+    let (replica_index, mut new_incarnation, mut attempt_count) = (config.replica_index(), None, 0);
+    loop {
+        let answers = collect_answers(store, config, network, network.clients().count(), DiskState::Incomplete).await?;
+        let local = store.get_status().disk;
+        let incarnations = answers.iter().map(|(_, status)| status.disk.get_incarnation(replica_index));
+        let max_incarnation = incarnations.fold(local.get_incarnation(replica_index), u64::max);
+        if new_incarnation != Some(max_incarnation) {
+            // The step is random, so that two disks that catch up at once get different numbers.
+            let incarnation = max_incarnation + 1 + u64::from(rand::random::<u32>());
+            store.update_disk_record(|disk| disk.raise_incarnation(replica_index, incarnation))?;
+            new_incarnation = Some(incarnation);
+            continue;
         }
-        disk.raise_incarnation(replica_index, incarnation);
-        disk.state = DiskState::Current;
-    })?)
+        let Some((client, _)) = answers.iter().find(|(_, status)| status.disk.incarnations != local.incarnations)
+        else {
+            return Ok(answers);
+        };
+        attempt_count += 1;
+        if attempt_count % ATTEMPTS_PER_WARNING == 0 {
+            tracing::warn!(
+                "waiting for replica {} to reach all others before joining the cluster",
+                client.replica_index
+            );
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
 }
 
 /// Waits for `answer_count` other replicas whose disk state is at most `max_state`.
@@ -86,8 +118,9 @@ async fn collect_answers(
         let mut attempt_count = 0;
         loop {
             let reason = match client.call::<ReplicaStatus>(ReplicaRequest::GetStatus).await {
-                Ok(status) if status.disk.state <= max_state => return (client, status),
+                Ok(status) if status.disk.state <= max_state => return Ok((client, status)),
                 Ok(_) => format!("replica {} has not caught up", client.replica_index),
+                Err(error) if error.is::<sablewire_store::StoreError>() => return Err(error),
                 Err(error) => format!("{error:#}"),
             };
             if attempt_count % ATTEMPTS_PER_WARNING == 0 {
@@ -102,7 +135,7 @@ async fn collect_answers(
     while answers.len() < answer_count
         && let Some(answer) = requests.join_next().await
     {
-        let (client, status) = answer.context("a status request failed")?;
+        let (client, status) = answer.context("a status request failed")??;
         let replica_name = format!("replica {}", client.replica_index);
         store.adopt_genesis(config, &status)?;
         if let Some(difference) = store.get_status().identity.describe_difference(&status.identity, &replica_name) {

@@ -31,7 +31,9 @@ use self::{
 };
 use crate::{
     LedgerConfig, LedgerError,
-    consensus::{ElectionTimer, LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft},
+    consensus::{
+        ElectionTimer, IncarnationFence, LogStore, RaftCell, ReplicaNetwork, ReplicaServer, SharedService, start_raft,
+    },
     load_or_create_keys, read_keys,
 };
 
@@ -181,7 +183,8 @@ async fn run_consensus(
 ) -> Result<(), LedgerError> {
     let network_id = keyring.node_id();
     let transport = Transport::new(keyring.clone(), network_id, MAX_RESPONSE_BYTES);
-    let network = ReplicaNetwork::spawn(&config, &transport);
+    let fence = IncarnationFence::new(config.replica_index(), store.clone());
+    let network = ReplicaNetwork::spawn(&config, &transport, &fence);
     let create_timer = |timeout| ElectionTimer::new(config.replica_index(), timeout, store.clone());
     let timer = config.election_timeout().map(create_timer);
     if let Some((listener, timer)) = replica_listener.zip(timer.clone()) {
@@ -192,17 +195,25 @@ async fn run_consensus(
             store: store.clone(),
             raft: raft_cell.clone(),
             timer,
+            fence: fence.clone(),
         };
         let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
         tokio::spawn(ConnectionTable::new(MAX_REPLICA_CONNECTION_COUNT).accept_connections(listener, serve));
     }
     let service = SharedService::new(keyring.clone());
-    let raft = start_raft(&config, store.clone(), service.clone(), network, timer).await?;
+    let raft = start_raft(&config, store.clone(), service.clone(), network, &fence, timer).await?;
     raft_cell.get_or_init(|| raft.clone());
     if config.replication.is_some() {
         tracing::info!("joined the cluster");
     }
-    Ok(Sequencer::new(&config, raft, store, service, hints, keyring).run(input_receiver).await?)
+    tokio::select! {
+        result = Sequencer::new(&config, raft, store, service, hints, keyring).run(input_receiver) => Ok(result?),
+        () = fence.wait_for_replacement() => Err(LedgerError::InvalidInput(format!(
+            "another process with replication.replica_index {} has replaced this one; start this one again only after \
+             that one has stopped",
+            config.replica_index()
+        ))),
+    }
 }
 
 async fn serve_replica(

@@ -12,11 +12,18 @@ struct Cluster {
     configs: Vec<LedgerConfig>,
     servers: Vec<Option<LedgerServer>>,
     isolated_index: watch::Sender<Option<usize>>,
+    /// The source and target of each further link that is cut.
+    cut_links: watch::Sender<Vec<[usize; 2]>>,
     _ports: Vec<TcpSocket>,
     directory: TempDir,
 }
 
-fn spawn_proxy(ends: [usize; 2], target: SocketAddr, isolated_index: watch::Receiver<Option<usize>>) -> String {
+fn spawn_proxy(
+    ends: [usize; 2],
+    target: SocketAddr,
+    isolated_index: watch::Receiver<Option<usize>>,
+    cut_links: watch::Receiver<Vec<[usize; 2]>>,
+) -> String {
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -27,9 +34,11 @@ fn spawn_proxy(ends: [usize; 2], target: SocketAddr, isolated_index: watch::Rece
                 incoming.set_nodelay(true).and(outgoing.set_nodelay(true))?;
                 copy_bidirectional(&mut incoming, &mut outgoing).await
             };
+            let mut cut_links = cut_links.clone();
             tokio::spawn(async move {
+                let cut = cut_links.wait_for(|links| links.contains(&ends));
                 let isolation = isolated_index.wait_for(|index| index.is_some_and(|index| ends.contains(&index)));
-                tokio::select! { biased; _ = isolation => {}, _ = forward => {} }
+                tokio::select! { biased; _ = isolation => {}, _ = cut => {}, _ = forward => {} }
             });
         }
     });
@@ -43,17 +52,19 @@ impl Cluster {
 
     fn start_with_config(replica_count: usize, configure: impl Fn(&mut LedgerConfig)) -> Self {
         let (directory, isolated_index) = (TempDir::new().unwrap(), watch::Sender::new(None));
+        let cut_links = watch::Sender::new(Vec::new());
         let (ports, addresses): (Vec<_>, Vec<_>) = (0..2 * replica_count).map(|_| reserve_port()).unzip();
         let create_replica_config = |index| {
-            let proxies = (0..replica_count)
-                .map(|target| spawn_proxy([index, target], addresses[target], isolated_index.subscribe()));
+            let proxies = (0..replica_count).map(|target| {
+                spawn_proxy([index, target], addresses[target], isolated_index.subscribe(), cut_links.subscribe())
+            });
             let replication = Some(ReplicationConfig::new(addresses[index], proxies.collect(), index));
             LedgerConfig { replication, ..create_config(directory.path(), addresses[replica_count + index]) }
         };
         let mut configs: Vec<_> = (0..replica_count).map(create_replica_config).collect();
         configs.iter_mut().for_each(configure);
         let servers = configs.iter().map(|config| Some(LedgerServer::start(config.clone()).unwrap())).collect();
-        Self { configs, servers, isolated_index, _ports: ports, directory }
+        Self { configs, servers, isolated_index, cut_links, _ports: ports, directory }
     }
 
     fn start_replica(&mut self, index: usize) {
@@ -332,5 +343,62 @@ async fn replaced_disk_that_returns_catches_up_before_it_votes() {
     cluster.start_replica(2);
     cluster.wait_for_leader().await;
     cluster.servers[2] = None;
+    assert_channels(&create_admin(&cluster.configs), 1).await;
+}
+
+/// Replica 1 still reaches the old process, and the two would be a majority without the second transaction.
+#[tokio::test]
+async fn old_process_of_a_replaced_replica_stops_instead_of_voting() {
+    let mut cluster = Cluster::start(3);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    cluster.wait_for_leader().await;
+    cluster.isolated_index.send_replace(Some(2));
+
+    let [(_client_port, client_address), (_replica_port, replica_address)] = [reserve_port(), reserve_port()];
+    let get_address = |index: usize| cluster.configs[index].replication.as_ref().unwrap().listen_address;
+    let addresses = [get_address(0), get_address(1), replica_address].map(|address| address.to_string());
+    let replication = Some(ReplicationConfig::new(replica_address, addresses.to_vec(), 2));
+    let config = LedgerConfig { replication, ..create_config(cluster.directory.path(), client_address) };
+    cluster.configs[0].replication.as_mut().unwrap().replica_addresses = addresses.to_vec();
+    cluster.servers[0] = None;
+    cluster.start_replica(0);
+    let replacement = LedgerServer::start(config.clone()).unwrap();
+    wait_until(async || replacement.has_joined_cluster()).await;
+    cluster.servers[1] = None;
+    open_channel(&mut create_client(&[cluster.configs[0].clone(), config]), 2).await;
+
+    cluster.servers[0] = None;
+    drop(replacement);
+    cluster.start_replica(1);
+    cluster.isolated_index.send_replace(None);
+    let admin = create_admin(&cluster.configs);
+    tokio::select! {
+        () = assert_invalid_input(cluster.servers[2].as_mut().unwrap(), "has replaced") => {}
+        result = admin.list_channels() => panic!("the query returned {:?} channels", result.map(|list| list.len())),
+    }
+    cluster.start_replica(0);
+    assert_channels(&admin, 2).await;
+}
+
+/// Replica 1 receives an answer from each other replica, but the two never run at the same time.
+#[tokio::test]
+async fn interrupted_catch_up_leaves_a_disk_that_can_be_trusted() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_for_leader().await;
+    cluster.servers[2] = None;
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    cluster.servers.fill_with(|| None);
+    cluster.configs.iter().for_each(simulate_reboot);
+    cluster.start_replica(1);
+    for index in [2, 0] {
+        cluster.start_replica(index);
+        cluster.assert_waiting(1).await;
+        cluster.servers[index] = None;
+    }
+    cluster.servers[1] = None;
+    for index in [0, 1] {
+        trust_disk(&cluster.configs[index], false).unwrap();
+        cluster.start_replica(index);
+    }
     assert_channels(&create_admin(&cluster.configs), 1).await;
 }
