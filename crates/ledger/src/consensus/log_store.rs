@@ -48,9 +48,11 @@ impl DurableImage {
         let (directory, replica_count) = (&config.data_directory, config.replica_count());
         let describe_directory = || describe_directory(config);
         let (wal, recovered) = Wal::open(directory, WalOptions::default()).with_context(describe_directory)?;
-        let mut image = match recovered.snapshot {
-            Some(bytes) => Image::recover(&bytes, &recovered.records).with_context(describe_directory)?,
-            None => Image::from_genesis(&config.build_genesis_state()?, network_id, replica_count),
+        let stored_image = recovered.snapshot.map(|bytes| Image::recover(&bytes, &recovered.records));
+        // A replica without an entry may have been refused by the others, and its configuration corrected since.
+        let mut image = match stored_image.transpose().with_context(describe_directory)? {
+            Some(image) if config.replication.is_none() || image.get_last_log_id().is_some() => image,
+            _ => Image::from_genesis(&config.build_genesis_state()?, network_id, replica_count),
         };
         let parameters = config.resolve_parameters(&image.identity.parameters);
         let configured = ClusterIdentity { network_id, replica_count, parameters, ..image.identity.clone() };

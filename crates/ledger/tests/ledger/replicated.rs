@@ -402,3 +402,24 @@ async fn interrupted_catch_up_leaves_a_disk_that_can_be_trusted() {
     }
     assert_channels(&create_admin(&cluster.configs), 1).await;
 }
+
+#[tokio::test]
+async fn refused_empty_replica_joins_once_its_configuration_is_corrected() {
+    let mut cluster = Cluster::start(3);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    cluster.wait_for_leader().await;
+    cluster.servers[2] = None;
+    let config = cluster.configs[2].clone();
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    let parameters = LedgerParameters { tick_ms: 5, ..config.parameters };
+    for (wrong_config, expected) in [
+        (LedgerConfig { accounts: Vec::new(), ..config.clone() }, "genesis_hash is"),
+        (LedgerConfig { parameters, ..config }, "parameters.tick_ms is 5, but replica"),
+    ] {
+        assert_invalid_input(&mut LedgerServer::start(wrong_config).unwrap(), expected).await;
+    }
+    cluster.start_replica(2);
+    cluster.wait_for_leader().await;
+    cluster.servers[0] = None;
+    assert_channels(&create_admin(&cluster.configs), 1).await;
+}
