@@ -20,6 +20,8 @@ use super::{
 };
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 6;
+/// In election timeouts: how long a leader continues to send without an acknowledgement from a majority.
+const SUSPENSION_TIMEOUT_FACTOR: u32 = 3;
 
 /// Orders replicas by their logs. The index breaks ties, so that two replicas never support each other.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,9 +62,17 @@ impl ElectionTimer {
 
     /// Returns once `raft` has stopped.
     pub(super) async fn run(self: Arc<Self>, raft: Raft, peers: Vec<ReplicaClient>) -> Result<Infallible, Fatal<u64>> {
+        let mut resumed_at = Instant::now();
         loop {
             if raft.with_raft_state(|state| state.server_state.is_leader()).await? {
+                let quorum_age_ms = raft.metrics().borrow().millis_since_quorum_ack;
+                let quorum_age = quorum_age_ms.map_or(Duration::MAX, Duration::from_millis);
                 self.record_contact();
+                if quorum_age.min(resumed_at.elapsed()) > self.timeout * SUSPENSION_TIMEOUT_FACTOR {
+                    self.suspend_leadership(&raft, &peers).await;
+                    resumed_at = Instant::now();
+                    continue;
+                }
                 raft.trigger().heartbeat().await?;
             } else if self.has_expired()
                 && timeout(self.timeout, self.collect_pre_votes(&peers)).await == Ok(true)
@@ -72,10 +82,35 @@ impl ElectionTimer {
                 // An election that neither side wins is repeated after a random time.
                 let retry_delay = self.timeout.mul_f64(rand::random_range(0.5..1.0));
                 let _ = raft.wait(Some(retry_delay)).current_leader(self.replica_index, "election").await;
+                resumed_at = Instant::now();
                 continue;
             }
             sleep(self.timeout / HEARTBEATS_PER_TIMEOUT).await;
         }
+    }
+
+    /// Sends no Raft message until a majority is reachable or this replica is deposed. `openraft` has no way to step
+    /// down, and the followers that still hear this leader would support no candidate.
+    async fn suspend_leadership(&self, raft: &Raft, peers: &[ReplicaClient]) {
+        let retry_interval = self.timeout / HEARTBEATS_PER_TIMEOUT;
+        let probe_peer = |peer: ReplicaClient| async move {
+            while !peer.call(ReplicaRequest::HasJoined).await.unwrap_or(false) {
+                sleep(retry_interval).await;
+            }
+        };
+        let mut probes: JoinSet<_> = peers.iter().cloned().map(probe_peer).collect();
+        let wait_for_majority = async {
+            for _ in 0..peers.len() / 2 {
+                probes.join_next().await;
+            }
+        };
+        let waiter = raft.wait(None);
+        peers.iter().for_each(|peer| peer.set_suspended(true));
+        tokio::select! {
+            () = wait_for_majority => {}
+            _ = waiter.metrics(|metrics| !metrics.state.is_leader(), "the end of the leadership") => {}
+        }
+        peers.iter().for_each(|peer| peer.set_suspended(false));
     }
 
     /// Returns true once a majority supports this replica, and false if a leader makes contact first.

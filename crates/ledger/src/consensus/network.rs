@@ -15,7 +15,7 @@ use openraft::{
 use sablewire_transport::{Connection, Transport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::timeout,
 };
 
@@ -48,6 +48,7 @@ pub(super) enum ReplicaRequest {
     AppendEntries(AppendEntriesRequest<TypeConfig>),
     InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
     PreVote(Candidacy),
+    HasJoined,
 }
 
 impl ReplicaRequest {
@@ -71,6 +72,7 @@ pub(crate) struct ReplicaClient {
     fence: Arc<IncarnationFence>,
     /// `openraft` creates a client for each confirmation of leadership, and keeps one for replication.
     has_appended: bool,
+    is_suspended: watch::Sender<bool>,
 }
 
 /// The clients for all other replicas.
@@ -128,7 +130,7 @@ async fn execute_calls(transport: Transport, address: String, mut call_receiver:
 
 impl ReplicaClient {
     fn new(replica_index: u64, call_sender: mpsc::Sender<Call>, fence: Arc<IncarnationFence>) -> Self {
-        Self { replica_index, call_sender, fence, has_appended: false }
+        Self { replica_index, call_sender, fence, has_appended: false, is_suspended: watch::Sender::new(false) }
     }
 
     pub(super) async fn call<T: DeserializeOwned>(&self, request: ReplicaRequest) -> anyhow::Result<T> {
@@ -147,10 +149,16 @@ impl ReplicaClient {
         Ok(postcard::from_bytes(body)?)
     }
 
+    /// While `is_suspended`, the calls of `openraft` to this replica wait without being sent.
+    pub(super) fn set_suspended(&self, is_suspended: bool) {
+        self.is_suspended.send_replace(is_suspended);
+    }
+
     async fn call_raft<T: DeserializeOwned, E: std::error::Error + Serialize + DeserializeOwned>(
         &self,
         request: ReplicaRequest,
     ) -> RpcResult<T, E> {
+        let _ = self.is_suspended.subscribe().wait_for(|is_suspended| !is_suspended).await;
         let response: Result<T, RaftError<u64, E>> =
             self.call(request).await.map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))?;
         Ok(response.map_err(|error| RemoteError::new(self.replica_index, error))?)
@@ -226,6 +234,7 @@ impl ReplicaServer {
         let (response, is_contact) = match request {
             ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
             ReplicaRequest::GetImage => (encode_postcard(&self.store.get_image()), false),
+            ReplicaRequest::HasJoined => (encode_postcard(&self.raft.get().is_some()), false),
             ReplicaRequest::PreVote(candidacy) => {
                 (encode_postcard(&(self.raft.get().is_some() && self.timer.supports_candidacy(candidacy))), false)
             }

@@ -423,3 +423,16 @@ async fn refused_empty_replica_joins_once_its_configuration_is_corrected() {
     cluster.servers[0] = None;
     assert_channels(&create_admin(&cluster.configs), 1).await;
 }
+
+#[tokio::test]
+async fn leader_that_reaches_only_a_minority_is_replaced() {
+    let mut cluster = Cluster::start(5);
+    let mut client = create_client(&cluster.configs);
+    open_channel(&mut client, 1).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.servers[(leader + 1) % 5] = None;
+    let links = [2, 3].map(|offset| (leader + offset) % 5).map(|follower| [[leader, follower], [follower, leader]]);
+    cluster.cut_links.send_replace(links.concat());
+    timeout(TIMEOUT, open_channel(&mut client, 2)).await.expect("the connected majority serves the client");
+    assert_channels(&create_admin(&cluster.configs), 2).await;
+}
