@@ -160,6 +160,11 @@ impl LogStore {
         self.update_disk_record(|disk| disk.state = DiskState::Incomplete)
     }
 
+    /// Returns whether the directory may be an old copy, and has served no request yet.
+    pub fn is_provisional(&self) -> bool {
+        self.lock().is_provisional
+    }
+
     /// Call it before serving a request. From then on, this directory supersedes all its copies on this machine.
     pub fn supersede_copies(&self) {
         let mut durable = self.lock();

@@ -42,6 +42,8 @@ const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_GRANT_INTERVAL: Duration = Duration::from_millis(5);
 /// The service takes a much longer silence of its driver for a pause of the process.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+/// How long a directory that may be an old copy waits for checkpoints, beyond the reconnection interval of a node.
+const CHECKPOINT_COLLECTION_TIME: Duration = Duration::from_secs(2);
 
 /// The sequencer's end of a session. Dropping it ends the session at once, even during a blocked write.
 pub(super) struct EventSender {
@@ -160,8 +162,13 @@ impl Sequencer {
         self.hints.is_leader.send_replace(true);
         tracing::info!(tick = self.service.lock().state().tick().0, "serving as the leader");
 
-        let mut schedule = TickSchedule::resume(self.tick_interval, Instant::now());
-        let (mut inputs, start_time) = (Vec::new(), Instant::now());
+        let mut inputs = self.collect_checkpoints(input_receiver).await?;
+        let start_time = Instant::now();
+        let mut schedule = TickSchedule::resume(self.tick_interval, start_time);
+        self.update_time(start_time);
+        for input in inputs.drain(..) {
+            self.handle_input(input, &mut schedule).await?;
+        }
         let mut next_grant_time = start_time;
         loop {
             self.update_time(start_time);
@@ -202,6 +209,31 @@ impl Sequencer {
                 () = sleep_until(wake_time) => {}
             }
         }
+    }
+
+    /// If the directory may be an old copy, gives every running node the time to prove it, and returns the deferred
+    /// inputs. An answer to a node that has not seen the missing blocks would give it a checkpoint that stops the
+    /// complete directory.
+    async fn collect_checkpoints(&mut self, input_receiver: &mut mpsc::Receiver<Input>) -> anyhow::Result<Vec<Input>> {
+        let mut schedule = TickSchedule::resume(CHECKPOINT_COLLECTION_TIME, Instant::now());
+        let mut deferred_inputs = Vec::new();
+        while self.store.is_provisional() {
+            tokio::select! {
+                biased;
+                () = sleep_until(schedule.next_block_time) => {
+                    if !(self.has_handshake_backlog() && schedule.postpone_resumption(Instant::now())) {
+                        break;
+                    }
+                }
+                Some(input) = input_receiver.recv() => match input {
+                    Input::Requests { .. } | Input::Admin { request: AdminRequest::StartClock, .. } => {
+                        deferred_inputs.push(input);
+                    }
+                    _ => self.handle_input(input, &mut schedule).await?,
+                },
+            }
+        }
+        Ok(deferred_inputs)
     }
 
     fn update_time(&self, start_time: Instant) {

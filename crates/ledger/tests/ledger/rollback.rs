@@ -176,3 +176,19 @@ async fn complete_directory_starts_after_a_trusted_old_copy_unless_that_served_a
         }
     }
 }
+
+#[tokio::test]
+async fn old_copy_answers_no_node_before_the_others_have_had_time_to_reconnect() {
+    let mut fixture = Fixture::create().await;
+    fixture.roll_back_machine();
+    let _server = LedgerServer::start(fixture.config.clone()).unwrap();
+    let mut uninformed_client = create_client(slice::from_ref(&fixture.config));
+    let present_checkpoint = async {
+        sleep(sablewire_ledger_client::protocol::MAX_RETRY_INTERVAL).await;
+        assert_session_refused(&mut fixture.client).await;
+    };
+    assert_eq!(receive_event(&mut uninformed_client).await, ClientEvent::Connected);
+    uninformed_client.send_request(&LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 0 });
+    let (event, ()) = tokio::join!(receive_event(&mut uninformed_client), present_checkpoint);
+    assert_eq!(event, ClientEvent::Disconnected);
+}
