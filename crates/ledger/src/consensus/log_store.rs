@@ -186,6 +186,10 @@ impl LogStore {
         Ok(())
     }
 
+    pub fn get_term(&self) -> u64 {
+        self.lock().image.vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
     pub fn get_reset_count(&self) -> u64 {
         self.lock().image.disk.reset_count
     }

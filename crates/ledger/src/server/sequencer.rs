@@ -103,6 +103,8 @@ pub(super) struct Sequencer {
     tick_interval: Duration,
     /// How long the leader waits for a quorum before it disconnects its clients.
     quorum_timeout: Duration,
+    /// The Raft term to which the connections, the leases and the mempool belong.
+    term: u64,
     event_senders: HashMap<ConnectionId, EventSender>,
     /// Cached, so that a block costs one signature.
     statement: Option<Signed<CheckpointStatement>>,
@@ -124,6 +126,7 @@ impl Sequencer {
             hints,
             tick_interval: Duration::from_millis(config.parameters.tick_ms),
             quorum_timeout: config.election_timeout().map_or(Duration::MAX, |timeout| timeout * QUORUM_TIMEOUT_FACTOR),
+            term: 0,
             event_senders: HashMap::new(),
             keyring,
             statement: None,
@@ -153,6 +156,7 @@ impl Sequencer {
     }
 
     async fn serve_as_leader(&mut self, input_receiver: &mut mpsc::Receiver<Input>) -> anyhow::Result<Infallible> {
+        self.term = self.store.get_term();
         self.confirm_leadership().await?;
         // A ledger opens fewer than one channel per millisecond on average.
         let last_reserved_scid = Scid(self.store.get_reset_count());
@@ -265,6 +269,13 @@ impl Sequencer {
             }
         };
         timeout(self.quorum_timeout, confirm).await??;
+        self.check_term()
+    }
+
+    /// Fails even if this replica leads again, because another leader may have rejected a transaction of its mempool.
+    fn check_term(&self) -> anyhow::Result<()> {
+        let term = self.store.get_term();
+        ensure!(term == self.term, "term {term} has replaced term {}", self.term);
         Ok(())
     }
 
@@ -283,6 +294,7 @@ impl Sequencer {
 
     /// Returns once `block` is durable on a quorum and applied.
     async fn commit_block(&self, block: &Block) -> anyhow::Result<()> {
+        self.check_term()?;
         timeout(self.quorum_timeout, self.raft.client_write(encode(block).into())).await??;
         self.hints.graph_version.store(self.service.lock().state().graph_version(), Ordering::Relaxed);
         Ok(())

@@ -436,3 +436,26 @@ async fn leader_that_reaches_only_a_minority_is_replaced() {
     timeout(TIMEOUT, open_channel(&mut client, 2)).await.expect("the connected majority serves the client");
     assert_channels(&create_admin(&cluster.configs), 2).await;
 }
+
+/// The successor may have rejected a transaction of the old mempool. The tick is long, so no failed commit clears that.
+#[tokio::test]
+async fn reelected_leader_drops_the_transactions_of_its_earlier_term() {
+    let mut cluster = Cluster::start_with_config(3, |config| config.parameters.tick_ms = 600_000);
+    let (leader, admin) = (cluster.wait_for_leader().await, create_admin(&cluster.configs));
+    let mut client = create_client(slice::from_ref(&cluster.configs[leader]));
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
+    client.send_request(&create_open_request(1));
+    wait_until(async || admin.get_status().await.unwrap().pending_transaction_count == 1).await;
+
+    cluster.isolated_index.send_replace(Some(leader));
+    let others = [1, 2].map(|offset| cluster.configs[(leader + offset) % 3].clone());
+    let successor = create_admin(&others).get_status().await.unwrap().leader_index as usize;
+    // The successor answers again once `leader` follows it.
+    cluster.isolated_index.send_replace(Some(3 - leader - successor));
+    create_admin(&others).get_status().await.unwrap();
+    cluster.servers[successor] = None;
+    cluster.isolated_index.send_replace(None);
+    // A query before the election would tell `leader` that it was deposed.
+    sleep(OBSERVATION_TIME).await;
+    assert_eq!(admin.get_status().await.unwrap().pending_transaction_count, 0);
+}
