@@ -115,7 +115,8 @@ impl PeerTable {
 
 impl Driver {
     pub(super) fn update_peer_table(&mut self) {
-        let channel_peers = self.switch.list_channel_peers();
+        let mut channel_peers = self.switch.list_channel_peers();
+        channel_peers.extend(self.switch.list_closing_peers().map(|node_id| (node_id, true)));
         let host_address = self.hosted.get_address();
         let grant = self.switch.get_grant().filter(|_| host_address.is_some() || !self.storage.has_host()).cloned();
         *self.network.access.lock().unwrap() =

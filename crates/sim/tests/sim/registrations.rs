@@ -130,3 +130,22 @@ fn failed_forward_that_the_ledger_pays_is_passed_on() {
     assert_eq!(get_status(&world, D, invoice.payment_hash), PaymentStatus::Settled);
     assert_gain(&world, C, 1);
 }
+
+#[test]
+fn payment_with_a_plain_lock_settles_during_the_dispute_window() {
+    for (closer, outage_ms) in combine_cases([A, B], [None, Some(1000)]) {
+        let mut world = start_line();
+        let invoice = create_swap_invoice(&mut world, C, Wait);
+        pay_invoice(&mut world, &[A, B, C], &invoice, None);
+        world.run_for(50);
+        let expiry = get_lock(&world, A, AB).expiry;
+        world.close_channel(closer, AB, true);
+        world.run_for(4 * TICK_MS);
+        outage_ms.into_iter().for_each(|outage_ms| world.inject_fault(A, Kill, outage_ms));
+        settle_swap_invoice(&mut world, C);
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Settled);
+        assert!(world.get_ledger_state().tick() < expiry);
+        assert_promises(&mut world);
+        assert_gain(&world, C, 1);
+    }
+}

@@ -1,9 +1,10 @@
 //! Follows the ledger's record of a channel, and closes the channel cooperatively or by force.
 
 use sablewire_proto::{
-    Scid, Tick,
+    NodeId, Scid, Tick,
     graph::GraphUpdate,
     ledger::{ChannelRecord, ChannelStatus, CloseReason, LedgerRequest, Operation},
+    lock::LockKind,
     proof::{CloseAgreement, Signed},
     wire::{PeerMessage, RemovalKind},
 };
@@ -63,6 +64,17 @@ impl Switch {
         self.context.waits.wake(Task::Link(scid));
     }
 
+    /// Returns the peers of the closing channels that have a plain lock, whose fulfill still needs a connection.
+    pub fn list_closing_peers(&self) -> impl Iterator<Item = NodeId> {
+        let links = self.state.links.iter().filter(|link| {
+            let channel = link.channel();
+            let mut htlcs = channel.incoming.proof.htlcs.iter().chain(&channel.outgoing.proof.htlcs);
+            matches!(link.info().record.status, ChannelStatus::Closing { .. })
+                && htlcs.any(|htlc| htlc.lock.hash.kind() == LockKind::Plain)
+        });
+        links.filter(|_| self.get_grant().is_some()).map(|link| link.peer())
+    }
+
     /// Does what the phase of a link requires.
     pub(super) fn advance_link(&mut self, scid: Scid) {
         let Self { context, submissions, .. } = self;
@@ -92,6 +104,7 @@ impl Switch {
                         ),
                     );
                 }
+                self.send_frozen_fulfills(scid);
             }
             phase => {
                 if !link.info().is_policy_published && self.ledger.is_ready() {

@@ -3,7 +3,7 @@
 use sablewire_admission::Settlement;
 use sablewire_api::{ForwardError, ForwardStatus};
 use sablewire_proto::{
-    Msat, Tick,
+    Msat, Scid, Tick,
     lock::{LockKind, Opening},
     onion::{FailureCode, FailurePacket},
     proof::SettledHtlc,
@@ -92,7 +92,31 @@ impl Switch {
             link.send_message(&mut self.context, message);
         }
         self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Fulfilled(opening));
+        self.send_frozen_fulfill(key);
         self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+    }
+
+    /// Repeats the fulfills of the frozen channel `scid`, which has no `Reestablish`.
+    pub(super) fn send_frozen_fulfills(&mut self, scid: Scid) {
+        let keys: Vec<_> = self.state.circuits.list_incoming(scid).map(|(key, _)| key).collect();
+        keys.into_iter().for_each(|key| self.send_frozen_fulfill(key));
+    }
+
+    /// Sends the opening of a plain lock on a frozen channel. Its registration may be another payment's, so a sender
+    /// would otherwise wait for the payout. A stale channel can have a release that this node does not know.
+    fn send_frozen_fulfill(&mut self, key: HtlcKey) {
+        let Self { context, state, .. } = self;
+        let link = state.links.get(key.scid);
+        let peer = link.peer();
+        if link.is_frozen()
+            && !state.recovery.is_channel_stale(key.scid)
+            && let Some(opening) = state.circuits.get_incoming(key).and_then(IncomingHtlc::opening)
+            && opening.attempt_secret.is_none()
+            && state.links.find_connection_mut(&peer).is_some()
+        {
+            let message = PeerMessage::Fulfill { scid: key.scid, id: key.id, opening, timing: None };
+            context.outbox.push_durable(Output::Message { peer, message });
+        }
     }
 
     /// Books an incoming HTLC as paid, whatever its state, and pays its successor.

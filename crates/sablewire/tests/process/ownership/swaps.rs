@@ -111,3 +111,19 @@ fn restored_responder_claims_its_leg_from_a_restarted_peer() {
     swap.responder.restart();
     swap.assert_both_legs_are_paid();
 }
+
+#[test]
+fn sender_learns_the_preimage_during_a_force_close() {
+    let (testbed, mut nodes) = Testbed::create_with_dispute_window(["sender", "receiver"], 1_000_000);
+    let scid = testbed.start_chain(&mut nodes)[0];
+    let [sender, receiver] = &nodes;
+    let invoice = create_swap_invoice(receiver);
+    sender.start_payment(&invoice, json!({"expiry_tick": testbed.get_tick() + EXPIRY_TICKS}));
+    receiver.wait_for_invoice_status(&invoice, "accepted");
+    receiver.start_force_close(scid);
+    wait_until("the sender has submitted its evidence", || {
+        get_integer(&testbed.get_ledger_status(), "/transaction_counts/dispute_response") == 1
+    });
+    reveal_preimage(receiver);
+    assert_eq!(sender.wait_for_payment(&invoice)["preimage"], PREIMAGE);
+}
