@@ -4,9 +4,9 @@ use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_api::{
     ChannelState, ForwardError,
     HoldAction::{Fail, Settle, Wait},
-    InvoiceStatus, PaymentStatus,
+    InvoiceRequest, InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::ledger::LedgerEvent;
+use sablewire_proto::{Msat, PaymentHash, graph::ChannelPolicy, ledger::LedgerEvent};
 use sablewire_scenario::FaultAction::{Kill, Pause, PowerLoss};
 use sablewire_sim::{LEDGER, Payload, SimulatedDisk, World};
 use sablewire_store::Wal;
@@ -205,4 +205,60 @@ fn starts_without_the_ledger_do_not_forget_an_unreceived_grant() {
     wait_until(&mut world, |world| is_synced(world, B));
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
     assert_promises(&mut world);
+}
+
+/// Returns a line in which C is down, B to C is full, and B has missed the returned payment's add.
+fn start_full_line() -> (World, PaymentHash) {
+    let mut world = start_line();
+    let policy = ChannelPolicy::default();
+    let amount_msat = Msat(DEPOSIT.min(policy.max_in_flight_msat).0 * 6 / 10);
+    let [held, missed] = [(); 2]
+        .map(|()| create_invoice(&mut world, C, InvoiceRequest { amount_msat, ..build_request(Settle, 20_000) }));
+    pay_invoice(&mut world, &[B, C], &held, None);
+    world.run_for(100);
+    drop_messages(&mut world, A, B);
+    pay_invoice(&mut world, &[A, B, C], &missed, None);
+    world.inject_fault(C, Kill, 30_000);
+    (world, missed.payment_hash)
+}
+
+#[test]
+fn full_channel_refuses_a_retransmitted_add_while_its_peer_is_silent() {
+    let (mut world, payment_hash) = start_full_line();
+    world.inject_fault(B, Kill, 0);
+    reconnect_hosts(&mut world, A, B);
+    wait_until(&mut world, |world| is_synced(world, B) && get_totals(world, B).incoming_add_count == 1);
+    world.run_for(100);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Failed);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn retransmitted_add_waits_for_a_channel_that_is_unverified_since_a_reboot() {
+    let (mut world, payment_hash) = start_full_line();
+    world.inject_fault(B, PowerLoss, 0);
+    wait_until(&mut world, |world| is_synced(world, B));
+    world.inject_fault(B, Kill, 0);
+    reconnect_hosts(&mut world, A, B);
+    wait_until(&mut world, |world| is_synced(world, B) && get_totals(world, B).incoming_add_count == 1);
+    world.run_for(3000);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Pending);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn restarted_forwarder_waits_for_a_peer_that_reconnects_later() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    drop_messages(&mut world, C, B);
+    world.inject_fault(B, Kill, 0);
+    wait_until(&mut world, |world| is_synced(world, B));
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    wait_until(&mut world, |world| get_totals(world, B).incoming_add_count == 1);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    wait_until(&mut world, |world| get_totals(world, B).incoming_add_count == 2);
+    reconnect_hosts(&mut world, B, C);
+    assert_promises(&mut world);
+    assert_eq!(count_results(&world, PaymentStatus::Settled), 2);
 }

@@ -79,6 +79,11 @@ pub(crate) struct Recovery {
     record: RecoveryRecord,
     /// Includes the stale channels.
     unverified_scids: BTreeSet<Scid>,
+    /// The channels that have not been verified since a start at which no witness ruled out a rollback of the disk. Stored
+    /// with `record`, because the witness of a later start knows nothing of that rollback.
+    unwitnessed_scids: BTreeSet<Scid>,
+    /// The channels of the disk have been added.
+    has_started: bool,
     has_channel_list: bool,
     is_marked_since_start: bool,
     /// No earlier incarnation has run from this disk since it was last found stale. It is stored with `record`.
@@ -114,6 +119,19 @@ impl Recovery {
 
     pub fn is_channel_stale(&self, scid: Scid) -> bool {
         self.get_sync_state(scid) == SyncState::Stale
+    }
+
+    /// Returns whether only a rollback of the machine's memory can have removed an HTLC of `scid` from the disk.
+    pub fn is_witnessed(&self, scid: Scid) -> bool {
+        !self.is_channel_stale(scid) && !self.unwitnessed_scids.contains(&scid)
+    }
+
+    pub fn unwitnessed_scids(&self) -> &BTreeSet<Scid> {
+        &self.unwitnessed_scids
+    }
+
+    pub fn restore_unwitnessed_scids(&mut self, scids: BTreeSet<Scid>) {
+        self.unwitnessed_scids = scids;
     }
 
     /// No channel can hide an HTLC.
@@ -157,9 +175,18 @@ impl Recovery {
     pub fn add_channel(&mut self, scid: Scid) {
         if !self.has_channel_list {
             self.unverified_scids.insert(scid);
+            self.is_record_changed |= self.has_started && self.unwitnessed_scids.insert(scid);
         }
         if self.record.is_channel_list_stale {
             self.record_mut().stale_scids.insert(scid);
+        }
+    }
+
+    /// Call it after adding the channels of the disk. `is_witnessed` means that the disk has every write of the last process.
+    pub fn record_start(&mut self, is_witnessed: bool) {
+        self.has_started = true;
+        if !is_witnessed && !self.unverified_scids.is_empty() {
+            (self.unwitnessed_scids, self.is_record_changed) = (self.unverified_scids.clone(), true);
         }
     }
 
@@ -173,6 +200,7 @@ impl Recovery {
 
     pub fn verify_channel(&mut self, scid: Scid, next_htlc_id: HtlcId, now: Timestamp) {
         self.unverified_scids.remove(&scid);
+        self.is_record_changed |= self.unwitnessed_scids.remove(&scid);
         if self.is_channel_stale(scid) {
             if *self.record.first_new_htlc_ids.entry(scid).or_insert(next_htlc_id) == HtlcId(0) {
                 self.record.first_new_htlc_ids.remove(&scid);

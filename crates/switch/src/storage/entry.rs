@@ -1,6 +1,6 @@
 //! The entries of the current format.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Reputation;
@@ -80,4 +80,5 @@ pub(crate) enum Entry<'a> {
     /// The network whose ledger has answered this node.
     Network(NodeId),
     FirstNewIncarnation(u64),
+    UnwitnessedChannels(Cow<'a, BTreeSet<Scid>>),
 }

@@ -239,6 +239,7 @@ impl State {
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
         write(Entry::Ownership(Borrowed(self.ownership.record())));
         write(Entry::Recovery(Borrowed(recovery.record())));
+        write(Entry::UnwitnessedChannels(Borrowed(recovery.unwitnessed_scids())));
         write(Entry::FirstNewIncarnation(recovery.get_first_new_incarnation()));
         recovery.orphan_settles().iter().for_each(|(key, settle)| write(Entry::OrphanSettle(*key, Some(*settle))));
         snapshot
@@ -263,6 +264,7 @@ impl State {
         let (is_record_changed, fingerprints) = self.recovery.take_changes();
         if is_record_changed {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
+            write(Entry::UnwitnessedChannels(Borrowed(self.recovery.unwitnessed_scids())));
             write(Entry::FirstNewIncarnation(self.recovery.get_first_new_incarnation()));
         }
         for key in fingerprints {
@@ -313,6 +315,7 @@ impl State {
             }
             Entry::Recovery(record) => self.recovery.restore_record(record.into_owned()),
             Entry::FirstNewIncarnation(incarnation) => self.recovery.set_first_new_incarnation(incarnation),
+            Entry::UnwitnessedChannels(scids) => self.recovery.restore_unwitnessed_scids(scids.into_owned()),
             Entry::OrphanSettle(key, settle) => self.recovery.set_orphan_settle(key, settle),
             Entry::ReplayTags(tags) => {
                 tags.iter().for_each(|tag| self.admission_control.forwarded_onions.insert_tag(*tag, false))

@@ -12,7 +12,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     accounting::Counter,
-    admission_control::{AdmissionEvent, AdmissionInput, check_expiry},
+    admission_control::{AdmissionEvent, AdmissionInput, check_capacity, check_expiry},
     circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Placement, Source, Successor},
     waits::{Deadline, Task},
 };
@@ -62,7 +62,7 @@ impl Switch {
         };
         let routing = AddRouting { onion: onion.next_packet, ..routing };
         let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
-        if is_new && !self.defer_takeover_forward(key, scid) {
+        if is_new && !self.defer_takeover_forward(key, &offer) {
             self.forward_htlc(key, offer)
         } else {
             self.orphan_incoming(key, (!is_stale).then_some(offer))
@@ -115,6 +115,14 @@ impl Switch {
         state.accounting.increment(Counter::OutgoingAdd);
         context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));
         key
+    }
+
+    /// Returns whether the channel of `offer` lacks a slot, the balance or the in-flight cap for it.
+    pub(super) fn is_channel_full(&self, offer: &Offer) -> bool {
+        self.state.links.find(offer.scid).is_some_and(|link| {
+            let usage = self.state.circuits.get_counters(offer.scid).outgoing;
+            check_capacity(link, usage, offer.amount, offer.upfront_fee).is_err()
+        })
     }
 
     pub(super) fn build_admission_input(&self) -> AdmissionInput<'_> {

@@ -82,8 +82,12 @@ impl Switch {
     }
 
     /// Forwards a retransmitted add once its two channels have shown that it was neither forwarded nor refused before.
+    /// A full outgoing channel refuses it at once, if the witness shows that instead.
     pub(super) fn forward_deferred_offer(&mut self, key: HtlcKey) {
-        self.forward_stored_offer(key, |switch, offer| switch.state.recovery.is_verified(offer.scid));
+        self.forward_stored_offer(key, |switch, offer| {
+            let recovery = &switch.state.recovery;
+            recovery.is_verified(offer.scid) || (recovery.is_witnessed(offer.scid) && switch.is_channel_full(offer))
+        });
     }
 
     /// Forwards or refuses the offer that the pending HTLC `key` of a verified channel holds, if it `is_ready`.

@@ -24,6 +24,9 @@ use crate::{
 
 impl Switch {
     pub(super) fn apply_disk_state(&mut self, disk_state: DiskState) {
+        // The list ends with this process. A witness proves a predecessor's end only if the disk has all its writes.
+        let instances = self.state.ownership.build_acquisition(String::new(), false).predecessors;
+        self.state.recovery.record_start(matches!(instances[..], [.., (_, true), _]));
         // Nothing is signed on a frozen channel.
         for link in self.state.links.iter().filter(|link| matches!(link.info().phase, LinkPhase::Frozen(_))) {
             self.state.recovery.exclude_later_loss(link.scid());

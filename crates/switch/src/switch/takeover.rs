@@ -1,19 +1,30 @@
-//! Keeps forwards from failing in the moments in which a standby that has taken over connects to its peers.
-
-use sablewire_proto::Scid;
+//! Keeps forwards from failing in the moments in which a restarted node, or a standby that has taken over, connects to its peers.
 
 use super::Switch;
-use crate::{circuit::HtlcKey, link::TAKEOVER_GRACE_MS, waits::Task};
+use crate::{
+    circuit::{HtlcKey, Offer},
+    link::TAKEOVER_GRACE_MS,
+    resolver::SyncState,
+    waits::Task,
+};
 
 impl Switch {
     pub(super) fn start_takeover_grace(&mut self) {
-        self.takeover_forwards = Some(Vec::new());
+        self.takeover_forwards.get_or_insert_default();
         self.context.schedule_after(Task::EndTakeoverGrace, TAKEOVER_GRACE_MS);
     }
 
-    /// Returns whether the new HTLC `key` waits for the first session of `outgoing_scid`, as a retransmitted one does.
-    pub(super) fn defer_takeover_forward(&mut self, key: HtlcKey, outgoing_scid: Scid) -> bool {
-        let keys = self.takeover_forwards.as_mut().filter(|_| !self.state.recovery.is_verified(outgoing_scid));
+    /// Returns whether the new HTLC `key` waits for the first session of the channel of `offer`, as a retransmitted one does.
+    pub(super) fn defer_takeover_forward(&mut self, key: HtlcKey, offer: &Offer) -> bool {
+        let may_wait =
+            self.state.recovery.get_sync_state(offer.scid) == SyncState::Unverified && !self.is_channel_full(offer);
+        if may_wait
+            && self.takeover_forwards.is_none()
+            && self.state.links.get(offer.scid).find_connect_deadline(self.context.now()).is_some()
+        {
+            self.start_takeover_grace();
+        }
+        let keys = self.takeover_forwards.as_mut().filter(|_| may_wait);
         keys.map(|keys| keys.push(key)).is_some()
     }
 
