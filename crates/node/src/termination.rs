@@ -42,8 +42,14 @@ impl TerminationSignals {
 }
 
 /// A primary hands the node over to its standby if it can, and drains otherwise.
-pub async fn stop_process(driver: DriverHandle, pair: Arc<Pair>) {
+///
+/// The call itself records the request, so that it outlasts a change of role before the future is polled.
+pub fn stop_process(driver: DriverHandle, pair: Arc<Pair>) -> impl Future<Output = ()> {
     pair.request_stop();
+    hand_over_or_drain(driver, pair)
+}
+
+async fn hand_over_or_drain(driver: DriverHandle, pair: Arc<Pair>) {
     if pair.switch_over().await.is_ok() {
         return;
     }

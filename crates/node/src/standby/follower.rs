@@ -36,6 +36,9 @@ const MAX_CONNECTION_COUNT: usize = 256;
 /// The primary uses its second connection only once the standby has prepared its directory.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Lets the response to a stop request reach its socket.
+const STOP_DELAY: Duration = Duration::from_millis(200);
+
 struct Standby<'a> {
     pair: &'a Pair,
     config: Arc<NodeConfig>,
@@ -101,6 +104,10 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     let decision = runtime.block_on(async {
         let result = standby.run().await;
         standby.close_session(&"this member stops following").await;
+        if *pair.is_stopping.borrow() {
+            tokio::time::sleep(STOP_DELAY).await;
+            return result.map(|_| None);
+        }
         result
     });
     runtime.shutdown_background();

@@ -1,6 +1,7 @@
 use std::time::{Duration, Instant};
 
-use sablewire_api::{HtlcState, HtlcView, STOP_GRACE_MS};
+use sablewire_api::{ErrorCode, HtlcState, HtlcView, STOP_GRACE_MS};
+use sablewire_client::ClientError;
 
 use crate::{
     deadline::Deadline, failure::CommandResult, node_connection::NodeConnection, pending_htlcs::describe_pending_htlcs,
@@ -28,7 +29,14 @@ pub fn run(arguments: Arguments) -> CommandResult {
     arguments.node.call_api(async |client| {
         // It must not drain one member of a pair and stop the other.
         let client = if arguments.stop { client.pin_member() } else { client };
-        deadline.limit_request(client.set_draining(!arguments.resume)).await??;
+        // A member that is not the primary has nothing to drain.
+        let can_skip_drain = |error: &ClientError| {
+            arguments.stop && matches!(error, ClientError::Api(error) if error.code == ErrorCode::NotPrimary)
+        };
+        match deadline.limit_request(client.set_draining(!arguments.resume)).await? {
+            Err(error) if !can_skip_drain(&error) => return Err(error.into()),
+            _ => {}
+        }
         if arguments.resume {
             return Ok(());
         }
@@ -39,7 +47,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
             false => htlc.state != HtlcState::Failed,
         };
         loop {
-            let mut htlcs = deadline.limit_request(client.list_htlcs()).await??;
+            let mut htlcs = match deadline.limit_request(client.list_htlcs()).await? {
+                Err(error) if can_skip_drain(&error) => break,
+                result => result?,
+            };
             htlcs.retain(is_awaited);
             let Some(description) = describe_pending_htlcs(&htlcs) else { break };
             anyhow::ensure!(
