@@ -186,6 +186,18 @@ impl Storage {
     /// Returns the newest submitted record that is durable, on an in-sync standby too, or the error of a failed write.
     pub fn poll_durable(&mut self) -> anyhow::Result<Sequence> {
         self.wal.poll_error().and(self.history.poll_error())?;
+        if let Some(probe) = self.replication.take_storage_probe() {
+            probe.is_writable.store(!self.has_host() || self.get_host_session().is_some(), Release);
+            let wal_probe = Arc::clone(&probe);
+            self.wal.submit_job(move |_| {
+                drop(wal_probe);
+                Ok(())
+            })?;
+            self.history.submit_job(move |_| {
+                drop(probe);
+                Ok(())
+            })?;
+        }
         self.replication.limit_sequence(match &mut self.host {
             Some(host) => host.poll_durable(),
             None => Sequence(self.progress.durable_sequence.load(Acquire)),

@@ -18,6 +18,7 @@ mod replaced_history;
 mod replica;
 mod replication;
 mod settings;
+mod storage_probe;
 
 pub use membership::{force_promotion, read_partner_api_address};
 pub(crate) use messages::{SettingsMessage, SettingsReply};

@@ -39,6 +39,11 @@ const REQUEST_GRACE: Duration = Duration::from_millis(300);
 #[error("the other member is the primary")]
 pub struct Demoted;
 
+/// Ends the driver of a stopping primary. Its session stays in sync, so the standby can still take over.
+#[derive(Debug, thiserror::Error)]
+#[error("stopping before the standby has taken over")]
+pub(super) struct HandoverPending;
+
 pub struct Pair {
     pub(super) member: Member,
     pub(super) keyring: Arc<Keys>,
@@ -57,6 +62,7 @@ pub struct Pair {
     pub(super) may_be_rolled_back: AtomicBool,
     /// Another process at this member's address has kept the node.
     pub(super) is_second_copy: AtomicBool,
+    pub(super) is_storage_stalled: AtomicBool,
     status: watch::Sender<StandbyStatus>,
     /// Each running request holds it for reading.
     requests: RwLock<()>,
@@ -97,6 +103,7 @@ impl Pair {
             is_member: is_member.into(),
             may_be_rolled_back: false.into(),
             is_second_copy: false.into(),
+            is_storage_stalled: false.into(),
             status: watch::Sender::new(status),
             requests: RwLock::new(()),
         }))
@@ -120,6 +127,10 @@ impl Pair {
 
     /// Converts the driver's `result` into that of the process.
     pub fn finish_process(&self, result: anyhow::Result<()>) -> anyhow::Result<()> {
+        if result.as_ref().is_err_and(|error| error.is::<HandoverPending>()) {
+            tracing::warn!("{HandoverPending}");
+            return Ok(());
+        }
         let is_superseded = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&ExitReason::Superseded));
         if !is_superseded || !self.is_member() || self.is_second_copy.load(Relaxed) {
             self.primary.get().into_iter().for_each(|primary| primary.wait_for_standby(self.timeouts));
@@ -141,7 +152,7 @@ impl Pair {
     pub fn get_status(&self) -> StandbyStatus {
         let mut status = self.status.borrow().clone();
         status.awaited_record_count = self.primary.get().map_or(0, |primary| primary.count_awaited_records());
-        status.warning = describe_risk(&status).map(String::from);
+        status.warning = describe_risk(&status).or_else(|| self.describe_fault()).map(String::from);
         status
     }
 
@@ -275,6 +286,12 @@ impl Pair {
 
     pub(super) fn update_status(&self, update: impl FnOnce(&mut StandbyStatus)) {
         self.status.send_modify(update);
+    }
+
+    /// Describes what keeps a pair that is in sync from serving or from a takeover.
+    fn describe_fault(&self) -> Option<&'static str> {
+        let faults = [(self.is_storage_stalled.load(Relaxed), "this member's disk or host daemon has stalled")];
+        faults.into_iter().find_map(|(has_fault, message)| (has_fault && self.is_member()).then_some(message))
     }
 
     async fn get_primary(&self) -> Result<&PrimaryHandle, ApiError> {

@@ -4,7 +4,7 @@
 use std::{
     future::pending,
     mem,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
 };
@@ -29,6 +29,8 @@ use super::{
     checkpoint_sender::CheckpointSender,
     ledger::{RecordClient, RecordEvent},
     messages::{Hello, PrimaryMessage, Record, SessionStart, StandbyMessage, create_transport},
+    pair::HandoverPending,
+    storage_probe::{StorageMonitor, StorageProbe},
 };
 use crate::driver::DriverHandle;
 
@@ -61,6 +63,7 @@ struct SharedState {
     submitted_sequence: u64,
     local_sequence: u64,
     is_handing_over: bool,
+    storage_probe: Option<Arc<StorageProbe>>,
     /// Ends the driver.
     error: Option<anyhow::Error>,
 }
@@ -75,6 +78,7 @@ impl PrimaryHandle {
             submitted_sequence: sequence,
             local_sequence: sequence,
             is_handing_over: false,
+            storage_probe: None,
             error: None,
         });
         let (driver_waker, thread_waker) = Default::default();
@@ -97,6 +101,7 @@ impl PrimaryHandle {
                     reported_state,
                     state_changed_at_ms,
                     local_progress,
+                    storage_monitor: StorageMonitor::default(),
                 };
                 primary.run(command_receiver).await
             };
@@ -129,6 +134,10 @@ impl PrimaryHandle {
         state.local_sequence = local_sequence;
         state.error.take().map_or(Ok(()), Err)?;
         Ok(state.replicator.get_release_limit().map_or(local_sequence, |limit| limit.min(local_sequence)))
+    }
+
+    pub fn take_storage_probe(&self) -> Option<Arc<StorageProbe>> {
+        self.lock_state().storage_probe.take()
     }
 
     pub fn count_awaited_records(&self) -> u64 {
@@ -234,6 +243,7 @@ struct Primary {
     state_changed_at_ms: u64,
     /// The local durable sequence, and when it last advanced or was the newest.
     local_progress: (u64, u64),
+    storage_monitor: StorageMonitor,
 }
 
 impl Primary {
@@ -259,7 +269,10 @@ impl Primary {
                 event = self.ledger.receive_event(), if is_reachable => self.handle_ledger_event(event),
                 _ = ticks.tick() => self.handle_tick()?,
                 () = time::sleep_until(deadline.unwrap_or(self.shared.start_time)), if deadline.is_some() => {
-                    self.shared.lock_state().replicator.handle_timeout(self.shared.read_time_ms());
+                    let mut state = self.shared.lock_state();
+                    if !self.is_handover_required(state.replicator.get_state()) {
+                        state.replicator.handle_timeout(self.shared.read_time_ms());
+                    }
                 }
                 Some(command) = commands.recv(), if is_reachable => self.handle_command(command)?,
                 () = self.shared.thread_waker.notified() => {}
@@ -299,7 +312,13 @@ impl Primary {
         if state != self.reported_state {
             self.report_state(state);
         }
-        timeout_ms
+        timeout_ms.filter(|_| !self.is_handover_required(state))
+    }
+
+    /// A timeout would take the node from the standby, which leaves no primary if this process cannot serve.
+    fn is_handover_required(&self, state: ReplicationState) -> bool {
+        matches!(state, ReplicationState::HandingOver { .. })
+            && (*self.pair.is_stopping.borrow() || self.pair.is_storage_stalled.load(Relaxed))
     }
 
     fn report_state(&mut self, state: ReplicationState) {
@@ -366,6 +385,11 @@ impl Primary {
             ReplicationState::Superseded if !state.is_handing_over || state_age_ms >= HANDOVER_EXIT_DELAY_MS => {
                 return Err(ExitReason::Superseded.into());
             }
+            ReplicationState::HandingOver { .. }
+                if *self.pair.is_stopping.borrow() && state_age_ms >= STOP_GRACE_MS =>
+            {
+                return Err(HandoverPending.into());
+            }
             ReplicationState::Clearing if *self.pair.is_stopping.borrow() && state_age_ms >= STOP_GRACE_MS => {
                 return Err(anyhow!(
                     "stopped with unconfirmed records, because neither the standby nor the ledger answers"
@@ -376,11 +400,15 @@ impl Primary {
         if state.local_sequence != self.local_progress.0 || state.local_sequence >= state.submitted_sequence {
             self.local_progress = (state.local_sequence, now_ms);
         }
-        let stall_ms = now_ms - self.local_progress.1;
-        if stall_ms > DISK_STALL_TIMEOUT_COUNT * self.pair.timeouts.failure_ms
-            && state.replicator.start_handover(now_ms)
-        {
-            tracing::warn!(stall_ms, "a write of the WAL has stalled");
+        if let Some(probe) = self.storage_monitor.poll_probe(self.pair.timeouts.heartbeat_interval_ms()) {
+            state.storage_probe = Some(probe);
+            self.shared.driver_waker.notify_one();
+        }
+        let stall_ms = self.storage_monitor.stall_ms.max(now_ms - self.local_progress.1);
+        let is_stalled = stall_ms > DISK_STALL_TIMEOUT_COUNT * self.pair.timeouts.failure_ms;
+        self.pair.is_storage_stalled.store(is_stalled, Relaxed);
+        if is_stalled && state.replicator.start_handover(now_ms) {
+            tracing::warn!(stall_ms, "the disk or the host daemon has stalled");
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use sablewire_switch::{Sequence, Switch};
 use super::{
     Pair,
     primary::{Command, PrimaryHandle},
+    storage_probe::StorageProbe,
 };
 use crate::driver::DriverHandle;
 
@@ -64,6 +65,10 @@ impl Replication {
     /// Returns whether an output can have to wait for a standby.
     pub fn is_active(&self) -> bool {
         self.primary.is_some()
+    }
+
+    pub fn take_storage_probe(&self) -> Option<Arc<StorageProbe>> {
+        self.primary.as_ref()?.take_storage_probe()
     }
 
     pub fn is_backlog_full(&self) -> bool {

@@ -2,7 +2,7 @@
 
 mod detached_htlcs;
 pub mod ledger_control;
-mod link_proxy;
+pub mod link_proxy;
 mod old_copies;
 mod stale_closes;
 mod support;

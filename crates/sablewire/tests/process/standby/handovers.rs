@@ -1,9 +1,11 @@
 //! Stops, handovers and the status of a pair whose links or disks stall.
 
+use std::{fs, process::Command};
+
 use serde_json::json;
 
 use super::support::PairedChain;
-use crate::network::*;
+use crate::{network::*, ownership::link_proxy::LinkProxy};
 
 fn create_chain() -> PairedChain {
     PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 1000))
@@ -35,4 +37,59 @@ fn drain_stops_a_standby() {
     let mut chain = start_chain();
     chain.standby.run_command(&["drain", "--stop"]);
     wait_for_successful_exit(&mut chain.standby);
+}
+
+/// Returns a pair whose standby reaches the ledger through the proxy.
+fn start_chain_with_ledger_proxy() -> (PairedChain, LinkProxy) {
+    let mut chain = create_chain();
+    let proxy = LinkProxy::start(chain.standby.config.ledger.addresses[0].parse().unwrap());
+    chain.standby.set_config_value("ledger.addresses", vec![proxy.address.to_string()]);
+    chain.start_standby();
+    (chain, proxy)
+}
+
+#[test]
+fn standby_that_reaches_the_ledger_after_the_stop_of_the_primary_takes_over() {
+    let (mut chain, proxy) = start_chain_with_ledger_proxy();
+    proxy.cut_link();
+    chain.primary.stop_process();
+    proxy.restore_link();
+    chain.wait_for_takeover();
+}
+
+#[test]
+fn primary_hands_over_when_a_snapshot_stalls() {
+    let mut chain = start_chain();
+    chain.assert_forwards();
+    chain.primary.wait_for_htlc_count(0);
+    // A snapshot needs a WAL of at least 320 KiB.
+    let requests = vec![json!({"amount_msat": 1000, "description": "x".repeat(400)}); 1000];
+    chain.primary.post("/v1/invoices/batch", json!({"requests": requests, "omit_text": true}));
+    // Each snapshot opens this file for writing, which blocks on a FIFO.
+    let path = chain.primary.config.data_directory.join("history/running-time");
+    let fifo_path = chain.primary.directory.join("fifo");
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    fs::rename(fifo_path, path).unwrap();
+    let (client, runtime) = (chain.primary.create_client().pin_member(), tokio::runtime::Runtime::new().unwrap());
+    let request = serde_json::from_value(json!({"amount_msat": 1000})).unwrap();
+    runtime.spawn(async move { while client.create_invoice(&request).await.is_ok() {} });
+    chain.wait_for_takeover();
+}
+
+#[test]
+fn primary_hands_over_when_its_host_daemon_ends() {
+    let mut host = None;
+    let mut chain = PairedChain::create(|bob| {
+        let directory = bob.directory.join("host");
+        bob.set_config_value("standby.failure_timeout_ms", 1000);
+        bob.set_config_value("host_directory", directory.to_str().unwrap());
+        host = Some(Process::spawn(
+            create_command(&bob.directory, &["host", "host", "--threads=1"]),
+            bob.directory.join("host.log"),
+        ));
+        wait_until("the host daemon listens", || directory.join("socket").exists());
+    });
+    chain.start_standby();
+    drop(host);
+    chain.wait_for_takeover();
 }
