@@ -50,7 +50,7 @@ pub fn stop_process(driver: DriverHandle, pair: Arc<Pair>) -> impl Future<Output
 }
 
 async fn hand_over_or_drain(driver: DriverHandle, pair: Arc<Pair>) {
-    if pair.switch_over().await.is_ok() {
+    if pair.hand_over().await.is_ok() {
         return;
     }
     let grace_end = Instant::now() + Duration::from_millis(STOP_GRACE_MS);

@@ -87,7 +87,7 @@ impl Follower {
     /// continue if the ledger is unreachable too.
     pub fn handle_record(&self, record: &StandbyRecord, now_ms: u64) -> Option<DiskClaim> {
         let ReplicaState { session, is_current } = self.replica;
-        if now_ms < self.get_failure_time_ms() {
+        if !self.is_primary_silent(now_ms) {
             return None;
         }
         if let Some(synced_session) = record.synced_session {
@@ -97,6 +97,11 @@ impl Follower {
         let is_primary = record.primary.address == self.member.address
             && session.is_none_or(|session| session.incarnation < record.incarnation);
         is_primary.then_some(if is_current { DiskClaim::Current } else { DiskClaim::Stale })
+    }
+
+    /// Returns whether the primary has no session, or has exceeded the failure timeout.
+    pub fn is_primary_silent(&self, now_ms: u64) -> bool {
+        now_ms >= self.get_failure_time_ms()
     }
 
     fn get_failure_time_ms(&self) -> u64 {

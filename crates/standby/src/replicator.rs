@@ -44,6 +44,10 @@ pub struct Replicator {
     /// The newest that the ledger has shown.
     record: Option<StandbyRecord>,
     is_request_pending: bool,
+    /// The ledger still lists a standby that is to be removed. No output waits for that.
+    is_removal_pending: bool,
+    /// In `Clearing`, the standby acknowledges again.
+    has_link_recovered: bool,
     submitted_sequence: u64,
     acknowledged_sequence: u64,
     heard_at_ms: u64,
@@ -61,6 +65,8 @@ impl Replicator {
             state: Alone,
             record: None,
             is_request_pending: false,
+            is_removal_pending: false,
+            has_link_recovered: false,
             submitted_sequence,
             acknowledged_sequence: 0,
             heard_at_ms: 0,
@@ -94,6 +100,7 @@ impl Replicator {
     pub fn start_session(&mut self, standby: Member, now_ms: u64) -> Option<SessionId> {
         (self.state == Alone && self.record.is_some() && standby.address != self.member.address).then(|| {
             self.session.index += 1;
+            self.is_removal_pending = false;
             (self.state, self.standby) = (CatchingUp { target: None }, Some(standby));
             (self.acknowledged_sequence, self.heard_at_ms) = (0, now_ms);
             self.session
@@ -106,6 +113,7 @@ impl Replicator {
             return;
         }
         self.heard_at_ms = now_ms;
+        self.has_link_recovered = self.state == Clearing;
         let Some(sequence) = sequence else { return };
         self.acknowledged_sequence = self.acknowledged_sequence.max(sequence);
         // The backlog of the checkpoint is written before outputs start to wait.
@@ -143,16 +151,25 @@ impl Replicator {
     pub fn remove_standby(&mut self) -> bool {
         let Some(record) = self.record.as_ref().filter(|_| self.state == Alone) else { return false };
         if record.standby.is_some() {
-            (self.state, self.standby) = (Clearing, None);
-            (self.acknowledged_sequence, self.is_request_pending) = (self.submitted_sequence, false);
+            (self.is_removal_pending, self.standby, self.is_request_pending) = (true, None, false);
         }
         true
+    }
+
+    pub fn is_removal_pending(&self) -> bool {
+        self.is_removal_pending
+    }
+
+    /// Returns whether records are confirmed in `Clearing`, although the ledger has not answered.
+    pub fn has_link_recovered(&self) -> bool {
+        self.has_link_recovered
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
         match self.state {
             CatchingUp { .. } => Some(self.heard_at_ms + self.timeouts.session_ms()),
             Converging { .. } | Publishing | InSync => Some(self.heard_at_ms + self.timeouts.acknowledgement_ms()),
+            Clearing if self.has_link_recovered => Some(self.heard_at_ms + self.timeouts.acknowledgement_ms()),
             HandingOver { deadline_ms } => Some(deadline_ms),
             Alone | Clearing | Superseded => None,
         }
@@ -173,7 +190,8 @@ impl Replicator {
         let request = match (&self.record, self.state) {
             _ if self.is_request_pending => return None,
             (None, _) => StandbyRequest::Query,
-            (Some(record), Publishing | Clearing) => StandbyRequest::Update(StandbyRecord {
+            (_, Alone) if !self.is_removal_pending => return None,
+            (Some(record), Alone | Publishing | Clearing) => StandbyRequest::Update(StandbyRecord {
                 version: record.version + 1,
                 incarnation: self.session.incarnation,
                 primary: self.member.clone(),
@@ -204,10 +222,13 @@ impl Replicator {
             Clearing if record.synced_session.is_none() => Alone,
             state => state,
         };
+        self.is_removal_pending &= record.standby.is_some();
+        self.has_link_recovered &= self.state == Clearing;
         (self.record, self.is_request_pending) = (Some(record), false);
     }
 
     fn abandon_session(&mut self) {
+        self.has_link_recovered = false;
         match self.state {
             CatchingUp { .. } | Converging { .. } => self.state = Alone,
             // Raising the version also voids an update that is still in flight.

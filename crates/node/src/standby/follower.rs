@@ -47,6 +47,7 @@ struct Standby<'a> {
     wal: SharedWal,
     follower: Follower,
     session: Option<ReplicaSession>,
+    is_ledger_check_due: bool,
     start_time: Instant,
     /// Of the last grant to a joining member's directory, if that has provably lost no write.
     disk_incarnation: Option<u64>,
@@ -96,6 +97,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         wal,
         follower,
         session: None,
+        is_ledger_check_due: false,
         start_time: Instant::now(),
         disk_incarnation,
     };
@@ -136,11 +138,21 @@ impl Standby<'_> {
         let mut connections = self.start_listeners()?;
         let mut ledger = RecordClient::new(Arc::clone(&self.pair.keyring), &self.config.ledger);
         ledger.tokens = Some(Arc::clone(&self.reloader.tokens));
+        let mut synced_session = None;
         let mut terminations = TerminationSignals::install()?;
         let (mut is_stopping, mut is_isolated) = (self.pair.is_stopping.subscribe(), self.pair.is_isolated.subscribe());
         tracing::info!(listen_address = %self.config.listen_address, api_address = %self.config.api.listen_address, "standby started");
         loop {
             let is_reachable = !*is_isolated.borrow_and_update();
+            let state = match self.follower.get_session() {
+                _ if self.follower.is_primary_silent(self.read_time_ms()) => StandbyState::Disconnected,
+                session if session == synced_session => StandbyState::InSync,
+                _ => StandbyState::CatchingUp,
+            };
+            self.pair.update_status(|status| status.state = state);
+            if std::mem::take(&mut self.is_ledger_check_due) {
+                ledger.send_request(StandbyRequest::Query);
+            }
             let request = self.follower.poll_ledger_request(self.read_time_ms());
             request.filter(|_| is_reachable).into_iter().for_each(|request| ledger.send_request(request));
             let deadline = self.start_time + Duration::from_millis(self.follower.poll_timeout());
@@ -149,7 +161,15 @@ impl Standby<'_> {
                     self.handle_session_input(input).await?
                 }
                 event = ledger.receive_event(), if is_reachable => match event {
-                    RecordEvent::Record(record) => self.handle_record(&record)?,
+                    RecordEvent::Record(record) => {
+                        synced_session = record.synced_session;
+                        self.report_ledger_status(true);
+                        self.handle_record(&record)?
+                    }
+                    RecordEvent::Disconnected => {
+                        self.report_ledger_status(false);
+                        None
+                    }
                     RecordEvent::Connected => {
                         self.follower.handle_ledger_connected();
                         ledger.send_request(StandbyRequest::Query);
@@ -203,12 +223,7 @@ impl Standby<'_> {
                 status.partner_api_address.clone_from(&partner.api_address);
             });
         }
-        let state = match self.follower.get_session() {
-            None => StandbyState::Disconnected,
-            session if session == record.synced_session => StandbyState::InSync,
-            Some(_) => StandbyState::CatchingUp,
-        };
-        self.pair.update_status(|status| (status.state, status.incarnation) = (state, record.incarnation));
+        self.pair.update_status(|status| status.incarnation = record.incarnation);
         let membership = self.pair.get_membership();
         let claim = self.follower.handle_record(record, self.read_time_ms());
         // This member has removed its partner, and has been started with `--standby` again.
@@ -218,6 +233,13 @@ impl Standby<'_> {
             return Ok(claim.or(Some(DiskClaim::Current)));
         }
         Ok(claim.filter(|claim| !(membership.was_refused && matches!(claim, DiskClaim::Takeover(_)))))
+    }
+
+    fn report_ledger_status(&mut self, is_reachable: bool) {
+        self.pair.is_ledger_reachable.send_replace(is_reachable);
+        self.session
+            .iter_mut()
+            .for_each(|session| session.send_message(&StandbyMessage::LedgerStatus { is_reachable }));
     }
 
     async fn handle_connection(&mut self, hello: Hello, connection: Connection) -> anyhow::Result<()> {
@@ -235,6 +257,8 @@ impl Standby<'_> {
                 let timeouts = Timeouts { failure_ms: start.failure_timeout_ms };
                 if self.follower.accept_session(start.session, timeouts, self.read_time_ms()) {
                     self.start_session(start, connection).await?;
+                    let is_reachable = *self.pair.is_ledger_reachable.borrow();
+                    self.report_ledger_status(is_reachable);
                 }
             }
         }
@@ -278,6 +302,17 @@ impl Standby<'_> {
                     self.session.as_mut().expect("it has sent them").add_records(records)
                 }
                 PrimaryMessage::Settings(settings) => self.apply_settings(Some(settings)),
+                PrimaryMessage::Probe(probe_id) => {
+                    self.session
+                        .as_mut()
+                        .expect("it has sent the probe")
+                        .send_message(&StandbyMessage::Probe(probe_id));
+                    Ok(())
+                }
+                PrimaryMessage::CheckLedger => {
+                    self.is_ledger_check_due = true;
+                    Ok(())
+                }
                 PrimaryMessage::Handover => {
                     is_handover = true;
                     Ok(())

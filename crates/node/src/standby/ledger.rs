@@ -15,10 +15,11 @@ use crate::{config::LedgerEndpoint, token_store::TokenStore};
 /// A connection that is silent for this long after a request is replaced, without waiting for TCP's backoff.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Finds a dead connection before a failover needs it.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub enum RecordEvent {
     Connected,
+    Disconnected,
     Record(StandbyRecord),
 }
 
@@ -72,7 +73,8 @@ impl RecordClient {
                         return RecordEvent::Record(record);
                     }
                 }
-                ClientEvent::Disconnected | ClientEvent::Event(_) => {}
+                ClientEvent::Disconnected => return RecordEvent::Disconnected,
+                ClientEvent::Event(_) => {}
             }
         }
     }

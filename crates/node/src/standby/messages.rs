@@ -55,6 +55,10 @@ pub enum PrimaryMessage {
     Settings(SettingsMessage),
     /// Asks the standby to take over.
     Handover,
+    /// The standby's echo proves that it had not taken over when this was sent.
+    Probe(u64),
+    /// Asks the standby to query the ledger now.
+    CheckLedger,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -62,6 +66,11 @@ pub enum StandbyMessage {
     /// Answers each batch with the durable sequence, which is `None` before the first checkpoint.
     Acknowledgement(Option<u64>),
     Settings(SettingsReply),
+    Probe(u64),
+    /// Follows each answer of the ledger, and each loss of that connection.
+    LedgerStatus {
+        is_reachable: bool,
+    },
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

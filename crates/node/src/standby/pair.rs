@@ -34,6 +34,10 @@ const DECISION_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest that a switchover delays new requests so that running ones finish.
 const REQUEST_GRACE: Duration = Duration::from_millis(300);
 
+/// The longest that a switchover waits for the standby to show that it reaches the ledger.
+const LEDGER_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The error with which a member's process ends when it must be executed again, to follow the other member.
 #[derive(Debug, thiserror::Error)]
 #[error("the other member is the primary")]
@@ -49,6 +53,9 @@ pub struct Pair {
     pub(super) keyring: Arc<Keys>,
     pub(super) timeouts: Timeouts,
     pub(super) primary: OnceLock<Arc<PrimaryHandle>>,
+    pub(super) is_ledger_reachable: watch::Sender<bool>,
+    /// The standby's newest report to this primary.
+    pub(super) can_standby_reach_ledger: watch::Sender<bool>,
     pub(super) is_isolated: watch::Sender<bool>,
     pub(super) is_stopping: watch::Sender<bool>,
     pub(super) settings: Mutex<SettingsMessage>,
@@ -94,6 +101,8 @@ impl Pair {
             keyring,
             timeouts: Timeouts { failure_ms: config.standby.failure_timeout_ms },
             primary: OnceLock::new(),
+            is_ledger_reachable: watch::Sender::new(false),
+            can_standby_reach_ledger: watch::Sender::new(true),
             is_isolated: watch::Sender::new(false),
             is_stopping: watch::Sender::new(false),
             settings: Mutex::default(),
@@ -159,7 +168,7 @@ impl Pair {
     /// Fails unless this process may answer for the node. A switchover waits for the returned guard.
     pub async fn admit_request(&self) -> Result<RwLockReadGuard<'_, ()>, ApiError> {
         let guard = self.requests.read().await;
-        let status = self.wait_for_status(DECISION_TIMEOUT, |status| status.role != MemberRole::Candidate).await;
+        let status = self.confirm_status().await;
         let message = match (status.role, status.partner_address) {
             (MemberRole::Primary, _) => return Ok(guard),
             (MemberRole::Standby, Some(address)) => format!("this member is the standby of the primary at {address}"),
@@ -169,9 +178,38 @@ impl Pair {
         Err(ApiError::new(ErrorCode::NotPrimary, message))
     }
 
-    /// Returns once the standby has the node.
+    /// Returns the status, with the role `Primary` only if no takeover has preceded the call.
+    async fn confirm_status(&self) -> StandbyStatus {
+        loop {
+            let status = self.wait_for_status(DECISION_TIMEOUT, |status| status.role != MemberRole::Candidate).await;
+            let Some(primary) = self.primary.get().filter(|_| status.role == MemberRole::Primary) else {
+                return status;
+            };
+            let mut receiver = self.status.subscribe();
+            tokio::select! {
+                () = primary.confirm_role() => return status,
+                _ = receiver.wait_for(|status| status.role != MemberRole::Primary) => {}
+            }
+        }
+    }
+
+    /// Like [`Self::hand_over`], but has no effect unless the standby reaches the ledger.
     pub async fn switch_over(&self) -> Result<StandbyStatus, ApiError> {
         let primary = self.get_primary().await?;
+        if self.get_status().state == StandbyState::InSync {
+            let mut reports = self.can_standby_reach_ledger.subscribe();
+            primary.send_command(Command::CheckLedger);
+            if timeout(LEDGER_CHECK_TIMEOUT, reports.changed()).await.is_err() || !*reports.borrow() {
+                return Err(ApiError::new(ErrorCode::Unavailable, "the standby cannot reach the ledger"));
+            }
+        }
+        self.hand_over().await
+    }
+
+    /// Returns once the standby has the node.
+    pub async fn hand_over(&self) -> Result<StandbyStatus, ApiError> {
+        // A probe would let a slow standby lose its session before it is asked to take over.
+        let primary = self.find_primary()?;
         let refuse = |message| Err(ApiError::new(ErrorCode::Unavailable, message));
         {
             // New requests queue behind a waiting writer.
@@ -192,16 +230,25 @@ impl Pair {
 
     /// Makes the node one without a standby.
     pub async fn remove_standby(&self) -> Result<StandbyStatus, ApiError> {
-        if !self.get_primary().await?.remove_standby(self) {
+        let primary = self.get_primary().await?;
+        let is_ledger_reachable = *self.is_ledger_reachable.borrow();
+        if !is_ledger_reachable || !primary.remove_standby(self) {
             return Err(ApiError::new(
                 ErrorCode::Conflict,
                 "the standby is connected, or the ledger is not; stop the standby first",
             ));
         }
         let max_duration = Duration::from_millis(self.timeouts.session_ms());
-        let status = self.wait_for_status(max_duration, |status| status.role != MemberRole::Candidate).await;
+        let wait_for_removal = async {
+            while primary.is_removal_pending() {
+                tokio::time::sleep(REMOVAL_POLL_INTERVAL).await;
+            }
+        };
+        let is_removed = timeout(max_duration, wait_for_removal).await.is_ok();
+        let status = self.get_status();
         let membership = self.membership.lock().unwrap();
-        if (status.role, self.status.borrow().state) != (MemberRole::Primary, StandbyState::Disconnected) {
+        if !is_removed || (status.role, self.status.borrow().state) != (MemberRole::Primary, StandbyState::Disconnected)
+        {
             return Err(ApiError::new(ErrorCode::Internal, "the ledger has not confirmed the removal"));
         }
         self.remove_membership(membership).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
@@ -290,7 +337,11 @@ impl Pair {
 
     /// Describes what keeps a pair that is in sync from serving or from a takeover.
     fn describe_fault(&self) -> Option<&'static str> {
-        let faults = [(self.is_storage_stalled.load(Relaxed), "this member's disk or host daemon has stalled")];
+        let faults = [
+            (self.is_storage_stalled.load(Relaxed), "this member's disk or host daemon has stalled"),
+            (!*self.is_ledger_reachable.borrow(), "this member cannot reach the ledger, which a failover needs"),
+            (!*self.can_standby_reach_ledger.borrow(), "the standby cannot reach the ledger, so it cannot take over"),
+        ];
         faults.into_iter().find_map(|(has_fault, message)| (has_fault && self.is_member()).then_some(message))
     }
 
@@ -298,6 +349,10 @@ impl Pair {
         if self.is_member() {
             drop(self.admit_request().await?);
         }
+        self.find_primary()
+    }
+
+    fn find_primary(&self) -> Result<&PrimaryHandle, ApiError> {
         let primary = self.primary.get().filter(|_| self.is_member());
         Ok(primary.ok_or_else(|| ApiError::new(ErrorCode::NotFound, "the node has no standby"))?)
     }

@@ -20,7 +20,7 @@ use sablewire_switch::{ExitReason, STORAGE_VERSION};
 use sablewire_transport::{Connection, TransportError};
 use tokio::{
     runtime,
-    sync::{Notify, mpsc},
+    sync::{Notify, mpsc, watch},
     time::{self, Instant, MissedTickBehavior},
 };
 
@@ -45,6 +45,7 @@ pub enum Command {
     Connect(Member),
     Connected(Member, Result<Box<(Connection, Connection)>, TransportError>),
     SendSettings,
+    CheckLedger,
 }
 
 /// What the thread shares with the driver and the API.
@@ -52,6 +53,8 @@ pub struct PrimaryHandle {
     pub driver_waker: Notify,
     thread_waker: Notify,
     commands: mpsc::UnboundedSender<Command>,
+    /// The newest probe after whose request this process was still the primary.
+    confirmed_probe_id: watch::Sender<u64>,
     start_time: Instant,
     state: Mutex<SharedState>,
 }
@@ -62,6 +65,7 @@ struct SharedState {
     unsent_bytes: usize,
     submitted_sequence: u64,
     local_sequence: u64,
+    requested_probe_id: u64,
     is_handing_over: bool,
     storage_probe: Option<Arc<StorageProbe>>,
     /// Ends the driver.
@@ -77,12 +81,20 @@ impl PrimaryHandle {
             unsent_bytes: 0,
             submitted_sequence: sequence,
             local_sequence: sequence,
+            requested_probe_id: 0,
             is_handing_over: false,
             storage_probe: None,
             error: None,
         });
-        let (driver_waker, thread_waker) = Default::default();
-        let handle = Arc::new(Self { driver_waker, thread_waker, commands, start_time: Instant::now(), state });
+        let (driver_waker, thread_waker, confirmed_probe_id) = Default::default();
+        let handle = Arc::new(Self {
+            driver_waker,
+            thread_waker,
+            commands,
+            confirmed_probe_id,
+            start_time: Instant::now(),
+            state,
+        });
         pair.primary.get_or_init(|| Arc::clone(&handle));
         let (pair, shared) = (Arc::clone(pair), Arc::clone(&handle));
         thread::Builder::new().name("replication".into()).spawn(move || {
@@ -99,6 +111,7 @@ impl PrimaryHandle {
                     link,
                     is_dialing,
                     reported_state,
+                    has_reported_recovery: false,
                     state_changed_at_ms,
                     local_progress,
                     storage_monitor: StorageMonitor::default(),
@@ -142,6 +155,28 @@ impl PrimaryHandle {
 
     pub fn count_awaited_records(&self) -> u64 {
         self.lock_state().replicator.count_awaited_records()
+    }
+
+    /// Returns once it is certain that the standby had not taken over at the time of the call, and never otherwise.
+    pub async fn confirm_role(&self) {
+        let probe_id = {
+            let mut state = self.lock_state();
+            if state.replicator.get_release_limit().is_none() {
+                return;
+            }
+            state.requested_probe_id += 1;
+            state.requested_probe_id
+        };
+        self.thread_waker.notify_one();
+        _ = self.confirmed_probe_id.subscribe().wait_for(|confirmed_id| *confirmed_id >= probe_id).await;
+    }
+
+    fn confirm_probe(&self, probe_id: u64) {
+        self.confirmed_probe_id.send_if_modified(|id| mem::replace(id, probe_id.max(*id)) < probe_id);
+    }
+
+    pub fn is_removal_pending(&self) -> bool {
+        self.lock_state().replicator.is_removal_pending()
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -193,6 +228,7 @@ impl SharedState {
             CatchingUp { .. } | Converging { .. } | Publishing => (MemberRole::Primary, StandbyState::CatchingUp),
             InSync => (MemberRole::Primary, StandbyState::InSync),
             HandingOver { .. } => (MemberRole::Candidate, StandbyState::InSync),
+            Clearing if self.replicator.has_link_recovered() => (MemberRole::Primary, StandbyState::CatchingUp),
             Clearing => (MemberRole::Candidate, StandbyState::Disconnected),
             Superseded => (MemberRole::Standby, StandbyState::Disconnected),
         };
@@ -210,6 +246,7 @@ struct Link {
     is_flushed: bool,
     is_heartbeat_due: bool,
     has_sent_handover: bool,
+    sent_probe_id: u64,
 }
 
 impl Link {
@@ -240,6 +277,7 @@ struct Primary {
     link: Option<Link>,
     is_dialing: bool,
     reported_state: ReplicationState,
+    has_reported_recovery: bool,
     state_changed_at_ms: u64,
     /// The local durable sequence, and when it last advanced or was the newest.
     local_progress: (u64, u64),
@@ -263,6 +301,10 @@ impl Primary {
                 result = Link::advance_io(self.link.as_mut()), if is_reachable => match result {
                     Ok(Some(StandbyMessage::Acknowledgement(sequence))) => self.handle_acknowledgement(sequence)?,
                     Ok(Some(StandbyMessage::Settings(reply))) => _ = self.pair.settings_reply.send_replace(Some(reply)),
+                    Ok(Some(StandbyMessage::Probe(probe_id))) => self.shared.confirm_probe(probe_id),
+                    Ok(Some(StandbyMessage::LedgerStatus { is_reachable })) => {
+                        self.pair.can_standby_reach_ledger.send_replace(is_reachable);
+                    }
                     Ok(None) => {}
                     Err(error) => self.close_link(&error),
                 },
@@ -294,7 +336,13 @@ impl Primary {
         if self.link.as_ref().is_none_or(|link| link.is_flushed) {
             (records, guard.unsent_bytes) = (mem::take(&mut guard.unsent_records), 0);
         }
-        if state != self.reported_state {
+        let (probe_id, has_link_recovered) = (guard.requested_probe_id, guard.replicator.has_link_recovered());
+        if guard.replicator.get_release_limit().is_none() {
+            shared.confirm_probe(probe_id);
+        }
+        if mem::replace(&mut self.has_reported_recovery, has_link_recovered) != has_link_recovered
+            || state != self.reported_state
+        {
             guard.publish_status(&self.pair);
         }
         drop(guard);
@@ -303,6 +351,9 @@ impl Primary {
         if let Some(link) = self.link.as_mut().filter(|link| link.is_flushed) {
             if mem::take(&mut link.is_heartbeat_due) || !records.is_empty() {
                 link.enqueue_message(&PrimaryMessage::Records(records));
+            }
+            if mem::replace(&mut link.sent_probe_id, probe_id) < probe_id {
+                link.enqueue_message(&PrimaryMessage::Probe(probe_id));
             }
             if matches!(state, ReplicationState::HandingOver { .. }) && !mem::replace(&mut link.has_sent_handover, true)
             {
@@ -365,7 +416,11 @@ impl Primary {
     fn handle_ledger_event(&mut self, event: RecordEvent) {
         let mut state = self.shared.lock_state();
         match event {
-            RecordEvent::Connected => state.replicator.handle_ledger_connected(),
+            RecordEvent::Connected => {
+                state.replicator.handle_ledger_connected();
+                self.pair.is_ledger_reachable.send_replace(true);
+            }
+            RecordEvent::Disconnected => _ = self.pair.is_ledger_reachable.send_replace(false),
             RecordEvent::Record(record) => {
                 let incarnation = record.incarnation;
                 state.replicator.handle_record(record);
@@ -390,7 +445,9 @@ impl Primary {
             {
                 return Err(HandoverPending.into());
             }
-            ReplicationState::Clearing if *self.pair.is_stopping.borrow() && state_age_ms >= STOP_GRACE_MS => {
+            ReplicationState::Clearing
+                if !self.has_reported_recovery && *self.pair.is_stopping.borrow() && state_age_ms >= STOP_GRACE_MS =>
+            {
                 return Err(anyhow!(
                     "stopped with unconfirmed records, because neither the standby nor the ledger answers"
                 ));
@@ -435,6 +492,9 @@ impl Primary {
                     Err(error) => tracing::warn!(address = standby.address, %error, "cannot connect to the standby"),
                 }
             }
+            Command::CheckLedger => {
+                self.link.iter_mut().for_each(|link| link.enqueue_message(&PrimaryMessage::CheckLedger))
+            }
             Command::SendSettings => {
                 let message = PrimaryMessage::Settings(self.pair.settings.lock().unwrap().clone());
                 self.link.iter_mut().for_each(|link| link.enqueue_message(&message));
@@ -470,6 +530,7 @@ impl Primary {
             is_flushed,
             is_heartbeat_due,
             has_sent_handover,
+            sent_probe_id: 0,
         });
         self.handle_command(Command::SendSettings)
     }

@@ -5,7 +5,11 @@ use std::{fs, process::Command};
 use serde_json::json;
 
 use super::support::PairedChain;
-use crate::{network::*, ownership::link_proxy::LinkProxy};
+use crate::{
+    network::*,
+    ownership::{ledger_control::*, link_proxy::LinkProxy},
+    testbed::*,
+};
 
 fn create_chain() -> PairedChain {
     PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 1000))
@@ -92,4 +96,67 @@ fn primary_hands_over_when_its_host_daemon_ends() {
     chain.start_standby();
     drop(host);
     chain.wait_for_takeover();
+}
+
+#[test]
+fn deposed_primary_answers_no_query() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 8000));
+    chain.start_standby();
+    // The primary now notices nothing before its timeout, and the restarted standby takes over at once.
+    chain.primary.post("/v1/faults/isolation", json!({"is_isolated": true}));
+    // The isolation starts with the next heartbeat, within 1.6 s, and no status shows that.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    chain.standby.spawn_process(&["node"]);
+    chain.standby.wait_for_role("primary", "disconnected");
+    let path = format!("/v1/invoices/{}", chain.standby.create_invoice().payment_hash);
+    let (status, body) = chain.primary.send_request(&chain.primary.derive_admin_token(0), "GET", &path, "");
+    assert!(status == 503 && body.contains("not_primary"), "{status}: {body}");
+}
+
+#[test]
+fn members_warn_while_no_takeover_is_possible() {
+    let (chain, proxy) = start_chain_with_ledger_proxy();
+    let wait_for_warnings = |is_expected: bool| {
+        for member in [&chain.primary, &chain.standby] {
+            wait_for_value(
+                "the warning has changed",
+                || member.get_standby_status(),
+                |status| status["warning"].as_str().is_some_and(|text| text.contains("the ledger")) == is_expected,
+            );
+        }
+    };
+    proxy.cut_link();
+    wait_for_warnings(true);
+    proxy.restore_link();
+    wait_for_warnings(false);
+    chain.standby.post("/v1/faults/isolation", json!({"is_isolated": true}));
+    chain.standby.wait_for_role("standby", "disconnected");
+}
+
+#[test]
+fn pair_serves_after_a_stall_of_its_link_during_a_ledger_outage() {
+    let mut chain = start_chain();
+    kill_ledger(&mut chain.testbed);
+    chain.standby.pause_process();
+    chain.primary.wait_for_role("candidate", "disconnected");
+    chain.standby.resume_process();
+    chain.primary.wait_for_role("primary", "catching_up");
+    chain.primary.create_invoice();
+    chain.standby.kill_process();
+    chain.primary.assert_refuses_requests();
+}
+
+#[test]
+fn switchover_and_removal_have_no_effect_during_a_ledger_outage() {
+    for action in ["switchover", "remove"] {
+        let mut chain = start_chain();
+        if action == "remove" {
+            chain.standby.stop_process();
+            chain.primary.wait_for_role("primary", "disconnected");
+        }
+        kill_ledger(&mut chain.testbed);
+        let output = create_command(&chain.primary.directory, &["standby", action]).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        chain.primary.create_invoice();
+    }
 }
