@@ -12,3 +12,5 @@ further upstream, the forged price also forfeited an honest pair's reputation, f
 **Cost.** A prepaid receiver loses its reputation more slowly.
 
 **Rejected on paper.** If the peer forfeited only what the pair does, a receiver with reputation from other incoming channels would lose nothing.
+
+**Remains.** The slow failures still lower the honest peer's allowance, until its next settled payments.

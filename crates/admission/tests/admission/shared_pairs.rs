@@ -162,7 +162,7 @@ fn customer_passes_stalled_forwarders_on_both_sides_of_a_jam() {
         for interval_ms in PAYMENT_INTERVALS_MS {
             let mut network = Network::new(6);
             let route = network.fund_holders();
-            network.jam_channel(jammed_index, 435);
+            network.jam_channel(jammed_index, 445);
             network.stall_route(route);
             network.assert_customer_settles(interval_ms, &format!("jammed_index {jammed_index}"));
         }
@@ -231,7 +231,7 @@ fn customer_passes_forged_prices_to_300_new_receivers() {
         network.settle_payments(Route { last_index: route.first_index, ..route }, 100);
         network.settle_payments(route, 1);
         let mut receiver_id = 300;
-        for request in [0, -2]
+        for request in [0, -4]
             .into_iter()
             .flat_map(|allowance| (-24..-7).rev().map(move |collateral| forge_request(allowance, collateral)))
         {
