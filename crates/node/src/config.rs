@@ -209,7 +209,27 @@ impl NodeConfig {
         self.announced_address.clone().unwrap_or_else(|| self.listen_address.to_string())
     }
 
+    /// Later errors quote a path's directories, and PEM text contains `/`.
+    fn validate_file_paths(&self) -> anyhow::Result<()> {
+        let tls = self.api.tls.as_ref();
+        for (key, path) in [
+            ("seed_file", Some(&self.seed_file)),
+            ("graph_file", self.graph_file.as_ref()),
+            ("api.tls.certificate_file", tls.map(|tls| &tls.certificate_file)),
+            ("api.tls.key_file", tls.map(|tls| &tls.key_file)),
+        ] {
+            let text = path.map(|path| path.to_string_lossy()).unwrap_or_default();
+            ensure!(
+                !text.contains('\n') && !text.contains("-----BEGIN"),
+                "{key} must be a path, but its {} bytes contain a line break or PEM text",
+                text.len()
+            );
+        }
+        Ok(())
+    }
+
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        self.validate_file_paths()?;
         let Self { alias, listen_address, api, .. } = self;
         ensure!(alias.len() <= MAX_ALIAS_BYTES, "alias {:?} exceeds {MAX_ALIAS_BYTES} bytes", redact_value(alias));
         ensure!(

@@ -24,6 +24,11 @@ fn compare_values(key: &str, old: &Value, new: &Value) -> Changes {
     }
 }
 
+/// Returns the value of the dotted `key`, which is `null` if it is unset.
+pub fn get_value<'a>(root: &'a Value, key: &str) -> &'a Value {
+    key.split('.').fold(root, |table, name| &table[name])
+}
+
 pub fn apply_changes<T: Serialize + DeserializeOwned>(old: &T, changes: &Changes) -> anyhow::Result<T> {
     let mut root = serde_json::to_value(old)?;
     for (key, value) in changes {

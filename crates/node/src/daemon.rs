@@ -12,6 +12,7 @@ use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
     InstanceId,
     crypto::{Keyring, Keys, Seed},
+    redaction::redact_path,
     wire::MAX_MESSAGE_BYTES,
 };
 use sablewire_routing::Graph;
@@ -45,7 +46,7 @@ use crate::{
     standby::{Pair, Replication},
     termination::TerminationSignals,
     tls::{ServerIdentity, create_acceptor},
-    token_store::TokenStore,
+    token_store::{TokenStore, has_all_revocations},
 };
 
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
@@ -69,7 +70,8 @@ pub struct Daemon {
 impl Daemon {
     pub fn load(config_path: &Path) -> anyhow::Result<Self> {
         let config = NodeConfig::load(config_path)?;
-        let open_graph = |path: &Path| Graph::open_file(path).with_context(|| format!("graph_file {}", path.display()));
+        let open_graph =
+            |path: &Path| Graph::open_file(path).with_context(|| format!("graph_file {}", redact_path(path).display()));
         Ok(Self {
             seed: read_seed_file(&config.seed_file)?,
             graph: config.graph_file.as_deref().map(open_graph).transpose()?,
@@ -115,7 +117,7 @@ impl Daemon {
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
         let (mut switch, mut files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
-        tokens.issue_tokens(config.api.token_generation, files.wal.witness.get_verdict() == Verdict::Current)?;
+        tokens.issue_tokens(config.api.token_generation, has_all_revocations(&files.wal.witness))?;
         reloader.share_settings(&pair);
         switch.set_disk_claim(disk_claim);
         pair.record_disk_proof(files.wal.witness.has_predecessor_ended());

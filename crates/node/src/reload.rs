@@ -61,7 +61,7 @@ impl Reloader {
         hangups: Signal,
     ) -> Self {
         Self {
-            effective: EffectiveConfig::new(config),
+            effective: EffectiveConfig::new(config_path.clone(), config),
             tokens,
             hangups,
             tls,

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Context;
 use sablewire_http::{convert_pem_error, create_tls_provider, read_pem_file};
+use sablewire_proto::redaction::redact_path;
 use sablewire_store::files::replace_private_file;
 use tokio_rustls::{
     TlsAcceptor,
@@ -30,14 +31,14 @@ pub(crate) struct ServerIdentity {
 
 impl ServerIdentity {
     pub fn load(config: &TlsConfig) -> anyhow::Result<Self> {
-        let describe_file = || format!("api.tls.certificate_file {}", config.certificate_file.display());
+        let describe_file = || format!("api.tls.certificate_file {}", redact_path(&config.certificate_file).display());
         let certificate_pem = read_pem_file(&config.certificate_file).with_context(describe_file)?;
         let certificates: Vec<_> = Result::from_iter(CertificateDer::pem_slice_iter(&certificate_pem))
             .map_err(convert_pem_error)
             .with_context(describe_file)?;
         let key = read_pem_file(&config.key_file)
             .and_then(|pem| PrivateKeyDer::from_pem_slice(&pem).map_err(convert_pem_error))
-            .with_context(|| format!("api.tls.key_file {}", config.key_file.display()))?;
+            .with_context(|| format!("api.tls.key_file {}", redact_path(&config.key_file).display()))?;
         anyhow::ensure!(!certificates.is_empty(), "{} holds no PEM certificate", describe_file());
         let server_config = ServerConfig::builder_with_provider(create_tls_provider())
             .with_safe_default_protocol_versions()?

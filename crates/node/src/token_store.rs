@@ -15,7 +15,10 @@ use sablewire_proto::{
     crypto::Seed,
     ledger::{LedgerEvent, LedgerRequest},
 };
-use sablewire_store::files::replace_private_file;
+use sablewire_store::{
+    files::replace_private_file,
+    witness::{Verdict, Witness},
+};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -35,7 +38,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 struct TokenRecord {
     /// The highest `api.token_generation` that this member's file has had. A higher one revokes the current tokens.
     configured_generation: u32,
-    /// False from a start with an empty or stale data directory, which may lack a revocation, until the ledger has answered.
+    /// False from a start with a data directory that may lack a revocation, until the ledger has answered.
     is_confirmed: bool,
 }
 
@@ -198,6 +201,11 @@ impl TokenStore {
             .send_modify(|state| (state.generation, state.verifier, state.record) = (generation, verifier, record));
         result
     }
+}
+
+/// Without a matching counter, an older copy of a cleanly stopped data directory is [`Verdict::Current`] too.
+pub fn has_all_revocations(witness: &Witness) -> bool {
+    witness.get_verdict() == Verdict::Current && witness.has_matching_counter
 }
 
 /// The other member may have used `configured_generation` already, so a raise takes the next unused one.

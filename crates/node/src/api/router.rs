@@ -58,8 +58,8 @@ impl Api {
     }
 
     pub(super) fn require_confirmed_tokens(&self) -> ApiResult<()> {
-        let message = "the node has started from an empty or stale data directory, and must reach the ledger to learn \
-                       whether the token is revoked";
+        let message = "the node has started from a data directory that may be out of date, and must reach the ledger \
+                       to learn whether the token is revoked";
         if self.tokens.is_confirmed() { Ok(()) } else { Err(ApiError::new(ErrorCode::Unavailable, message)) }
     }
 

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     api::Api, config::NodeConfig, driver::DriverHandle, environment::create_environment, reload::Reloader,
-    termination::TerminationSignals, tls::create_acceptor,
+    termination::TerminationSignals, tls::create_acceptor, token_store::has_all_revocations,
 };
 
 /// Of each listener.
@@ -68,7 +68,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         wal.close()?;
         (wal, _) = open_wal(&NodeConfig { host_directory: None, ..NodeConfig::clone(&config) })?;
     }
-    reloader.tokens.issue_tokens(config.api.token_generation, wal.witness.get_verdict() == Verdict::Current)?;
+    reloader.tokens.issue_tokens(config.api.token_generation, has_all_revocations(&wal.witness))?;
     reloader.follow_settings(None)?;
     let environment = create_environment(&reloader.effective.config, pair.keyring.clone(), None);
     let recover_switch = move || {
@@ -284,6 +284,7 @@ impl Standby<'_> {
             membership.partner_api_address.clone_from(&start.primary.api_address);
         })?;
         self.pair.set_partner(&start.primary)?;
+        self.reloader.effective.discard_differences_from(&start.primary.address);
         self.pair.update_status(|status| status.state = StandbyState::CatchingUp);
         tracing::info!(primary = start.primary.address, start.session.incarnation, "following the primary");
         self.session

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::messages::{SettingsMessage, SettingsReply};
 use crate::{
     config::{HistoryConfig, NodeConfig, SwitchConfig},
-    config_changes::{Changes, apply_changes, list_changes},
+    config_changes::{Changes, apply_changes, get_value, list_changes},
 };
 
 const FILE_NAME: &str = "inherited-settings.toml";
@@ -65,21 +65,36 @@ impl NodeSettings {
 #[derive(Clone)]
 pub struct EffectiveConfig {
     pub config: NodeConfig,
+    config_path: PathBuf,
     /// Those of the configuration file, without the edits that await a restart.
     own_settings: NodeSettings,
     /// See [`SettingsMessage::revision_id`].
     revision_id: u64,
     /// A standby's edits that lower an irreversible limit. Only the primary applies them.
     limit_edits: Changes,
+    /// The last value of each key in a standby's replies to the current revision.
+    sent_edits: Changes,
+    /// Another `announced_address` in the stored file, and its `replaced` values that differ from the configuration file. The
+    /// first session tells whether this member has changed its address, or has a copy of the primary's data directory.
+    deferred_differences: Option<(String, Changes)>,
     /// What this process has last written.
     written_file: Option<SettingsFile>,
 }
 
 impl EffectiveConfig {
     /// `config` is that of the configuration file alone.
-    pub fn new(config: NodeConfig) -> Self {
-        let (limit_edits, written_file) = Default::default();
-        Self { own_settings: (&config).into(), config, revision_id: rand::random(), limit_edits, written_file }
+    pub fn new(config_path: PathBuf, config: NodeConfig) -> Self {
+        let (limit_edits, sent_edits, deferred_differences, written_file) = Default::default();
+        Self {
+            own_settings: (&config).into(),
+            config,
+            config_path,
+            revision_id: rand::random(),
+            limit_edits,
+            sent_edits,
+            deferred_differences,
+            written_file,
+        }
     }
 
     /// Starts to use the node's stored settings, with this member's edits.
@@ -147,8 +162,14 @@ impl EffectiveConfig {
         }
         let settings = apply_changes(&current, &edits)?;
         let changes = list_changes(&current, &settings)?;
-        self.config = self.build_config(settings)?;
+        let own_settings = apply_changes(&self.own_settings, &self.read_redundant_edits(&current, &settings)?)?;
+        (self.config, self.own_settings) = (self.build_config(settings)?, own_settings);
         Ok(changes.into_keys().collect())
+    }
+
+    /// Call it at the start of a session. Differences from the file of the member at `primary_address` are not edits.
+    pub fn discard_differences_from(&mut self, primary_address: &str) {
+        self.deferred_differences.take_if(|(address, _)| address == primary_address);
     }
 
     /// Stores the settings of `message` at the standby, or keeps the stored ones without it. Returns the edits that they lack.
@@ -163,6 +184,14 @@ impl EffectiveConfig {
         if let Some(SettingsFile { announced_address: Some(address), replaced, .. }) = &mut stored_file
             && *address != self.config.get_announced_address()
         {
+            let previous_values = list_changes(&self.own_settings, replaced)?;
+            if !previous_values.is_empty() {
+                tracing::warn!(
+                    keys = ?previous_values.keys(),
+                    "these keys differ from the file of {address}, and apply only if this process joins a primary with another address"
+                );
+            }
+            self.deferred_differences = Some((address.clone(), previous_values));
             replaced.clone_from(&self.own_settings);
         }
         let inherited: NodeSettings = match (message, &stored_file) {
@@ -173,7 +202,13 @@ impl EffectiveConfig {
             (None, None) => return Ok(Changes::new()),
         };
         let mut edits = self.limit_edits.clone();
-        if let Some(file) = &stored_file {
+        if is_new_revision {
+            self.sent_edits.clear();
+        }
+        if let Some(file) = &mut stored_file {
+            if message.is_some() {
+                self.update_replaced_values(file, &inherited, is_new_revision)?;
+            }
             edits.extend(list_changes(&file.replaced, &self.own_settings)?);
             for (key, value) in list_changes(&file.inherited, &inherited)?.iter().filter(|_| is_new_revision) {
                 if edits.remove(key).is_some_and(|own_value| own_value != *value) {
@@ -201,10 +236,61 @@ impl EffectiveConfig {
     }
 
     /// `edits` are those of [`Self::follow_settings`] for `message`.
-    pub fn encode_reply(&self, message: &SettingsMessage, mut edits: Changes, token_generation: u32) -> SettingsReply {
+    pub fn encode_reply(
+        &mut self,
+        message: &SettingsMessage,
+        mut edits: Changes,
+        token_generation: u32,
+    ) -> SettingsReply {
+        // The primary may have applied a reverted edit after it sent `message`.
+        let [own_values, effective_values] = [&self.own_settings, &(&self.config).into()]
+            .map(|settings| serde_json::to_value(settings).expect("the keys are strings"));
+        for (key, sent_value) in &self.sent_edits {
+            let value = get_value(&own_values, key);
+            if value != sent_value && value == get_value(&effective_values, key) {
+                edits.insert(key.clone(), value.clone());
+            }
+        }
         edits.extend(self.limit_edits.clone());
+        self.sent_edits.extend(edits.clone());
         let edits_json = serde_json::to_string(&edits).expect("the keys are strings");
         SettingsReply { revision_id: message.revision_id, token_generation, edits_json }
+    }
+
+    /// Adjusts `file.replaced` for the primary's message with `inherited`.
+    fn update_replaced_values(
+        &mut self,
+        file: &mut SettingsFile,
+        inherited: &NodeSettings,
+        is_new_revision: bool,
+    ) -> anyhow::Result<()> {
+        if let Some((_, previous_values)) = self.deferred_differences.take() {
+            file.replaced = apply_changes(&file.replaced, &previous_values)?;
+        }
+        let values = if is_new_revision {
+            let pending_edits = list_changes(&file.replaced, &self.own_settings)?;
+            let mut redundant_edits = self.read_redundant_edits(&file.inherited, inherited)?;
+            redundant_edits.retain(|key, _| !pending_edits.contains_key(key));
+            self.own_settings = apply_changes(&self.own_settings, &redundant_edits)?;
+            redundant_edits
+        } else {
+            // These values come from an earlier version of this member's file, so a difference from them is an edit.
+            let mut applied_edits = list_changes(&file.inherited, inherited)?;
+            applied_edits.retain(|key, _| self.sent_edits.contains_key(key));
+            applied_edits
+        };
+        file.replaced = apply_changes(&file.replaced, &values)?;
+        Ok(())
+    }
+
+    /// Returns the edits that await a reload, of keys that the other member has changed from `old` to `new`, if they set one of
+    /// these two values. The node has had that value, so a later reload or restart must not apply it over a newer one.
+    fn read_redundant_edits(&self, old: &NodeSettings, new: &NodeSettings) -> serde_json::Result<Changes> {
+        let Ok(file_config) = NodeConfig::load(&self.config_path) else { return Ok(Changes::new()) };
+        let node_values = [list_changes(new, old)?, list_changes(old, new)?];
+        let mut edits = list_changes(&self.own_settings, &(&file_config).into())?;
+        edits.retain(|key, value| node_values.iter().any(|values| values.get(key) == Some(&*value)));
+        Ok(edits)
     }
 
     /// Returns the stored settings with the edits of `file_settings`.
@@ -242,5 +328,46 @@ impl EffectiveConfig {
             self.written_file = Some(file);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use sablewire_proto::NodeId;
+
+    use super::*;
+    use crate::config::LedgerEndpoint;
+
+    fn reply_to_message(standby: &mut EffectiveConfig, message: &SettingsMessage) -> SettingsReply {
+        let edits = standby.follow_settings(Some(message), false).unwrap();
+        standby.encode_reply(message, edits, 0)
+    }
+
+    #[test]
+    fn edit_that_is_reverted_before_the_answer_of_the_primary_does_not_persist() {
+        let ledger = LedgerEndpoint { network_id: NodeId([2; 32]), addresses: vec!["127.0.0.1:9700".into()] };
+        let config = NodeConfig::new("node".into(), ([127, 0, 0, 1], 9735).into(), ledger);
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [mut primary, mut standby] = directories.each_ref().map(|directory| {
+            let data_directory = directory.path().to_owned();
+            EffectiveConfig::new(data_directory.join("node.toml"), NodeConfig { data_directory, ..config.clone() })
+        });
+        let first_message = primary.encode_settings(0);
+        standby.follow_settings(Some(&first_message), true).unwrap();
+
+        let delayed_messages = [true, false].map(|observe_only| {
+            let mut file_config = config.clone();
+            file_config.switch.admission.observe_only = observe_only;
+            standby.reload_settings(&file_config).unwrap();
+            primary.apply_standby_edits(&reply_to_message(&mut standby, &first_message)).unwrap();
+            assert_eq!(primary.config.switch.admission.observe_only, observe_only);
+            primary.encode_settings(0)
+        });
+        for message in &delayed_messages {
+            primary.apply_standby_edits(&reply_to_message(&mut standby, message)).unwrap();
+            assert_eq!([&primary, &standby].map(|member| member.config.switch.admission.observe_only), [false; 2]);
+        }
+        assert_eq!(reply_to_message(&mut standby, &primary.encode_settings(0)).edits_json, "{}");
     }
 }

@@ -75,6 +75,12 @@ fn errors_quote_no_secret_in_the_wrong_file_or_field() {
         ("type.toml", format!("worker_threads = {token:?}\n{text}")),
         ("path.toml", format!("seed_file = {:?}\n{text}", &phrase[..90])),
         ("tls.toml", text.replace("# tls", "tls").replace("tls.key", "joined.key")),
+        (
+            "pem.toml",
+            text.replace("# tls", "tls").replace("tls.key", &format!("-----BEGIN PRIVATE KEY-----\\n{token}/a")),
+        ),
+        ("key.toml", text.replace("# tls", "tls").replace("tls.key", token)),
+        ("graph.toml", format!("graph_file = {token:?}\n{text}")),
     ] {
         fs::write(path.join(name), content).unwrap();
     }
@@ -87,6 +93,9 @@ fn errors_quote_no_secret_in_the_wrong_file_or_field() {
         (&["node", "type.toml"], "worker_threads: TOML parse error at line 1, column 18"),
         (&["node", "path.toml"], "seed_file"),
         (&["node", "tls.toml"], "joined.key: the file is not valid PEM"),
+        (&["node", "pem.toml"], "api.tls.key_file"),
+        (&["node", "key.toml"], "api.tls.key_file"),
+        (&["node", "graph.toml"], "graph_file"),
         (&["getinfo", "--token-file", token], "cannot read the token file"),
     ] {
         let message = String::from_utf8(create_command(path, arguments).output().unwrap().stderr).unwrap();

@@ -81,3 +81,23 @@ fn revocation_survives_a_recovery_from_an_older_backup_or_from_the_seed() {
     node.wait_until_synced();
     assert_eq!([&revoked_token, &current_token].map(|token| node.request_transfer(token)), [401, 200]);
 }
+
+#[test]
+fn revocation_survives_a_start_from_an_older_copy_without_a_witness() {
+    let (mut testbed, [mut node]) = Testbed::create_chain(["node"]);
+    node.stop_process();
+    let copy_path = node.directory.join("copy");
+    copy_directory(&node.config.data_directory, &copy_path);
+    node.restart();
+    let revoked_token = node.revoke_tokens(1);
+    kill_ledger(&mut testbed);
+    node.delete_data();
+    fs::rename(copy_path, &node.config.data_directory).unwrap();
+    node.set_config_value("api.token_generation", 0);
+    node.restart_without_witness();
+    let (status, body) = node.send_request(&revoked_token, "HEAD", "/v1/backup", "");
+    assert_eq!(status, 503, "{body}");
+    assert_command_fails(&node.directory, &["pay", &node.create_invoice().text], 3, "whether the token is revoked");
+    start_ledger(&mut testbed);
+    node.wait_until_revoked(&revoked_token);
+}

@@ -99,3 +99,46 @@ fn reload_is_reported_only_once_the_standby_has_stored_it() {
     wait_until("the reload is reported", || process.read_log().contains("configuration reloaded"));
     assert_eq!(read_stored_limit(&chain.standby), 8192);
 }
+
+#[test]
+fn edit_of_both_files_does_not_undo_a_newer_value_at_a_later_reload() {
+    const POLICY_KEY: &str = "switch.default_policy.base_fee_msat";
+    let PairedChain { primary, standby, .. } = &mut PairedChain::start_with_long_timeout();
+    let assert_newer_value_stays = |member: &mut Node, other_member: &mut Node, fee_msat: i64| {
+        other_member.set_config_value(POLICY_KEY, fee_msat);
+        for value in [fee_msat, fee_msat + 1] {
+            member.set_config_value(POLICY_KEY, value);
+            assert!(reload_config(member).contains("configuration reloaded"));
+        }
+        let log = reload_config(other_member);
+        assert!(log.contains("changed_keys=[]"), "{log}");
+    };
+    assert_newer_value_stays(primary, standby, 2000);
+    assert_newer_value_stays(standby, primary, 3000);
+}
+
+#[test]
+fn edit_applies_together_with_a_new_address_of_the_standby() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.stop_process();
+    let (peer_address, api_address) = (chain.standby.config.listen_address, chain.standby.config.api.listen_address);
+    chain.standby.set_config_value("listen_address", api_address.to_string());
+    chain.standby.set_config_value("api.listen_address", peer_address.to_string());
+    chain.standby = Node::load(chain.standby.directory.clone());
+    chain.standby.set_config_value(OBSERVE_KEY, true);
+    chain.start_standby();
+    wait_until("the edit applies", || chain.primary.get("/v1/admission")["is_observe_only"] == true);
+}
+
+#[test]
+fn copy_of_the_stored_settings_of_the_primary_creates_no_edits() {
+    let mut chain = PairedChain::start_with_values(&[(OBSERVE_KEY, true.into())], &[]);
+    assert!(reload_config(&mut chain.primary).contains("configuration reloaded"));
+    chain.standby.stop_process();
+    let [source, target] =
+        [&chain.primary, &chain.standby].map(|member| member.config.data_directory.join("inherited-settings.toml"));
+    fs::copy(source, target).unwrap();
+    chain.start_standby();
+    assert!(reload_config(&mut chain.standby).contains("configuration reloaded"));
+    assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], true);
+}
