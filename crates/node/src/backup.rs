@@ -26,6 +26,7 @@ use crate::{
     frame::{encode_frame, read_frame},
     history::{DeletedPrefix, HistoryPart, HistoryPosition, HistorySnapshot, HistoryVerifier, get_history_directory},
     results::{BackupDirectory, ResultDirectory, write_result_files},
+    standby::SETTINGS_FILE_NAME,
     token,
 };
 
@@ -60,6 +61,8 @@ enum Entry {
     DeletedHistory(DeletedPrefix),
     /// Keeps the tokens of earlier generations revoked after a restore.
     TokenGeneration(u32),
+    /// The content of `SETTINGS_FILE_NAME`, which has the values from the other member's configuration file.
+    InheritedSettings(Vec<u8>),
 }
 
 #[derive(Serialize)]
@@ -91,7 +94,12 @@ pub(crate) fn write_backup(
     write_chunk(state_frame)?;
     let result_warnings = write_result_files(&result_segments, write_chunk)?;
     drop(result_segments);
-    let token_generation = token::read_generation(&files::get_parent_directory(history_directory)?);
+    let data_directory = files::get_parent_directory(history_directory)?;
+    match fs::read(data_directory.join(SETTINGS_FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        content => write_chunk(encode_frame(&Entry::InheritedSettings(content?)))?,
+    }
+    let token_generation = token::read_generation(&data_directory);
     write_chunk(encode_frame(&Entry::TokenGeneration(token_generation)))?;
     let mut verifier = HistoryVerifier::default();
     history.read_parts(|part| {
@@ -229,6 +237,12 @@ fn read_backup(
             Entry::DeletedHistory(prefix) => HistoryPart::Deleted(prefix),
             Entry::TokenGeneration(generation) => {
                 output_directory.map(|directory| token::raise_generation(directory, generation)).transpose()?;
+                continue;
+            }
+            Entry::InheritedSettings(content) => {
+                if let Some(directory) = output_directory {
+                    files::replace_private_file(&directory.join(SETTINGS_FILE_NAME), &content)?;
+                }
                 continue;
             }
             Entry::End => break,

@@ -25,4 +25,4 @@ pub(crate) use messages::{SettingsMessage, SettingsReply};
 pub use pair::Demoted;
 pub(crate) use pair::Pair;
 pub(crate) use replication::Replication;
-pub(crate) use settings::EffectiveConfig;
+pub(crate) use settings::{EffectiveConfig, FILE_NAME as SETTINGS_FILE_NAME};

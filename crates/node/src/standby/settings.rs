@@ -15,7 +15,7 @@ use crate::{
     config_changes::{Changes, apply_changes, get_value, list_changes},
 };
 
-const FILE_NAME: &str = "inherited-settings.toml";
+pub const FILE_NAME: &str = "inherited-settings.toml";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct NodeSettings {

@@ -142,3 +142,18 @@ fn copy_of_the_stored_settings_of_the_primary_creates_no_edits() {
     assert!(reload_config(&mut chain.standby).contains("configuration reloaded"));
     assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], true);
 }
+
+#[test]
+fn restore_keeps_the_values_from_the_file_of_the_other_member() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.set_config_value(OBSERVE_KEY, true);
+    assert!(reload_config(&mut chain.standby).contains("configuration reloaded"));
+    chain.standby.stop_process();
+    chain.primary.remove_standby();
+    chain.primary.create_backup();
+    chain.primary.set_config_value("alias", "edited");
+    chain.primary.restore_backup();
+    chain.primary.restart();
+    assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], true);
+    assert_eq!(chain.primary.get("/v1/getinfo")["alias"], "edited");
+}
