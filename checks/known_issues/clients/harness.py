@@ -78,12 +78,12 @@ class Network:
     def get_address(self, name, role):
         return f"{self.host}:{self.get_port(name, role)}"
 
-    def run_command(self, name, *arguments, timeout_s=60, **options):
+    def run_command(self, name, *arguments, timeout_s=60, check=False, **options):
         """Run the binary in the directory of the process `name`."""
         options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE} | options
         return subprocess.run(
             [self.binary, *map(str, arguments)],
-            check=False,
+            check=check,
             cwd=self.directory / name,
             text=True,
             timeout=timeout_s,
