@@ -1,5 +1,6 @@
 //! The standby's thread for the files of checkpoints. No step leaves a directory from which it could not take over: a
-//! file appears whole or grows, and none is deleted before the snapshot that makes it obsolete is durable.
+//! file appears whole or grows, and none is deleted before the snapshot that makes it obsolete is durable. A result file
+//! is replaced only together with the snapshot.
 
 use std::{
     convert::Infallible,
@@ -20,12 +21,17 @@ use tokio::{
 
 use super::{
     checkpoint_sender::list_mirrored_files,
-    messages::{CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, Record},
+    messages::{
+        CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, RESULT_DIRECTORY,
+        Record,
+    },
     replaced_history::{link_history_file, release_history_files},
 };
 use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
 
 const PARTIAL_FILE_NAME: &str = "checkpoint.partial";
+/// Has the received result files whose names the stored snapshot may use for other content.
+const STAGING_DIRECTORY: &str = "checkpoint.staged";
 /// Bounds the unsynced data behind which a WAL write or a takeover can queue.
 const SYNC_INTERVAL_BYTES: usize = 4 << 20;
 
@@ -34,6 +40,16 @@ pub struct Checkpoint {
     pub snapshot: Record,
     /// Signal it once the snapshot is durable.
     pub completion: oneshot::Sender<()>,
+    /// The source and the target path of each staged file that `snapshot` lists.
+    staged_paths: Vec<(PathBuf, PathBuf)>,
+}
+
+impl Checkpoint {
+    /// Call it directly before the write of `snapshot`.
+    pub fn install_staged_files(&self) -> io::Result<()> {
+        self.staged_paths.iter().try_for_each(|(source_path, target_path)| fs::rename(source_path, target_path))?;
+        self.staged_paths.first().map_or(Ok(()), |(_, target_path)| files::sync_parent_directory(target_path))
+    }
 }
 
 pub struct CheckpointReceiver {
@@ -49,6 +65,7 @@ impl CheckpointReceiver {
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let task = task::spawn_blocking(move || {
             let receive_checkpoints = async {
+                delete_staged_files(&data_directory)?;
                 connection.writer.send_value(&build_inventory(&data_directory).await?).await?;
                 let (_, file_names) = receive_files(&mut connection, &data_directory, false).await?;
                 // A former primary can have history that its successor never confirmed. The stored snapshot still needs
@@ -59,9 +76,11 @@ impl CheckpointReceiver {
                     request_receiver.recv().await.context("the session has ended")?;
                     let (snapshot, file_names) = receive_files(&mut connection, &data_directory, true).await?;
                     let (completion, completed) = oneshot::channel();
-                    _ = sender
-                        .send(Ok(Checkpoint { snapshot: snapshot.context("the snapshot is missing")?, completion }));
+                    let snapshot = snapshot.context("the snapshot is missing")?;
+                    let staged_paths = list_staged_paths(&data_directory, &file_names)?;
+                    _ = sender.send(Ok(Checkpoint { snapshot, completion, staged_paths }));
                     completed.await?;
+                    delete_staged_files(&data_directory)?;
                     delete_other_files(&data_directory, &MIRRORED_DIRECTORIES, &file_names)?;
                 }
             };
@@ -143,7 +162,7 @@ async fn receive_file(
     let is_mirrored = |(directory, file_name): &(&str, &str)| {
         MIRRORED_DIRECTORIES.contains(directory) && !file_name.contains('/') && !file_name.starts_with('.')
     };
-    let (directory, _) = name.split_once('/').filter(is_mirrored).context("the name is invalid")?;
+    let (directory, file_name) = name.split_once('/').filter(is_mirrored).context("the name is invalid")?;
     let (path, partial_path) = (data_directory.join(name), data_directory.join(PARTIAL_FILE_NAME));
     let mut file = if offset == 0 {
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial_path)?
@@ -170,12 +189,29 @@ async fn receive_file(
     }
     file.sync_data()?;
     if offset == 0 {
+        let directory = if directory == RESULT_DIRECTORY && path.try_exists()? { STAGING_DIRECTORY } else { directory };
+        let path = data_directory.join(directory).join(file_name);
         files::create_private_directory(&data_directory.join(directory))?;
         link_history_file(data_directory, name)?;
         fs::rename(&partial_path, &path)?;
         files::sync_parent_directory(&path)?;
     }
     Ok(())
+}
+
+fn list_staged_paths(data_directory: &Path, sorted_names: &[String]) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+    let paths = list_mirrored_files(data_directory, STAGING_DIRECTORY)?.into_iter().filter_map(|staged_name| {
+        let name = staged_name.replacen(STAGING_DIRECTORY, RESULT_DIRECTORY, 1);
+        sorted_names.binary_search(&name).is_ok().then(|| (data_directory.join(staged_name), data_directory.join(name)))
+    });
+    Ok(paths.collect())
+}
+
+fn delete_staged_files(data_directory: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(data_directory.join(STAGING_DIRECTORY)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }
 
 fn delete_other_files(data_directory: &Path, directories: &[&str], sorted_names: &[String]) -> io::Result<()> {

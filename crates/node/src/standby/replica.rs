@@ -159,9 +159,10 @@ impl ReplicaSession {
             self.unwritten_bytes.clear();
         }
         self.send_acknowledgement();
-        if let Some(Checkpoint { snapshot: (sequence, mut bytes), completion }) =
-            self.checkpoint.take_if(|checkpoint| checkpoint.snapshot.0 <= self.received_sequence)
+        if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.snapshot.0 <= self.received_sequence)
         {
+            checkpoint.install_staged_files().context("cannot replace the result files")?;
+            let Checkpoint { snapshot: (sequence, mut bytes), completion, .. } = checkpoint;
             let records = self.buffered_records.take().expect("the checkpoint was requested");
             records.iter().filter(|record| record.0 > sequence).for_each(|record| bytes.extend_from_slice(&record.1));
             wal.write_snapshot(&bytes).context("cannot write a snapshot")?;

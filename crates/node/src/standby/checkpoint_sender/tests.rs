@@ -56,7 +56,9 @@ impl TestSession {
     async fn complete_checkpoint(&mut self) {
         self.receiver.request_checkpoint();
         self.answer_request().await;
-        self.receiver.receive_checkpoint().await.unwrap().completion.send(()).unwrap();
+        let checkpoint = self.receiver.receive_checkpoint().await.unwrap();
+        checkpoint.install_staged_files().unwrap();
+        checkpoint.completion.send(()).unwrap();
     }
 }
 
@@ -80,4 +82,19 @@ async fn files_of_the_stored_snapshot_are_deleted_only_after_the_next_one() {
     session.complete_checkpoint().await;
     session.complete_checkpoint().await;
     assert!(!paths.iter().any(|path| path.exists()));
+}
+
+#[tokio::test]
+async fn result_file_is_replaced_only_together_with_the_snapshot() {
+    let name = "results/file";
+    let mut session = TestSession::start(&[name]).await;
+    create_file(&session.sender.data_directory, name);
+    fs::write(session.sender.data_directory.join(name), "new content").unwrap();
+    session.receiver.request_checkpoint();
+    session.answer_request().await;
+    let checkpoint = session.receiver.receive_checkpoint().await.unwrap();
+    let path = session.standby_directory.join(name);
+    assert_eq!(fs::read_to_string(&path).unwrap(), name);
+    checkpoint.install_staged_files().unwrap();
+    assert_eq!(fs::read_to_string(&path).unwrap(), "new content");
 }
