@@ -681,3 +681,31 @@ fn export_names_exactly_the_forwards_that_retention_removes_meanwhile() {
         assert!(indices.into_iter().eq(0..10_000));
     }
 }
+
+#[test]
+fn events_that_were_unreadable_at_a_start_are_counted_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    append_mixed_events(directory, 0..128, 8);
+    HistoryWriter::open(directory, ONE_MIB).unwrap().sync().unwrap();
+    let path = get_segment_path(directory, 0);
+    let content = fs::read(&path).unwrap();
+    let mut damaged_content = content.clone();
+    *damaged_content.last_mut().unwrap() ^= 1;
+    fs::write(&path, damaged_content).unwrap();
+    let mut writer = HistoryWriter::open(directory, ONE_MIB).unwrap();
+    fs::write(&path, content).unwrap();
+    writer.append(ForwardEvent { status: ForwardStatus::Settled, ..create_event(64) });
+    writer.sync().unwrap();
+    assert_eq!(list_segments(directory).unwrap(), [0, 64]);
+
+    // The second iteration compacts both segments.
+    for end_index in [200, 30_000] {
+        append_mixed_events(directory, 0..end_index, 8);
+        assert!(list_settled_indices(directory, false).into_iter().eq((0..end_index).step_by(8)), "{end_index}");
+        assert_eq!(list_export_warnings(directory, end_index), [""; 0]);
+        let report = HistoryReader::open(directory, end_index).unwrap().compute_fee_report(TimeRange::default());
+        assert_eq!(report.unwrap().total.settled_count, end_index / 8);
+    }
+    assert!(!path.exists());
+}

@@ -126,8 +126,9 @@ impl SegmentIndex {
 
     /// Also returns the gaps up to the next segment.
     pub fn read_segment(&self, segment_index: usize) -> io::Result<(Segment, Vec<Gap>)> {
-        let segment = segment::read_segment(&self.directory, self.first_indices[segment_index])?;
-        let gaps = segment.list_gaps(*self.first_indices.get(segment_index + 1).unwrap_or(&self.end_index));
+        let (first_index, next_index) = (self.first_indices[segment_index], self.first_indices.get(segment_index + 1));
+        let segment = segment::read_segment_before(&self.directory, first_index, *next_index.unwrap_or(&u64::MAX))?;
+        let gaps = segment.list_gaps(*next_index.unwrap_or(&self.end_index));
         Ok((segment, gaps))
     }
 }

@@ -11,7 +11,7 @@ use super::{
     content::describe_file_error,
     layout::{DeletedPrefix, Layout, list_files},
     quarantine::{quarantine_file, sum_quarantined_bytes},
-    segment::{get_segment_path, list_segments, read_header, read_segment},
+    segment::{get_segment_path, list_segments, read_header, read_segment, read_segment_before},
 };
 use crate::config::HistoryConfig;
 
@@ -179,7 +179,8 @@ impl<'a> Retention<'a> {
             indices.end - 1,
             self.config.max_size_mib
         );
-        let (segment, end) = (read_segment(self.directory, indices.start)?, self.read_segment_end(indices.end));
+        let segment = read_segment_before(self.directory, indices.start, indices.end)?;
+        let end = self.read_segment_end(indices.end);
         let lost_ranges = segment.list_gaps(indices.end).into_iter().map(|gap| gap.indices);
         let last_file =
             self.layout.compacted_indices.last().map(|index| CompactedFile::read_file(self.directory, *index));

@@ -92,6 +92,17 @@ pub fn read_segment(directory: &Path, first_index: u64) -> io::Result<Segment> {
     Ok(Segment::decode(first_index, &read_content(&get_segment_path(directory, first_index))?))
 }
 
+/// Omits the events that belong to the segment `next_first_index`. Segments overlap if the WAL has replayed events that
+/// were unreadable at a start.
+pub fn read_segment_before(directory: &Path, first_index: u64, next_first_index: u64) -> io::Result<Segment> {
+    let mut segment = read_segment(directory, first_index)?;
+    // An empty or misnamed file replaces no event.
+    if segment.get_next_index() > next_first_index && !read_segment(directory, next_first_index)?.events.is_empty() {
+        segment.events.retain(|event| event.index < next_first_index);
+    }
+    Ok(segment)
+}
+
 impl Segment {
     pub fn decode(first_index: u64, bytes: &[u8]) -> Self {
         let Frames { header, events, invalid_regions, .. } = decode_frames(bytes);

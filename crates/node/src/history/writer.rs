@@ -202,8 +202,12 @@ impl HistoryWriter {
         files::create_private_directory(&self.directory)?;
         // The newest segments, back to one whose header is intact.
         let (mut segments, mut header) = (Vec::new(), None);
+        let mut end_index = first_index;
         for index in list_segments(&self.directory)?.into_iter().rev().filter(|index| *index < first_index) {
             let mut segment = read_segment(&self.directory, index)?;
+            // Events that were unreadable at a start can be in two segments.
+            segment.events.retain(|event| event.index < end_index);
+            end_index = segment.events.first().map_or(end_index, |event| event.index);
             header = segment.header.take();
             segments.push(segment);
             if header.is_some() {
