@@ -57,6 +57,26 @@ impl<F: Read + Seek> Read for SectorReader<F> {
     }
 }
 
+/// Fills `buffer` from `offset`, with zeros for each sector for which `read_at` fails. Returns whether none has failed.
+pub fn read_sectors(
+    mut buffer: &mut [u8],
+    mut offset: u64,
+    read_at: impl Fn(&mut [u8], u64) -> io::Result<()>,
+) -> bool {
+    let mut is_intact = true;
+    while !buffer.is_empty() {
+        let byte_count = buffer.len().min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
+        let (sector, remainder) = buffer.split_at_mut(byte_count);
+        if read_at(sector, offset).is_err() {
+            sector.fill(0);
+            is_intact = false;
+        }
+        buffer = remainder;
+        offset += byte_count as u64;
+    }
+    is_intact
+}
+
 /// Returns a function that adds `operation` and `path` to an error.
 pub fn describe_file_error(operation: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
@@ -140,6 +160,19 @@ mod tests {
         fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
             self.0.seek(position)
         }
+    }
+
+    #[test]
+    fn read_at_an_unaligned_offset_loses_only_the_unreadable_sector() {
+        let read_at = |buffer: &mut [u8], offset| {
+            let mut file = FaultyFile(io::Cursor::new(vec![7; 13_000]));
+            file.0.set_position(offset);
+            file.read_exact(buffer)
+        };
+        let mut buffer = vec![1; 5000];
+        assert!(!read_sectors(&mut buffer, 4000, read_at));
+        assert!(buffer == [&[7; 96][..], &[0; 4096], &[7; 808]].concat());
+        assert!(read_sectors(&mut buffer[..96], 4000, read_at));
     }
 
     #[test]

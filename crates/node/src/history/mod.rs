@@ -25,6 +25,7 @@ mod transfer;
 mod truncation;
 mod writer;
 
+pub(crate) use content::read_sectors;
 pub(crate) use coverage::has_unique_forwards;
 pub use export::{Omissions, export_csv};
 pub(crate) use layout::DeletedPrefix;

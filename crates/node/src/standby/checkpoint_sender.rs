@@ -1,6 +1,7 @@
 //! Answers a standby's requests for checkpoints: the files that have changed, and a snapshot that refers to them.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     convert::Infallible,
     fs::{self, File},
@@ -12,6 +13,7 @@ use std::{
     time::SystemTime,
 };
 
+use anyhow::Context;
 use sablewire_archive::Segment;
 use sablewire_transport::Connection;
 use tokio::{runtime, sync::oneshot};
@@ -21,7 +23,7 @@ use super::messages::{
 };
 use crate::{
     driver::DriverHandle,
-    history::{HistoryPosition, POSITION_FILE_NAME, get_segment_path},
+    history::{HistoryPosition, POSITION_FILE_NAME, get_segment_path, read_sectors},
 };
 
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -112,13 +114,13 @@ impl FileSender {
                 FileVersion { inode: 0, length: segment.get_file().map_or(0, |file| file.1), modified_at: None };
             // The standby may have the only intact copy.
             let is_damaged = self.inventory.contains_key(&name) && segment.scan_for_damage().is_some();
-            let Some((file, _)) = segment.get_file().filter(|_| !is_damaged) else {
+            if is_damaged || segment.get_file().is_none() {
                 self.inventory.remove(&name);
                 self.versions[1].insert(name, version);
                 continue;
-            };
+            }
             let read_at = |buffer: &mut [u8], offset| {
-                segment.record_damage(file.read_exact_at(buffer, offset));
+                segment.copy_bytes(buffer, offset);
                 Ok(())
             };
             self.send_file(name, version, read_at).await?;
@@ -140,14 +142,29 @@ impl FileSender {
                     is_complete = false;
                     continue;
                 }
-                result => result?,
+                result => result.with_context(|| format!("cannot open {name}"))?,
             };
             let metadata = file.metadata()?;
             let max_length =
                 history_end.filter(|_| Path::new(&name) == last_segment).map_or(u64::MAX, |end| end.segment_length);
             let modified_at = if is_segment { None } else { Some(metadata.modified()?) };
             let version = FileVersion { inode: metadata.ino(), length: metadata.len().min(max_length), modified_at };
-            self.send_file(name, version, |buffer, offset| file.read_exact_at(buffer, offset)).await?;
+            let is_damaged = Cell::new(false);
+            let read_at = |buffer: &mut [u8], offset| match file.read_exact_at(buffer, offset) {
+                Err(_) if directory == HISTORY_DIRECTORY => {
+                    if !read_sectors(buffer, offset, |sector, offset| file.read_exact_at(sector, offset)) {
+                        is_damaged.set(true);
+                    }
+                    Ok(())
+                }
+                result => result,
+            };
+            self.send_file(name.clone(), version, read_at).await.with_context(|| format!("cannot send {name}"))?;
+            if is_damaged.get() {
+                tracing::warn!(name, "the standby gets zeros for the unreadable sectors of a history file");
+                // A read error can be transient. No file has this inode, so the next checkpoint sends all of it again.
+                self.versions[1].insert(name, FileVersion { inode: 0, ..version });
+            }
         }
         Ok(is_complete)
     }
