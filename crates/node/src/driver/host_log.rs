@@ -175,6 +175,15 @@ impl HostLog {
         }
     }
 
+    /// Ends the session, and waits until the daemon accepts a new one. Meanwhile the node handles no message.
+    pub async fn reattach_session(&mut self) -> anyhow::Result<()> {
+        self.attachment = None;
+        while self.attachment.is_none() {
+            self.wait_for_wake().await?;
+        }
+        Ok(())
+    }
+
     /// Frees the records of that snapshot, which is durable now.
     pub fn finish_snapshot(&mut self) {
         self.first_needed_index = self.checkpoint.1;

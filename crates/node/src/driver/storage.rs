@@ -14,7 +14,7 @@ use std::{
 use anyhow::Context;
 use sablewire_api::ForwardEvent;
 use sablewire_proto::Tick;
-use sablewire_store::{SharedWal, witness::StaleReason};
+use sablewire_store::{SharedWal, StoreError, witness::StaleReason};
 use sablewire_switch::{Sequence, Snapshot};
 use tokio::sync::Notify;
 
@@ -161,8 +161,21 @@ impl Storage {
     /// Writes a record that exceeds a limit of the host daemon to the node's own log, after those that the daemon has.
     async fn write_oversized_record(&mut self, sequence: Sequence, record: Vec<u8>) -> anyhow::Result<()> {
         self.finish_host_entries().await?;
-        let record_bytes = record.len();
-        let checkpoint = self.run_wal_job(move |wal| wal.absorb_tail(&record))?.context("cannot append to the WAL")?;
+        let (record_bytes, record) = (record.len(), Arc::new(record));
+        let checkpoint = loop {
+            let record = Arc::clone(&record);
+            match self.run_wal_job(move |wal| wal.absorb_tail(&record))? {
+                // The excluded kinds mean that the daemon has answered. A failed request has appended nothing.
+                Err(StoreError::Host(error))
+                    if !matches!(error.kind(), io::ErrorKind::Other | io::ErrorKind::InvalidData) =>
+                {
+                    tracing::warn!(%error, "cannot reach the host daemon; the node commits nothing until it returns");
+                }
+                result => break result.context("cannot append to the WAL")?,
+            }
+            let result = self.host.as_mut().expect("only a hosted node has a tail").reattach_session().await;
+            self.record_host_loss(result)?;
+        };
         self.host.iter_mut().for_each(|host| host.restart_tail(sequence, record_bytes, checkpoint));
         Ok(())
     }
