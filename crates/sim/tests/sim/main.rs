@@ -11,6 +11,7 @@ mod forked_backups;
 mod hidden_data_loss;
 mod invoices;
 mod jamming;
+mod known_issues;
 mod late_settles;
 mod ledger_commands;
 mod ledger_outages;

@@ -1,0 +1,255 @@
+//! Expected failures for the README's known issues. Each test ends by asserting the correct behaviour, and only that
+//! assertion names the issue. A fix removes `should_panic`, and moves the test to the module of its subject.
+
+use sablewire_api::{
+    HoldAction::{Settle, Wait},
+    InvoiceStatus, PaymentOptions, PaymentStatus,
+};
+use sablewire_proto::{Tick, invoice::Invoice, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, Pause};
+use sablewire_sim::{LEDGER, Payload, World};
+
+use crate::support::*;
+
+/// D pays C's invoice, and C registers its plain lock.
+fn pay_and_register_plain_lock() -> (World, Invoice) {
+    let mut world = start_network(&[[A, B], [B, C], [D, C]], |_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    pay_invoice(&mut world, &[D, C], &invoice, None);
+    world.run_for(50);
+    world.partition_hosts(D, C, 8000);
+    settle_swap_invoice(&mut world, C);
+    world.run_for(10_000);
+    assert_gain(&world, C, 1);
+    (world, invoice)
+}
+
+fn has_paid_amount(world: &World, node: u32) -> bool {
+    compute_gain(world, node) < -AMOUNT.0.cast_signed() / 2
+}
+
+#[test]
+#[should_panic(expected = "K1:")]
+fn second_payer_is_not_charged_after_an_outage() {
+    let (mut world, invoice) = pay_and_register_plain_lock();
+    world.inject_fault(C, Pause, 30_000);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.run_for(1000);
+    world.inject_fault(B, Kill, 30_000);
+    world.run_for(40_000);
+    assert!(!has_paid_amount(&world, A), "K1: both payers are charged");
+}
+
+#[test]
+#[should_panic(expected = "K30:")]
+fn second_payer_is_not_charged_after_a_lost_disk() {
+    let (mut world, invoice) = pay_and_register_plain_lock();
+    capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.run_for(20);
+    wait_for_acknowledgement(&mut world, B, BC);
+    world.inject_fault(C, EmptyDisk, 0);
+    reconnect_hosts(&mut world, B, C);
+    world.run_for(40_000);
+    assert!(!has_paid_amount(&world, A), "K30: both payers are charged");
+}
+
+#[test]
+#[should_panic(expected = "K7:")]
+fn upfront_fee_is_credited_although_its_payer_misses_the_dispute_window() {
+    let mut world = start_line();
+    drop_messages(&mut world, A, B);
+    send_payment(&mut world, &[A, B, C], Settle, 0);
+    world.inject_fault(A, Kill, get_dispute_window_ms(&world) + 1000);
+    reconnect_hosts(&mut world, A, B);
+    world.close_channel(B, AB, true);
+    world.run_for(get_dispute_window_ms(&world) + 10_000);
+    assert!(compute_gain(&world, B) > 0, "K7: the fee stays with its payer");
+}
+
+#[test]
+#[should_panic(expected = "K21:")]
+fn request_that_reaches_two_processes_is_one_payment() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.lease_ms = 500);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let send_request = |world: &mut World| {
+        let options = PaymentOptions { idempotency_key: Some("order".into()), ..PaymentOptions::default() };
+        _ = world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options)).unwrap();
+        world.run_for(3000);
+    };
+    world.partition_hosts(A, LEDGER, 2000);
+    let copy = world.start_second_copy(A, 2000).unwrap();
+    send_request(&mut world);
+    assert_gain(&world, C, 1);
+    assert_eq!(world.get_primary(A), copy);
+    let first_gain = compute_gain(&world, A);
+    send_request(&mut world);
+    assert_eq!(compute_gain(&world, A), first_gain, "K21: the second process pays for another attempt");
+}
+
+#[test]
+#[should_panic(expected = "K22:")]
+fn unsynced_decision_does_not_pay_a_failed_payment() {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 2000);
+    world.run_for(1900);
+    world.back_up_unsynced_write(A);
+    wait_until(&mut world, |world| world.count_backups(A) == 1);
+    world.inject_fault(B, Isolate, 20_000);
+    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Failed);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(30_000);
+    assert!(!has_paid_amount(&world, A), "K22: the failed payment is paid");
+}
+
+#[test]
+#[should_panic(expected = "K24:")]
+fn unpaid_invoice_does_not_stay_accepted() {
+    let mut world = start_network(&[[A, B], [B, C]], |_| {});
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 1000));
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.run_for(900);
+    world.inject_fault(A, Kill, 60_000);
+    world.partition_hosts(C, LEDGER, 20_000);
+    world.partition_hosts(B, LEDGER, 20_000);
+    world.run_for(50_000);
+    world.inject_fault(B, EmptyDisk, 0);
+    world.run_for(300_000);
+    assert_gain(&world, C, 0);
+    assert_ne!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Accepted, "K24: it never resolves");
+}
+
+#[test]
+#[should_panic(expected = "K25:")]
+fn paid_invoice_is_not_cancelled_after_a_hidden_rollback() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.back_up_disk(B);
+    pay_invoice(&mut world, &[A, B], &invoice, None);
+    world.run_for(10_000);
+    assert_gain(&world, B, 1);
+    world.inject_fault(A, Kill, 20_000);
+    restore_disk(&mut world, B, Restore::HiddenRollback, 0);
+    // The first request may only renew the lease.
+    for delay_ms in [1000, 5] {
+        world.run_for(delay_ms);
+        _ = world.execute_command(B, |switch| switch.cancel_invoice(&invoice.payment_hash)).unwrap();
+    }
+    assert_ne!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled, "K25: the status is false");
+}
+
+#[test]
+#[should_panic(expected = "K26:")]
+fn repeated_request_is_not_failed_if_the_receivers_clock_is_ahead() {
+    let mut world = start_line();
+    world.step_wall_clock(C, 4000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.back_up_disk(A);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    world.run_for(1000);
+    assert_gain(&world, C, 1);
+    world.inject_fault(C, Kill, 20_000);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(6000);
+    _ = pay_with_retries(&mut world, A, &invoice);
+    world.run_for(15_000);
+    assert_eq!(count_results(&world, PaymentStatus::Failed), 0, "K26: the status is false");
+}
+
+#[test]
+#[should_panic(expected = "K27:")]
+fn cancelled_invoice_with_a_plain_lock_is_not_paid() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    world.back_up_unsynced_write(B);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| world.count_backups(B) == 1);
+    world.partition_hosts(A, B, 10_000);
+    world.run_for(8000);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(3000);
+    _ = world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE))).unwrap();
+    world.run_for(1000);
+    assert!(!has_paid_amount(&world, A), "K27: the cancelled invoice is paid");
+}
+
+#[test]
+#[should_panic(expected = "K31:")]
+fn close_with_an_old_release_costs_the_absent_peer_nothing() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    world.run_for(20);
+    world.back_up_disk(C);
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
+    let outage_ms = get_dispute_window_ms(&world).max(EXPIRY.0 * TICK_MS) + 10_000;
+    world.inject_fault(B, Kill, outage_ms);
+    register_swap_preimage(&mut world);
+    restore_disk(&mut world, C, Restore::Backup, 0);
+    world.run_for(4000);
+    world.close_channel(C, BC, true);
+    world.run_for(outage_ms + 10_000);
+    assert!(!has_paid_amount(&world, B), "K31: the forwarder loses the amount");
+}
+
+fn pay_and_lose_both_disks(is_payer_cheating: bool) -> World {
+    let mut world = start_network(&[[A, B]], |_| {});
+    world.back_up_disk(A);
+    assert_route_is_usable(&mut world, &[A, B]);
+    world.run_for(1000);
+    assert_gain(&world, B, 1);
+    if is_payer_cheating {
+        world.mark_cheater(A);
+    }
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.inject_fault(B, EmptyDisk, 0);
+    world.run_for(10_000);
+    world
+}
+
+#[test]
+#[should_panic(expected = "K32:")]
+fn payment_survives_the_loss_of_both_disks() {
+    assert!(compute_gain(&pay_and_lose_both_disks(false), B) > 0, "K32: the payment is undone");
+}
+
+#[test]
+#[should_panic(expected = "K42:")]
+fn cheater_cannot_undo_a_payment_to_a_lost_disk() {
+    assert!(compute_gain(&pay_and_lose_both_disks(true), B) > 0, "K42: the payment is undone");
+}
+
+#[test]
+#[should_panic(expected = "K45:")]
+fn payment_after_the_last_backup_is_listed_after_a_restore() {
+    let mut world = start_line();
+    world.back_up_disk(A);
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 0);
+    world.run_for(1000);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    assert_promises(&mut world);
+    assert!(world.find_switch(A).unwrap().find_payment_by_hash(&payment_hash).is_some(), "K45: its record is lost");
+}
+
+#[test]
+#[should_panic(expected = "K46:")]
+fn unsynced_acceptance_does_not_cancel_a_paid_invoice() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    world.back_up_unsynced_write(B);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(300)));
+    wait_until(&mut world, |world| world.count_backups(B) == 1);
+    world.partition_hosts(A, B, 7000);
+    world.run_for(6000);
+    pay_invoice(&mut world, &[C, B], &invoice, None);
+    world.run_for(1000);
+    assert_gain(&world, B, 1);
+    world.run_for(1000);
+    world.partition_hosts(B, C, 60_000);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(30_000);
+    assert_ne!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled, "K46: the status is false");
+}
