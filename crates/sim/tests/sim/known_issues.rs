@@ -253,3 +253,20 @@ fn unsynced_acceptance_does_not_cancel_a_paid_invoice() {
     world.run_for(30_000);
     assert_ne!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled, "K46: the status is false");
 }
+
+#[test]
+#[should_panic(expected = "K29:")]
+fn swap_keeps_both_legs_after_its_invoice_is_lost() {
+    let mut world = start_line();
+    world.back_up_disk(B);
+    let [incoming_invoice, outgoing_invoice] = [B, C].map(|node| create_swap_invoice(&mut world, node, Wait));
+    pay_invoice(&mut world, &[A, B], &incoming_invoice, Some(Tick(300)));
+    world.run_for(1000);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    wait_for_tick(&mut world, Tick(400));
+    pay_invoice(&mut world, &[B, C], &outgoing_invoice, None);
+    world.run_for(100);
+    _ = world.execute_command(C, |switch| switch.settle_invoice(&outgoing_invoice.payment_hash, Some(SWAP_PREIMAGE)));
+    world.run_for(10_000);
+    assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
+}
