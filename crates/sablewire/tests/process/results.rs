@@ -207,6 +207,10 @@ fn payment_that_format_2_has_dropped_gives_a_conflict() {
         sender.run_command(&["restore", "node.backup"]);
         sender.restart();
         wait_until("the payments are archived", || !list_result_files(&sender).is_empty());
+        // The fixture has no ledger key, so no ledger can confirm its tokens. A current directory without this file needs none.
+        sender.stop_process();
+        fs::remove_file(sender.config.data_directory.join("token-state")).unwrap();
+        sender.restart();
         for (index, line) in fs::read_to_string(directory.path().join("invoices.txt")).unwrap().lines().enumerate() {
             let (key, invoice) = line.split_once(' ').unwrap();
             let request = json!({"invoice": invoice, "idempotency_key": key}).to_string();
