@@ -95,11 +95,13 @@ fn outage_over_a_weekend_closes_a_channel_only_with_a_configured_stall_limit() {
 fn long_dispute_window_does_not_extend_a_heartbeat() {
     let mut world = start_network(&[[A, B]], |config| config.ledger.dispute_window_ticks = 1_000_000);
     world.partition_hosts(A, LEDGER, 2000 * TICK_MS);
-    for (tick, expected) in [(900, true), (1300, false)] {
+    for (tick, expected) in [(900, PaymentStatus::Settled), (1300, PaymentStatus::Pending)] {
         wait_for_tick(&mut world, Tick(tick));
         let payment_hash = send_payment(&mut world, &[A, B], HoldAction::Settle, 0);
-        assert_eq!(get_status(&world, A, payment_hash) == PaymentStatus::Settled, expected, "tick {tick}");
+        assert_eq!(get_status(&world, A, payment_hash), expected, "tick {tick}");
     }
+    world.run_for(10_000);
+    assert_eq!(get_header(&world, A, AB).next_htlc_id.0, 1, "the second payment has no attempt");
 }
 
 #[test]

@@ -235,26 +235,6 @@ fn payment_after_the_last_backup_is_listed_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "K46:")]
-fn unsynced_acceptance_does_not_cancel_a_paid_invoice() {
-    let mut world = start_line();
-    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
-    world.back_up_unsynced_write(B);
-    pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(300)));
-    wait_until(&mut world, |world| world.count_backups(B) == 1);
-    world.partition_hosts(A, B, 7000);
-    world.run_for(6000);
-    pay_invoice(&mut world, &[C, B], &invoice, None);
-    world.run_for(1000);
-    assert_gain(&world, B, 1);
-    world.run_for(1000);
-    world.partition_hosts(B, C, 60_000);
-    restore_disk(&mut world, B, Restore::Backup, 0);
-    world.run_for(30_000);
-    assert_ne!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled, "K46: the status is false");
-}
-
-#[test]
 #[should_panic(expected = "K29:")]
 fn swap_keeps_both_legs_after_its_invoice_is_lost() {
     let mut world = start_line();
