@@ -14,5 +14,6 @@ no longer usable at once when it resumed.
 **Not taken.** A heartbeat in the transport would find the stall sooner, but wakes every idle node for each of its peers.
 
 **Test.** `stalled_connection_is_replaced` in the simulator: busy and idle, in each direction, and before the session starts.
+It was not run without the fix.
 
 **Cost.** A peer that is paused for over 10 s is dialled every 10 s.

@@ -6,4 +6,4 @@
 
 **Fix.** Every new file causes a compaction.
 
-**Test.** `restarts_do_not_accumulate_files` in the host's tests.
+**Test.** `restarts_do_not_accumulate_files` in the host's tests. It was not run without the fix.

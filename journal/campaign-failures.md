@@ -31,3 +31,21 @@ The seed counts are approximate, because each run was ended by a timeout.
   are defects.
 - The model check has none of the rules from these rounds, and most of them have no directed test. The seeds stop reproducing
   whenever the generator changes.
+
+## The failures of 0.3.0
+
+These seeds replay only on `2e94297`, because the generator of swaps has changed since.
+
+Of seeds 120,000,000 to 120,999,999, with 14.6 million faults, nine fail, and none of them is fixed. From their traces, each is
+a [limit](protocol.md#limits) or a documented behaviour for which the checker has no exception.
+
+| seed | schedule | result |
+| --- | --- | --- |
+| 120083511 | Both ends of a channel lose their disks | A replayed onion is forwarded and paid twice |
+| 120203022 | An abandoned fork, and two payers of a plain lock | One registration settles both payments |
+| 120520237 | A cheater settles an expired plain lock | A `cancelled` invoice is paid |
+| 120535719, 120563864 | A restore, and `settleinvoice` of a plain lock | An invoice is paid after it was reported `cancelled` |
+| 120697147 | A restored node closes with an old release, and its peer misses the dispute window | The peer loses the amount |
+| 120744952 | A force-close from a lost period reaches the ledger late | One needless restart |
+| 120966385 | A copy takes over, and restarts with its clock 52 s earlier | A repeated request is `failed` although the first one paid |
+| 120984934 | A memory snapshot, and the retry of a plain lock | The retry pays for the first attempt's successor. Nobody loses funds |
