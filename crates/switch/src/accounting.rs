@@ -105,16 +105,6 @@ impl Accounting {
         context.outbox.push_notification(Output::Forward(Box::new(event)));
     }
 
-    /// Adds the upfront fee of a detached forward to the totals. Its result, and thus its event, can take any time.
-    pub fn add_detached_fee(&mut self, fee: Msat) {
-        self.totals.upfront_fee_earned_msat = self.totals.upfront_fee_earned_msat.saturating_add(fee);
-    }
-
-    /// Undoes `add_detached_fee`, before `book_forward` adds that fee again.
-    pub fn remove_detached_fee(&mut self, fee: Msat) {
-        self.totals.upfront_fee_earned_msat = self.totals.upfront_fee_earned_msat.saturating_sub(fee);
-    }
-
     pub fn book_attempt(&mut self, upfront_fee: Msat) {
         self.totals.upfront_fee_paid_msat += upfront_fee;
     }

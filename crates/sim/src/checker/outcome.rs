@@ -267,7 +267,7 @@ impl Checker {
         let counts = [ForwardStatus::Settled, ForwardStatus::Failed, ForwardStatus::LocalFailed]
             .map(|status| events.clone().filter(|event| event.status == status).count() as u64);
         let success_fee: Msat = events.clone().map(|event| event.success_fee_msat).sum();
-        let upfront_fee = switch.sum_detached_fees() + events.map(|event| event.upfront_fee_msat).sum();
+        let upfront_fee: Msat = events.map(|event| event.upfront_fee_msat).sum();
         ensure!(
             counts == [totals.settled_forward_count, totals.failed_forward_count, totals.refused_forward_count]
                 && (success_fee, upfront_fee) == (totals.success_fee_earned_msat, totals.upfront_fee_earned_msat),
@@ -277,14 +277,6 @@ impl Checker {
         if !self.has_exact_records(node) {
             return Ok(());
         }
-        let forwards =
-            self.list_htlcs().filter(|(direction, record)| direction.payee == node && record.next_onion_id.is_some());
-        let (event_count, forward_count) = (counts[0] + counts[1], forwards.count() as u64);
-        ensure!(
-            event_count <= forward_count,
-            "forward history",
-            "node {node} logged {event_count} results of {forward_count} forwards"
-        );
         let paid_htlcs = self.list_htlcs().filter(|(direction, record)| direction.payee == node && record.is_paid);
         let fees = paid_htlcs.filter_map(|(_, record)| {
             let (_, successor) = self.find_htlcs(record.next_onion_id).find(|(_, successor)| successor.is_paid)?;

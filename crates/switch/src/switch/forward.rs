@@ -13,7 +13,7 @@ use super::Switch;
 use crate::{
     accounting::Counter,
     admission_control::{AdmissionEvent, AdmissionInput, check_capacity, check_expiry},
-    circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Placement, Source, Successor},
+    circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
     waits::{Deadline, Task},
 };
 
@@ -157,9 +157,6 @@ impl Switch {
             ..ForwardEvent::new(status, key.scid, upfront_fee.unwrap_or_default(), incoming.received_at)
         };
         complete(&mut event);
-        if incoming.placement == Placement::Detached {
-            self.state.accounting.remove_detached_fee(event.upfront_fee_msat);
-        }
         self.state.accounting.book_forward(&mut self.context, event);
     }
 

@@ -3,8 +3,8 @@
 use sablewire_admission::Settlement;
 use sablewire_api::{ForwardError, ForwardStatus};
 use sablewire_proto::{
-    Msat, Scid, Tick,
-    lock::{LockKind, Opening},
+    Scid, Tick,
+    lock::Opening,
     onion::{FailureCode, FailurePacket},
     proof::SettledHtlc,
     wire::{PeerMessage, RouteQueue, RouteTiming},
@@ -176,13 +176,8 @@ impl Switch {
         if let Successor::Forward(outgoing_key) = incoming.successor {
             self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(outgoing_key)));
         }
-        let fee = incoming.unbooked_fee.unwrap_or_default();
         self.wake_outgoing_orphans(incoming.htlc.lock.hash);
-        if self.may_settle_forward(key) && !self.state.recovery.is_channel_stale(key.scid) {
-            self.state.accounting.add_detached_fee(fee);
-        } else {
-            self.book_upfront_fee(key);
-        }
+        self.book_upfront_fee(key);
         self.state.accounting.increment(Counter::IncomingRemoval);
         self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
         self.context.schedule_after(Task::QueryDetached(key.scid), 0);
@@ -323,40 +318,11 @@ impl Switch {
 
     fn fail_incoming(&mut self, key: HtlcKey, packet: FailurePacket) {
         // A lost period may have fulfilled the HTLC. Its removal then shows the outcome.
-        if !self.state.recovery.is_channel_stale(key.scid) && !self.may_settle_forward(key) {
+        if !self.state.recovery.is_channel_stale(key.scid) {
             self.book_upfront_fee(key);
         }
         self.state.circuits.update_incoming(key, |incoming| incoming.state = IncomingState::Failed(packet));
         self.advance_incoming(key, None);
-    }
-
-    /// Returns whether a settle of the HTLC `key` would still pay a successor. Its one forward event waits for that.
-    fn may_settle_forward(&self, key: HtlcKey) -> bool {
-        let circuits = &self.state.circuits;
-        circuits.get_incoming(key).is_some_and(|incoming| {
-            let is_plain = incoming.htlc.lock.hash.kind() == LockKind::Plain;
-            matches!(incoming.successor, Successor::Prepaid { .. })
-                || circuits
-                    .find_successor(key, incoming)
-                    .is_some_and(|(_, outgoing)| is_plain || outgoing.may_be_relayed())
-        })
-    }
-
-    /// Books the failed HTLC `key`, whose successor is about to be deleted.
-    pub(super) fn book_failed_forward(&mut self, key: HtlcKey) {
-        if let Some(IncomingHtlc { state: IncomingState::Failed(_), successor: Successor::Forward(_), .. }) =
-            self.state.circuits.get_incoming(key)
-            && !self.state.recovery.is_channel_stale(key.scid)
-        {
-            self.book_upfront_fee(key);
-        }
-    }
-
-    /// Returns the upfront fees of the detached forwards, which are in the totals and in no forward event yet.
-    pub fn sum_detached_fees(&self) -> Msat {
-        let htlcs = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid()));
-        let detached = htlcs.filter(|(_, incoming)| incoming.placement == Placement::Detached);
-        detached.filter_map(|(_, incoming)| incoming.unbooked_fee).sum()
     }
 
     /// Books what remains of an HTLC that has ended without paying a known successor.
@@ -379,10 +345,8 @@ impl Switch {
                 self.book_forward(key, ForwardStatus::Failed, |_| {});
             }
             _ => {
-                if incoming.placement == Placement::InChannel {
-                    self.state.accounting.book_surplus(fee);
-                }
                 self.state.circuits.update_incoming(key, |incoming| incoming.unbooked_fee = None);
+                self.state.accounting.book_surplus(fee);
             }
         }
     }

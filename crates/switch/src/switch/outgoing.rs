@@ -171,10 +171,6 @@ impl Switch {
     }
 
     pub(super) fn delete_outgoing(&mut self, key: HtlcKey) {
-        if let Some(&OutgoingHtlc { source: Source::Forward(incoming_key), .. }) = self.state.circuits.get_outgoing(key)
-        {
-            self.book_failed_forward(incoming_key);
-        }
         self.state.circuits.replace_outgoing(key, None);
         self.context.waits.cancel(Task::Htlc(HtlcRef::Outgoing(key)));
     }
