@@ -19,3 +19,6 @@ refused: it asks for the initiator's order of expiries, on which the payee may r
 
 **Cost.** Storage format 4, whose `ExpiryTerms` extends the former `Option<Tick>` and needs no migration. A leg that format 3 has already sent keeps its
 signed expiry. The node registers it only before the incoming expiry, but its payee can still claim it later.
+
+[reproduction-changes.patch](reproduction-changes.patch) lets the reproduction accept the refusal of a delta that cannot fit, and adds one
+for swaps that are pending at an upgrade. A model tester has confirmed that the changed check is as strict.

@@ -28,3 +28,6 @@ nothing. It still forwards expired HTLCs, and was not built. The last row serves
 **Cost.** Around an outage, default expiries are up to 1,008 ticks longer, and the upfront fee grows with a lifetime above 300 ticks.
 A node that stays cut off for over 30 s after a stopped ledger has returned counts the downtime as ticks. If that exceeds an
 HTLC's lifetime, it refuses the forward or withholds the preimage until it reconnects. It cannot tell that from a real expiry.
+
+The reproduction counted failures only while `is_synced`, so it would now pass vacuously. With
+[reproduction-changes.patch](reproduction-changes.patch) it counts all of them.
