@@ -49,6 +49,9 @@ pub struct RunInfo {
     pub startup_ms: u64,
     /// From the end of the last phase to the resolution of the last HTLC.
     pub drain_ms: u64,
+    /// The nodes that had HTLCs or inactive channels when the drain of a real-process run timed out.
+    #[serde(default)]
+    pub undrained_node_count: usize,
     /// The cores that the run could use.
     pub core_count: usize,
     /// The size of all data directories after the drain.

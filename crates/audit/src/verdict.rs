@@ -54,6 +54,14 @@ impl Violations {
     }
 }
 
+impl PromiseResult {
+    /// Returns a line for each of `violations`, and one with the number of omitted violations, if there are any.
+    pub fn describe_violations(&self) -> impl Iterator<Item = String> {
+        let omitted_count = self.violation_count - self.violations.len() as u64;
+        self.violations.iter().cloned().chain((omitted_count > 0).then(|| format!("and {omitted_count} more")))
+    }
+}
+
 impl Audit {
     pub fn has_violation(&self) -> bool {
         self.promises.iter().any(|promise| promise.verdict == Verdict::Violated)
@@ -76,12 +84,8 @@ impl fmt::Display for Audit {
         for promise in &self.promises {
             writeln!(formatter, "Promise {}, {}: {}", promise.number, promise.title, promise.verdict)?;
             writeln!(formatter, "    {}", promise.evidence)?;
-            for violation in &promise.violations {
+            for violation in promise.describe_violations() {
                 writeln!(formatter, "    - {violation}")?;
-            }
-            let omitted_count = promise.violation_count - promise.violations.len() as u64;
-            if omitted_count > 0 {
-                writeln!(formatter, "    - and {omitted_count} more")?;
             }
         }
         Ok(())

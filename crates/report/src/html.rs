@@ -7,7 +7,9 @@ use crate::{Report, chart::Chart, format::*};
 
 pub(crate) fn render_page(report: &Report, scenario: &Scenario, charts: &[Chart]) -> String {
     let title = escape_html(&report.format_title());
-    let mut body = format!("<h1>{title}</h1>\n<p>{}</p>\n<dl>", escape_html(&report.describe_run()));
+    let mut body = format!("<h1>{title}</h1>\n<p>{}</p>\n", escape_html(&report.describe_run()));
+    body.extend(report.list_warnings().map(|warning| format!("<p class=\"fail\">{}</p>\n", escape_html(&warning))));
+    body += "<dl>";
     for (label, value) in report.list_figures() {
         body += &format!("<div><dt>{label}</dt><dd>{value}</dd></div>\n");
     }
@@ -38,8 +40,11 @@ fn render_promises(report: &Report) -> String {
             Verdict::Violated | Verdict::Missed => "fail",
             Verdict::NotMeasured => "",
         };
-        let details: Vec<_> =
-            [&promise.evidence].into_iter().chain(&promise.violations).map(|text| escape_html(text)).collect();
+        let details: Vec<_> = [promise.evidence.clone()]
+            .into_iter()
+            .chain(promise.describe_violations())
+            .map(|text| escape_html(&text))
+            .collect();
         let (number, title, verdict, details) = (promise.number, &promise.title, promise.verdict, details.join("<br>"));
         rows += &format!("<tr><td>{number}. {title}</td><td class=\"{class}\">{verdict}</td><td>{details}</td></tr>\n");
     }

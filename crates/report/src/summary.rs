@@ -31,8 +31,16 @@ impl Report {
             }
             sections.push(section);
         }
-        sections.extend(self.describe_overload());
+        sections.extend(self.list_warnings());
         sections.join("\n")
+    }
+
+    /// Returns a line for each condition of the run that distorts its figures or verdicts.
+    pub(crate) fn list_warnings(&self) -> impl Iterator<Item = String> {
+        let node_count = self.run.undrained_node_count;
+        let drain_warning = (node_count > 0)
+            .then(|| format!("The drain timed out with {node_count} nodes that had HTLCs or inactive channels.\n"));
+        drain_warning.into_iter().chain(self.describe_overload())
     }
 
     /// Returns a line about the honest payments of a real-process run that failed for lack of CPU time, if any did.

@@ -168,6 +168,7 @@ impl Player<'_> {
             max_stall_ticks: world.config.switch.compute_force_close_ticks(world.config.ledger.tick_ms),
             startup_ms: 0,
             drain_ms: world.now_ms() - scenario.compute_duration_ms(),
+            undrained_node_count: 0,
             core_count: 1,
             disk_bytes: None,
             requested_closes: Vec::new(),

@@ -64,6 +64,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
             max_stall_ticks: 2016,
             startup_ms: 100,
             drain_ms: 4500,
+            undrained_node_count: 0,
             core_count: 2,
             disk_bytes: None,
             requested_closes: Vec::new(),

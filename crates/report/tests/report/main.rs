@@ -81,3 +81,19 @@ fn summary_attributes_overload_failures_of_real_processes_to_the_machine() {
         assert_eq!(summary.contains("1 of 2 honest payments failed with node_overloaded"), expected, "{summary}");
     }
 }
+
+#[test]
+fn page_has_the_warnings_and_the_number_of_omitted_violations() {
+    let (directory, (mut scenario, mut records)) = (tempfile::tempdir().unwrap(), build_run());
+    (records.run.undrained_node_count, records.results[0]) = (3, PaymentResult::not_started("node_overloaded", 1));
+    for _ in 0..37 {
+        scenario.payments.push(scenario.payments[2].clone());
+        records.results.push(PaymentResult::unknown());
+        records.invoices.push(None);
+    }
+    write_output_directory(directory.path(), &scenario, &records).unwrap();
+    let page = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+    for expected in ["timed out with 3 nodes", "1 of 2 honest payments failed with node_overloaded", "and 27 more"] {
+        assert!(page.contains(expected), "the page lacks {expected:?}");
+    }
+}

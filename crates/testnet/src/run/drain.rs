@@ -24,10 +24,11 @@ pub fn compute_drain_timeout(scenario: &Scenario, network: &Network) -> Duration
 }
 
 /// Returns once no node has an HTLC, a payment, a closing channel or a channel to recover, or at `deadline`.
+/// The result is the number of local nodes that are still busy.
 ///
 /// The nodes are read one after another, so one pass can miss an HTLC that moves between them. Two idle passes with
 /// equal counters prove that all nodes were idle at once.
-pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: Instant) -> Result<()> {
+pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: Instant) -> Result<usize> {
     let (mut previous_totals, mut interval) = (Vec::new(), MIN_POLL_INTERVAL);
     loop {
         let totals = network.query_local_nodes("Draining", read_idle_totals).await?;
@@ -39,7 +40,7 @@ pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: 
                     "warning: the drain timed out with {busy_count} nodes that have HTLCs or inactive channels"
                 ));
             }
-            return Ok(());
+            return Ok(busy_count);
         }
         previous_totals = totals;
         sleep(if busy_count == 0 { MIN_POLL_INTERVAL } else { interval }).await;

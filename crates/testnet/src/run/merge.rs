@@ -106,6 +106,7 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
     );
     let run = RunInfo {
         max_stall_ticks: hosts.iter().map(|host| host.run.max_stall_ticks).max().unwrap_or(0),
+        undrained_node_count: hosts.iter().map(|host| host.run.undrained_node_count).sum(),
         core_count: hosts.iter().map(|host| host.run.core_count).sum(),
         disk_bytes: hosts.iter().map(|host| host.run.disk_bytes).sum(),
         ..first_host.run.clone()

@@ -150,7 +150,7 @@ impl Run {
             self.wait_for_rows(&generator, clock, deadline),
         )?;
         hosts.wait_for_all().await?;
-        wait_until_drained(network, &hosts, deadline).await?;
+        let undrained_node_count = wait_until_drained(network, &hosts, deadline).await?;
         background_tasks.shutdown().await;
         let end_ms = hosts.exchange_maximum(clock.get_time_ms() + 1).await?;
         Arc::clone(&sampler).record_sample(end_ms, true).await;
@@ -172,6 +172,7 @@ impl Run {
                 has_standbys: self.options.standby,
                 startup_ms,
                 drain_ms: end_ms - duration_ms,
+                undrained_node_count,
                 core_count: count_cores(),
                 requested_closes: self.force_closes.iter().map(|close| close.scid).collect(),
                 disk_bytes: Some(measure_disk_bytes(&network.directory.path)),
