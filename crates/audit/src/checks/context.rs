@@ -7,6 +7,8 @@ use sablewire_scenario::{Channel, Fault, FaultTarget, NodeIndex, Payment, Scenar
 
 use crate::{ChannelEnd, NodeRecord, PaymentResult, RunRecords, verdict::Violations};
 
+pub(super) const MAX_RESTART_MS: u64 = 1000;
+
 /// Sums of recorded amounts are signed and cannot overflow, whatever the records hold.
 pub(super) fn widen(amount: Msat) -> i128 {
     amount.0.into()
@@ -105,6 +107,12 @@ impl<'a> Context<'a> {
 
     pub fn had_fault(&self, target: FaultTarget) -> bool {
         self.scenario.faults.iter().any(|fault| fault.target == target)
+    }
+
+    /// A fault lasts until its target has restarted. A row whose result is lost has no known end.
+    pub fn is_pending_during(&self, row: &RowRecord, fault: &Fault) -> bool {
+        row.payment.time_ms <= fault.compute_end_ms().saturating_add(MAX_RESTART_MS)
+            && (self.is_result_lost(row) || fault.time_ms <= row.payment.time_ms.saturating_add(row.result.latency_ms))
     }
 
     pub fn count_unknown_rows(&self) -> usize {

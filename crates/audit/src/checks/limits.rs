@@ -1,9 +1,13 @@
-//! Promise 4: a channel never holds more than its slot limit and its in-flight cap.
+//! Promise 4: a channel never holds more than its slot limit and its in-flight cap, and refuses without queuing.
 
-use super::{Context, Violations};
+use sablewire_proto::onion::FailureCode;
+
+use super::{Context, RowRecord, Violations};
 
 /// Stated here again, so that a changed constant in the protocol cannot relax the check.
 const PROMISED_SLOT_LIMIT: u32 = 483;
+/// Covers the input queues of a route, which each hold a message for up to 250 ms.
+const REFUSAL_MARGIN_MS: u64 = 2000;
 
 pub(super) fn check_limits(context: &Context, violations: &mut Violations) -> String {
     let (mut highest_peak, mut full_count) = (0, 0);
@@ -21,5 +25,31 @@ pub(super) fn check_limits(context: &Context, violations: &mut Violations) -> St
         highest_peak = highest_peak.max(peak_count);
         full_count += usize::from(slot_limit > 0 && peak_count >= slot_limit);
     }
-    format!("at most {highest_peak} slots were in use on one channel end; {full_count} ends reached their slot limit")
+    let max_refusal_ms = check_refusal_latency(context, violations);
+    format!(
+        "at most {highest_peak} slots were in use on one channel end; {full_count} ends reached their slot limit; \
+         the slowest refusal took {max_refusal_ms} ms"
+    )
+}
+
+/// A refusal makes part of the round trip of a settled payment, so those payments calibrate its limit for the run's links
+/// and machine. Returns the highest latency of a refused single attempt that no fault overlaps.
+fn check_refusal_latency(context: &Context, violations: &mut Violations) -> u64 {
+    let list_single_attempts = || context.list_rows().filter(|row| row.result.attempt_count == 1);
+    let is_uninterrupted =
+        |row: &RowRecord| !context.scenario.faults.iter().any(|fault| context.is_pending_during(row, fault));
+    let settled_rows = list_single_attempts().filter(|row| row.result.is_settled() && row.payment.hold_ms == 0);
+    let max_settled_ms = settled_rows.filter(is_uninterrupted).map(|row| row.result.latency_ms).max().unwrap_or(0);
+    let limit_ms = max_settled_ms.saturating_mul(2).saturating_add(REFUSAL_MARGIN_MS);
+    let is_refused =
+        |row: &RowRecord| row.result.failure_reason.as_deref() == Some(FailureCode::ChannelCongested.as_str());
+    let mut max_refusal_ms = 0;
+    for row in list_single_attempts().filter(is_refused).filter(is_uninterrupted) {
+        let latency_ms = row.result.latency_ms;
+        violations.require(latency_ms <= limit_ms, || {
+            format!("row {}: the refusal took {latency_ms} ms, and the limit is {limit_ms} ms", row.index)
+        });
+        max_refusal_ms = max_refusal_ms.max(latency_ms);
+    }
+    max_refusal_ms
 }

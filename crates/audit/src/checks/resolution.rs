@@ -4,11 +4,10 @@ use sablewire_api::{InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus};
 use sablewire_proto::Msat;
 use sablewire_scenario::{Fault, FaultTarget, NodeIndex};
 
-use super::{Context, RowRecord, Violations};
+use super::{Context, RowRecord, Violations, context::MAX_RESTART_MS};
 
 /// The longest that the load generator creates an invoice before its row.
 const MAX_INVOICE_LEAD_MS: u64 = 5000;
-const MAX_RESTART_MS: u64 = 1000;
 
 pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
     check_rows(context, violations);
@@ -26,7 +25,9 @@ pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -
         violations.require(record.pending_htlc_count == 0, || {
             describe(format!("{} HTLCs are pending after the drain", record.pending_htlc_count))
         });
-        violations.require(totals.late_failure_count == 0 || is_near_outage(context, record.node), || {
+        let is_explained = totals.late_failure_count == 0
+            || totals.late_failure_count <= count_interrupted_htlcs(context, record.node);
+        violations.require(is_explained, || {
             describe(format!("{} HTLCs were failed upstream after their expiry", totals.late_failure_count))
         });
         if !context.has_lost_history[record.node as usize] {
@@ -100,9 +101,18 @@ fn compute_lost_period_end_ms(context: &Context, node: NodeIndex, loss: &Fault) 
     list_dependencies(context, node).filter_map(compute_meeting_ms).max().unwrap_or_default()
 }
 
-/// An outage of the node, of a peer or of the ledger can delay a failure past its deadline.
-fn is_near_outage(context: &Context, node: NodeIndex) -> bool {
-    list_dependencies(context, node).any(|target| context.had_fault(target))
+/// Returns an upper bound on the HTLCs of `node` that were pending during an outage of that node, of a peer or of the
+/// ledger. Only such an outage can delay a failure past its deadline.
+fn count_interrupted_htlcs(context: &Context, node: NodeIndex) -> u64 {
+    let targets: Vec<_> = list_dependencies(context, node).collect();
+    let faults: Vec<_> = context.scenario.faults.iter().filter(|fault| targets.contains(&fault.target)).collect();
+    let rows = context.list_rows().filter(|row| faults.iter().any(|fault| context.is_pending_during(row, fault)));
+    rows.map(|row| {
+        let visit_count =
+            row.payment.route.as_ref().map_or(1, |route| route.iter().filter(|&&hop| hop == node).count());
+        u64::from(row.result.attempt_count.max(context.is_result_lost(&row).into())) * visit_count as u64
+    })
+    .sum()
 }
 
 /// Returns both ends of each channel of `node`, and the ledger.

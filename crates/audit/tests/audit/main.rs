@@ -154,6 +154,37 @@ fn promise_4_detects_exceeded_limits() {
 }
 
 #[test]
+fn fault_explains_only_the_late_failures_of_rows_that_it_overlaps() {
+    // Only the third row is pending after 2,000 ms, until 7,500 ms.
+    for (fault_time_ms, late_failure_count, expected) in
+        [(7000, 1, Verdict::Held), (7000, 2, Verdict::Violated), (8000, 1, Verdict::Violated)]
+    {
+        let audit = audit_edited_run(|scenario, records| {
+            add_fault(scenario, FaultAction::Pause, 0, 100);
+            scenario.faults[0].time_ms = fault_time_ms;
+            records.nodes[1].totals.late_failure_count = late_failure_count;
+        });
+        assert_eq!(audit.promises[1].verdict, expected, "{audit}");
+    }
+}
+
+#[test]
+fn promise_4_detects_a_queued_refusal() {
+    for (latency_ms, has_fault, expected) in
+        [(30, false, Verdict::Held), (5000, false, Verdict::Violated), (5000, true, Verdict::Held)]
+    {
+        let audit = audit_edited_run(|scenario, records| {
+            records.results[2].failure_reason = Some("channel_congested".into());
+            records.results[2].latency_ms = latency_ms;
+            if has_fault {
+                add_fault(scenario, FaultAction::Pause, 1, 4000);
+            }
+        });
+        assert_eq!(audit.promises[3].verdict, expected, "{audit}");
+    }
+}
+
+#[test]
 fn promise_5_is_missed_below_90_percent_without_a_safety_violation() {
     for (attack_row_count, expected) in [(10, Verdict::Held), (11, Verdict::Missed)] {
         let audit = audit_edited_run(|scenario, records| {
