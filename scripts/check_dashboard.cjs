@@ -123,6 +123,18 @@ async function main() {
   await page.fill("#filter", "<img");
   await waitUntil(async () => (await page.locator("#channels bdi").allTextContents()).join() === MARKUP_ALIAS);
   assert.equal(await page.locator("img").count(), 0);
+
+  // The digit of this scid also occurs in the peers' ids. The jam's holds keep the close waiting.
+  const { scid } = (await callApi(hub, "channels")).find((channel) => channel.peer === merchant.id);
+  await page.fill("#filter", String(scid));
+  const listPeerNames = () => page.locator("#channels bdi, #peers bdi").allTextContents();
+  await waitUntil(async () => (await listPeerNames()).join() === "merchant,merchant");
+  assert.equal((await callApi(hub, `channels/${scid}/close`, {})).state, "closing");
+  await page.locator("#channels .badge", { hasText: "closing" }).waitFor();
+  const [ledger] = children;
+  ledger.kill("SIGKILL");
+  await page.getByText("ledger unreachable").waitFor();
+
   await page.setViewportSize({ width: 390, height: 800 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   await callApi(hub, "stop", {});

@@ -62,10 +62,10 @@ function renderTable(id, items, columns) {
   if (items.length > MAX_ROW_COUNT) table.createCaption().append(`The busiest ${MAX_ROW_COUNT} of ${items.length}.`);
 }
 
-function matchesFilter(...texts) {
-  const filter = getElement("filter").value.trim().toLowerCase();
-  return texts.some((text) => text.toLowerCase().includes(filter));
-}
+const getFilter = () => getElement("filter").value.trim().toLowerCase();
+const matchesFilter = (...texts) => texts.some((text) => text.toLowerCase().includes(getFilter()));
+/** A filter that is an scid selects only that channel and its peer, because its digits also occur in other ids. */
+const findSelectedChannel = (channels) => channels.find((channel) => channel.scid === getFilter());
 
 function renderSummary(info, admission) {
   document.title = `${info.alias} - Sablewire`;
@@ -159,7 +159,8 @@ function createBucketBar(buckets, field, limit) {
 
 function renderChannels(channels, admission) {
   const bucketsByScid = new Map(admission.channels.map(({ scid, buckets }) => [scid, buckets]));
-  const rows = channels
+  const selectedChannel = findSelectedChannel(channels);
+  const rows = (selectedChannel ? [selectedChannel] : channels)
     .filter((channel) => channel.state !== "closed" && matchesFilter(channel.peer_alias, channel.peer, channel.scid))
     .sort((left, right) => right.outgoing_htlc_count - left.outgoing_htlc_count)
     .map((channel) => {
@@ -171,8 +172,8 @@ function renderChannels(channels, admission) {
     });
   const createState = (row) => {
     if (!row.is_confirmed) return createBadge("warning", row.state === "open" ? "unconfirmed" : "closing, unconfirmed");
-    if (row.is_active) return createBadge("good", "active");
-    return createBadge("warning", row.state === "open" ? "offline" : row.state);
+    if (row.state !== "open") return createBadge("warning", row.state);
+    return row.is_active ? createBadge("good", "active") : createBadge("warning", "offline");
   };
   renderTable("channels", rows, [
     ["Channel", (row) => row.scid],
@@ -185,11 +186,12 @@ function renderChannels(channels, admission) {
   ]);
 }
 
-function renderPeers(peers, alerts) {
-  const mainSources = alerts.filter((alert) => alert.is_active).map((alert) => alert.sources[0].peer);
+function renderPeers(peers, alerts, channels) {
+  const selectedPeer = findSelectedChannel(channels)?.peer;
+  const mainSources = alerts.filter((alert) => alert.is_active).map((alert) => alert.sources[0]?.peer);
   const countHtlcs = (peer) => peer.incoming_htlc_count + peer.outgoing_htlc_count;
   const rows = peers
-    .filter((peer) => matchesFilter(peer.alias, peer.node_id))
+    .filter((peer) => (selectedPeer ? peer.node_id === selectedPeer : matchesFilter(peer.alias, peer.node_id)))
     .sort((left, right) => countHtlcs(right) - countHtlcs(left));
   const createStanding = ({ reputation }) => {
     if (reputation.is_in_good_standing) return createBadge("good", "good");
@@ -254,7 +256,7 @@ async function refreshDashboard() {
     ["upfront fees", "upfront", "upfront_fee_earned_msat"],
   ]);
   renderChannels(channels, admission);
-  renderPeers(peers, alerts);
+  renderPeers(peers, alerts, channels);
   renderRefusals(refusals.items, channels);
 }
 
