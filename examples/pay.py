@@ -79,7 +79,8 @@ def main() -> int:
     invoice = receiver.create_invoice(arguments.amount_msat)
     payment = sender.pay_invoice(invoice, idempotency_key=str(uuid.uuid4()))
     print(json.dumps(payment, indent=2))
-    return 0 if payment["status"] == "settled" else 3
+    # A payment stays pending only if a data loss hides its result. It may have been paid.
+    return {"settled": 0, "failed": 3, "pending": 4}[payment["status"]]
 
 
 if __name__ == "__main__":

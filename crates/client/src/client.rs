@@ -129,7 +129,8 @@ impl Client {
         self.post(&format!("/v1/invoices/{payment_hash}/cancel"), &serde_json::Map::new()).await
     }
 
-    /// Returns once the payment has settled or failed.
+    /// Returns once the payment has settled or failed, or a data loss has left it `pending` with the `failure_reason`
+    /// `outcome_unknown`. Such a payment may have been paid.
     pub async fn pay(&self, request: &PaymentRequest) -> Result<PaymentView> {
         self.send_post("/v1/payments", request, request.options.idempotency_key.is_some()).await
     }
@@ -144,7 +145,7 @@ impl Client {
         convert_not_found(self.get(&format_payment_path(idempotency_key, false)).await)
     }
 
-    /// Like `find_payment`, but returns a pending payment only once it has settled or failed.
+    /// Like `find_payment`, but waits for the result as [`Self::pay`] does.
     pub async fn wait_for_payment(&self, idempotency_key: &str) -> Result<Option<PaymentView>> {
         convert_not_found(self.get(&format_payment_path(idempotency_key, true)).await)
     }

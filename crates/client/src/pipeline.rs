@@ -56,7 +56,7 @@ impl Pipeline {
         self.request_lines.is_closed() || self.pending.lock().unwrap().is_closed
     }
 
-    /// Returns once the payment has settled or failed.
+    /// Waits for the result as [`crate::Client::pay`] does.
     pub async fn pay(&self, request: PaymentRequest) -> Result<PaymentView, ClientError> {
         match self.execute_command(PipelineCommand::Pay(Box::new(request))).await? {
             PipelineResult::Payment(payment) => Ok(payment),
