@@ -2,14 +2,17 @@
 
 import contextlib
 import socket
+import struct
 import subprocess
-import sys
 from dataclasses import dataclass
 from pathlib import Path
 
 Address = tuple[str, int]
 # A stall delays all bytes until the cut ends. A reset drops the next bytes and closes their connection.
 CUT_MODES = ("stall", "reset")
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
+INODE_OFFSET = 84  # Of idiag_inode in an inet_diag_msg that follows its nlmsghdr.
 
 
 @dataclass
@@ -20,14 +23,18 @@ class RelayedConnection:
     client_name: str | None = None
 
 
-def format_kernel_address(address: Address) -> str:
-    return f"{int.from_bytes(socket.inet_aton(address[0]), sys.byteorder):08X}:{address[1]:04X}"
-
-
 def find_client_inode(connection: RelayedConnection) -> str | None:
-    addresses = f"{format_kernel_address(connection.client_address)} {format_kernel_address(connection.relay_address)}"
-    with Path("/proc/net/tcp").open() as file:
-        return next((line.split()[9] for line in file if addresses in line), None)
+    """Queries one socket through sock_diag(7). A scan of /proc/net/tcp takes seconds if the machine has many sockets."""
+    (client_host, client_port), (relay_host, relay_port) = connection.client_address, connection.relay_address
+    socket_id = struct.pack(
+        "!HH16s16sIq", client_port, relay_port, socket.inet_aton(client_host), socket.inet_aton(relay_host), 0, -1
+    )
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + socket_id
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST) + request)
+        response = kernel.recv(4096)
+    (message_type,) = struct.unpack_from("=H", response, 4)
+    return str(struct.unpack_from("=I", response, INODE_OFFSET)[0]) if message_type == SOCK_DIAG_BY_FAMILY else None
 
 
 def has_socket(process: subprocess.Popen[bytes], inode: str) -> bool:
@@ -56,8 +63,7 @@ class LinkTable:
 
     def _find_client(self, connection: RelayedConnection) -> str | None:
         """All peers dial one announced address and encrypt their ids, so only the kernel can name the dialer."""
-        # A read of the kernel's table can skip a line while other sockets close.
-        inode = find_client_inode(connection) or find_client_inode(connection)
+        inode = find_client_inode(connection)
         for name, process in self.processes.copy().items():
             if inode and process.returncode is None and has_socket(process, inode):
                 return name
