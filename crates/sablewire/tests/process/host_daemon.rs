@@ -45,3 +45,15 @@ fn record_over_the_limit_of_the_daemon_is_durable() {
     assert_eq!(node.get("/v1/getinfo")["has_lost_data"], false);
     [earlier_invoice, later_invoice].iter().for_each(|invoice| assert_status(&node.get_invoice(invoice), "open"));
 }
+
+#[test]
+fn copy_of_a_hosted_node_leaves_the_session_of_the_original() {
+    let (testbed, _host, node) = start_hosted_node();
+    let copy_path = testbed.directory.path().join("copy");
+    node.pause_process();
+    copy_directory(&node.directory, &copy_path);
+    node.resume_process();
+    assert_eq!(create_command(&copy_path, &["node"]).output().unwrap().status.code(), Some(2));
+    node.create_invoice();
+    assert_eq!(node.process.as_ref().unwrap().read_log().matches("connected to the host daemon").count(), 1);
+}

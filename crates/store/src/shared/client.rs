@@ -12,7 +12,7 @@ use super::marker::{LEGACY_MARKER_VERSION, MARKER_FILE_NAME, MARKER_VERSION, Mar
 use crate::{
     Recovered, StoreError, Wal, WalOptions, WalPosition, files,
     frame::{COMMIT_MARKER_INDEX, FrameId},
-    witness::{StaleReason, Witness},
+    witness::{StaleReason, Witness, WitnessLock},
 };
 
 /// The first byte of a tail's entry that holds a record.
@@ -98,6 +98,8 @@ impl SharedWal {
         let marker_path = directory.join(MARKER_FILE_NAME);
         let wrap_marker_error = |error| StoreError::Open { path: marker_path.clone(), error };
         let marker = Marker::read_file(&marker_path).map_err(wrap_marker_error)?;
+        // Reading the tail revokes its writer, so a copy of a directory that is in use must fail first.
+        let lock = WitnessLock::acquire(directory, counter_directory, wal.next_id.log_id, marker.is_some())?;
         let server_id = server.as_ref().map(|server| server.get_server_id()).transpose().map_err(StoreError::Host)?;
         let old_tail = match (&marker, &server) {
             (None, _) => None,
@@ -111,8 +113,7 @@ impl SharedWal {
 
         // The verdict must be durable before the append, whose position exceeds that of a tail of any length.
         let position = WalPosition { tail_length: last_record.len() as u64, ..wal.get_position() };
-        let mut witness =
-            Witness::open_at(directory, counter_directory, wal.next_id.log_id, position, marker.is_some())?;
+        let mut witness = Witness::open_at(lock, position)?;
         if is_log_outdated || old_tail.as_ref().is_some_and(|tail| tail.is_stale) {
             witness.mark_stale(StaleReason::RecordsMissing)?;
         } else if old_tail.is_none()

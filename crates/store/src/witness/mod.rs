@@ -27,7 +27,7 @@ pub(crate) use origin::ORIGIN_FILE_NAME;
 pub use verdict::{StaleReason, Verdict};
 
 use self::{
-    origin::{Origin, read_file_ids},
+    origin::{FileId, Origin, read_file_ids},
     verdict::CounterFault,
 };
 use crate::{StoreError, Wal, WalPosition};
@@ -48,20 +48,22 @@ pub struct Witness {
     pub has_matching_counter: bool,
 }
 
-impl Witness {
-    /// Judges `wal`, which was just opened in `directory`. `counter_directory` is normally [`get_counter_directory`].
-    ///
-    /// Fails with [`StoreError::CopyInUse`] if another process has a copy of `directory` open.
-    pub fn open(directory: &Path, counter_directory: Option<&Path>, wal: &Wal) -> Result<Self, StoreError> {
-        Self::open_at(directory, counter_directory, wal.next_id.log_id, wal.get_position(), false)
-    }
+/// Excludes every copy of a log's directory. Taking it changes nothing in that directory.
+pub(crate) struct WitnessLock {
+    directory: PathBuf,
+    file_ids: [FileId; 2],
+    stored_origin: Option<Origin>,
+    is_origin_invalid: bool,
+    origin: Origin,
+    counter: Option<Counter>,
+}
 
+impl WitnessLock {
     /// `has_shared_tail` applies only if the origin file is missing or invalid.
-    pub(crate) fn open_at(
+    pub(crate) fn acquire(
         directory: &Path,
         counter_directory: Option<&Path>,
         log_id: u64,
-        position: WalPosition,
         has_shared_tail: bool,
     ) -> Result<Self, StoreError> {
         let wrap_error = |error| StoreError::Open { path: directory.join(ORIGIN_FILE_NAME), error };
@@ -74,13 +76,29 @@ impl Witness {
             Err(error) if error.kind() == io::ErrorKind::NotFound => (None, false),
             Err(error) => return Err(wrap_error(error)),
         };
-        let mut origin =
+        let origin =
             stored_origin.unwrap_or_else(|| Origin { has_shared_tail, ..Origin::new(&directory, log_id, file_ids) });
-        let mut counter = counter_directory
+        let counter = counter_directory
             .map(|counter_directory| Counter::open(counter_directory, origin.counter_id, &directory))
             .transpose()
             .map_err(|other_directory| StoreError::CopyInUse { directory: directory.clone(), other_directory })?;
+        Ok(Self { directory, file_ids, stored_origin, is_origin_invalid, origin, counter })
+    }
+}
 
+impl Witness {
+    /// Judges `wal`, which was just opened in `directory`. `counter_directory` is normally [`get_counter_directory`].
+    ///
+    /// Fails with [`StoreError::CopyInUse`] if another process has a copy of `directory` open.
+    pub fn open(directory: &Path, counter_directory: Option<&Path>, wal: &Wal) -> Result<Self, StoreError> {
+        Self::open_at(
+            WitnessLock::acquire(directory, counter_directory, wal.next_id.log_id, false)?,
+            wal.get_position(),
+        )
+    }
+
+    pub(crate) fn open_at(lock: WitnessLock, position: WalPosition) -> Result<Self, StoreError> {
+        let WitnessLock { directory, file_ids, stored_origin, is_origin_invalid, mut origin, mut counter } = lock;
         let value = counter.as_ref().map(|counter| counter.value).unwrap_or_default();
         // A counter of another boot may lack its last writes: it can prove a loss, but not that nothing is missing.
         let is_counter_ahead = value.confirmed > (origin.epoch, position);
