@@ -97,10 +97,13 @@ impl Api {
             };
             match self.enqueue_command(&line, scope).await {
                 Ok((id, result, permit)) => {
-                    let responses = responses.clone();
+                    let (responses, pair) = (responses.clone(), Arc::clone(&self.pair));
                     tokio::spawn(async move {
                         tokio::select! {
-                            result = result => drop(responses.send(Ok(encode_response(Some(id), result))).await),
+                            // A command that writes no record waits for no acknowledgement of the standby.
+                            result = pair.confirm_result(result) => {
+                                drop(responses.send(Ok(encode_response(Some(id), result))).await)
+                            }
                             () = responses.closed() => {}
                         }
                         drop(permit);

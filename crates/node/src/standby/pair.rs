@@ -178,6 +178,14 @@ impl Pair {
         Err(ApiError::new(ErrorCode::NotPrimary, message))
     }
 
+    /// Returns `result` once it is certain that no takeover has preceded the first poll, and never otherwise.
+    pub async fn confirm_result<T>(&self, result: impl Future<Output = T>) -> T {
+        match self.primary.get() {
+            Some(primary) => tokio::join!(primary.confirm_role(), result).1,
+            None => result.await,
+        }
+    }
+
     /// Returns the status, with the role `Primary` only if no takeover has preceded the call.
     async fn confirm_status(&self) -> StandbyStatus {
         loop {

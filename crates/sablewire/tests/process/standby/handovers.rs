@@ -160,3 +160,23 @@ fn switchover_and_removal_have_no_effect_during_a_ledger_outage() {
         chain.primary.create_invoice();
     }
 }
+
+#[test]
+fn deposed_primary_answers_no_command_of_an_open_pipeline() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 8000));
+    chain.start_standby();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let pipeline = runtime.block_on(chain.primary.create_client().open_pipeline()).unwrap();
+    // An empty batch writes no record.
+    let create_batch = || serde_json::from_value(json!({"requests": []})).unwrap();
+    runtime.block_on(pipeline.create_invoices(create_batch())).unwrap();
+    chain.primary.post("/v1/faults/isolation", json!({"is_isolated": true}));
+    // The isolation starts with the next heartbeat, within 1.6 s, and no status shows that.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    chain.standby.spawn_process(&["node"]);
+    chain.standby.wait_for_role("primary", "disconnected");
+    let result = runtime.block_on(async {
+        tokio::time::timeout(std::time::Duration::from_secs(1), pipeline.create_invoices(create_batch())).await
+    });
+    assert!(!matches!(result, Ok(Ok(_))), "the deposed primary has answered");
+}
