@@ -1,7 +1,7 @@
 """A node that is recovered from its seed accepts a revoked token until it first reaches the ledger.
 
 A node without a standby revokes its tokens, loses its machine, and is recovered while the ledger is down.
-Expected: the revoked token creates no invoice. --control keeps the ledger running.
+Expected: the revoked token drains no node. --control keeps the ledger running.
 """
 
 import shutil
@@ -25,8 +25,8 @@ def check_behavior(is_control):
         network.start_processes("bob2")  # Its directory is from `init --recover`, and its client has the revoked token.
         wait_until(lambda: network.send_request("bob2", "getinfo")[0], "an API response")
         wait_until(lambda: network.send_request("bob2", "getinfo")[0] == 401, "status 401", 10, is_required=False)
-        status, _ = network.send_request("bob2", "invoices", {"amount_msat": 1000})
-        print(f"HTTP status for an invoice request with the revoked token: {status}")
+        status, _ = network.send_request("bob2", "drain", {"is_draining": True})
+        print(f"HTTP status for a drain request with the revoked token: {status}")
         return status == 200
 
 

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -47,6 +47,7 @@ use crate::{
     termination::TerminationSignals,
     tls::{ServerIdentity, create_acceptor},
     token_store::{TokenStore, has_all_revocations},
+    unused_seed,
 };
 
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
@@ -120,6 +121,8 @@ impl Daemon {
         tokens.issue_tokens(config.api.token_generation, has_all_revocations(&files.wal.witness))?;
         reloader.share_settings(&pair);
         switch.set_disk_claim(disk_claim);
+        let is_disk_new = switch.get_disk_incarnation() == 0 && switch.is_disk_unconfirmed();
+        pair.may_replace_lost_disk.store(is_disk_new && !unused_seed::has_valid_marker(&config.seed_file), Relaxed);
         pair.record_disk_proof(files.wal.witness.has_predecessor_ended());
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));
 

@@ -32,6 +32,7 @@ mod termination;
 pub mod tls;
 pub mod token;
 mod token_store;
+pub mod unused_seed;
 
 pub use config::NodeConfig;
 pub use daemon::Daemon;

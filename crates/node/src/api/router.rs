@@ -34,6 +34,14 @@ fn requires_confirmed_tokens(segments: &[&str]) -> bool {
     !matches!(segments, ["v1", "drain" | "stop" | "standby" | "faults" | "payments" | "invoices" | "pipeline", ..])
 }
 
+/// Returns whether this path creates or reads records that only a data directory has.
+fn uses_node_records(segments: &[&str]) -> bool {
+    matches!(
+        segments,
+        ["v1", "payments" | "invoices" | "pipeline" | "forwards" | "forwards.csv" | "fees" | "backup", ..]
+    )
+}
+
 impl Api {
     pub(super) async fn handle_request(self: Arc<Self>, request: Request, client: &ClientConnection<'_>) -> Response {
         if !self.tokens.is_confirmed() {
@@ -85,6 +93,9 @@ impl Api {
         }
         if let Some(query) = uri.query().filter(|query| !query.is_empty() && !has_query_parameters(route)) {
             return Err(reject_argument(format!("{method} {} has no query parameters, found {query:?}", uri.path())));
+        }
+        if uses_node_records(route.1) {
+            self.pair.require_node_records().await?;
         }
 
         let parse_hash = |segment| parse_path_segment("payment_hash", segment);

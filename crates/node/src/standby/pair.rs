@@ -31,6 +31,8 @@ use crate::{config::NodeConfig, reload::Reloader};
 
 /// The longest that a request waits for the ledger to decide whether this process is the primary.
 const DECISION_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest that a request waits for the first grant to an empty data directory.
+const FIRST_GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that a switchover delays new requests so that running ones finish.
 const REQUEST_GRACE: Duration = Duration::from_millis(300);
 
@@ -70,6 +72,8 @@ pub struct Pair {
     /// Another process at this member's address has kept the node.
     pub(super) is_second_copy: AtomicBool,
     pub(super) is_storage_stalled: AtomicBool,
+    /// The data directory started empty and has had no grant, although another one may have the node's records.
+    pub may_replace_lost_disk: AtomicBool,
     status: watch::Sender<StandbyStatus>,
     /// Each running request holds it for reading.
     requests: RwLock<()>,
@@ -113,6 +117,7 @@ impl Pair {
             may_be_rolled_back: false.into(),
             is_second_copy: false.into(),
             is_storage_stalled: false.into(),
+            may_replace_lost_disk: false.into(),
             status: watch::Sender::new(status),
             requests: RwLock::new(()),
         }))
@@ -176,6 +181,19 @@ impl Pair {
             (MemberRole::Candidate, _) => "the ledger has not confirmed that this member is the primary".into(),
         };
         Err(ApiError::new(ErrorCode::NotPrimary, message))
+    }
+
+    /// Fails while an empty data directory may hide the payments, invoices and forwards that another process has.
+    pub async fn require_node_records(&self) -> Result<(), ApiError> {
+        if self.may_replace_lost_disk.load(Relaxed) {
+            self.wait_for_status(FIRST_GRANT_TIMEOUT, |status| status.role == MemberRole::Primary).await;
+        }
+        let message = "data_directory was empty, and the ledger has not confirmed that no other process runs this node";
+        if self.may_replace_lost_disk.load(Relaxed) {
+            Err(ApiError::new(ErrorCode::Unavailable, message))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns `result` once it is certain that no takeover has preceded the first poll, and never otherwise.
@@ -314,6 +332,7 @@ impl Pair {
         update(&mut membership);
         self.is_member.store(true, Relaxed);
         if stored.is_none() {
+            crate::unused_seed::remove_marker(&config.seed_file);
             self.update_status(|status| status.state = StandbyState::Disconnected);
         }
         if stored.as_ref().map(Membership::is_joining) != Some(membership.is_joining()) {

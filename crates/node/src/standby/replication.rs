@@ -126,6 +126,8 @@ impl Replication {
     }
 
     fn handle_grant(&mut self, grant: NodeGrant, switch: &Switch) -> anyhow::Result<()> {
+        crate::unused_seed::remove_marker(&self.pair.get_config().seed_file);
+        self.pair.may_replace_lost_disk.store(false, Relaxed);
         if self.pair.is_member() {
             let may_lack_writes = switch.is_disk_unconfirmed() || self.pair.may_be_rolled_back.load(Relaxed);
             self.pair.update_membership(|membership| {

@@ -65,12 +65,21 @@ fn revocation_survives_a_recovery_from_an_older_backup_or_from_the_seed() {
 
     kill_ledger(&mut testbed);
     node.delete_data();
-    // The second start finds a current data directory.
-    for _ in 0..2 {
+    // The second start of each directory finds it current.
+    for start_index in 0..4 {
+        if start_index == 2 {
+            node.restore_backup();
+        }
         node.restart();
         let (status, body) = node.send_request(&revoked_token, "GET", "/v1/backup", "");
         assert!(status == 503 && body.contains("whether the token is revoked"), "{status}: {body}");
         assert_eq!(node.request_transfer(&revoked_token), 503);
+        if start_index < 2 {
+            for path in ["/v1/invoices", "/v1/payments", "/v1/invoices/0/settle", "/v1/invoices/0/cancel"] {
+                assert_eq!(node.send_request(&revoked_token, "POST", path, "{}").0, 503, "{path}");
+            }
+            continue;
+        }
         let TestInvoice { text, payment_hash } = node.create_invoice();
         for arguments in [["pay", &text], ["settleinvoice", &payment_hash], ["cancelinvoice", &payment_hash]] {
             assert_command_fails(&node.directory, &arguments, 3, "whether the token is revoked");

@@ -100,3 +100,20 @@ fn standby_option_does_not_undo_a_removal() {
         assert!(!node.directory.join("seed.paired").exists());
     }
 }
+
+#[test]
+fn member_without_its_directory_and_marker_does_not_answer_as_an_empty_node() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
+    chain.start_standby();
+    let invoice_path = format!("/v1/invoices/{}", chain.primary.create_invoice().payment_hash);
+    kill_ledger(&mut chain.testbed);
+    let member = &mut chain.primary;
+    member.delete_data();
+    fs::remove_file(member.directory.join("seed.paired")).unwrap();
+    // The second start finds a WAL that is no longer empty.
+    for (method, path, body) in [("GET", &*invoice_path, ""), ("POST", "/v1/invoices", r#"{"amount_msat": 1000}"#)] {
+        member.restart();
+        let (status, body) = member.send_request(&member.derive_admin_token(0), method, path, body);
+        assert_eq!(status, 503, "{method} {path}: {body}");
+    }
+}
