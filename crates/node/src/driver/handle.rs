@@ -51,7 +51,7 @@ impl DriverHandle {
     }
 
     /// Runs `function` when the switch has no unsaved change. Returns its result, and the end of the history, once that
-    /// state is durable and the history files hold every forward of it.
+    /// state is durable and the files hold every forward and replay tag of it.
     pub async fn read_committed_state<T: Send + 'static>(
         &self,
         function: impl FnOnce(&Driver) -> T + Send + 'static,
@@ -60,7 +60,7 @@ impl DriverHandle {
         let reader: Call = Box::new(move |driver| {
             let result = function(driver);
             driver.replies.push(Box::new(move |driver| {
-                driver.storage.submit_history_job(move |history| {
+                driver.storage.submit_reader_job(driver.dispatched_sequence, driver.switch.get_tick(), move |history| {
                     let _ = sender.send((result, history.get_end_position()));
                     Ok(())
                 })

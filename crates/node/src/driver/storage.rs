@@ -280,6 +280,18 @@ impl Storage {
         })
     }
 
+    /// Runs `job` once the files have all that a snapshot of the state at `dispatched_sequence` omits.
+    pub fn submit_reader_job(
+        &mut self,
+        dispatched_sequence: Sequence,
+        tick: Tick,
+        job: impl FnOnce(&mut HistoryWriter) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        // A pending snapshot holds a batch of replay tags that the switch no longer encodes.
+        self.advance_snapshot(dispatched_sequence, tick)?;
+        self.submit_history_job(job)
+    }
+
     /// `is_useful` asks for a snapshot although the WAL is still short.
     pub fn should_start_snapshot(&self, is_useful: impl FnOnce() -> bool) -> bool {
         let is_due =
@@ -349,5 +361,40 @@ impl Storage {
         self.submit_history_job(|history| history.sync().context("cannot sync the forward history"))?;
         self.wal.finish_jobs()?.close().context("cannot close the WAL")?;
         self.history.finish_jobs().map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_proto::{NodeId, crypto::Keys};
+
+    use super::*;
+    use crate::{NodeConfig, config::LedgerEndpoint, driver::DriverHandle, get_history_directory, standby::Pair};
+
+    #[test]
+    fn reader_finds_the_replay_batch_of_a_pending_snapshot() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, ledger) = (directory.path(), LedgerEndpoint { network_id: NodeId([2; 32]), addresses: Vec::new() });
+        let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
+        config.data_directory = path.to_owned();
+        let replay = ReplayDirectory::new(path);
+        let files = DataFiles {
+            wal: SharedWal::open(path, None, None, Default::default()).unwrap().0,
+            history: HistoryWriter::open(&get_history_directory(path), config.history).unwrap(),
+            results: ResultDirectory::new(path),
+            replay: replay.clone(),
+        };
+        let pair = Pair::open(&config, Arc::new(Keys::from_seed(&[1; 32])), false).unwrap();
+        let replication = Replication::new(pair, DriverHandle { calls: tokio::sync::mpsc::channel(1).0 });
+        let mut storage = Storage::new(files, None, false, replication).unwrap();
+        let replay_batch = Some((Tick(9), b"tags".to_vec()));
+        storage.start_snapshot(Snapshot { bytes: Vec::new(), replay_batch, obsolete_files: Vec::new() });
+        let (sender, receiver) = std::sync::mpsc::channel();
+        storage
+            .submit_reader_job(Sequence::default(), Tick(1), move |_| {
+                Ok(sender.send(Vec::from_iter(replay.read_batches()?))?)
+            })
+            .unwrap();
+        assert_eq!(receiver.recv().unwrap(), [b"tags"]);
     }
 }
