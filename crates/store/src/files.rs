@@ -49,6 +49,21 @@ pub fn persist_file(file: tempfile::NamedTempFile, path: &Path) -> io::Result<Fi
     Ok(file)
 }
 
+/// Durably gives the content of `path` the new name `target_path`: by a hard link, or on another volume by a copy.
+pub fn link_or_copy_file(path: &Path, target_path: &Path) -> io::Result<()> {
+    match std::fs::hard_link(path, target_path) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => copy_file(path, target_path),
+        result => result.and_then(|()| sync_parent_directory(target_path)),
+    }
+}
+
+/// Creates `target_path` atomically. Fails if it exists.
+pub fn copy_file(path: &Path, target_path: &Path) -> io::Result<()> {
+    let mut file = create_temporary_sibling(target_path)?;
+    io::copy(&mut File::open(path)?, file.as_file_mut()).map_err(explain_write_error)?;
+    persist_file(file, target_path).map(drop)
+}
+
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path)?)?.sync_all()
 }

@@ -29,9 +29,10 @@ use super::{
 };
 use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
 
-const PARTIAL_FILE_NAME: &str = "checkpoint.partial";
+/// Each mirrored directory has its own, because it may be a volume.
+const PARTIAL_FILE_NAME: &str = ".partial";
 /// Has the received result files whose names the stored snapshot may use for other content.
-const STAGING_DIRECTORY: &str = "checkpoint.staged";
+const STAGING_DIRECTORY: &str = "results/.staged";
 /// Bounds the unsynced data behind which a WAL write or a takeover can queue.
 const SYNC_INTERVAL_BYTES: usize = 4 << 20;
 
@@ -90,7 +91,10 @@ impl CheckpointReceiver {
                     () = sender.closed() => {}
                     Err::<Infallible, anyhow::Error>(error) = receive_checkpoints => drop(sender.send(Err(error))),
                 }
-            })
+            });
+            for directory in MIRRORED_DIRECTORIES {
+                _ = fs::remove_file(data_directory.join(directory).join(PARTIAL_FILE_NAME));
+            }
         });
         Self { requests, checkpoints, task }
     }
@@ -163,7 +167,8 @@ async fn receive_file(
         MIRRORED_DIRECTORIES.contains(directory) && !file_name.contains('/') && !file_name.starts_with('.')
     };
     let (directory, file_name) = name.split_once('/').filter(is_mirrored).context("the name is invalid")?;
-    let (path, partial_path) = (data_directory.join(name), data_directory.join(PARTIAL_FILE_NAME));
+    let (path, partial_path) = (data_directory.join(name), data_directory.join(directory).join(PARTIAL_FILE_NAME));
+    files::create_private_directory(&data_directory.join(directory))?;
     let mut file = if offset == 0 {
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial_path)?
     } else {

@@ -24,7 +24,8 @@ use super::{
     ledger::{RecordClient, RecordEvent},
     membership::Membership,
     messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
-    replica::{ReplicaSession, SessionInput, open_wal, preserve_directory},
+    preservation::preserve_directory,
+    replica::{ReplicaSession, SessionInput, open_wal},
 };
 use crate::{
     api::Api, config::NodeConfig, driver::DriverHandle, environment::create_environment, reload::Reloader,

@@ -13,6 +13,7 @@ mod ledger;
 mod membership;
 mod messages;
 mod pair;
+mod preservation;
 mod primary;
 mod replaced_history;
 mod replica;

@@ -5,7 +5,7 @@ use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
 use sablewire_store::files;
 
-use super::{messages::HISTORY_DIRECTORY, replica::build_replaced_path};
+use super::{messages::HISTORY_DIRECTORY, preservation::build_replaced_path};
 use crate::history::{get_history_directory, has_unique_forwards};
 
 /// The inode and the original name follow it.
@@ -49,8 +49,8 @@ pub fn release_history_files(data_directory: &Path, file_names: &[String]) -> io
         tracing::warn!(name, ?target_directory, "the primary lacks forwards of a history file; keeping that file");
         files::create_private_directory(&replaced_path)?;
         files::create_private_directory(&target_directory)?;
-        fs::rename(path, target_directory.join(name))?;
-        files::sync_parent_directory(&target_directory.join(name))?;
+        files::link_or_copy_file(&path, &target_directory.join(name))?;
+        fs::remove_file(path)?;
     }
     Ok(())
 }

@@ -1,20 +1,15 @@
 //! The standby's WAL, and the state of the session that writes to it.
 
-use std::{
-    fs,
-    future::pending,
-    path::{Path, PathBuf},
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::{future::pending, path::Path};
 
 use anyhow::{Context, ensure};
-use sablewire_store::{Recovered, Segment, SharedWal, WalOptions, files, witness::get_counter_directory};
+use sablewire_store::{Recovered, SharedWal, WalOptions, witness::get_counter_directory};
 use sablewire_transport::Connection;
 use tokio::sync::oneshot;
 
 use super::{
     checkpoint_receiver::{Checkpoint, CheckpointReceiver},
-    messages::{MIRRORED_DIRECTORIES, PrimaryMessage, Record, StandbyMessage},
+    messages::{PrimaryMessage, Record, StandbyMessage},
 };
 use crate::config::NodeConfig;
 
@@ -32,29 +27,6 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<(SharedWal, Recovered)> {
     let result =
         SharedWal::open(&config.data_directory, config.create_tail_server(), Some(&get_counter_directory()), options);
     result.with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))
-}
-
-pub fn build_replaced_path(data_directory: &Path) -> PathBuf {
-    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    data_directory.join(format!("replaced.{time_ms}"))
-}
-
-/// Keeps the content of `data_directory` in a subdirectory, because the primary may lack some of it.
-pub fn preserve_directory(data_directory: &Path) -> anyhow::Result<()> {
-    let target_directory = build_replaced_path(data_directory);
-    tracing::warn!(
-        ?target_directory,
-        "the primary has lost data since this member last had its state; keeping that state"
-    );
-    files::create_private_directory(&target_directory)?;
-    for name in Segment::ALL.map(Segment::get_file_name) {
-        files::create_private_file(&target_directory.join(name), &fs::read(data_directory.join(name))?)?;
-    }
-    for name in MIRRORED_DIRECTORIES.into_iter().filter(|name| data_directory.join(name).exists()) {
-        fs::rename(data_directory.join(name), target_directory.join(name))?;
-        files::sync_parent_directory(&target_directory.join(name))?;
-    }
-    Ok(files::sync_parent_directory(&target_directory)?)
 }
 
 pub enum SessionInput {

@@ -1,6 +1,7 @@
 //! A node with a hot standby: promise 9, and the commands of docs/standby.md.
 
 mod commands;
+mod files;
 mod handovers;
 mod membership;
 mod operation;

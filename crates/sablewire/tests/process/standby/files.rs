@@ -1,0 +1,25 @@
+//! The history and result files of a pair, on volumes and with damage.
+
+use std::{fs, os::unix::fs::symlink};
+
+use super::support::PairedChain;
+
+/// Returns a chain with one forward, whose standby has not been started.
+fn create_chain_with_forward() -> PairedChain {
+    let chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
+    chain.assert_forwards();
+    chain.primary.wait_for_htlc_count(0);
+    chain
+}
+
+#[test]
+fn standby_with_its_history_on_another_volume_gets_in_sync() {
+    let (mut chain, volume) = (create_chain_with_forward(), tempfile::tempdir_in("/dev/shm").unwrap());
+    fs::create_dir(&chain.standby.config.data_directory).unwrap();
+    symlink(volume.path(), chain.standby.config.data_directory.join("history")).unwrap();
+    chain.start_standby();
+    let forwards = chain.primary.get("/v1/forwards");
+    chain.primary.kill_process();
+    chain.wait_for_takeover();
+    assert_eq!(chain.primary.get("/v1/forwards"), forwards);
+}
