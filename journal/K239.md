@@ -10,5 +10,16 @@ A new session discards the staged files.
 
 **Test.** `result_file_is_replaced_only_together_with_the_snapshot`. It calls the new method, so it was not run without the fix.
 
-**Cost.** Both versions take disk space during a catch-up. The renames and the snapshot are not atomic: a crash between them,
-followed by a forced promotion, still has the old effect.
+**Cost.** Both versions take disk space during a catch-up.
+
+## A crash between the renames and the snapshot
+
+- **Found by:** The model developer of the first fix, by reading.
+- **Symptom:** A promotion after such a crash had the old snapshot with the new files.
+- **Cause:** The two steps were not atomic.
+- **Fix:** The staging directory, now `results/.staged`, first records the WAL generation of its snapshot. The renames
+  follow the snapshot. Each opening of a member's WAL completes them if the WAL has that generation, and discards the
+  files otherwise.
+- **Test:** `result_files_match_the_stored_snapshot_after_a_crash`. It calls the new functions, so it was not run
+  without the fix.
+- **Cost:** One more synced file in a checkpoint that replaces a result file.

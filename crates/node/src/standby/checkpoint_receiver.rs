@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use sablewire_store::files;
+use sablewire_store::{SharedWal, files};
 use sablewire_transport::{Connection, MessageReader};
 use tokio::{
     runtime,
@@ -26,30 +26,34 @@ use super::{
         Record,
     },
     replaced_history::{link_history_file, release_history_files},
+    staging::{STAGING_DIRECTORY, delete_staged_files, prepare_staged_files, resolve_staged_files},
 };
 use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
 
 /// Each mirrored directory has its own, because it may be a volume.
 const PARTIAL_FILE_NAME: &str = ".partial";
-/// Has the received result files whose names the stored snapshot may use for other content.
-const STAGING_DIRECTORY: &str = "results/.staged";
 /// Bounds the unsynced data behind which a WAL write or a takeover can queue.
 const SYNC_INTERVAL_BYTES: usize = 4 << 20;
 
 /// A snapshot whose files are durable.
 pub struct Checkpoint {
     pub snapshot: Record,
-    /// Signal it once the snapshot is durable.
-    pub completion: oneshot::Sender<()>,
-    /// The source and the target path of each staged file that `snapshot` lists.
-    staged_paths: Vec<(PathBuf, PathBuf)>,
+    completion: oneshot::Sender<()>,
+    data_directory: PathBuf,
+    /// Sorted.
+    file_names: Vec<String>,
 }
 
 impl Checkpoint {
-    /// Call it directly before the write of `snapshot`.
-    pub fn install_staged_files(&self) -> io::Result<()> {
-        self.staged_paths.iter().try_for_each(|(source_path, target_path)| fs::rename(source_path, target_path))?;
-        self.staged_paths.first().map_or(Ok(()), |(_, target_path)| files::sync_parent_directory(target_path))
+    /// Makes `snapshot` that of `wal`, together with its staged files.
+    pub fn write_snapshot(self, wal: &mut SharedWal) -> anyhow::Result<()> {
+        let Self { snapshot: (_, bytes), completion, data_directory, file_names } = self;
+        prepare_staged_files(&data_directory, &file_names, wal.get_generation() + 1)
+            .context("cannot stage the result files")?;
+        wal.write_snapshot(&bytes).context("cannot write a snapshot")?;
+        resolve_staged_files(&data_directory, wal.get_generation()).context("cannot replace the result files")?;
+        _ = completion.send(());
+        Ok(())
     }
 }
 
@@ -78,10 +82,13 @@ impl CheckpointReceiver {
                     let (snapshot, file_names) = receive_files(&mut connection, &data_directory, true).await?;
                     let (completion, completed) = oneshot::channel();
                     let snapshot = snapshot.context("the snapshot is missing")?;
-                    let staged_paths = list_staged_paths(&data_directory, &file_names)?;
-                    _ = sender.send(Ok(Checkpoint { snapshot, completion, staged_paths }));
+                    _ = sender.send(Ok(Checkpoint {
+                        snapshot,
+                        completion,
+                        data_directory: data_directory.clone(),
+                        file_names: file_names.clone(),
+                    }));
                     completed.await?;
-                    delete_staged_files(&data_directory)?;
                     delete_other_files(&data_directory, &MIRRORED_DIRECTORIES, &file_names)?;
                 }
             };
@@ -202,21 +209,6 @@ async fn receive_file(
         files::sync_parent_directory(&path)?;
     }
     Ok(())
-}
-
-fn list_staged_paths(data_directory: &Path, sorted_names: &[String]) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-    let paths = list_mirrored_files(data_directory, STAGING_DIRECTORY)?.into_iter().filter_map(|staged_name| {
-        let name = staged_name.replacen(STAGING_DIRECTORY, RESULT_DIRECTORY, 1);
-        sorted_names.binary_search(&name).is_ok().then(|| (data_directory.join(staged_name), data_directory.join(name)))
-    });
-    Ok(paths.collect())
-}
-
-fn delete_staged_files(data_directory: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(data_directory.join(STAGING_DIRECTORY)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
 }
 
 fn delete_other_files(data_directory: &Path, directories: &[&str], sorted_names: &[String]) -> io::Result<()> {

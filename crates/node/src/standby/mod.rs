@@ -19,6 +19,7 @@ mod replaced_history;
 mod replica;
 mod replication;
 mod settings;
+mod staging;
 mod storage_probe;
 
 pub use membership::{force_promotion, read_partner_api_address};

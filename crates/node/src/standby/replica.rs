@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use super::{
     checkpoint_receiver::{Checkpoint, CheckpointReceiver},
     messages::{PrimaryMessage, Record, StandbyMessage},
+    staging::resolve_staged_files,
 };
 use crate::config::NodeConfig;
 
@@ -26,7 +27,10 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<(SharedWal, Recovered)> {
 
     let result =
         SharedWal::open(&config.data_directory, config.create_tail_server(), Some(&get_counter_directory()), options);
-    result.with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))
+    let describe_failure = || format!("cannot load data_directory {}", config.data_directory.display());
+    let (wal, recovered) = result.with_context(describe_failure)?;
+    resolve_staged_files(&config.data_directory, wal.get_generation()).with_context(describe_failure)?;
+    Ok((wal, recovered))
 }
 
 pub enum SessionInput {
@@ -131,14 +135,13 @@ impl ReplicaSession {
             self.unwritten_bytes.clear();
         }
         self.send_acknowledgement();
-        if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.snapshot.0 <= self.received_sequence)
+        if let Some(mut checkpoint) =
+            self.checkpoint.take_if(|checkpoint| checkpoint.snapshot.0 <= self.received_sequence)
         {
-            checkpoint.install_staged_files().context("cannot replace the result files")?;
-            let Checkpoint { snapshot: (sequence, mut bytes), completion, .. } = checkpoint;
+            let (sequence, bytes) = &mut checkpoint.snapshot;
             let records = self.buffered_records.take().expect("the checkpoint was requested");
-            records.iter().filter(|record| record.0 > sequence).for_each(|record| bytes.extend_from_slice(&record.1));
-            wal.write_snapshot(&bytes).context("cannot write a snapshot")?;
-            _ = completion.send(());
+            records.iter().filter(|record| record.0 > *sequence).for_each(|record| bytes.extend_from_slice(&record.1));
+            checkpoint.write_snapshot(wal)?;
             if !std::mem::replace(&mut self.has_snapshot, true) {
                 wal.witness.acknowledge_verdict()?;
                 self.send_acknowledgement();

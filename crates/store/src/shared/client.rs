@@ -168,6 +168,11 @@ impl SharedWal {
         self.wal.should_snapshot()
     }
 
+    /// Returns the number of snapshots that the log has had.
+    pub fn get_generation(&self) -> u64 {
+        self.wal.next_id.generation
+    }
+
     pub fn get_size(&self) -> crate::LogSize {
         self.wal.get_size()
     }

@@ -1,5 +1,5 @@
 use sablewire_proto::crypto::{Keyring, Keys};
-use sablewire_store::files;
+use sablewire_store::{SharedWal, files};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -13,6 +13,7 @@ struct TestSession {
     sender: FileSender,
     receiver: CheckpointReceiver,
     standby_directory: PathBuf,
+    wal: SharedWal,
     _root: TempDir,
 }
 
@@ -39,7 +40,8 @@ impl TestSession {
         let receiver = CheckpointReceiver::spawn(other, standby_directory.clone(), ready);
         let inventory = connection.reader.receive_value().await.unwrap();
         let sender = FileSender { connection, data_directory, inventory, versions: Default::default() };
-        let mut session = Self { sender, receiver, standby_directory, _root: root };
+        let (wal, _) = SharedWal::open(&standby_directory, None, None, Default::default()).unwrap();
+        let mut session = Self { sender, receiver, standby_directory, wal, _root: root };
         session.answer_request().await;
         initial_copy.await.unwrap();
         session
@@ -57,8 +59,7 @@ impl TestSession {
         self.receiver.request_checkpoint();
         self.answer_request().await;
         let checkpoint = self.receiver.receive_checkpoint().await.unwrap();
-        checkpoint.install_staged_files().unwrap();
-        checkpoint.completion.send(()).unwrap();
+        checkpoint.write_snapshot(&mut self.wal).unwrap();
     }
 }
 
@@ -95,6 +96,6 @@ async fn result_file_is_replaced_only_together_with_the_snapshot() {
     let checkpoint = session.receiver.receive_checkpoint().await.unwrap();
     let path = session.standby_directory.join(name);
     assert_eq!(fs::read_to_string(&path).unwrap(), name);
-    checkpoint.install_staged_files().unwrap();
+    checkpoint.write_snapshot(&mut session.wal).unwrap();
     assert_eq!(fs::read_to_string(&path).unwrap(), "new content");
 }
