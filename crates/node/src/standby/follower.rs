@@ -24,7 +24,7 @@ use super::{
     ledger::{RecordClient, RecordEvent},
     membership::Membership,
     messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
-    preservation::preserve_directory,
+    preservation::{preserve_directory, restore_moved_history},
     replica::{ReplicaSession, SessionInput, open_wal},
 };
 use crate::{
@@ -115,6 +115,10 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     });
     runtime.shutdown_background();
     let decision = decision?;
+    if decision.is_some() {
+        restore_moved_history(&standby.config.data_directory, standby.wal.get_generation())
+            .context("cannot restore the forward history")?;
+    }
     standby.wal.close().context("cannot close the WAL")?;
     Ok(decision.inspect(|claim| tracing::warn!(?claim, "asking the ledger for the node")))
 }
@@ -275,7 +279,8 @@ impl Standby<'_> {
         let has_data = membership.session.is_some() || self.wal.witness.get_verdict() != Verdict::Empty;
         self.pair.may_be_rolled_back.store(false, std::sync::atomic::Ordering::Relaxed);
         if membership.lineage != start.lineage && has_data {
-            preserve_directory(&self.config.data_directory).context("cannot keep the previous state")?;
+            preserve_directory(&self.config.data_directory, self.wal.get_generation())
+                .context("cannot keep the previous state")?;
         }
         // Until the first checkpoint, the directory mixes two states.
         self.wal.witness.mark_stale(StaleReason::Restored)?;

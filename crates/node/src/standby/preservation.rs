@@ -2,7 +2,8 @@
 
 use std::{
     ffi::OsString,
-    fs, io,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -10,20 +11,57 @@ use std::{
 use sablewire_store::{Segment, files};
 
 use super::messages::MIRRORED_DIRECTORIES;
+use crate::{
+    frame::{encode_frame, read_frame},
+    history::get_history_directory,
+};
 
+/// Holds a WAL generation, and the name of the subdirectory that has the history of that generation.
+const MOVED_HISTORY_FILE_NAME: &str = "moved-history";
+
+/// Returns a path that does not exist.
 pub fn build_replaced_path(data_directory: &Path) -> PathBuf {
     let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    data_directory.join(format!("replaced.{time_ms}"))
+    let mut paths = (time_ms..).map(|time_ms| data_directory.join(format!("replaced.{time_ms}")));
+    paths.find(|path| !path.exists()).expect("the range has no end")
 }
 
-/// Keeps the content of `data_directory` in a subdirectory, because the primary may lack some of it.
-pub fn preserve_directory(data_directory: &Path) -> io::Result<()> {
+/// Keeps the content of `data_directory` in a subdirectory, because the primary may lack some of it. The result and replay
+/// files also stay until the next snapshot. The history does not, because the primary has other forwards at its indices.
+pub fn preserve_directory(data_directory: &Path, wal_generation: u64) -> io::Result<()> {
     let target_directory = copy_state(data_directory, &MIRRORED_DIRECTORIES)?;
     tracing::warn!(
         ?target_directory,
         "the primary has lost data since this member last had its state; keeping that state"
     );
-    MIRRORED_DIRECTORIES.iter().try_for_each(|name| delete_files(&data_directory.join(name)))
+    if find_moved_history(data_directory, wal_generation).is_none() {
+        let name = target_directory.file_name().expect("it is a subdirectory").to_string_lossy().into_owned();
+        files::replace_private_file(
+            &data_directory.join(MOVED_HISTORY_FILE_NAME),
+            &encode_frame(&(wal_generation, name)),
+        )?;
+    }
+    delete_files(&get_history_directory(data_directory))
+}
+
+/// Undoes the removal of the history by [`preserve_directory`], unless a snapshot has followed it. Call it before a node
+/// starts from `data_directory`.
+pub fn restore_moved_history(data_directory: &Path, wal_generation: u64) -> io::Result<()> {
+    let Some(source_directory) = find_moved_history(data_directory, wal_generation) else { return Ok(()) };
+    let directory = get_history_directory(data_directory);
+    // These files are from the primary, which may be lost.
+    copy_files(&directory, &get_history_directory(&build_replaced_path(data_directory)), files::link_or_copy_file)?;
+    delete_files(&directory)?;
+    copy_files(&source_directory, &directory, files::copy_file)?;
+    let path = data_directory.join(MOVED_HISTORY_FILE_NAME);
+    fs::remove_file(&path).and_then(|()| files::sync_parent_directory(&path))
+}
+
+fn find_moved_history(data_directory: &Path, wal_generation: u64) -> Option<PathBuf> {
+    let (generation, name): (u64, String) =
+        read_frame(&mut File::open(data_directory.join(MOVED_HISTORY_FILE_NAME)).ok()?).ok()?;
+    let directory = data_directory.join(name);
+    (generation == wal_generation && directory.exists()).then(|| get_history_directory(&directory))
 }
 
 /// Returns a new subdirectory with the WAL and the files of `directories`. The originals must not be changed in place.
@@ -64,4 +102,26 @@ fn list_file_names(directory: &Path) -> io::Result<Vec<OsString>> {
     };
     names.retain(|name| directory.join(name).is_file());
     Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn promotion_before_the_first_snapshot_has_every_preserved_file() {
+        for (wal_generation, expected_history) in [(3, "own"), (4, "received")] {
+            let directory = tempfile::tempdir().unwrap();
+            let paths = MIRRORED_DIRECTORIES.map(|name| directory.path().join(name).join("file"));
+            for path in &paths {
+                fs::create_dir(path.parent().unwrap()).unwrap();
+                fs::write(path, "own").unwrap();
+            }
+            sablewire_store::SharedWal::open(directory.path(), None, None, Default::default()).unwrap();
+            preserve_directory(directory.path(), 3).unwrap();
+            fs::write(&paths[0], "received").unwrap();
+            restore_moved_history(directory.path(), wal_generation).unwrap();
+            assert_eq!(paths.map(|path| fs::read_to_string(path).unwrap()), [expected_history, "own", "own"]);
+        }
+    }
 }
