@@ -25,6 +25,7 @@ use super::{
         CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, RESULT_DIRECTORY,
         Record,
     },
+    preservation::preserve_results,
     replaced_history::{link_history_file, release_history_files},
     staging::{STAGING_DIRECTORY, delete_staged_files, prepare_staged_files, resolve_staged_files},
 };
@@ -42,12 +43,14 @@ pub struct Checkpoint {
     data_directory: PathBuf,
     /// Sorted.
     file_names: Vec<String>,
+    damaged_names: Vec<String>,
 }
 
 impl Checkpoint {
     /// Makes `snapshot` that of `wal`, together with its staged files.
     pub fn write_snapshot(self, wal: &mut SharedWal) -> anyhow::Result<()> {
-        let Self { snapshot: (_, bytes), completion, data_directory, file_names } = self;
+        let Self { snapshot: (_, bytes), completion, data_directory, file_names, damaged_names } = self;
+        preserve_results(&data_directory, wal, &damaged_names).context("cannot keep the previous results")?;
         prepare_staged_files(&data_directory, &file_names, wal.get_generation() + 1)
             .context("cannot stage the result files")?;
         wal.write_snapshot(&bytes).context("cannot write a snapshot")?;
@@ -72,14 +75,15 @@ impl CheckpointReceiver {
             let receive_checkpoints = async {
                 delete_staged_files(&data_directory)?;
                 connection.writer.send_value(&build_inventory(&data_directory).await?).await?;
-                let (_, file_names) = receive_files(&mut connection, &data_directory, false).await?;
+                let (_, file_names, _) = receive_files(&mut connection, &data_directory, false).await?;
                 // A former primary can have history that its successor never confirmed. The stored snapshot still needs
                 // the files of the other directories.
                 delete_other_files(&data_directory, &[HISTORY_DIRECTORY], &file_names)?;
                 _ = ready.send(());
                 loop {
                     request_receiver.recv().await.context("the session has ended")?;
-                    let (snapshot, file_names) = receive_files(&mut connection, &data_directory, true).await?;
+                    let (snapshot, file_names, damaged_names) =
+                        receive_files(&mut connection, &data_directory, true).await?;
                     let (completion, completed) = oneshot::channel();
                     let snapshot = snapshot.context("the snapshot is missing")?;
                     _ = sender.send(Ok(Checkpoint {
@@ -87,6 +91,7 @@ impl CheckpointReceiver {
                         completion,
                         data_directory: data_directory.clone(),
                         file_names: file_names.clone(),
+                        damaged_names,
                     }));
                     completed.await?;
                     delete_other_files(&data_directory, &MIRRORED_DIRECTORIES, &file_names)?;
@@ -138,12 +143,12 @@ async fn build_inventory(data_directory: &Path) -> io::Result<Inventory> {
     Ok(inventory)
 }
 
-/// Requests one checkpoint. Returns its snapshot and the sorted names of its files, once these are durable.
+/// Requests one checkpoint. Once its files are durable, returns its snapshot, their sorted names, and the damaged ones.
 async fn receive_files(
     Connection { reader, writer, .. }: &mut Connection,
     data_directory: &Path,
     has_snapshot: bool,
-) -> anyhow::Result<(Option<Record>, Vec<String>)> {
+) -> anyhow::Result<(Option<Record>, Vec<String>, Vec<String>)> {
     writer.send_value(&CheckpointRequest { has_snapshot }).await?;
     loop {
         match reader.receive_value().await? {
@@ -151,13 +156,13 @@ async fn receive_files(
                 let result = receive_file(reader, data_directory, &name, offset).await;
                 result.with_context(|| format!("cannot store {name:?} in {}", data_directory.display()))?;
             }
-            CheckpointMessage::End { snapshot, file_names, history_end } => {
+            CheckpointMessage::End { snapshot, file_names, damaged_names, history_end } => {
                 if let Some((segment_first_index, segment_length)) = history_end {
                     let directory = get_history_directory(data_directory);
                     files::create_private_directory(&directory)?;
                     record_synced_position(&directory, HistoryPosition { segment_first_index, segment_length })?;
                 }
-                return Ok((snapshot, file_names));
+                return Ok((snapshot, file_names, damaged_names));
             }
             CheckpointMessage::Chunk(_) | CheckpointMessage::EndFile => bail!("the primary sent data outside a file"),
         }

@@ -49,14 +49,21 @@ struct FileSender {
     inventory: Inventory,
     /// Of the previous checkpoint and of the current one.
     versions: [BTreeMap<String, FileVersion>; 2],
+    /// The damaged result files of the current checkpoint.
+    damaged_names: Vec<String>,
 }
 
 impl CheckpointSender {
     /// The thread blocks on files. The current runtime drives its socket.
     pub fn spawn(connection: Connection, driver: DriverHandle, data_directory: PathBuf) -> io::Result<Self> {
         let ((_close_guard, closed), runtime) = (oneshot::channel(), runtime::Handle::current());
-        let mut sender =
-            FileSender { connection, data_directory, inventory: Inventory::new(), versions: Default::default() };
+        let mut sender = FileSender {
+            connection,
+            data_directory,
+            inventory: Inventory::new(),
+            versions: Default::default(),
+            damaged_names: Vec::new(),
+        };
         thread::Builder::new().name("checkpoints".into()).spawn(move || {
             runtime.block_on(async {
                 tokio::select! {
@@ -101,6 +108,7 @@ impl FileSender {
         let end = CheckpointMessage::End {
             snapshot,
             file_names: self.versions[0].keys().cloned().collect(),
+            damaged_names: mem::take(&mut self.damaged_names),
             history_end: history_end.map(|end| (end.segment_first_index, end.segment_length)),
         };
         Ok(self.connection.writer.send_value(&end).await?)
@@ -112,9 +120,11 @@ impl FileSender {
             let name = format!("{RESULT_DIRECTORY}/{}", segment.file_name());
             let version =
                 FileVersion { inode: 0, length: segment.get_file().map_or(0, |file| file.1), modified_at: None };
+            let damage =
+                if self.versions[0].contains_key(&name) { segment.get_damage() } else { segment.scan_for_damage() };
+            self.damaged_names.extend(damage.map(|_| name.clone()));
             // The standby may have the only intact copy.
-            let is_damaged = self.inventory.contains_key(&name) && segment.scan_for_damage().is_some();
-            if is_damaged || segment.get_file().is_none() {
+            if (damage.is_some() && self.inventory.contains_key(&name)) || segment.get_file().is_none() {
                 self.inventory.remove(&name);
                 self.versions[1].insert(name, version);
                 continue;

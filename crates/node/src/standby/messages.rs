@@ -110,6 +110,8 @@ pub enum CheckpointMessage {
         snapshot: Option<Record>,
         /// Once the snapshot is durable, all other files are obsolete.
         file_names: Vec<String>,
+        /// Those of the result files in `file_names` that the primary cannot read whole.
+        damaged_names: Vec<String>,
         /// The first index and the length of the newest history segment.
         history_end: Option<(u64, u64)>,
     },

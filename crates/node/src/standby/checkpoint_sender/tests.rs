@@ -39,7 +39,13 @@ impl TestSession {
         let (ready, initial_copy) = oneshot::channel();
         let receiver = CheckpointReceiver::spawn(other, standby_directory.clone(), ready);
         let inventory = connection.reader.receive_value().await.unwrap();
-        let sender = FileSender { connection, data_directory, inventory, versions: Default::default() };
+        let sender = FileSender {
+            connection,
+            data_directory,
+            inventory,
+            versions: Default::default(),
+            damaged_names: Vec::new(),
+        };
         let (wal, _) = SharedWal::open(&standby_directory, None, None, Default::default()).unwrap();
         let mut session = Self { sender, receiver, standby_directory, wal, _root: root };
         session.answer_request().await;
@@ -98,4 +104,19 @@ async fn result_file_is_replaced_only_together_with_the_snapshot() {
     assert_eq!(fs::read_to_string(&path).unwrap(), name);
     checkpoint.write_snapshot(&mut session.wal).unwrap();
     assert_eq!(fs::read_to_string(&path).unwrap(), "new content");
+}
+
+#[tokio::test]
+async fn obsolete_results_are_kept_once_if_the_primary_has_a_damaged_file() {
+    let mut session = TestSession::start(&["results/intact"]).await;
+    session.wal.append(b"record").unwrap();
+    for _ in 0..2 {
+        session.sender.damaged_names = vec!["results/damaged".into()];
+        session.complete_checkpoint().await;
+    }
+    let paths = fs::read_dir(&session.standby_directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = Vec::from_iter(paths.filter(|path| path.file_stem().unwrap() == "replaced"));
+    assert_eq!(paths.len(), 1);
+    assert!(paths[0].join("results/intact").exists() && !session.standby_directory.join("results/intact").exists());
+    assert_eq!(SharedWal::open(&paths[0], None, None, Default::default()).unwrap().1.records, [b"record"]);
 }
