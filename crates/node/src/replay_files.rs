@@ -2,7 +2,8 @@
 //! the tick until which it is needed.
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
@@ -25,9 +26,8 @@ impl ReplayDirectory {
     /// Returns the intact batches. A damaged one lets a peer repeat its onions, which costs this node no funds.
     pub fn read_batches(&self) -> io::Result<impl Iterator<Item = Vec<u8>> + use<>> {
         Ok(self.list_files()?.into_iter().filter_map(|path| {
-            let checksum = u32::from_str_radix(path.extension()?.to_str()?, 16).ok()?;
-            let record = fs::read(&path).ok().filter(|record| crc32fast::hash(record) == checksum);
-            if record.is_none() {
+            let record = File::open(&path).ok().and_then(|file| read_batch(&path, &file));
+            if record.is_none() && path.extension().is_some() {
                 tracing::warn!(?path, "ignoring a damaged file of replay tags");
             }
             record
@@ -45,6 +45,13 @@ impl ReplayDirectory {
             entries => entries?.map(|entry| Ok(entry?.path())).collect(),
         }
     }
+}
+
+/// Returns the content of `file` if it has the checksum that its `path` states.
+pub fn read_batch(path: &Path, mut file: &File) -> Option<Vec<u8>> {
+    let (checksum, mut record) = (u32::from_str_radix(path.extension()?.to_str()?, 16).ok()?, Vec::new());
+    file.read_to_end(&mut record).ok()?;
+    (crc32fast::hash(&record) == checksum).then_some(record)
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ use super::messages::{
 use crate::{
     driver::DriverHandle,
     history::{HistoryPosition, POSITION_FILE_NAME, get_segment_path, read_sectors},
+    replay_files::read_batch,
 };
 
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -152,6 +153,11 @@ impl FileSender {
                     is_complete = false;
                     continue;
                 }
+                // The next session finds the file intact after a lack of descriptors or memory.
+                Err(error) if !matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
+                    self.skip_file(name, &error);
+                    continue;
+                }
                 result => result.with_context(|| format!("cannot open {name}"))?,
             };
             let metadata = file.metadata()?;
@@ -159,6 +165,13 @@ impl FileSender {
                 history_end.filter(|_| Path::new(&name) == last_segment).map_or(u64::MAX, |end| end.segment_length);
             let modified_at = if is_segment { None } else { Some(metadata.modified()?) };
             let version = FileVersion { inode: metadata.ino(), length: metadata.len().min(max_length), modified_at };
+            if directory == REPLAY_DIRECTORY
+                && self.versions[0].get(&name) != Some(&version)
+                && read_batch(&self.data_directory.join(&name), &file).is_none()
+            {
+                self.skip_file(name, &"it is unreadable, or its checksum is wrong");
+                continue;
+            }
             let is_damaged = Cell::new(false);
             let read_at = |buffer: &mut [u8], offset| match file.read_exact_at(buffer, offset) {
                 Err(_) if directory == HISTORY_DIRECTORY => {
@@ -177,6 +190,12 @@ impl FileSender {
             }
         }
         Ok(is_complete)
+    }
+
+    /// Lists `name`, so that the standby keeps its own copy. The next checkpoint tries to send all of the file.
+    fn skip_file(&mut self, name: String, reason: &dyn std::fmt::Display) {
+        tracing::warn!(name, %reason, "cannot send a file to the standby");
+        self.versions[1].insert(name, FileVersion { inode: 0, length: 0, modified_at: None });
     }
 
     /// Sends the part of the file that the standby lacks.

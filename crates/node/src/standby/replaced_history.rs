@@ -27,7 +27,9 @@ pub fn link_history_file(data_directory: &Path, name: &str) -> io::Result<()> {
 /// one of their forwards.
 pub fn release_history_files(data_directory: &Path, file_names: &[String]) -> io::Result<()> {
     let directory = get_history_directory(data_directory);
-    let retained_names = Vec::from_iter(file_names.iter().filter_map(|name| strip_history_directory(name)));
+    let mut retained_names = Vec::from_iter(file_names.iter().filter_map(|name| strip_history_directory(name)));
+    // The primary also lists the files that it cannot open.
+    retained_names.retain(|name| directory.join(name).exists());
     let entries = match fs::read_dir(&directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result?,

@@ -1,3 +1,6 @@
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 use sablewire_proto::crypto::{Keyring, Keys};
 use sablewire_store::{SharedWal, files};
 use tempfile::TempDir;
@@ -119,4 +122,22 @@ async fn obsolete_results_are_kept_once_if_the_primary_has_a_damaged_file() {
     assert_eq!(paths.len(), 1);
     assert!(paths[0].join("results/intact").exists() && !session.standby_directory.join("results/intact").exists());
     assert_eq!(SharedWal::open(&paths[0], None, None, Default::default()).unwrap().1.records, [b"record"]);
+}
+
+#[tokio::test]
+async fn standby_keeps_its_copy_of_a_file_that_the_primary_cannot_use() {
+    let names = ["history/file", "replay/9.00000000"];
+    let mut session = TestSession::start(&[]).await;
+    for name in names {
+        create_file(&session.standby_directory, name);
+        create_file(&session.sender.data_directory, name);
+        fs::write(session.sender.data_directory.join(name), "damaged").unwrap();
+    }
+    fs::set_permissions(session.sender.data_directory.join(names[0]), fs::Permissions::from_mode(0o000)).unwrap();
+    // Root could open the file. Capabilities belong to a thread, and the sender runs on this one.
+    let sets = CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+    set_capabilities(None, sets).unwrap();
+    session.complete_checkpoint().await;
+    session.complete_checkpoint().await;
+    assert_eq!(names.map(|name| fs::read_to_string(session.standby_directory.join(name)).unwrap()), names);
 }
