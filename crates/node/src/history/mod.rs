@@ -26,7 +26,7 @@ mod truncation;
 mod writer;
 
 pub(crate) use content::read_sectors;
-pub(crate) use coverage::has_unique_forwards;
+pub(crate) use coverage::{has_unique_forwards, restore_forwards};
 pub use export::{Omissions, export_csv};
 pub(crate) use layout::DeletedPrefix;
 pub use power_loss::discard_unsynced_writes;

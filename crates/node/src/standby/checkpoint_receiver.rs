@@ -224,5 +224,5 @@ fn delete_other_files(data_directory: &Path, directories: &[&str], sorted_names:
         names.iter().try_for_each(|name| fs::remove_file(data_directory.join(name)))?;
         names.first().map(|name| files::sync_parent_directory(&data_directory.join(name))).transpose()?;
     }
-    release_history_files(data_directory, sorted_names)
+    release_history_files(data_directory)
 }

@@ -24,8 +24,8 @@ use super::{
     ledger::{RecordClient, RecordEvent},
     membership::Membership,
     messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
-    preservation::{preserve_directory, restore_moved_history},
-    replica::{ReplicaSession, SessionInput, open_wal},
+    preservation::preserve_directory,
+    replica::{ReplicaSession, SessionInput, open_wal, restore_history},
 };
 use crate::{
     api::Api, config::NodeConfig, driver::DriverHandle, environment::create_environment, reload::Reloader,
@@ -116,8 +116,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     runtime.shutdown_background();
     let decision = decision?;
     if decision.is_some() {
-        restore_moved_history(&standby.config.data_directory, standby.wal.get_generation())
-            .context("cannot restore the forward history")?;
+        restore_history(&standby.config.data_directory, &standby.wal)?;
     }
     standby.wal.close().context("cannot close the WAL")?;
     Ok(decision.inspect(|claim| tracing::warn!(?claim, "asking the ledger for the node")))

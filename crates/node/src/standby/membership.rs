@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::ledger::{NodeGrant, SessionId};
 use sablewire_store::{files, witness::StaleReason};
 
-use super::{preservation::restore_moved_history, replica::open_wal};
+use super::replica::{open_wal, restore_history};
 use crate::{
     config::NodeConfig,
     frame::{encode_frame, read_frame},
@@ -89,8 +89,7 @@ pub fn force_promotion(config: &NodeConfig) -> anyhow::Result<()> {
         if membership.session.is_some() {
             wal.witness.mark_stale(StaleReason::Restored)?;
         }
-        restore_moved_history(&config.data_directory, wal.get_generation())
-            .context("cannot restore the forward history")?;
+        restore_history(&config.data_directory, &wal)?;
         Membership { is_forced: true, was_refused: false, ..membership }.write_file(&config.data_directory)?;
         Ok(wal.close()?)
     })?

@@ -5,8 +5,8 @@ use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
 use sablewire_store::files;
 
-use super::{messages::HISTORY_DIRECTORY, preservation::build_replaced_path};
-use crate::history::{get_history_directory, has_unique_forwards};
+use super::{checkpoint_sender::list_mirrored_files, messages::HISTORY_DIRECTORY, preservation::build_replaced_path};
+use crate::history::{get_history_directory, has_unique_forwards, restore_forwards};
 
 /// The inode and the original name follow it.
 const HIDDEN_PREFIX: &str = ".replaced.";
@@ -23,13 +23,17 @@ pub fn link_history_file(data_directory: &Path, name: &str) -> io::Result<()> {
     if hidden_path.exists() { Ok(()) } else { fs::hard_link(path, hidden_path) }
 }
 
-/// Deletes the links of [`link_history_file`], or moves them to `replaced.TIME` if the checkpoint's `file_names` lack
-/// one of their forwards.
-pub fn release_history_files(data_directory: &Path, file_names: &[String]) -> io::Result<()> {
+/// Returns whether the history has every forward of `path`, an earlier version of its file `name`.
+fn is_redundant(data_directory: &Path, path: &Path, name: &str) -> io::Result<bool> {
+    let file_names = list_mirrored_files(data_directory, HISTORY_DIRECTORY)?;
+    let retained_names = Vec::from_iter(file_names.iter().filter_map(|name| strip_history_directory(name)));
+    Ok(!has_unique_forwards(&get_history_directory(data_directory), &retained_names, path, name)?)
+}
+
+/// Deletes the links of [`link_history_file`]. Forwards that the history lacks return to it, or else their file moves to
+/// `replaced.TIME`.
+pub fn release_history_files(data_directory: &Path) -> io::Result<()> {
     let directory = get_history_directory(data_directory);
-    let mut retained_names = Vec::from_iter(file_names.iter().filter_map(|name| strip_history_directory(name)));
-    // The primary also lists the files that it cannot open.
-    retained_names.retain(|name| directory.join(name).exists());
     let entries = match fs::read_dir(&directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result?,
@@ -39,7 +43,9 @@ pub fn release_history_files(data_directory: &Path, file_names: &[String]) -> io
         let hidden_name = entry?.file_name();
         let parts = hidden_name.to_str().and_then(|name| name.strip_prefix(HIDDEN_PREFIX)?.split_once('.'));
         let (Some((_, name)), path) = (parts, directory.join(&hidden_name)) else { continue };
-        if !has_unique_forwards(&directory, &retained_names, &path, name)? {
+        if is_redundant(data_directory, &path, name)?
+            || restore_forwards(&directory, &path, name).and_then(|()| is_redundant(data_directory, &path, name))?
+        {
             fs::remove_file(path)?;
             continue;
         }

@@ -10,6 +10,8 @@ use tokio::sync::oneshot;
 use super::{
     checkpoint_receiver::{Checkpoint, CheckpointReceiver},
     messages::{PrimaryMessage, Record, StandbyMessage},
+    preservation::restore_moved_history,
+    replaced_history::release_history_files,
     staging::resolve_staged_files,
 };
 use crate::config::NodeConfig;
@@ -31,6 +33,14 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<(SharedWal, Recovered)> {
     let (wal, recovered) = result.with_context(describe_failure)?;
     resolve_staged_files(&config.data_directory, wal.get_generation()).with_context(describe_failure)?;
     Ok((wal, recovered))
+}
+
+/// Takes back the forwards that an interrupted checkpoint has set aside. Call it before a node starts from `data_directory`.
+pub fn restore_history(data_directory: &Path, wal: &SharedWal) -> anyhow::Result<()> {
+    if let Err(error) = release_history_files(data_directory) {
+        tracing::warn!(%error, "cannot compare the replaced history files with the current ones");
+    }
+    restore_moved_history(data_directory, wal.get_generation()).context("cannot restore the forward history")
 }
 
 pub enum SessionInput {

@@ -23,3 +23,22 @@ fn standby_with_its_history_on_another_volume_gets_in_sync() {
     chain.wait_for_takeover();
     assert_eq!(chain.primary.get("/v1/forwards"), forwards);
 }
+
+#[test]
+fn takeover_has_the_forwards_that_are_damaged_at_the_primary() {
+    let mut chain = create_chain_with_forward();
+    chain.start_standby();
+    chain.standby.stop_process();
+    let path = chain.primary.config.data_directory.join(format!("history/{:020}.forwards1", 0));
+    let damaged_offset = fs::read(&path).unwrap().len() - 1;
+    chain.assert_forwards();
+    chain.primary.wait_for_htlc_count(0);
+    let forwards = chain.primary.get("/v1/forwards");
+    let mut content = fs::read(&path).unwrap();
+    content[damaged_offset] ^= 1;
+    fs::write(&path, content).unwrap();
+    chain.start_standby();
+    chain.primary.kill_process();
+    chain.wait_for_takeover();
+    assert_eq!(chain.primary.get("/v1/forwards"), forwards);
+}

@@ -140,24 +140,27 @@ fn standby_keeps_the_history_files_that_the_primary_has_lost() {
     let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
     let name = format!("history/{:020}.forwards1", 0);
     let [path, standby_path] = [&chain.primary, &chain.standby].map(|member| member.config.data_directory.join(&name));
-    let mut expected_copies = Vec::new();
     for fault in ["none", "flip", "delete"] {
         chain.assert_forwards();
         chain.primary.wait_for_htlc_count(0);
         chain.start_standby();
         chain.standby.stop_process();
-        let mut content = fs::read(&standby_path).unwrap();
-        expected_copies.extend((fault != "none").then(|| content.clone()));
+        let expected_content = fs::read(&standby_path).unwrap();
+        let mut content = expected_content.clone();
         *content.last_mut().unwrap() ^= 1;
         match fault {
             "flip" => fs::write(&path, content).unwrap(),
             "delete" => fs::remove_file(&path).unwrap(),
             _ => {}
         }
+        chain.start_standby();
+        chain.standby.stop_process();
+        let entries = fs::read_dir(&chain.standby.config.data_directory).unwrap();
+        let mut copies = Vec::from_iter(entries.filter_map(|entry| fs::read(entry.unwrap().path().join(&name)).ok()));
+        // Only the loss of the newest file leaves the standby's version outside its history.
+        if fault != "delete" {
+            copies.push(fs::read(&standby_path).unwrap());
+        }
+        assert_eq!(copies, [expected_content], "fault {fault}");
     }
-    chain.start_standby();
-    let entries = fs::read_dir(&chain.standby.config.data_directory).unwrap();
-    let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path().join(&name)));
-    paths.sort();
-    assert_eq!(Vec::from_iter(paths.iter().filter_map(|path| fs::read(path).ok())), expected_copies);
 }
