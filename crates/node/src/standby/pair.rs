@@ -26,6 +26,7 @@ use super::{
     membership::{Membership, get_marker_path},
     messages::{SettingsMessage, SettingsReply},
     primary::{Command, PrimaryHandle},
+    replica::has_records,
 };
 use crate::{config::NodeConfig, reload::Reloader};
 
@@ -84,8 +85,10 @@ impl Pair {
     pub fn open(config: &NodeConfig, keyring: Arc<Keys>, is_joining: bool) -> anyhow::Result<Arc<Self>> {
         let membership = Membership::read_file(&config.data_directory)?;
         let marker_path = get_marker_path(&config.seed_file);
-        let is_joining = is_joining
-            || fs::read(&marker_path).is_ok_and(|content| content == config.get_announced_address().as_bytes());
+        let was_joining =
+            fs::read(&marker_path).is_ok_and(|content| content == config.get_announced_address().as_bytes());
+        // A joining member has no records without a membership, so an operator has put those there.
+        let is_joining = is_joining || (was_joining && membership.is_none() && !has_records(config));
         let is_member = is_joining || membership.is_some() || marker_path.exists();
         let role = match &membership {
             Some(Membership { is_forced: false, session, was_refused, .. }) if session.is_some() || *was_refused => {

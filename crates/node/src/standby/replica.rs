@@ -3,7 +3,7 @@
 use std::{future::pending, path::Path};
 
 use anyhow::{Context, ensure};
-use sablewire_store::{Recovered, SharedWal, WalOptions, witness::get_counter_directory};
+use sablewire_store::{Recovered, SharedWal, Wal, WalOptions, witness::get_counter_directory};
 use sablewire_transport::Connection;
 use tokio::sync::oneshot;
 
@@ -33,6 +33,14 @@ pub fn open_wal(config: &NodeConfig) -> anyhow::Result<(SharedWal, Recovered)> {
     let (wal, recovered) = result.with_context(describe_failure)?;
     resolve_staged_files(&config.data_directory, wal.get_generation()).with_context(describe_failure)?;
     Ok((wal, recovered))
+}
+
+/// Returns whether the WAL is readable and not empty. Unlike [`open_wal`], it leaves the witness as it is.
+pub fn has_records(config: &NodeConfig) -> bool {
+    let result =
+        Wal::open(&config.data_directory, WalOptions { sync_mode: config.wal_sync_mode, ..WalOptions::default() });
+    result
+        .is_ok_and(|(_, recovered)| recovered.snapshot.iter().chain(&recovered.records).any(|bytes| !bytes.is_empty()))
 }
 
 /// Takes back the forwards that an interrupted checkpoint has set aside. Call it before a node starts from `data_directory`.

@@ -117,3 +117,15 @@ fn member_without_its_directory_and_marker_does_not_answer_as_an_empty_node() {
         assert_eq!(status, 503, "{method} {path}: {body}");
     }
 }
+
+#[test]
+fn backup_that_is_restored_on_a_joining_standby_serves() {
+    let mut chain = PairedChain::create(|_| {});
+    chain.primary.run_command(&["backup", chain.standby.directory.join("node.backup").to_str().unwrap()]);
+    chain.primary.kill_process();
+    chain.standby.spawn_process(&["node", "--standby"]);
+    chain.standby.wait_for_role("standby", "disconnected");
+    chain.standby.restore_backup();
+    chain.standby.spawn_process(&["node"]);
+    chain.standby.wait_for_role("primary", "disconnected");
+}
