@@ -22,7 +22,7 @@ use tokio::{
 use super::{
     Pair,
     ledger::{RecordClient, RecordEvent},
-    membership::Membership,
+    membership::{Membership, read_proven_incarnation, write_proven_incarnation},
     messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
     preservation::preserve_directory,
     replica::{ReplicaSession, SessionInput, open_wal, restore_history},
@@ -60,7 +60,15 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     let (mut wal, recovered) = open_wal(&config)?;
     let is_disk_proven = wal.witness.has_predecessor_ended();
     pair.record_disk_proof(is_disk_proven);
-    let is_first_start = pair.get_membership() == Membership::default();
+    if pair.get_membership() == Membership::default() {
+        let (environment, snapshot) =
+            (create_environment(&config, pair.keyring.clone(), None), recovered.snapshot.as_deref());
+        let recover_switch =
+            || Switch::recover(environment, time, DiskState::Current, snapshot, &recovered.records).ok();
+        let switch = is_disk_proven.then(recover_switch).flatten();
+        write_proven_incarnation(&config.data_directory, switch.map(|switch| switch.get_disk_incarnation()))?;
+    }
+    drop(recovered);
     // The next opening finds this one's witness, and would take a volume snapshot for the current disk.
     pair.update_membership(|membership| membership.was_refused |= membership.session.is_none() || !is_disk_proven)?;
     let membership = pair.get_membership();
@@ -71,12 +79,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     }
     reloader.tokens.issue_tokens(config.api.token_generation, has_all_revocations(&wal.witness))?;
     reloader.follow_settings(None)?;
-    let environment = create_environment(&reloader.effective.config, pair.keyring.clone(), None);
-    let recover_switch = move || {
-        Switch::recover(environment, time, DiskState::Current, recovered.snapshot.as_deref(), recovered.records).ok()
-    };
-    let switch = (is_first_start && is_disk_proven).then(recover_switch).flatten();
-    let disk_incarnation = switch.map(|switch| switch.get_disk_incarnation());
+    let disk_incarnation = read_proven_incarnation(&config.data_directory);
     // No request passes `Pair::admit_request`, so none needs a driver.
     let driver = DriverHandle { calls: mpsc::channel(1).0 };
     let api = Arc::new(Api::new(

@@ -18,6 +18,7 @@ use crate::{
 };
 
 const FILE_NAME: &str = "membership";
+const INCARNATION_FILE_NAME: &str = "proven-incarnation";
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
@@ -93,4 +94,16 @@ pub fn force_promotion(config: &NodeConfig) -> anyhow::Result<()> {
         Membership { is_forced: true, was_refused: false, ..membership }.write_file(&config.data_directory)?;
         Ok(wal.close()?)
     })?
+}
+
+/// Records at the first start of a joining member the last grant to its directory, if that has provably lost no write. Later
+/// starts lack the evidence.
+pub fn write_proven_incarnation(data_directory: &Path, incarnation: Option<u64>) -> anyhow::Result<()> {
+    let path = data_directory.join(INCARNATION_FILE_NAME);
+    files::replace_private_file(&path, &encode_frame(&incarnation))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn read_proven_incarnation(data_directory: &Path) -> Option<u64> {
+    read_frame(&mut File::open(data_directory.join(INCARNATION_FILE_NAME)).ok()?).ok()?
 }

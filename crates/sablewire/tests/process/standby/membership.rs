@@ -129,3 +129,23 @@ fn backup_that_is_restored_on_a_joining_standby_serves() {
     chain.standby.spawn_process(&["node"]);
     chain.standby.wait_for_role("primary", "disconnected");
 }
+
+#[test]
+fn second_start_with_the_standby_option_does_not_undo_a_removal() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
+    chain.start_standby();
+    chain.standby.stop_process();
+    let node = &mut chain.primary;
+    node.remove_standby();
+    node.stop_process();
+    kill_ledger(&mut chain.testbed);
+    let mut address = node.config.listen_address;
+    address.set_port(address.port() + 4);
+    node.set_config_value("listen_address", address.to_string());
+    for _ in 0..2 {
+        node.spawn_process(&["node", "--standby"]);
+        node.wait_for_role("standby", "disconnected");
+    }
+    start_ledger(&mut chain.testbed);
+    node.wait_for_role("primary", "absent");
+}
