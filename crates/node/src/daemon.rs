@@ -102,6 +102,7 @@ impl Daemon {
             runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
         )?;
         let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
+        crate::set_hangup_blocked(false);
         let terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));

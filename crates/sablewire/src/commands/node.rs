@@ -1,6 +1,6 @@
 use std::{env, os::unix::process::CommandExt, path::PathBuf, process::Command};
 
-use sablewire_node::{Daemon, ExitReason, find_exit_reason, standby::Demoted};
+use sablewire_node::{Daemon, ExitReason, find_exit_reason, set_hangup_blocked, standby::Demoted};
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -22,6 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    set_hangup_blocked(true);
     let config_path = arguments.file.unwrap_or_else(|| arguments.config_file.get_path());
     let mut daemon = Daemon::load(&config_path).map_err(Failure::InvalidInput)?;
     daemon.is_standby = arguments.standby;
@@ -29,6 +30,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         Some(ExitReason::Superseded) => Failure::InvalidInput(error),
         None if !error.is::<Demoted>() => error.into(),
         Some(ExitReason::Rollback(_)) | None => {
+            set_hangup_blocked(true);
             let mut arguments = env::args_os();
             // This path is valid even if the file has been replaced since the start.
             let cause =

@@ -2,6 +2,7 @@
 
 use std::{fs, process::Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::support::PairedChain;
@@ -179,4 +180,21 @@ fn deposed_primary_answers_no_command_of_an_open_pipeline() {
         tokio::time::timeout(std::time::Duration::from_secs(1), pipeline.create_invoices(create_batch())).await
     });
     assert!(!matches!(result, Ok(Ok(_))), "the deposed primary has answered");
+}
+
+#[test]
+fn reloads_during_a_switchover_end_no_member() {
+    let mut chain = start_chain();
+    let pid = Pid::from_child(&chain.primary.process.as_ref().unwrap().child);
+    std::thread::scope(|scope| {
+        let switchover = scope.spawn(|| {
+            chain.primary.run_command(&["standby", "switchover"]);
+            let process = chain.primary.process.as_mut().unwrap();
+            wait_until("the former primary has started again", || process.read_log().contains("standby started"));
+        });
+        while !switchover.is_finished() {
+            kill_process(pid, Signal::HUP).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(3));
+        }
+    });
 }
