@@ -12,4 +12,12 @@
 
 **Cost.** A stop takes 200 ms longer.
 
-**Remains.** A member of a pair still answers before it stops.
+## Members of a pair
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** `stop` exited with 0 although the last write of a primary or a standby failed.
+- **Cause:** A member answered before it stopped.
+- **Fix:** Every stop request waits for one report, which follows the close of the WAL. This shares its change with
+  K209.
+- **Test:** `stop_of_a_member_fails_if_it_cannot_record_a_clean_stop`. It fails without the fix.
+- **Cost:** The response to a stop of a primary follows its handover.

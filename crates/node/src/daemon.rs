@@ -191,7 +191,7 @@ impl Daemon {
         );
 
         // As a spawned task, the driver is queued behind all connections that became readable together.
-        let result = driver_runtime.block_on(driver_runtime.spawn(driver.run(inputs, calls)));
+        let result = driver_runtime.block_on(driver_runtime.spawn(driver.run(inputs, calls, Arc::clone(&pair))));
         worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
         pair.finish_process(result?)
     }

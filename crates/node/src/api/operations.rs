@@ -8,7 +8,7 @@ use super::{Api, ApiResult};
 
 /// Lets pending responses and settles reach their sockets.
 const STOP_DELAY: Duration = Duration::from_millis(200);
-use crate::driver::DriverHandle;
+use crate::{driver::DriverHandle, termination::stop_process};
 
 impl Api {
     pub(super) async fn get_info(&self) -> ApiResult<NodeInfo> {
@@ -25,39 +25,37 @@ impl Api {
         call.await
     }
 
-    pub(super) fn stop_member(&self) -> ApiResult<StandbyStatus> {
+    pub(super) async fn stop_member(&self) -> ApiResult<StandbyStatus> {
         if !self.pair.is_member() {
             return Err(ApiError::new(ErrorCode::NotFound, "the node has no standby"));
         }
         tracing::info!("stopping on request");
-        let stop = crate::termination::stop_process(self.driver.clone(), self.pair.clone());
+        let (status, stop) = (self.pair.get_status(), stop_process(self.driver.clone(), self.pair.clone()));
         tokio::spawn(async move {
             tokio::time::sleep(STOP_DELAY).await;
             stop.await
         });
-        Ok(self.pair.get_status())
+        self.wait_for_clean_stop().await.map(|()| status)
     }
 
     pub(super) async fn stop_node(&self) -> ApiResult<NodeInfo> {
         if self.pair.is_member() {
             let info = self.get_info().await?;
-            return self.stop_member().map(|_| info);
+            return self.stop_member().await.map(|_| info);
         }
-        let call = self.driver.call(|driver| {
-            driver.switch.set_draining(true);
-            Ok((driver.switch.get_info(), driver.stop_confirmation.subscribe()))
-        });
-        let (info, mut confirmation) = call.await?;
+        let info = self.set_draining(DrainRequest { is_draining: true }).await?;
         tracing::info!("stopping on request");
         let driver = self.driver.clone();
         tokio::spawn(async move {
             tokio::time::sleep(STOP_DELAY).await;
             drop(driver.enqueue_call(|driver| driver.is_stopping = true).await);
         });
-        let result = confirmation.wait_for(|is_confirmed| *is_confirmed).await;
-        result
-            .map(|_| info)
-            .map_err(|_| ApiError::new(ErrorCode::Internal, "the node could not stop cleanly; see its log"))
+        self.wait_for_clean_stop().await.map(|()| info)
+    }
+
+    async fn wait_for_clean_stop(&self) -> ApiResult<()> {
+        let message = "the node could not stop cleanly; see its log";
+        if self.pair.wait_for_stop().await { Ok(()) } else { Err(ApiError::new(ErrorCode::Internal, message)) }
     }
 
     pub(super) async fn set_isolated(&self, isolation: Isolation) -> ApiResult<Isolation> {

@@ -117,7 +117,7 @@ impl Api {
                 build_json_response(match *action {
                     "switchover" => Box::pin(self.pair.switch_over()).await?,
                     "remove" => Box::pin(self.pair.remove_standby()).await?,
-                    _ => self.stop_member()?,
+                    _ => self.stop_member().await?,
                 })
             }
             ("GET", ["metrics"]) => self.render_metrics().await?,

@@ -27,7 +27,9 @@ impl Api {
         let pair = Arc::clone(&self.pair);
         let respond = async {
             let is_for_node = !MEMBER_PATHS.contains(&request.uri().path());
-            let _guard = if is_for_node { Some(pair.admit_request().await?) } else { None };
+            let guard = if is_for_node { Some(pair.admit_request().await?) } else { None };
+            // The response to a stop follows its handover, which must not wait for it.
+            let _guard = guard.filter(|_| request.uri().path() != "/v1/stop");
             self.route_request(request, scope).await
         };
         let mut response = respond.await.unwrap_or_else(build_error_response);

@@ -27,9 +27,9 @@ use sablewire_store::StoreError;
 use sablewire_switch::{ExitReason, Sequence, Switch};
 pub use storage::{DataFiles, Storage};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, oneshot},
     task,
-    time::{Duration, Instant, sleep},
+    time::Instant,
 };
 
 use self::{
@@ -45,11 +45,9 @@ use crate::{
     input::Input,
     limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
     results::ResultWriter,
+    standby::Pair,
     token_store::TokenStore,
 };
-
-/// Lets the response to a stop request reach its socket.
-const STOP_RESPONSE_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Driver {
     pub switch: Switch,
@@ -57,8 +55,6 @@ pub struct Driver {
     now: Timestamp,
     pub wall_time: Timestamp,
     pub is_stopping: bool,
-    /// Becomes true once the clean stop is durable.
-    pub stop_confirmation: watch::Sender<bool>,
     storage: Storage,
     /// The outputs of the records through this one have been dispatched.
     dispatched_sequence: Sequence,
@@ -102,7 +98,6 @@ impl Driver {
             now: clock.read_time().monotonic,
             wall_time: clock.read_time().wall,
             is_stopping: false,
-            stop_confirmation: watch::Sender::new(false),
             storage,
             dispatched_sequence: Sequence::default(),
             committed_replies: VecDeque::new(),
@@ -131,6 +126,29 @@ impl Driver {
         mut self: Box<Self>,
         mut inputs: mpsc::Receiver<Input>,
         mut calls: mpsc::Receiver<Call>,
+        pair: Arc<Pair>,
+    ) -> anyhow::Result<()> {
+        let result = self.run_cycles(&mut inputs, &mut calls).await;
+        let mut storage = self.storage;
+        match result {
+            Err(error) if !pair.is_stop_with_handover(&error) => {
+                return if error.is::<ExitReason>() {
+                    storage.finish_records().await.and(Err(error))
+                } else {
+                    Err(error)
+                };
+            }
+            _ => storage.finish_host_entries().await?,
+        }
+        storage.close()?;
+        pair.report_stop(true).await;
+        result
+    }
+
+    async fn run_cycles(
+        &mut self,
+        inputs: &mut mpsc::Receiver<Input>,
+        calls: &mut mpsc::Receiver<Call>,
     ) -> anyhow::Result<()> {
         // The first commit stores what the switch has concluded from the verdict.
         self.replies
@@ -161,13 +179,9 @@ impl Driver {
             loop {
                 if let Some(reason) = self.commit_batch().await? {
                     tracing::warn!("{reason}");
-                    return self.storage.finish_records().await.and(Err(reason.into()));
+                    return Err(reason.into());
                 }
                 if self.is_stopping && self.replies.is_empty() && self.committed_replies.is_empty() {
-                    self.storage.close()?;
-                    if self.stop_confirmation.send(true).is_ok() {
-                        sleep(STOP_RESPONSE_DELAY).await;
-                    }
                     return Ok(());
                 }
                 let is_stuck = self.is_stopping && self.storage.has_host() && self.storage.get_host_session().is_none();

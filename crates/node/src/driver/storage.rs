@@ -180,7 +180,7 @@ impl Storage {
         Ok(())
     }
 
-    async fn finish_host_entries(&mut self) -> anyhow::Result<()> {
+    pub async fn finish_host_entries(&mut self) -> anyhow::Result<()> {
         let Some(host) = &mut self.host else { return Ok(()) };
         let result = host.finish_entries().await;
         self.record_host_loss(result)

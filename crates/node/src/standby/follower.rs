@@ -37,9 +37,6 @@ const MAX_CONNECTION_COUNT: usize = 256;
 /// The primary uses its second connection only once the standby has prepared its directory.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Lets the response to a stop request reach its socket.
-const STOP_DELAY: Duration = Duration::from_millis(200);
-
 struct Standby<'a> {
     pair: &'a Pair,
     config: Arc<NodeConfig>,
@@ -110,19 +107,21 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     let decision = runtime.block_on(async {
         let result = standby.run().await;
         standby.close_session(&"this member stops following").await;
-        if *pair.is_stopping.borrow() {
-            tokio::time::sleep(STOP_DELAY).await;
-            return result.map(|_| None);
+        let is_stopping = *pair.is_stopping.borrow();
+        let result = result.and_then(|claim| {
+            let claim = claim.filter(|_| !is_stopping);
+            if claim.is_some() {
+                restore_history(&standby.config.data_directory, &standby.wal)?;
+            }
+            standby.wal.close().context("cannot close the WAL").map(|()| claim)
+        });
+        if is_stopping {
+            pair.report_stop(result.is_ok()).await;
         }
         result
     });
     runtime.shutdown_background();
-    let decision = decision?;
-    if decision.is_some() {
-        restore_history(&standby.config.data_directory, &standby.wal)?;
-    }
-    standby.wal.close().context("cannot close the WAL")?;
-    Ok(decision.inspect(|claim| tracing::warn!(?claim, "asking the ledger for the node")))
+    Ok(decision?.inspect(|claim| tracing::warn!(?claim, "asking the ledger for the node")))
 }
 
 /// Drops the connection of anyone but the node itself, such as a peer that still has this address.

@@ -39,6 +39,8 @@ const REQUEST_GRACE: Duration = Duration::from_millis(300);
 
 /// The longest that a switchover waits for the standby to show that it reaches the ledger.
 const LEDGER_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Lets the response to a stop request reach its socket.
+const STOP_RESPONSE_DELAY: Duration = Duration::from_millis(200);
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The error with which a member's process ends when it must be executed again, to follow the other member.
@@ -65,6 +67,7 @@ pub struct Pair {
     /// The standby's newest.
     pub settings_reply: watch::Sender<Option<SettingsReply>>,
     config: Arc<NodeConfig>,
+    is_stop_clean: watch::Sender<Option<bool>>,
     /// `None` while the data directory has no such file.
     membership: Mutex<Option<Membership>>,
     is_member: AtomicBool,
@@ -112,6 +115,7 @@ impl Pair {
             can_standby_reach_ledger: watch::Sender::new(true),
             is_isolated: watch::Sender::new(false),
             is_stopping: watch::Sender::new(false),
+            is_stop_clean: watch::Sender::new(None),
             settings: Mutex::default(),
             settings_reply: watch::Sender::new(None),
             config: Arc::new(config.clone()),
@@ -142,19 +146,35 @@ impl Pair {
         Ok(claim)
     }
 
+    /// Returns whether the driver's `error` means that the other member has the node, or may take it.
+    fn is_handover(&self, error: &anyhow::Error) -> bool {
+        let is_superseded = error.downcast_ref() == Some(&ExitReason::Superseded);
+        error.is::<HandoverPending>() || (is_superseded && self.is_member() && !self.is_second_copy.load(Relaxed))
+    }
+
+    /// Returns whether the driver's `error` is the regular end of a requested stop.
+    pub fn is_stop_with_handover(&self, error: &anyhow::Error) -> bool {
+        self.is_handover(error) && *self.is_stopping.borrow()
+    }
+
     /// Converts the driver's `result` into that of the process.
     pub fn finish_process(&self, result: anyhow::Result<()>) -> anyhow::Result<()> {
         if result.as_ref().is_err_and(|error| error.is::<HandoverPending>()) {
             tracing::warn!("{HandoverPending}");
             return Ok(());
         }
-        let is_superseded = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&ExitReason::Superseded));
-        if !is_superseded || !self.is_member() || self.is_second_copy.load(Relaxed) {
+        if !result.as_ref().is_err_and(|error| self.is_handover(error)) {
             self.primary.get().into_iter().for_each(|primary| primary.wait_for_standby(self.timeouts));
             return result;
         }
-        self.update_membership(|membership| (membership.was_refused, membership.is_forced) = (true, false))?;
-        if *self.is_stopping.borrow() { Ok(()) } else { Err(Demoted.into()) }
+        let result =
+            self.update_membership(|membership| (membership.was_refused, membership.is_forced) = (true, false));
+        if !*self.is_stopping.borrow() {
+            return result.and(Err(Demoted.into()));
+        }
+        // The ledger then refuses the next start once more.
+        result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        Ok(())
     }
 
     /// Reports whether the witness has proved, at an opening of the WAL, that no write is missing.
@@ -302,6 +322,23 @@ impl Pair {
     /// Makes a demotion end the process, and bounds how long a stop waits for the standby and the ledger.
     pub fn request_stop(&self) {
         self.is_stopping.send_replace(true);
+    }
+
+    /// Answers the stop requests, unless an earlier call has. `is_clean` says that the clean stop is durable.
+    pub async fn report_stop(&self, is_clean: bool) {
+        let has_requests = self.is_stop_clean.receiver_count() > 0;
+        if self.is_stop_clean.borrow().is_some() {
+            return;
+        }
+        self.is_stop_clean.send_replace(Some(is_clean));
+        if has_requests {
+            tokio::time::sleep(STOP_RESPONSE_DELAY).await;
+        }
+    }
+
+    /// Returns the argument of [`Self::report_stop`].
+    pub async fn wait_for_stop(&self) -> bool {
+        self.is_stop_clean.subscribe().wait_for(Option::is_some).await.is_ok_and(|is_clean| *is_clean == Some(true))
     }
 
     pub fn set_isolated(&self, is_isolated: bool) {

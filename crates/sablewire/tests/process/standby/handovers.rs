@@ -81,22 +81,52 @@ fn primary_hands_over_when_a_snapshot_stalls() {
     chain.wait_for_takeover();
 }
 
-#[test]
-fn primary_hands_over_when_its_host_daemon_ends() {
+/// Starts the host daemon of `member`, which uses it from its next start.
+fn start_host_daemon(member: &mut Node) -> Process {
+    let directory = member.directory.join("host");
+    member.set_config_value("host_directory", directory.to_str().unwrap());
+    let command = create_command(&member.directory, &["host", "host", "--threads=1"]);
+    let host = Process::spawn(command, member.directory.join("host.log"));
+    wait_until("the host daemon listens", || directory.join("socket").exists());
+    host
+}
+
+fn start_chain_with_hosted_primary() -> (PairedChain, Process) {
     let mut host = None;
     let mut chain = PairedChain::create(|bob| {
-        let directory = bob.directory.join("host");
         bob.set_config_value("standby.failure_timeout_ms", 1000);
-        bob.set_config_value("host_directory", directory.to_str().unwrap());
-        host = Some(Process::spawn(
-            create_command(&bob.directory, &["host", "host", "--threads=1"]),
-            bob.directory.join("host.log"),
-        ));
-        wait_until("the host daemon listens", || directory.join("socket").exists());
+        host = Some(start_host_daemon(bob));
     });
     chain.start_standby();
+    (chain, host.unwrap())
+}
+
+#[test]
+fn primary_hands_over_when_its_host_daemon_ends() {
+    let (mut chain, host) = start_chain_with_hosted_primary();
     drop(host);
     chain.wait_for_takeover();
+}
+
+#[test]
+fn primary_that_hands_over_stops_cleanly() {
+    let (mut chain, _host) = start_chain_with_hosted_primary();
+    chain.primary.stop_process();
+    assert!(!chain.primary.config.data_directory.join("uses-shared-log").exists());
+    chain.wait_for_takeover();
+}
+
+#[test]
+fn stop_of_a_member_fails_if_it_cannot_record_a_clean_stop() {
+    let mut chain = start_chain();
+    for member in [&mut chain.standby, &mut chain.primary] {
+        // The stop replaces this file by a rename.
+        let path = member.config.data_directory.join("wal.origin");
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        let output = create_command(&member.directory, &["stop"]).output().unwrap();
+        let member_status = member.process.as_mut().unwrap().child.wait().unwrap();
+        assert_eq!([output.status.code(), member_status.code()], [Some(3); 2], "{output:?}");
+    }
 }
 
 #[test]
