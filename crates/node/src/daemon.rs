@@ -44,7 +44,7 @@ use crate::{
     results::{ResultDirectory, ResultWriter},
     seed::read_seed_file,
     standby::{Pair, Replication},
-    termination::TerminationSignals,
+    termination::{TerminationSignals, detect_blocked_stop},
     tls::{ServerIdentity, create_acceptor},
     token_store::{TokenStore, has_all_revocations},
     unused_seed,
@@ -191,7 +191,17 @@ impl Daemon {
         );
 
         // As a spawned task, the driver is queued behind all connections that became readable together.
-        let result = driver_runtime.block_on(driver_runtime.spawn(driver.run(inputs, calls, Arc::clone(&pair))));
+        let mut driver_task = driver_runtime.spawn(driver.run(inputs, calls, Arc::clone(&pair)));
+        let result = driver_runtime.block_on(async {
+            let result = tokio::select! {
+                biased;
+                result = &mut driver_task => result,
+                error = detect_blocked_stop(&pair, config.host_directory.as_deref()) => Ok(Err(error)),
+            };
+            driver_task.abort();
+            pair.report_stop(false).await;
+            result
+        });
         worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
         pair.finish_process(result?)
     }

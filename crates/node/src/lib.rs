@@ -19,6 +19,7 @@ mod events;
 mod explain;
 mod frame;
 pub mod history;
+mod host_probe;
 mod input;
 pub mod limits;
 mod logger;

@@ -1,6 +1,6 @@
 //! Turns SIGTERM and SIGINT into a planned stop, like that of `sablewire drain --stop`.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{future::pending, io, path::Path, sync::Arc, time::Duration};
 
 use sablewire_api::STOP_GRACE_MS;
 use tokio::{
@@ -10,6 +10,7 @@ use tokio::{
 
 use crate::{
     driver::{Driver, DriverHandle},
+    host_probe::{PROBE_INTERVAL, probe_host_daemon},
     standby::Pair,
 };
 
@@ -61,5 +62,22 @@ async fn hand_over_or_drain(driver: DriverHandle, pair: Arc<Pair>) {
     };
     while let Ok(false) = driver.call(try_stop).await {
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the error with which the process must end, once a requested stop has outlasted its grace period and the daemon in
+/// `host_directory` does not answer. Nothing is lost then, as after a kill.
+pub async fn detect_blocked_stop(pair: &Pair, host_directory: Option<&Path>) -> anyhow::Error {
+    let Some(directory) = host_directory else { return pending().await };
+    pair.wait_for_stop_request().await;
+    sleep(Duration::from_millis(STOP_GRACE_MS)).await;
+    loop {
+        if let Err(error) = probe_host_daemon(directory).await
+            && !pair.has_reported_stop()
+        {
+            return anyhow::Error::new(error)
+                .context("the host daemon does not run; the next start needs it to recover");
+        }
+        sleep(PROBE_INTERVAL).await;
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sablewire_api::*;
+use tokio::sync::oneshot;
 
 use super::{Api, ApiResult};
 
@@ -38,19 +39,29 @@ impl Api {
         self.wait_for_clean_stop().await.map(|()| status)
     }
 
+    /// The stop starts before anything awaits the driver, which may be unable to commit.
     pub(super) async fn stop_node(&self) -> ApiResult<NodeInfo> {
-        if self.pair.is_member() {
-            let info = self.get_info().await?;
-            return self.stop_member().await.map(|_| info);
-        }
-        let info = self.set_draining(DrainRequest { is_draining: true }).await?;
+        let (standby, (sender, info)) = (self.pair.is_member().then(|| self.pair.get_status()), oneshot::channel());
+        let (is_member, driver, pair) = (standby.is_some(), self.driver.clone(), self.pair.clone());
         tracing::info!("stopping on request");
-        let driver = self.driver.clone();
+        pair.request_stop();
         tokio::spawn(async move {
+            let call = driver.enqueue_call(move |driver| {
+                if !is_member {
+                    driver.switch.set_draining(true);
+                }
+                _ = sender.send(NodeInfo { standby, ..driver.switch.get_info() });
+            });
+            drop(call.await);
             tokio::time::sleep(STOP_DELAY).await;
-            drop(driver.enqueue_call(|driver| driver.is_stopping = true).await);
+            if is_member {
+                stop_process(driver, pair).await
+            } else {
+                drop(driver.enqueue_call(|driver| driver.is_stopping = true).await)
+            }
         });
-        self.wait_for_clean_stop().await.map(|()| info)
+        self.wait_for_clean_stop().await?;
+        DriverHandle::receive_reply(info).await
     }
 
     async fn wait_for_clean_stop(&self) -> ApiResult<()> {

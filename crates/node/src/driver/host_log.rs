@@ -18,6 +18,7 @@ use sablewire_store::{
 use sablewire_switch::Sequence;
 use tokio::{
     io::{Interest, unix::AsyncFd},
+    task::{self, JoinHandle},
     time::{Instant, sleep_until},
 };
 
@@ -57,6 +58,8 @@ pub struct HostLog {
     /// `None` while the daemon does not run.
     attachment: Option<Attachment>,
     next_attach_time: Instant,
+    /// A paused daemon accepts the connection and does not answer, so the request has a thread.
+    pending_attach: Option<JoinHandle<io::Result<Option<Session>>>>,
     /// The index of the first of `unconfirmed`.
     durable_count: u64,
     durable_sequence: Sequence,
@@ -91,6 +94,7 @@ impl HostLog {
 
             attachment: None,
             next_attach_time: Instant::now(),
+            pending_attach: None,
             durable_count: 0,
             durable_sequence: Sequence::default(),
             unconfirmed: [Entry { sequence: Sequence::default(), prefix: &[], bytes: checkpoint.encode_entry() }]
@@ -102,7 +106,7 @@ impl HostLog {
         };
         disable_wakeup_preemption();
         log.client.connect_timeout = Duration::ZERO;
-        log.try_attach()?;
+        log.finish_attach(log.client.attach_session(tail_id, RING_BYTES))?;
         Ok(log)
     }
 
@@ -235,7 +239,11 @@ impl HostLog {
     pub async fn wait_for_wake(&mut self) -> anyhow::Result<()> {
         let Some(Attachment { wake_signal, socket, .. }) = &self.attachment else {
             sleep_until(self.next_attach_time).await;
-            return self.try_attach();
+            let (client, tail_id) = (self.client.clone(), self.tail_id);
+            let spawn_request = || task::spawn_blocking(move || client.attach_session(tail_id, RING_BYTES));
+            let result = self.pending_attach.get_or_insert_with(spawn_request).await;
+            self.pending_attach = None;
+            return self.finish_attach(result?);
         };
         let has_ended = poll_fn(|context| match wake_signal.poll_write_ready(context) {
             Poll::Ready(result) => Poll::Ready(result.map(|mut guard| guard.clear_ready()).map(|()| false)),
@@ -250,9 +258,9 @@ impl HostLog {
     }
 
     /// A daemon that does not run is no error.
-    fn try_attach(&mut self) -> anyhow::Result<()> {
+    fn finish_attach(&mut self, result: io::Result<Option<Session>>) -> anyhow::Result<()> {
         self.next_attach_time = Instant::now() + ATTACH_RETRY_INTERVAL;
-        let session = match self.client.attach_session(self.tail_id, RING_BYTES) {
+        let session = match result {
             Ok(session) => session,
             Err(error) => {
                 tracing::debug!(%error, "cannot reach the host daemon");

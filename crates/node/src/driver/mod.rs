@@ -140,7 +140,8 @@ impl Driver {
             }
             _ => storage.finish_host_entries().await?,
         }
-        storage.close()?;
+        // A paused host daemon must not block the runtime.
+        if storage.has_host() { task::spawn_blocking(|| storage.close()).await? } else { storage.close() }?;
         pair.report_stop(true).await;
         result
     }

@@ -324,16 +324,24 @@ impl Pair {
         self.is_stopping.send_replace(true);
     }
 
+    pub async fn wait_for_stop_request(&self) {
+        _ = self.is_stopping.subscribe().wait_for(|is_stopping| *is_stopping).await;
+    }
+
     /// Answers the stop requests, unless an earlier call has. `is_clean` says that the clean stop is durable.
     pub async fn report_stop(&self, is_clean: bool) {
         let has_requests = self.is_stop_clean.receiver_count() > 0;
-        if self.is_stop_clean.borrow().is_some() {
+        if self.has_reported_stop() {
             return;
         }
         self.is_stop_clean.send_replace(Some(is_clean));
         if has_requests {
             tokio::time::sleep(STOP_RESPONSE_DELAY).await;
         }
+    }
+
+    pub fn has_reported_stop(&self) -> bool {
+        self.is_stop_clean.borrow().is_some()
     }
 
     /// Returns the argument of [`Self::report_stop`].

@@ -57,3 +57,30 @@ fn copy_of_a_hosted_node_leaves_the_session_of_the_original() {
     node.create_invoice();
     assert_eq!(node.process.as_ref().unwrap().read_log().matches("connected to the host daemon").count(), 1);
 }
+
+/// Sends `signal` to the daemon, and stops the node with `command`.
+fn assert_stop_fails_without_loss(signal: Signal, command: &[&str]) {
+    let (testbed, host, mut node) = start_hosted_node();
+    let invoice = node.create_invoice();
+    kill_process(Pid::from_child(&host.child), signal).unwrap();
+    assert_eq!(create_command(&node.directory, command).output().unwrap().status.code(), Some(3));
+    let child = &mut node.process.as_mut().unwrap().child;
+    wait_until("the node has exited", || child.try_wait().unwrap().is_some());
+    assert_eq!(child.wait().unwrap().code(), Some(3));
+    assert!(node.process.as_ref().unwrap().read_log().contains("the next start needs it"));
+    drop(host);
+    let path = testbed.directory.path();
+    let _host = Process::spawn(create_command(path, &["host", "host", "--threads=1"]), path.join("host.log"));
+    node.restart();
+    assert_status(&node.get_invoice(&invoice), "open");
+}
+
+#[test]
+fn stop_commands_end_a_node_whose_daemon_is_down() {
+    assert_stop_fails_without_loss(Signal::KILL, &["drain", "--stop", "--timeout-seconds=20"]);
+}
+
+#[test]
+fn stop_ends_a_node_whose_daemon_is_paused() {
+    assert_stop_fails_without_loss(Signal::STOP, &["stop", "--timeout-seconds=20"]);
+}

@@ -7,6 +7,8 @@ use crate::{
     deadline::Deadline, failure::CommandResult, node_connection::NodeConnection, pending_htlcs::describe_pending_htlcs,
 };
 
+const RESPONSE_MARGIN: Duration = Duration::from_millis(500);
+
 /// Refuses new HTLCs and waits for the pending ones to resolve.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,6 +35,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let can_skip_drain = |error: &ClientError| {
             arguments.stop && matches!(error, ClientError::Api(error) if error.code == ErrorCode::NotPrimary)
         };
+        let drain = async {
         match deadline.limit_request(client.set_draining(!arguments.resume)).await? {
             Err(error) if !can_skip_drain(&error) => return Err(error.into()),
             _ => {}
@@ -59,11 +62,16 @@ pub fn run(arguments: Arguments) -> CommandResult {
             );
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
+anyhow::Ok(())
+};
         if arguments.stop {
+            // A node that cannot commit answers neither request, and must get the stop all the same.
+            tokio::time::timeout(Duration::from_millis(STOP_GRACE_MS) + RESPONSE_MARGIN, drain).await.unwrap_or(Ok(()))?;
             deadline.limit_request(super::stop::stop_node(&client)).await??;
         } else {
+            drain.await?;
             anyhow::ensure!(
-                deadline.limit_request(client.get_info()).await??.is_draining,
+                arguments.resume || deadline.limit_request(client.get_info()).await??.is_draining,
                 "the node is no longer draining, because of a takeover, a restart or `drain --resume`"
             );
         }
