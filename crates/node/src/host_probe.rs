@@ -1,10 +1,18 @@
 //! Tells whether the host daemon answers, apart from the driver, whose calls wait for that daemon.
 
-use std::{io, path::Path, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use sablewire_host::HostClient;
 use sablewire_store::shared::TailServer;
-use tokio::{task, time::timeout};
+use tokio::{
+    sync::watch,
+    task,
+    time::{sleep, timeout},
+};
 
 /// The request needs no write, so only a paused daemon takes this long.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,4 +26,19 @@ pub async fn probe_host_daemon(directory: &Path) -> io::Result<()> {
         Err(error) if !matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe) => Err(error),
         _ => Ok(()),
     }
+}
+
+/// Publishes whether the daemon in `directory` answers, for as long as the current runtime exists.
+pub fn monitor_host_daemon(directory: Option<PathBuf>) -> watch::Receiver<bool> {
+    let (sender, receiver) = watch::channel(true);
+    if let Some(directory) = directory {
+        tokio::spawn(async move {
+            loop {
+                let is_reachable = probe_host_daemon(&directory).await.is_ok();
+                sender.send_if_modified(|value| std::mem::replace(value, is_reachable) != is_reachable);
+                sleep(PROBE_INTERVAL).await;
+            }
+        });
+    }
+    receiver
 }

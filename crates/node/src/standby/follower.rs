@@ -1,6 +1,9 @@
 //! A process while it is the standby. It has no switch: it stores what the primary sends, and watches it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use sablewire_api::StandbyState;
@@ -28,8 +31,9 @@ use super::{
     replica::{ReplicaSession, SessionInput, open_wal, restore_history},
 };
 use crate::{
-    api::Api, config::NodeConfig, driver::DriverHandle, environment::create_environment, reload::Reloader,
-    termination::TerminationSignals, tls::create_acceptor, token_store::has_all_revocations,
+    api::Api, config::NodeConfig, driver::DriverHandle, environment::create_environment,
+    host_probe::monitor_host_daemon, reload::Reloader, termination::TerminationSignals, tls::create_acceptor,
+    token_store::has_all_revocations,
 };
 
 /// Of each listener.
@@ -145,6 +149,7 @@ impl Standby<'_> {
         let mut ledger = RecordClient::new(Arc::clone(&self.pair.keyring), &self.config.ledger);
         ledger.tokens = Some(Arc::clone(&self.reloader.tokens));
         let mut synced_session = None;
+        let mut is_host_reachable = monitor_host_daemon(self.config.host_directory.clone());
         let mut terminations = TerminationSignals::install()?;
         let (mut is_stopping, mut is_isolated) = (self.pair.is_stopping.subscribe(), self.pair.is_isolated.subscribe());
         tracing::info!(listen_address = %self.config.listen_address, api_address = %self.config.api.listen_address, "standby started");
@@ -189,6 +194,11 @@ impl Standby<'_> {
                     self.reload_config();
                     // Its answer makes the client publish a new token generation.
                     is_reachable.then(|| ledger.send_request(StandbyRequest::Query));
+                    None
+                }
+                Ok(()) = is_host_reachable.changed() => {
+                    self.pair.is_standby_host_down.store(!*is_host_reachable.borrow(), Relaxed);
+                    self.report_host_status();
                     None
                 }
                 () = sleep_until(deadline) => None,
@@ -248,6 +258,11 @@ impl Standby<'_> {
             .for_each(|session| session.send_message(&StandbyMessage::LedgerStatus { is_reachable }));
     }
 
+    fn report_host_status(&mut self) {
+        let is_reachable = !self.pair.is_standby_host_down.load(Relaxed);
+        self.session.iter_mut().for_each(|session| session.send_message(&StandbyMessage::HostStatus { is_reachable }));
+    }
+
     async fn handle_connection(&mut self, hello: Hello, connection: Connection) -> anyhow::Result<()> {
         match (hello, &mut self.session) {
             (Hello::Checkpoints(id), Some(session)) if self.follower.get_session() == Some(id) => {
@@ -265,6 +280,7 @@ impl Standby<'_> {
                     self.start_session(start, connection).await?;
                     let is_reachable = *self.pair.is_ledger_reachable.borrow();
                     self.report_ledger_status(is_reachable);
+                    self.report_host_status();
                 }
             }
         }
@@ -278,7 +294,7 @@ impl Standby<'_> {
         let membership = self.pair.get_membership();
         // The verdict describes the WAL at its opening.
         let has_data = membership.session.is_some() || self.wal.witness.get_verdict() != Verdict::Empty;
-        self.pair.may_be_rolled_back.store(false, std::sync::atomic::Ordering::Relaxed);
+        self.pair.may_be_rolled_back.store(false, Relaxed);
         if membership.lineage != start.lineage && has_data {
             preserve_directory(&self.config.data_directory, self.wal.get_generation())
                 .context("cannot keep the previous state")?;

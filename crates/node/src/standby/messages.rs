@@ -71,6 +71,10 @@ pub enum StandbyMessage {
     LedgerStatus {
         is_reachable: bool,
     },
+    /// Starts each connection, and follows each change. A takeover needs the standby's host daemon, if it has one.
+    HostStatus {
+        is_reachable: bool,
+    },
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -41,6 +41,7 @@ const REQUEST_GRACE: Duration = Duration::from_millis(300);
 const LEDGER_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets the response to a stop request reach its socket.
 const STOP_RESPONSE_DELAY: Duration = Duration::from_millis(200);
+const STANDBY_HOST_FAULT: &str = "the standby's host daemon does not answer, so it cannot take over";
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The error with which a member's process ends when it must be executed again, to follow the other member.
@@ -61,6 +62,8 @@ pub struct Pair {
     pub(super) is_ledger_reachable: watch::Sender<bool>,
     /// The standby's newest report to this primary.
     pub(super) can_standby_reach_ledger: watch::Sender<bool>,
+    /// The standby's host daemon does not answer.
+    pub(super) is_standby_host_down: AtomicBool,
     pub(super) is_isolated: watch::Sender<bool>,
     pub(super) is_stopping: watch::Sender<bool>,
     pub(super) settings: Mutex<SettingsMessage>,
@@ -113,6 +116,7 @@ impl Pair {
             primary: OnceLock::new(),
             is_ledger_reachable: watch::Sender::new(false),
             can_standby_reach_ledger: watch::Sender::new(true),
+            is_standby_host_down: false.into(),
             is_isolated: watch::Sender::new(false),
             is_stopping: watch::Sender::new(false),
             is_stop_clean: watch::Sender::new(None),
@@ -141,6 +145,7 @@ impl Pair {
             return Ok(Some(if self.get_membership().is_forced { DiskClaim::Forced } else { DiskClaim::Current }));
         }
         let claim = follow_primary(self, reloader, time)?;
+        self.is_standby_host_down.store(false, Relaxed);
         let state = if self.is_member() { StandbyState::Disconnected } else { StandbyState::Absent };
         self.update_status(|status| (status.role, status.state) = (MemberRole::Candidate, state));
         Ok(claim)
@@ -250,6 +255,9 @@ impl Pair {
             primary.send_command(Command::CheckLedger);
             if timeout(LEDGER_CHECK_TIMEOUT, reports.changed()).await.is_err() || !*reports.borrow() {
                 return Err(ApiError::new(ErrorCode::Unavailable, "the standby cannot reach the ledger"));
+            }
+            if self.is_standby_host_down.load(Relaxed) {
+                return Err(ApiError::new(ErrorCode::Unavailable, STANDBY_HOST_FAULT));
             }
         }
         self.hand_over().await
@@ -416,6 +424,7 @@ impl Pair {
             (self.is_storage_stalled.load(Relaxed), "this member's disk or host daemon has stalled"),
             (!*self.is_ledger_reachable.borrow(), "this member cannot reach the ledger, which a failover needs"),
             (!*self.can_standby_reach_ledger.borrow(), "the standby cannot reach the ledger, so it cannot take over"),
+            (self.is_standby_host_down.load(Relaxed), STANDBY_HOST_FAULT),
         ];
         faults.into_iter().find_map(|(has_fault, message)| (has_fault && self.is_member()).then_some(message))
     }

@@ -305,6 +305,9 @@ impl Primary {
                     Ok(Some(StandbyMessage::LedgerStatus { is_reachable })) => {
                         self.pair.can_standby_reach_ledger.send_replace(is_reachable);
                     }
+                    Ok(Some(StandbyMessage::HostStatus { is_reachable })) => {
+                        self.pair.is_standby_host_down.store(!is_reachable, Relaxed);
+                    }
                     Ok(None) => {}
                     Err(error) => self.close_link(&error),
                 },

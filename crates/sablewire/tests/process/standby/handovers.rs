@@ -228,3 +228,22 @@ fn reloads_during_a_switchover_end_no_member() {
         }
     });
 }
+
+#[test]
+fn members_warn_while_the_host_daemon_of_the_standby_is_down() {
+    let mut chain = create_chain();
+    let host = start_host_daemon(&mut chain.standby);
+    chain.start_standby();
+    drop(host);
+    [&chain.primary, &chain.standby].iter().for_each(|member| wait_for_warning(member, "the standby's host daemon"));
+    assert!(!create_command(&chain.primary.directory, &["standby", "switchover"]).output().unwrap().status.success());
+    let _host = start_host_daemon(&mut chain.standby);
+    wait_until("the warning has ended", || chain.primary.get("/v1/standby")["warning"].is_null());
+}
+
+#[track_caller]
+fn wait_for_warning(member: &Node, expected_text: &str) {
+    let has_warning =
+        |status: &serde_json::Value| status["warning"].as_str().is_some_and(|text| text.contains(expected_text));
+    wait_for_value("the member warns", || member.get_standby_status(), has_warning);
+}
