@@ -302,9 +302,7 @@ impl Primary {
                     Ok(Some(StandbyMessage::Acknowledgement(sequence))) => self.handle_acknowledgement(sequence)?,
                     Ok(Some(StandbyMessage::Settings(reply))) => _ = self.pair.settings_reply.send_replace(Some(reply)),
                     Ok(Some(StandbyMessage::Probe(probe_id))) => self.shared.confirm_probe(probe_id),
-                    Ok(Some(StandbyMessage::LedgerStatus { is_reachable })) => {
-                        self.pair.can_standby_reach_ledger.send_replace(is_reachable);
-                    }
+                    Ok(Some(StandbyMessage::LedgerStatus { is_reachable })) => self.handle_ledger_status(is_reachable),
                     Ok(Some(StandbyMessage::HostStatus { is_reachable })) => {
                         self.pair.is_standby_host_down.store(!is_reachable, Relaxed);
                     }
@@ -467,10 +465,19 @@ impl Primary {
         let stall_ms = self.storage_monitor.stall_ms.max(now_ms - self.local_progress.1);
         let is_stalled = stall_ms > DISK_STALL_TIMEOUT_COUNT * self.pair.timeouts.failure_ms;
         self.pair.is_storage_stalled.store(is_stalled, Relaxed);
-        if is_stalled && state.replicator.start_handover(now_ms) {
-            tracing::warn!(stall_ms, "the disk or the host daemon has stalled");
+        if is_stalled && self.reported_state == ReplicationState::InSync {
+            self.link.iter_mut().for_each(|link| link.enqueue_message(&PrimaryMessage::CheckLedger));
         }
         Ok(())
+    }
+
+    /// A handover ends the session, so a stalled primary starts one only if the standby can complete it now.
+    fn handle_ledger_status(&mut self, is_reachable: bool) {
+        self.pair.can_standby_reach_ledger.send_replace(is_reachable);
+        let can_take_over = is_reachable && !self.pair.is_standby_host_down.load(Relaxed);
+        if can_take_over && self.pair.is_storage_stalled.load(Relaxed) && self.shared.start_handover(&self.pair) {
+            tracing::warn!("the disk or the host daemon has stalled");
+        }
     }
 
     fn handle_command(&mut self, command: Command) -> anyhow::Result<()> {

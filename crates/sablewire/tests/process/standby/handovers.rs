@@ -247,3 +247,13 @@ fn wait_for_warning(member: &Node, expected_text: &str) {
         |status: &serde_json::Value| status["warning"].as_str().is_some_and(|text| text.contains(expected_text));
     wait_for_value("the member warns", || member.get_standby_status(), has_warning);
 }
+
+#[test]
+fn pair_serves_after_a_restart_of_the_host_daemon_during_a_ledger_outage() {
+    let (mut chain, host) = start_chain_with_hosted_primary();
+    kill_ledger(&mut chain.testbed);
+    drop(host);
+    wait_for_warning(&chain.primary, "has stalled");
+    let _host = start_host_daemon(&mut chain.primary);
+    chain.primary.create_invoice();
+}
