@@ -103,13 +103,22 @@ impl Daemon {
         )?;
         let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
         crate::set_hangup_blocked(false);
-        let terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
+        let mut terminations = driver_runtime.block_on(async { TerminationSignals::install() })?;
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let pair = Pair::open(&config, Arc::clone(&keyring), is_standby)?;
         let tokens = TokenStore::new(seed, config_path.clone(), config.data_directory.clone());
         let mut reloader = Box::new(Reloader::new(config_path, config, Arc::clone(&tokens), tls, logger, hangups));
+        // A member opens its WAL again at each change of its role, which an outage of the host daemon can cause.
+        let host_directory = reloader.effective.config.host_directory.clone().filter(|_| pair.is_member());
+        let mut wait_for_host = || {
+            host_directory
+                .as_deref()
+                .map_or(Ok(()), |directory| driver_runtime.block_on(terminations.wait_for_host_daemon(directory)))
+        };
+        wait_for_host()?;
         let Some(disk_claim) = pair.wait_until_candidate(&mut reloader, clock.read_time())? else { return Ok(()) };
+        wait_for_host()?;
         reloader.effective.apply_inherited_settings()?;
         let config = reloader.effective.config.clone();
         let mut instance_lock = acquire_instance_lock(&config.data_directory);

@@ -42,3 +42,18 @@ pub fn monitor_host_daemon(directory: Option<PathBuf>) -> watch::Receiver<bool> 
     }
     receiver
 }
+
+/// Returns once the daemon in `directory` runs.
+pub async fn wait_for_host_daemon(directory: &Path) {
+    use io::ErrorKind::*;
+    let mut has_warned = false;
+    // The opening of the WAL reports any other error, which waiting would not cure.
+    while let Err(error) = probe_host_daemon(directory).await
+        && matches!(error.kind(), ConnectionRefused | NotFound | TimedOut)
+    {
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(%error, "waiting for the host daemon");
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+}

@@ -10,7 +10,7 @@ use tokio::{
 
 use crate::{
     driver::{Driver, DriverHandle},
-    host_probe::{PROBE_INTERVAL, probe_host_daemon},
+    host_probe::{PROBE_INTERVAL, probe_host_daemon, wait_for_host_daemon},
     standby::Pair,
 };
 
@@ -32,6 +32,18 @@ impl TerminationSignals {
         tokio::select! {
             _ = self.terminations.recv() => "SIGTERM",
             _ = self.interrupts.recv() => "SIGINT",
+        }
+    }
+
+    /// Fails if a signal arrives while the daemon in `directory` does not run.
+    pub async fn wait_for_host_daemon(&mut self, directory: &Path) -> anyhow::Result<()> {
+        // An earlier signal must stay pending if there is no wait.
+        if probe_host_daemon(directory).await.is_ok() {
+            return Ok(());
+        }
+        tokio::select! {
+            () = wait_for_host_daemon(directory) => Ok(()),
+            name = self.receive_signal() => anyhow::bail!("stopping on {name}, while the host daemon does not run"),
         }
     }
 

@@ -106,6 +106,12 @@ fn primary_hands_over_when_its_host_daemon_ends() {
     let (mut chain, host) = start_chain_with_hosted_primary();
     drop(host);
     chain.wait_for_takeover();
+    let process = chain.standby.process.as_mut().unwrap();
+    // A single opening of the WAL gives up after 10 s.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    assert_eq!(process.child.try_wait().unwrap(), None);
+    let _host = start_host_daemon(&mut chain.standby);
+    chain.wait_until_in_sync();
 }
 
 #[test]
