@@ -45,7 +45,7 @@ use crate::{
     input::Input,
     limits::{MAX_CALL_COUNT, MAX_INPUT_COUNT},
     results::ResultWriter,
-    standby::Pair,
+    standby::{Pair, ReservedForPair},
     token_store::TokenStore,
 };
 
@@ -334,5 +334,5 @@ impl Driver {
 /// Returns why the node stopped, if it was for another process or for a rollback of its memory.
 pub fn find_exit_reason(error: &anyhow::Error) -> Option<ExitReason> {
     let is_locked = matches!(error.downcast_ref(), Some(StoreError::CopyInUse { .. } | StoreError::Locked { .. }));
-    error.downcast_ref().copied().or(is_locked.then_some(ExitReason::Superseded))
+    error.downcast_ref().copied().or((is_locked || error.is::<ReservedForPair>()).then_some(ExitReason::Superseded))
 }

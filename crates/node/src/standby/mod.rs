@@ -25,6 +25,6 @@ mod storage_probe;
 pub use membership::{force_promotion, read_partner_api_address};
 pub(crate) use messages::{SettingsMessage, SettingsReply};
 pub use pair::Demoted;
-pub(crate) use pair::Pair;
+pub(crate) use pair::{Pair, ReservedForPair};
 pub(crate) use replication::Replication;
 pub(crate) use settings::{EffectiveConfig, FILE_NAME as SETTINGS_FILE_NAME};

@@ -42,12 +42,19 @@ const LEDGER_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets the response to a stop request reach its socket.
 const STOP_RESPONSE_DELAY: Duration = Duration::from_millis(200);
 const STANDBY_HOST_FAULT: &str = "the standby's host daemon does not answer, so it cannot take over";
+const PROMOTION_HINT: &str =
+    "if that data is lost, stop this process and run `sablewire standby promote --accept-data-loss`";
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The error with which a member's process ends when it must be executed again, to follow the other member.
 #[derive(Debug, thiserror::Error)]
 #[error("the other member is the primary")]
 pub struct Demoted;
+
+/// Replaces [`ExitReason::Superseded`] where the ledger's refusal does not show that another process runs.
+#[derive(Debug, thiserror::Error)]
+#[error("the ledger reserves this node for its members at {0} and {1}, which may have newer data; {PROMOTION_HINT}")]
+pub struct ReservedForPair(pub(super) String, pub(super) String);
 
 /// Ends the driver of a stopping primary. Its session stays in sync, so the standby can still take over.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +85,8 @@ pub struct Pair {
     pub(super) may_be_rolled_back: AtomicBool,
     /// Another process at this member's address has kept the node.
     pub(super) is_second_copy: AtomicBool,
+    /// Set while the ledger's record has two other members, and this process has had neither a grant nor a contest.
+    pub(super) reservation: Mutex<Option<ReservedForPair>>,
     pub(super) is_storage_stalled: AtomicBool,
     /// The data directory started empty and has had no grant, although another one may have the node's records.
     pub may_replace_lost_disk: AtomicBool,
@@ -127,6 +136,7 @@ impl Pair {
             is_member: is_member.into(),
             may_be_rolled_back: false.into(),
             is_second_copy: false.into(),
+            reservation: Mutex::default(),
             is_storage_stalled: false.into(),
             may_replace_lost_disk: false.into(),
             status: watch::Sender::new(status),
@@ -170,7 +180,11 @@ impl Pair {
         }
         if !result.as_ref().is_err_and(|error| self.is_handover(error)) {
             self.primary.get().into_iter().for_each(|primary| primary.wait_for_standby(self.timeouts));
-            return result;
+            let reservation = self.reservation.lock().unwrap().take();
+            return result.map_err(|error| match (error.downcast_ref(), reservation) {
+                (Some(ExitReason::Superseded), Some(reservation)) => reservation.into(),
+                _ => error,
+            });
         }
         let result =
             self.update_membership(|membership| (membership.was_refused, membership.is_forced) = (true, false));
@@ -204,8 +218,15 @@ impl Pair {
         let status = self.confirm_status().await;
         let message = match (status.role, status.partner_address) {
             (MemberRole::Primary, _) => return Ok(guard),
+            (MemberRole::Standby, Some(address)) if status.state == StandbyState::Disconnected => {
+                format!(
+                    "this member is a standby, and waits for the member at {address}, which may have newer data; {PROMOTION_HINT}"
+                )
+            }
             (MemberRole::Standby, Some(address)) => format!("this member is the standby of the primary at {address}"),
-            (MemberRole::Standby, None) => "this member is a standby, and has not reached a primary".into(),
+            (MemberRole::Standby, None) => format!(
+                "this member is a standby, and has not reached a primary, which may have newer data; {PROMOTION_HINT}"
+            ),
             (MemberRole::Candidate, _) => "the ledger has not confirmed that this member is the primary".into(),
         };
         Err(ApiError::new(ErrorCode::NotPrimary, message))

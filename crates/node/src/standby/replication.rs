@@ -8,6 +8,7 @@ use sablewire_switch::{Sequence, Switch};
 
 use super::{
     Pair,
+    pair::ReservedForPair,
     primary::{Command, PrimaryHandle},
     storage_probe::StorageProbe,
 };
@@ -100,6 +101,7 @@ impl Replication {
             LedgerEvent::Ownership(Ownership::Refused) => {
                 let has_other_owner = self.is_contested || switch.get_grant().is_some();
                 self.pair.is_second_copy.store(has_other_owner && !self.is_partner_primary, Relaxed);
+                self.pair.reservation.lock().unwrap().take_if(|_| has_other_owner);
                 // The connections stay open until the peers have heard of the new primary.
                 return !self.primary.as_ref().is_some_and(|primary| primary.is_handing_over());
             }
@@ -112,6 +114,9 @@ impl Replication {
     fn handle_standby_event(&mut self, event: &StandbyEvent, switch: &Switch) -> anyhow::Result<()> {
         if let StandbyEvent::Record(record) = event {
             self.is_partner_primary = record.primary.address != self.pair.member.address;
+            let standby = record.standby.as_ref().filter(|_| record.find_partner(&self.pair.member.address).is_none());
+            *self.pair.reservation.lock().unwrap() =
+                standby.map(|standby| ReservedForPair(record.primary.address.clone(), standby.address.clone()));
         }
         match (event, switch.get_grant()) {
             (StandbyEvent::Record(record), None) => {

@@ -149,3 +149,31 @@ fn second_start_with_the_standby_option_does_not_undo_a_removal() {
     start_ledger(&mut chain.testbed);
     node.wait_for_role("primary", "absent");
 }
+
+#[test]
+fn restore_after_the_loss_of_both_members_names_the_promotion() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 5000));
+    chain.start_standby();
+    let node = &mut chain.primary;
+    node.create_backup();
+    node.pause_process();
+    chain.standby.kill_process();
+    let mut address = node.config.listen_address;
+    for port in [address.port() + 4, address.port()] {
+        node.restore_backup();
+        _ = fs::remove_file(node.directory.join("seed.paired"));
+        address.set_port(port);
+        node.set_config_value("listen_address", address.to_string());
+        if address != node.config.listen_address {
+            assert_command_fails(&node.directory, &["node"], 2, "standby promote");
+        }
+    }
+    node.spawn_process(&["node"]);
+    node.wait_for_role("standby", "disconnected");
+    let (_, body) = node.send_request(&node.derive_admin_token(0), "GET", "/v1/getinfo", "");
+    assert!(body.contains("standby promote"), "{body}");
+    node.stop_process();
+    node.run_command(&["standby", "promote", "--accept-data-loss"]);
+    node.restart();
+    node.wait_for_channels(2);
+}
