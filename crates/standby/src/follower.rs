@@ -46,6 +46,16 @@ impl Follower {
         is_newer
     }
 
+    /// Returns whether `session` continues on a new connection. That is a stalled link to the ledger and the primary, because
+    /// no claim has been returned. The caller must have received the session's records itself, in this process.
+    pub fn resume_session(&mut self, session: SessionId, now_ms: u64) -> bool {
+        let is_resumed = self.replica == ReplicaState { session: Some(session), is_current: true };
+        if is_resumed {
+            self.heard_at_ms = Some(now_ms);
+        }
+        is_resumed
+    }
+
     /// Reports that a checkpoint of the session is durable, together with every record received after it.
     pub fn complete_checkpoint(&mut self) {
         self.replica.is_current = true;

@@ -49,6 +49,8 @@ struct Standby<'a> {
     wal: SharedWal,
     follower: Follower,
     session: Option<ReplicaSession>,
+    /// Of the last session, while it has no connection.
+    resumable_sequence: Option<u64>,
     is_ledger_check_due: bool,
     start_time: Instant,
     /// Of the last grant to a joining member's directory, if that has provably lost no write.
@@ -102,6 +104,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         wal,
         follower,
         session: None,
+        resumable_sequence: None,
         is_ledger_check_due: false,
         start_time: Instant::now(),
         disk_incarnation,
@@ -269,6 +272,16 @@ impl Standby<'_> {
                 session.start_checkpoints(connection, &self.config.data_directory);
             }
             (Hello::Checkpoints(_), _) => {}
+            (Hello::Resume(id), _) if self.pair.get_membership().session == Some(id) => {
+                self.close_session(&"the primary has connected again").await;
+                if let Some(sequence) = self.resumable_sequence.take()
+                    && self.follower.resume_session(id, self.read_time_ms())
+                {
+                    tracing::info!("continuing the session with the primary");
+                    self.adopt_session(ReplicaSession::resume(connection, sequence))?;
+                }
+            }
+            (Hello::Resume(_), _) => {}
             (Hello::Records(start), _) => {
                 ensure!(
                     start.storage_version <= STORAGE_VERSION,
@@ -278,9 +291,6 @@ impl Standby<'_> {
                 let timeouts = Timeouts { failure_ms: start.failure_timeout_ms };
                 if self.follower.accept_session(start.session, timeouts, self.read_time_ms()) {
                     self.start_session(start, connection).await?;
-                    let is_reachable = *self.pair.is_ledger_reachable.borrow();
-                    self.report_ledger_status(is_reachable);
-                    self.report_host_status();
                 }
             }
         }
@@ -310,10 +320,15 @@ impl Standby<'_> {
         self.reloader.effective.discard_differences_from(&start.primary.address);
         self.pair.update_status(|status| status.state = StandbyState::CatchingUp);
         tracing::info!(primary = start.primary.address, start.session.incarnation, "following the primary");
-        self.session
-            .insert(ReplicaSession::new(connection, start.sequence))
-            .write_and_acknowledge(&mut self.wal)
-            .map(drop)
+        self.adopt_session(ReplicaSession::new(connection, start.sequence))
+    }
+
+    fn adopt_session(&mut self, session: ReplicaSession) -> anyhow::Result<()> {
+        self.session.insert(session).write_and_acknowledge(&mut self.wal)?;
+        let is_reachable = *self.pair.is_ledger_reachable.borrow();
+        self.report_ledger_status(is_reachable);
+        self.report_host_status();
+        Ok(())
     }
 
     async fn handle_session_input(&mut self, input: anyhow::Result<SessionInput>) -> anyhow::Result<Option<DiskClaim>> {
@@ -371,6 +386,7 @@ impl Standby<'_> {
     async fn close_session(&mut self, reason: &dyn std::fmt::Display) {
         if let Some(session) = self.session.take() {
             tracing::warn!(%reason, "the session with the primary has ended");
+            self.resumable_sequence = session.get_durable_sequence();
             session.close().await;
             self.follower.end_session();
             self.pair.update_status(|status| status.state = StandbyState::Disconnected);

@@ -34,6 +34,8 @@ pub enum Hello {
     Records(SessionStart),
     /// The standby sends an [`Inventory`], and then one [`CheckpointRequest`] at a time.
     Checkpoints(SessionId),
+    /// Like `Records`, for a session that has lost its connections. The primary repeats the unacknowledged records.
+    Resume(SessionId),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -44,6 +44,7 @@ const DISK_STALL_TIMEOUT_COUNT: u64 = 5;
 pub enum Command {
     Connect(Member),
     Connected(Member, Result<Box<(Connection, Connection)>, TransportError>),
+    Reconnected(Result<Box<(Connection, Connection)>, TransportError>),
     SendSettings,
     CheckLedger,
 }
@@ -110,6 +111,9 @@ impl PrimaryHandle {
                     ledger,
                     link,
                     is_dialing,
+                    standby: None,
+                    unacknowledged_records: Vec::new(),
+                    link_checked_at_ms: 0,
                     reported_state,
                     has_reported_recovery: false,
                     state_changed_at_ms,
@@ -250,6 +254,21 @@ struct Link {
 }
 
 impl Link {
+    fn new(session: SessionId, (mut records, other): (Connection, Connection), hello: &Hello) -> Self {
+        records.writer.enqueue_value(hello);
+        let (_checkpoints, is_flushed, is_heartbeat_due, has_sent_handover, sent_probe_id) = Default::default();
+        Self {
+            session,
+            records,
+            unused_connection: Some(other),
+            _checkpoints,
+            is_flushed,
+            is_heartbeat_due,
+            has_sent_handover,
+            sent_probe_id,
+        }
+    }
+
     fn enqueue_message(&mut self, message: &PrimaryMessage) {
         self.records.writer.enqueue_value(message);
         self.is_flushed = false;
@@ -276,6 +295,12 @@ struct Primary {
     ledger: RecordClient,
     link: Option<Link>,
     is_dialing: bool,
+    /// Of the last session.
+    standby: Option<Member>,
+    /// The records for which outputs wait, except the unsent ones. A new connection of the session repeats them.
+    unacknowledged_records: Vec<Record>,
+    /// When the link last needed no new connection, or one was being dialed.
+    link_checked_at_ms: u64,
     reported_state: ReplicationState,
     has_reported_recovery: bool,
     state_changed_at_ms: u64,
@@ -338,7 +363,8 @@ impl Primary {
             (records, guard.unsent_bytes) = (mem::take(&mut guard.unsent_records), 0);
         }
         let (probe_id, has_link_recovered) = (guard.requested_probe_id, guard.replicator.has_link_recovered());
-        if guard.replicator.get_release_limit().is_none() {
+        let release_limit = guard.replicator.get_release_limit();
+        if release_limit.is_none() {
             shared.confirm_probe(probe_id);
         }
         if mem::replace(&mut self.has_reported_recovery, has_link_recovered) != has_link_recovered
@@ -351,7 +377,7 @@ impl Primary {
         request.into_iter().for_each(|request| self.ledger.send_request(request));
         if let Some(link) = self.link.as_mut().filter(|link| link.is_flushed) {
             if mem::take(&mut link.is_heartbeat_due) || !records.is_empty() {
-                link.enqueue_message(&PrimaryMessage::Records(records));
+                link.enqueue_message(&PrimaryMessage::Records(records.clone()));
             }
             if mem::replace(&mut link.sent_probe_id, probe_id) < probe_id {
                 link.enqueue_message(&PrimaryMessage::Probe(probe_id));
@@ -361,6 +387,8 @@ impl Primary {
                 link.enqueue_message(&PrimaryMessage::Handover);
             }
         }
+        self.unacknowledged_records.extend(records);
+        self.unacknowledged_records.retain(|(sequence, _)| release_limit.is_some_and(|limit| *sequence > limit));
         if state != self.reported_state {
             self.report_state(state);
         }
@@ -435,6 +463,7 @@ impl Primary {
 
     fn handle_tick(&mut self) -> anyhow::Result<()> {
         self.link.iter_mut().for_each(|link| link.is_heartbeat_due = true);
+        self.reconnect_if_due();
         let (now_ms, mut state) = (self.shared.read_time_ms(), self.shared.lock_state());
         let state_age_ms = now_ms - self.state_changed_at_ms;
         match self.reported_state {
@@ -484,15 +513,7 @@ impl Primary {
         match command {
             Command::Connect(standby) if standby.address == self.pair.member.address => {}
             Command::Connect(standby) if self.reported_state == ReplicationState::Alone && !self.is_dialing => {
-                self.is_dialing = true;
-                let transport =
-                    create_transport(Arc::clone(&self.pair.keyring), self.pair.get_config().ledger.network_id);
-                let (shared, node_id) = (Arc::clone(&self.shared), self.pair.keyring.node_id());
-                tokio::spawn(async move {
-                    let connect = || transport.connect(&standby.address, node_id);
-                    let result = tokio::try_join!(connect(), connect()).map(Box::new);
-                    shared.send_command(Command::Connected(standby, result));
-                });
+                self.dial_standby(standby.address.clone(), |result| Command::Connected(standby, result))
             }
             Command::Connect(_) => {}
             Command::Connected(standby, result) => {
@@ -501,6 +522,10 @@ impl Primary {
                     Ok(connections) => self.start_session(standby, *connections)?,
                     Err(error) => tracing::warn!(address = standby.address, %error, "cannot connect to the standby"),
                 }
+            }
+            Command::Reconnected(result) => {
+                self.is_dialing = false;
+                result.map_or(Ok(()), |connections| self.resume_session(*connections))?
             }
             Command::CheckLedger => {
                 self.link.iter_mut().for_each(|link| link.enqueue_message(&PrimaryMessage::CheckLedger))
@@ -513,35 +538,60 @@ impl Primary {
         Ok(())
     }
 
-    fn start_session(&mut self, standby: Member, (mut records, other): (Connection, Connection)) -> anyhow::Result<()> {
+    fn dial_standby(
+        &mut self,
+        address: String,
+        build_command: impl FnOnce(Result<Box<(Connection, Connection)>, TransportError>) -> Command + Send + 'static,
+    ) {
+        self.is_dialing = true;
+        let transport = create_transport(Arc::clone(&self.pair.keyring), self.pair.get_config().ledger.network_id);
+        let (shared, node_id) = (Arc::clone(&self.shared), self.pair.keyring.node_id());
+        tokio::spawn(async move {
+            let connect = || transport.connect(&address, node_id);
+            shared.send_command(build_command(tokio::try_join!(connect(), connect()).map(Box::new)));
+        });
+    }
+
+    /// While the ledger does not clear a session that has lost its connections, only the standby can confirm a record.
+    fn reconnect_if_due(&mut self) {
+        let (now_ms, timeouts) = (self.shared.read_time_ms(), self.pair.timeouts);
+        // A proxy can stall a connection for good.
+        let interval_ms = if self.link.is_some() { timeouts.session_ms() } else { timeouts.failure_ms };
+        if self.reported_state != ReplicationState::Clearing || self.has_reported_recovery || self.is_dialing {
+            self.link_checked_at_ms = now_ms;
+        } else if let Some(standby) = self.standby.as_ref().filter(|_| now_ms >= self.link_checked_at_ms + interval_ms)
+        {
+            self.link_checked_at_ms = now_ms;
+            self.dial_standby(standby.address.clone(), Command::Reconnected);
+        }
+    }
+
+    fn resume_session(&mut self, connections: (Connection, Connection)) -> anyhow::Result<()> {
+        let Some(session) = self.shared.lock_state().replicator.get_session() else { return Ok(()) };
+        let link = self.link.insert(Link::new(session, connections, &Hello::Resume(session)));
+        link.enqueue_message(&PrimaryMessage::Records(self.unacknowledged_records.clone()));
+        self.handle_command(Command::SendSettings)
+    }
+
+    fn start_session(&mut self, standby: Member, connections: (Connection, Connection)) -> anyhow::Result<()> {
         // From here on, a restart answers no request before the ledger's grant.
         self.pair.update_membership(|membership| membership.update_lineage(self.grant, false))?;
         self.pair.set_partner(&standby)?;
+        self.standby = Some(standby.clone());
         let lineage = self.pair.get_membership().lineage;
         let mut state = self.shared.lock_state();
         let Some(session) = state.replicator.start_session(standby, self.shared.read_time_ms()) else { return Ok(()) };
         (state.unsent_records, state.unsent_bytes) = (Vec::new(), 0);
-        records.writer.enqueue_value(&Hello::Records(SessionStart {
+        let hello = Hello::Records(SessionStart {
             storage_version: STORAGE_VERSION,
             session,
             primary: self.pair.member.clone(),
             failure_timeout_ms: self.pair.timeouts.failure_ms,
             lineage,
             sequence: state.submitted_sequence,
-        }));
-        drop(state);
-        let (_checkpoints, is_flushed, is_heartbeat_due, has_sent_handover) = Default::default();
-        let unused_connection = Some(other);
-        self.link = Some(Link {
-            session,
-            records,
-            unused_connection,
-            _checkpoints,
-            is_flushed,
-            is_heartbeat_due,
-            has_sent_handover,
-            sent_probe_id: 0,
         });
+        drop(state);
+        self.link = Some(Link::new(session, connections, &hello));
         self.handle_command(Command::SendSettings)
     }
 }

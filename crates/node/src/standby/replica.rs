@@ -87,6 +87,16 @@ impl ReplicaSession {
         }
     }
 
+    /// Continues a session after its [`Self::get_durable_sequence`].
+    pub fn resume(connection: Connection, durable_sequence: u64) -> Self {
+        Self { has_snapshot: true, ..Self::new(connection, durable_sequence) }
+    }
+
+    /// Returns the last received record, if the WAL has the state after it.
+    pub fn get_durable_sequence(&self) -> Option<u64> {
+        (self.has_snapshot && self.unwritten_bytes.is_empty()).then_some(self.received_sequence)
+    }
+
     pub fn start_checkpoints(&mut self, connection: Connection, data_directory: &Path) {
         if self.receiver.is_none() {
             let (ready, initial_copy) = oneshot::channel();
@@ -129,6 +139,10 @@ impl ReplicaSession {
     /// An error ends the session.
     pub fn add_records(&mut self, records: Vec<Record>) -> anyhow::Result<()> {
         for (sequence, bytes) in records {
+            // Its acknowledgement was lost with the previous connection.
+            if sequence <= self.received_sequence {
+                continue;
+            }
             ensure!(
                 sequence == self.received_sequence + 1,
                 "record {sequence} follows record {}",

@@ -13,7 +13,7 @@ pub struct Member {
     pub api_address: Option<String>,
 }
 
-/// Names one connection from a primary to a standby. A primary starts a session only once no earlier one is in sync, or
+/// Names one stream of records from a primary to a standby. A primary starts a session only once no earlier one is in sync, or
 /// can become so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SessionId {

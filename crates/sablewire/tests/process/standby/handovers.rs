@@ -263,3 +263,36 @@ fn pair_serves_after_a_restart_of_the_host_daemon_during_a_ledger_outage() {
     let _host = start_host_daemon(&mut chain.primary);
     chain.primary.create_invoice();
 }
+
+#[test]
+fn pair_serves_after_its_connection_closes_during_a_ledger_outage() {
+    let mut chain = create_chain();
+    let proxy = LinkProxy::start(chain.standby.config.listen_address);
+    chain.standby.set_config_value("announced_address", proxy.address.to_string());
+    chain.start_standby();
+    kill_ledger(&mut chain.testbed);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let pipeline = runtime.block_on(chain.primary.create_client().open_pipeline()).unwrap();
+    let invoices = [(); 2].map(|()| {
+        // The record of this invoice, or its acknowledgement, is lost with the connection.
+        let batch = serde_json::from_value(json!({"requests": [{"amount_msat": 1000}]})).unwrap();
+        chain.standby.pause_process();
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| {
+                runtime.block_on(async { tokio::time::timeout(TIMEOUT, pipeline.create_invoices(batch)).await })
+            });
+            wait_until("a record awaits the standby", || chain.primary.get("/v1/standby")["awaited_record_count"] != 0);
+            proxy.cut_link();
+            chain.standby.resume_process();
+            proxy.restore_link();
+            command.join().unwrap().unwrap().unwrap().remove(0)
+        })
+    });
+    chain.assert_forwards();
+    chain.primary.kill_process();
+    start_ledger(&mut chain.testbed);
+    chain.wait_for_takeover();
+    for invoice in invoices {
+        assert_status(&chain.primary.get(&format!("/v1/invoices/{}", invoice.fields.payment_hash)), "open");
+    }
+}
