@@ -43,6 +43,12 @@ struct FileVersion {
     modified_at: Option<SystemTime>,
 }
 
+struct CommittedState {
+    snapshot: Option<Record>,
+    segments: Vec<Arc<Segment>>,
+    history_end: Option<HistoryPosition>,
+}
+
 struct FileSender {
     connection: Connection,
     data_directory: PathBuf,
@@ -83,18 +89,38 @@ impl FileSender {
         self.inventory = self.connection.reader.receive_value().await?;
         loop {
             let CheckpointRequest { has_snapshot } = self.connection.reader.receive_value().await?;
-            let call = driver.read_committed_state(move |driver| {
-                let switch = &driver.switch;
-                let snapshot = has_snapshot.then(|| (switch.totals().wal_record_count, switch.encode_snapshot()));
-                (snapshot, Vec::from_iter(switch.list_result_segments().cloned()))
-            });
-            let ((snapshot, segments), history_end) = call.await?;
-            let history_end = history_end?;
+            let read_state = async || {
+                let call = driver.read_committed_state(move |driver| {
+                    let switch = &driver.switch;
+                    let snapshot = has_snapshot.then(|| (switch.totals().wal_record_count, switch.encode_snapshot()));
+                    (snapshot, Vec::from_iter(switch.list_result_segments().cloned()))
+                });
+                let ((snapshot, segments), history_end) = call.await?;
+                Ok(CommittedState { snapshot, segments, history_end: history_end? })
+            };
+            self.send_checkpoint(read_state).await?;
+        }
+    }
+
+    async fn send_checkpoint(
+        &mut self,
+        mut read_state: impl AsyncFnMut() -> anyhow::Result<CommittedState>,
+    ) -> anyhow::Result<()> {
+        let mut previous_path = None;
+        loop {
+            let CommittedState { snapshot, segments, history_end } = read_state().await?;
+            self.damaged_names.clear();
             self.send_result_files(segments).await?;
             // Retention moves forwards to another file, which a listing from before the move lacks.
             while !self.send_directory(HISTORY_DIRECTORY, history_end).await? {}
-            self.send_directory(REPLAY_DIRECTORY, None).await?;
-            self.end_checkpoint(snapshot, history_end).await?;
+            // Only a segment has the lifetime totals. If retention has compacted the last one, a later state has another.
+            let directory = self.data_directory.join(HISTORY_DIRECTORY);
+            let path = history_end.map(|end| get_segment_path(&directory, end.segment_first_index));
+            if path == previous_path || path.as_deref().is_none_or(Path::exists) {
+                self.send_directory(REPLAY_DIRECTORY, None).await?;
+                return self.end_checkpoint(snapshot, history_end).await;
+            }
+            previous_path = path;
         }
     }
 
@@ -121,8 +147,8 @@ impl FileSender {
             let name = format!("{RESULT_DIRECTORY}/{}", segment.file_name());
             let version =
                 FileVersion { inode: 0, length: segment.get_file().map_or(0, |file| file.1), modified_at: None };
-            let damage =
-                if self.versions[0].contains_key(&name) { segment.get_damage() } else { segment.scan_for_damage() };
+            let was_sent = self.versions.iter().any(|versions| versions.contains_key(&name));
+            let damage = if was_sent { segment.get_damage() } else { segment.scan_for_damage() };
             self.damaged_names.extend(damage.map(|_| name.clone()));
             // The standby may have the only intact copy.
             if (damage.is_some() && self.inventory.contains_key(&name)) || segment.get_file().is_none() {

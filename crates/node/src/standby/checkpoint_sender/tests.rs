@@ -141,3 +141,20 @@ async fn standby_keeps_its_copy_of_a_file_that_the_primary_cannot_use() {
     session.complete_checkpoint().await;
     assert_eq!(names.map(|name| fs::read_to_string(session.standby_directory.join(name)).unwrap()), names);
 }
+
+#[tokio::test]
+async fn checkpoint_whose_last_segment_has_been_compacted_takes_a_later_state() {
+    let mut session = TestSession::start(&[]).await;
+    let name = format!("history/{:020}.forwards1", 100);
+    create_file(&session.sender.data_directory, &name);
+    session.receiver.request_checkpoint();
+    let mut first_indices = [0, 100].into_iter();
+    let read_state = async || {
+        let segment_first_index = first_indices.next().unwrap();
+        let history_end = Some(HistoryPosition { segment_first_index, segment_length: name.len() as u64 });
+        Ok(CommittedState { snapshot: Some((segment_first_index, Vec::new())), segments: Vec::new(), history_end })
+    };
+    session.sender.send_checkpoint(read_state).await.unwrap();
+    assert_eq!(session.receiver.receive_checkpoint().await.unwrap().snapshot.0, 100);
+    assert!(session.standby_directory.join(name).exists());
+}
