@@ -273,7 +273,7 @@ pub fn list_mirrored_files(data_directory: &Path, directory: &str) -> io::Result
         // A temporary file starts with a dot.
         if let Some(name) =
             entry.file_name().to_str().filter(|name| !name.starts_with('.') && *name != POSITION_FILE_NAME)
-            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
+            && entry.path().is_file()
         {
             names.push(format!("{directory}/{name}"));
         }

@@ -158,3 +158,13 @@ async fn checkpoint_whose_last_segment_has_been_compacted_takes_a_later_state() 
     assert_eq!(session.receiver.receive_checkpoint().await.unwrap().snapshot.0, 100);
     assert!(session.standby_directory.join(name).exists());
 }
+
+#[tokio::test]
+async fn history_file_that_is_a_symbolic_link_is_sent() {
+    let mut session = TestSession::start(&[]).await;
+    let directory = &session.sender.data_directory;
+    ["archive/file", "history/other"].iter().for_each(|name| create_file(directory, name));
+    std::os::unix::fs::symlink(directory.join("archive/file"), directory.join("history/file")).unwrap();
+    session.complete_checkpoint().await;
+    assert_eq!(fs::read(session.standby_directory.join("history/file")).unwrap(), b"archive/file");
+}
