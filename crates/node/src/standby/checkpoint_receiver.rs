@@ -8,15 +8,18 @@ use std::{
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use sablewire_store::{SharedWal, files};
-use sablewire_transport::{Connection, MessageReader};
+use sablewire_transport::{Connection, MessageReader, TransportError};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
     task::{self, JoinHandle},
+    time::timeout,
 };
 
 use super::{
@@ -35,6 +38,9 @@ use crate::history::{HistoryPosition, get_history_directory, record_synced_posit
 const PARTIAL_FILE_NAME: &str = ".partial";
 /// Bounds the unsynced data behind which a WAL write or a takeover can queue.
 const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+
+/// The timeout of one message. Each expiry doubles it, so that a slow link or a slow disk of the primary still succeeds.
+static MESSAGE_TIMEOUT_MS: AtomicU64 = AtomicU64::new(10_000);
 
 /// A snapshot whose files are durable.
 pub struct Checkpoint {
@@ -74,7 +80,7 @@ impl CheckpointReceiver {
         let task = task::spawn_blocking(move || {
             let receive_checkpoints = async {
                 delete_staged_files(&data_directory)?;
-                connection.writer.send_value(&build_inventory(&data_directory).await?).await?;
+                limit_transfer(connection.writer.send_value(&build_inventory(&data_directory).await?)).await?;
                 let (_, file_names, _) = receive_files(&mut connection, &data_directory, false).await?;
                 // A former primary can have history that its successor never confirmed. The stored snapshot still needs
                 // the files of the other directories.
@@ -127,6 +133,16 @@ impl CheckpointReceiver {
     }
 }
 
+/// This connection has no heartbeats, and a proxy can stall it while the other one works.
+async fn limit_transfer<T>(transfer: impl Future<Output = Result<T, TransportError>>) -> anyhow::Result<T> {
+    let timeout_ms = MESSAGE_TIMEOUT_MS.load(Relaxed);
+    let Ok(result) = timeout(Duration::from_millis(timeout_ms), transfer).await else {
+        MESSAGE_TIMEOUT_MS.store(2 * timeout_ms, Relaxed);
+        bail!("the checkpoint connection has carried no message for {timeout_ms} ms")
+    };
+    Ok(result?)
+}
+
 async fn build_inventory(data_directory: &Path) -> io::Result<Inventory> {
     let mut inventory = Inventory::new();
     for directory in MIRRORED_DIRECTORIES {
@@ -151,7 +167,7 @@ async fn receive_files(
 ) -> anyhow::Result<(Option<Record>, Vec<String>, Vec<String>)> {
     writer.send_value(&CheckpointRequest { has_snapshot }).await?;
     loop {
-        match reader.receive_value().await? {
+        match limit_transfer(reader.receive_value()).await? {
             CheckpointMessage::StartFile { name, offset } => {
                 let result = receive_file(reader, data_directory, &name, offset).await;
                 result.with_context(|| format!("cannot store {name:?} in {}", data_directory.display()))?;
@@ -189,7 +205,7 @@ async fn receive_file(
     let (length, mut unsynced_bytes) = (file.metadata()?.len(), 0);
     ensure!(length == offset, "its length is {length}, and the primary appends at {offset}");
     loop {
-        match reader.receive_value().await? {
+        match limit_transfer(reader.receive_value()).await? {
             CheckpointMessage::Chunk(chunk) => {
                 file.write_all(&chunk).map_err(files::explain_write_error)?;
                 unsynced_bytes += chunk.len();

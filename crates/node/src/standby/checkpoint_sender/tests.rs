@@ -168,3 +168,11 @@ async fn history_file_that_is_a_symbolic_link_is_sent() {
     session.complete_checkpoint().await;
     assert_eq!(fs::read(session.standby_directory.join("history/file")).unwrap(), b"archive/file");
 }
+
+#[tokio::test]
+async fn stalled_checkpoint_connection_ends_the_session() {
+    let mut session = TestSession::start(&[]).await;
+    session.receiver.request_checkpoint();
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), session.receiver.receive_checkpoint()).await;
+    assert!(result.unwrap().is_err_and(|error| error.to_string().contains("no message")));
+}
