@@ -25,8 +25,10 @@ use crate::{
     ring::Region,
 };
 
-/// These two limits apply to each user but the daemon's own, which could stop the daemon anyway.
-const MAX_USER_TAIL_COUNT: usize = 16;
+/// These limits apply to each user but the daemon's own, which could stop the daemon anyway.
+const MAX_USER_TAIL_COUNT: usize = 1024;
+/// Of the tails that have a writer or are large.
+const MAX_USER_ACTIVE_TAIL_COUNT: usize = 16;
 const MAX_USER_REQUEST_COUNT: usize = 2;
 const MAX_REQUEST_BYTES: u64 = 64;
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
@@ -106,7 +108,7 @@ impl Control {
             Request::Create { tail_id } => send_response(socket, self.create_tail(tail_id, user_id)),
             Request::Read { tail_id } => send_response(socket, self.read_tail(tail_id)),
             Request::Delete { tail_id } => send_response(socket, self.delete_tail(tail_id)),
-            Request::Attach { tail_id } => send_response(socket, self.attach_session(socket, tail_id)),
+            Request::Attach { tail_id } => send_response(socket, self.attach_session(socket, tail_id, user_id)),
         }
     }
 
@@ -114,7 +116,30 @@ impl Control {
         self.tails.lock().unwrap().get(&tail_id).map(|owner| &self.shards[owner.shard_index])
     }
 
+    /// Fails if `user_id` may have no active tail besides the others. No tail is ever freed unasked, because the directory of a
+    /// killed node can return at any time.
+    fn check_active_tail_count(&self, tail_id: u64, user_id: u32) -> io::Result<()> {
+        if !is_limited(user_id) {
+            return Ok(());
+        }
+        let is_other_tail = |(id, owner): &(&u64, &TailOwner)| **id != tail_id && owner.user_id == user_id;
+        let tail_ids = Vec::from_iter(self.tails.lock().unwrap().iter().filter(is_other_tail).map(|(id, _)| *id));
+        let mut active_count = 0;
+        for shard in self.shards.iter().filter(|_| tail_ids.len() >= MAX_USER_ACTIVE_TAIL_COUNT) {
+            let tail_ids = tail_ids.clone();
+            active_count +=
+                shard.run_job(move |shard| tail_ids.iter().filter(|id| shard.is_tail_active(**id)).count())?;
+        }
+        if active_count >= MAX_USER_ACTIVE_TAIL_COUNT {
+            return Err(io::Error::other(format!(
+                "user {user_id} already has {MAX_USER_ACTIVE_TAIL_COUNT} logs in use"
+            )));
+        }
+        Ok(())
+    }
+
     fn create_tail(&self, tail_id: u64, user_id: u32) -> io::Result<()> {
+        self.check_active_tail_count(tail_id, user_id)?;
         let mut tails = self.tails.lock().unwrap();
         if tails.contains_key(&tail_id) {
             return Ok(());
@@ -152,7 +177,7 @@ impl Control {
         })
     }
 
-    fn attach_session(&self, socket: &UnixStream, tail_id: u64) -> io::Result<Option<HostAddress>> {
+    fn attach_session(&self, socket: &UnixStream, tail_id: u64, user_id: u32) -> io::Result<Option<HostAddress>> {
         let [memory, node_signal, daemon_signal] = receive_descriptors(socket)?;
         // Closing a descriptor that the node has queued could block, so none may remain for the shard's thread.
         socket.shutdown(Shutdown::Read)?;
@@ -162,6 +187,7 @@ impl Control {
             require_eventfd(daemon_signal)?,
         );
         let Some(shard) = self.find_shard(tail_id) else { return Ok(None) };
+        self.check_active_tail_count(tail_id, user_id)?;
         // Only a node's peers learn this id, so no other node can send to it.
         let (session_id, socket) = (rand::random_range(1..=u64::MAX), socket.try_clone()?);
         let is_attached =
@@ -187,5 +213,31 @@ fn require_eventfd(descriptor: OwnedFd) -> io::Result<OwnedFd> {
     match std::fs::read_link(format!("/proc/self/fd/{}", descriptor.as_raw_fd()))? {
         target if target.as_os_str() == "anon_inode:[eventfd]" => Ok(descriptor),
         target => Err(io::Error::other(format!("{} is not an eventfd", target.display()))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::server::{pacing::Pacing, shard::Shard};
+
+    #[test]
+    fn only_large_abandoned_tails_lock_their_user_out() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, mut logs) =
+            SharedDirectory::open(&root.path().join("host"), None, 1, Default::default()).unwrap();
+        let shard = Shard::new(logs.remove(0), Arc::default(), Arc::new(Pacing::new(Duration::ZERO))).unwrap();
+        let (mut control, user_id) = (Control::new(directory), rustix::process::geteuid().as_raw() + 1);
+        control.add_shard(shard.get_handle(), Vec::new());
+        thread::spawn(|| shard.run());
+        let tail_count = MAX_USER_ACTIVE_TAIL_COUNT as u64;
+        (0..=tail_count).for_each(|tail_id| control.create_tail(tail_id, user_id).unwrap());
+        let fill_tails = move |shard: &mut Shard| {
+            (0..tail_count << 14).for_each(|index| shard.log.append_entry(index % tail_count, &[]))
+        };
+        control.shards[0].run_job(fill_tails).unwrap();
+        assert!(control.create_tail(tail_count + 1, user_id).is_err());
     }
 }

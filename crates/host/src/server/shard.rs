@@ -31,6 +31,8 @@ const CYCLES_PER_INTERVAL: u32 = 4;
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(250);
 const SLOW_CYCLE_TIME: Duration = Duration::from_millis(250);
 const MAX_WAIT_MS: u64 = 60_000;
+/// In bytes and in entries.
+const MAX_IDLE_TAIL_SIZE: (u64, usize) = (4 << 20, 8192);
 /// What a compaction adds to one batch.
 const MOVED_BYTES_PER_BATCH: usize = 1 << 20;
 const MAX_EVENT_COUNT: usize = 1024;
@@ -152,6 +154,14 @@ impl Shard {
         let reader = FrameReader::new(Arc::clone(&mailbox.region), Direction::ToDaemon);
         self.sessions.push(Session { id, tail_id, entry_count, reader, mailbox, socket, signal });
         Ok(true)
+    }
+
+    /// Returns whether a tail has a writer, or more than the records that a killed node normally leaves.
+    pub fn is_tail_active(&self, tail_id: u64) -> bool {
+        let (byte_count, entry_count) = self.log.measure_tail(tail_id);
+        byte_count > MAX_IDLE_TAIL_SIZE.0
+            || entry_count > MAX_IDLE_TAIL_SIZE.1
+            || self.sessions.iter().any(|session| session.tail_id == tail_id)
     }
 
     /// Discards what the writer of a tail has left in its ring, entries and frames alike.
