@@ -13,4 +13,13 @@ process tests.
 
 **Cost.** A copy of a third member's directory now counts as that member with an edited file.
 
-**Remains.** If the process ends or takes over before its first session, the logged keys do not apply.
+## A restart or a takeover before the first session
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** The logged keys did not apply.
+- **Cause:** They were only in memory, and only a session applied them.
+- **Fix:** They are stored in `inherited-settings.toml`. A takeover applies them too, because a copy of the primary's
+  directory cannot take over.
+- **Test:** `edit_with_a_new_address_survives_a_restart_and_a_takeover_before_the_first_session`. It fails without the
+  fix.
+- **Cost:** One optional key in that file.

@@ -12,6 +12,7 @@ use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
     InstanceId,
     crypto::{Keyring, Keys, Seed},
+    ledger::DiskClaim,
     redaction::redact_path,
     wire::MAX_MESSAGE_BYTES,
 };
@@ -119,7 +120,7 @@ impl Daemon {
         wait_for_host()?;
         let Some(disk_claim) = pair.wait_until_candidate(&mut reloader, clock.read_time())? else { return Ok(()) };
         wait_for_host()?;
-        reloader.effective.apply_inherited_settings()?;
+        reloader.effective.apply_inherited_settings(matches!(disk_claim, DiskClaim::Takeover(_)))?;
         let config = reloader.effective.config.clone();
         let mut instance_lock = acquire_instance_lock(&config.data_directory);
         let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);

@@ -28,6 +28,8 @@ struct NodeSettings {
 struct SettingsFile {
     /// The member to which `replaced` belongs, since a data directory can be copied to the other one.
     announced_address: Option<String>,
+    /// [`EffectiveConfig::deferred_differences`].
+    deferred_differences_json: Option<String>,
     /// The node's settings.
     inherited: NodeSettings,
     /// The configuration file, without the edits that `inherited` lacks.
@@ -98,7 +100,13 @@ impl EffectiveConfig {
     }
 
     /// Starts to use the node's stored settings, with this member's edits.
-    pub fn apply_inherited_settings(&mut self) -> anyhow::Result<()> {
+    pub fn apply_inherited_settings(&mut self, is_takeover: bool) -> anyhow::Result<()> {
+        // A directory that can take over is no copy of the primary's.
+        if let Some((_, previous_values)) = self.deferred_differences.take().filter(|_| is_takeover)
+            && let Some(file) = self.read_file()?
+        {
+            self.write_file(file.inherited, apply_changes(&file.replaced, &previous_values)?)?;
+        }
         let settings = self.read_inherited_settings(&self.own_settings)?;
         let keys = Vec::from_iter(list_changes(&self.own_settings, &settings)?.into_keys());
         if !keys.is_empty() {
@@ -181,6 +189,11 @@ impl EffectiveConfig {
     ) -> anyhow::Result<Changes> {
         // The primary's settings replace a damaged file.
         let mut stored_file = self.read_file().ok().flatten();
+        if let (Some(SettingsFile { deferred_differences_json: Some(json), .. }), None) =
+            (&stored_file, &self.written_file)
+        {
+            self.deferred_differences = serde_json::from_str(json).ok();
+        }
         if let Some(SettingsFile { announced_address: Some(address), replaced, .. }) = &mut stored_file
             && *address != self.config.get_announced_address()
         {
@@ -188,7 +201,7 @@ impl EffectiveConfig {
             if !previous_values.is_empty() {
                 tracing::warn!(
                     keys = ?previous_values.keys(),
-                    "these keys differ from the file of {address}, and apply only if this process joins a primary with another address"
+                    "these keys differ from the file of {address}, and apply once this member takes over, or joins a primary with another address"
                 );
             }
             self.deferred_differences = Some((address.clone(), previous_values));
@@ -321,7 +334,13 @@ impl EffectiveConfig {
     }
 
     fn write_file(&mut self, inherited: NodeSettings, replaced: NodeSettings) -> anyhow::Result<()> {
-        let file = SettingsFile { announced_address: Some(self.config.get_announced_address()), inherited, replaced };
+        let deferred_differences_json = self.deferred_differences.as_ref().map(serde_json::to_string).transpose()?;
+        let file = SettingsFile {
+            announced_address: Some(self.config.get_announced_address()),
+            deferred_differences_json,
+            inherited,
+            replaced,
+        };
         if self.written_file.as_ref() != Some(&file) {
             files::replace_private_file(&self.get_path(), toml::to_string(&file)?.as_bytes())
                 .with_context(|| format!("cannot write {}", self.get_path().display()))?;

@@ -5,6 +5,7 @@ use std::fs;
 use super::support::PairedChain;
 use crate::{
     network::*,
+    ownership::ledger_control::{kill_ledger, start_ledger},
     reload::{reload_config, send_hangup},
     testbed::wait_for_value,
 };
@@ -117,15 +118,35 @@ fn edit_of_both_files_does_not_undo_a_newer_value_at_a_later_reload() {
     assert_newer_value_stays(standby, primary, 3000);
 }
 
-#[test]
-fn edit_applies_together_with_a_new_address_of_the_standby() {
-    let mut chain = PairedChain::start_with_long_timeout();
+/// Stops the standby, and changes its addresses and `OBSERVE_KEY`.
+fn edit_standby_with_its_address(chain: &mut PairedChain) {
     chain.standby.stop_process();
     let (peer_address, api_address) = (chain.standby.config.listen_address, chain.standby.config.api.listen_address);
     chain.standby.set_config_value("listen_address", api_address.to_string());
     chain.standby.set_config_value("api.listen_address", peer_address.to_string());
     chain.standby = Node::load(chain.standby.directory.clone());
     chain.standby.set_config_value(OBSERVE_KEY, true);
+}
+
+#[test]
+fn edit_with_a_new_address_survives_a_restart_and_a_takeover_before_the_first_session() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    kill_ledger(&mut chain.testbed);
+    chain.primary.kill_process();
+    edit_standby_with_its_address(&mut chain);
+    for _ in 0..2 {
+        chain.standby.spawn_process(&["node"]);
+        chain.standby.wait_for_role("standby", "disconnected");
+    }
+    start_ledger(&mut chain.testbed);
+    chain.standby.wait_for_role("primary", "disconnected");
+    assert_eq!(chain.standby.get("/v1/admission")["is_observe_only"], true);
+}
+
+#[test]
+fn edit_applies_together_with_a_new_address_of_the_standby() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    edit_standby_with_its_address(&mut chain);
     chain.start_standby();
     wait_until("the edit applies", || chain.primary.get("/v1/admission")["is_observe_only"] == true);
 }
