@@ -12,4 +12,12 @@
 
 **Cost.** A new kind of frame in the backups of a node that has had a standby. Earlier releases cannot read it.
 
-**Remains.** With the other member's `node.toml`, each key in which the two files differ counts as an edit.
+## A restore with the other member's file
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** Each key in which the two files differed replaced the node's value.
+- **Cause:** The file was taken for a later version of the first member's.
+- **Fix:** The stored settings name the partner's address, and a file with that address has no edits. At a third
+  address, the other member's file is indistinguishable from the first one's with those edits.
+- **Test:** `restore_with_the_file_of_the_other_member_creates_no_edits`. It fails without the fix.
+- **Cost:** An edit of the other member's file since the backup must be made again. The start logs its key.

@@ -139,6 +139,7 @@ impl Reloader {
         pair.send_settings(message);
         // A later session starts with that message.
         let status = pair.get_status();
+        self.effective.partner_address.clone_from(&status.partner_address);
         let is_shared = !pair.is_member()
             || (status.role == MemberRole::Primary && (is_acknowledged || status.state == StandbyState::Disconnected));
         if is_shared

@@ -28,6 +28,8 @@ struct NodeSettings {
 struct SettingsFile {
     /// The member to which `replaced` belongs, since a data directory can be copied to the other one.
     announced_address: Option<String>,
+    /// A configuration file with this address is that of the other member, and not a version of `replaced`.
+    partner_address: Option<String>,
     /// [`EffectiveConfig::deferred_differences`].
     deferred_differences_json: Option<String>,
     /// The node's settings.
@@ -67,6 +69,8 @@ impl NodeSettings {
 #[derive(Clone)]
 pub struct EffectiveConfig {
     pub config: NodeConfig,
+    /// Of the other member, as the primary last knew it.
+    pub partner_address: Option<String>,
     config_path: PathBuf,
     /// Those of the configuration file, without the edits that await a restart.
     own_settings: NodeSettings,
@@ -92,6 +96,7 @@ impl EffectiveConfig {
             config,
             config_path,
             revision_id: rand::random(),
+            partner_address: None,
             limit_edits,
             sent_edits,
             deferred_differences,
@@ -308,10 +313,14 @@ impl EffectiveConfig {
 
     /// Returns the stored settings with the edits of `file_settings`.
     fn read_inherited_settings(&self, file_settings: &NodeSettings) -> anyhow::Result<NodeSettings> {
-        let Some(SettingsFile { inherited, replaced, .. }) = self.read_file()? else {
+        let Some(SettingsFile { inherited, replaced, partner_address, .. }) = self.read_file()? else {
             return Ok(file_settings.clone());
         };
-        apply_changes(&inherited, &list_changes(&replaced, file_settings)?)
+        let is_partner = partner_address == Some(self.config.get_announced_address());
+        apply_changes(
+            &inherited,
+            &list_changes(if is_partner { &self.own_settings } else { &replaced }, file_settings)?,
+        )
     }
 
     fn build_config(&self, NodeSettings { alias, switch, history }: NodeSettings) -> anyhow::Result<NodeConfig> {
@@ -337,6 +346,7 @@ impl EffectiveConfig {
         let deferred_differences_json = self.deferred_differences.as_ref().map(serde_json::to_string).transpose()?;
         let file = SettingsFile {
             announced_address: Some(self.config.get_announced_address()),
+            partner_address: self.partner_address.clone(),
             deferred_differences_json,
             inherited,
             replaced,

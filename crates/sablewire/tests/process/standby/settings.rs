@@ -178,3 +178,15 @@ fn restore_keeps_the_values_from_the_file_of_the_other_member() {
     assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], true);
     assert_eq!(chain.primary.get("/v1/getinfo")["alias"], "edited");
 }
+
+#[test]
+fn restore_with_the_file_of_the_other_member_creates_no_edits() {
+    let mut chain = PairedChain::start_with_values(&[(OBSERVE_KEY, true.into())], &[]);
+    assert!(reload_config(&mut chain.primary).contains("configuration reloaded"));
+    chain.primary.run_command(&["backup", chain.standby.directory.join("node.backup").to_str().unwrap()]);
+    chain.standby.restore_backup();
+    chain.primary.kill_process();
+    chain.standby.run_command(&["standby", "promote", "--accept-data-loss"]);
+    chain.standby.restart();
+    assert_eq!(chain.standby.get("/v1/admission")["is_observe_only"], true);
+}
