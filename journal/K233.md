@@ -14,5 +14,16 @@ script showed the bug before the fix, and passes with it.
 
 **Cost.** None.
 
-**Remains.** The standby logs the second reload before the primary has applied it. The sent edits are only in memory, so the first edit
-stays if the revert is lost with the connection and the standby restarts, or the primary starts a new revision, before the next session.
+**Remains.** The standby logs the second reload before the primary has applied it.
+
+## A revert that was lost with the connection
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** The first edit stayed if the standby restarted, or the primary began a new revision, before the next
+  session.
+- **Cause:** Only the standby's memory told its own edit from one of the primary.
+- **Fix:** The primary names the keys that it has taken from the standby, until a reply shows that the standby has
+  stored them.
+- **Test:** `edit_that_is_reverted_at_a_restart_before_the_answer_of_the_primary_does_not_persist`. It was not run
+  without the fix.
+- **Cost:** One more field in a message.

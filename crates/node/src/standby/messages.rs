@@ -85,6 +85,8 @@ pub struct SettingsMessage {
     pub revision_id: u64,
     pub token_generation: u32,
     pub toml: String,
+    /// The dotted keys whose values come from edits of the standby, which may not know yet that they apply.
+    pub echoed_keys: Vec<String>,
 }
 
 /// The standby has stored a [`SettingsMessage`]. It repeats this after each reload.

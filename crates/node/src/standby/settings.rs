@@ -80,6 +80,8 @@ pub struct EffectiveConfig {
     limit_edits: Changes,
     /// The last value of each key in a standby's replies to the current revision.
     sent_edits: Changes,
+    /// The edits of the standby that the primary has applied, until a reply no longer has their keys.
+    applied_edits: Changes,
     /// Another `announced_address` in the stored file, and its `replaced` values that differ from the configuration file. The
     /// first session tells whether this member has changed its address, or has a copy of the primary's data directory.
     deferred_differences: Option<(String, Changes)>,
@@ -97,6 +99,7 @@ impl EffectiveConfig {
             config_path,
             revision_id: rand::random(),
             partner_address: None,
+            applied_edits: Changes::new(),
             limit_edits,
             sent_edits,
             deferred_differences,
@@ -137,12 +140,15 @@ impl EffectiveConfig {
         retained_values.extend(previous_values);
         let own_settings = apply_changes(&file_settings, &retained_values)?;
         (self.config, self.own_settings, self.revision_id) = (self.build_config(settings)?, own_settings, revision_id);
+        let changes = list_changes(&current, &(&self.config).into())?;
+        self.applied_edits.retain(|key, _| !changes.contains_key(key));
         Ok(retained_values.into_keys().collect())
     }
 
     pub fn encode_settings(&self, token_generation: u32) -> SettingsMessage {
         let toml = toml::to_string(&NodeSettings::from(&self.config)).expect("the settings were read from TOML");
-        SettingsMessage { revision_id: self.revision_id, token_generation, toml }
+        let echoed_keys = self.applied_edits.keys().cloned().collect();
+        SettingsMessage { revision_id: self.revision_id, token_generation, toml, echoed_keys }
     }
 
     /// Stores the primary's settings. Call it once no standby can take over without them.
@@ -177,6 +183,8 @@ impl EffectiveConfig {
         let changes = list_changes(&current, &settings)?;
         let own_settings = apply_changes(&self.own_settings, &self.read_redundant_edits(&current, &settings)?)?;
         (self.config, self.own_settings) = (self.build_config(settings)?, own_settings);
+        self.applied_edits.retain(|key, _| edits.contains_key(key));
+        self.applied_edits.extend(changes.clone());
         Ok(changes.into_keys().collect())
     }
 
@@ -224,7 +232,12 @@ impl EffectiveConfig {
             self.sent_edits.clear();
         }
         if let Some(file) = &mut stored_file {
-            if message.is_some() {
+            if let Some(message) = message {
+                // These values come from an earlier version of this member's file, whichever process has sent them.
+                let mut echoed_values = list_changes(&file.inherited, &inherited)?;
+                echoed_values.retain(|key, _| message.echoed_keys.contains(key));
+                file.inherited = apply_changes(&file.inherited, &echoed_values)?;
+                file.replaced = apply_changes(&file.replaced, &echoed_values)?;
                 self.update_replaced_values(file, &inherited, is_new_revision)?;
             }
             edits.extend(list_changes(&file.replaced, &self.own_settings)?);
@@ -373,15 +386,39 @@ mod tests {
         standby.encode_reply(message, edits, 0)
     }
 
-    #[test]
-    fn edit_that_is_reverted_before_the_answer_of_the_primary_does_not_persist() {
+    fn create_members() -> (NodeConfig, [EffectiveConfig; 2], [tempfile::TempDir; 2]) {
         let ledger = LedgerEndpoint { network_id: NodeId([2; 32]), addresses: vec!["127.0.0.1:9700".into()] };
         let config = NodeConfig::new("node".into(), ([127, 0, 0, 1], 9735).into(), ledger);
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [mut primary, mut standby] = directories.each_ref().map(|directory| {
+        let members = directories.each_ref().map(|directory| {
             let data_directory = directory.path().to_owned();
             EffectiveConfig::new(data_directory.join("node.toml"), NodeConfig { data_directory, ..config.clone() })
         });
+        (config, members, directories)
+    }
+
+    #[test]
+    fn edit_that_is_reverted_at_a_restart_before_the_answer_of_the_primary_does_not_persist() {
+        let (mut file_config, [mut primary, mut standby], _directories) = create_members();
+        let (first_message, mut restarted_standby) = (primary.encode_settings(0), standby.clone());
+        standby.follow_settings(Some(&first_message), true).unwrap();
+        file_config.switch.admission.observe_only = true;
+        standby.reload_settings(&file_config).unwrap();
+        primary.apply_standby_edits(&reply_to_message(&mut standby, &first_message)).unwrap();
+        assert!(primary.config.switch.admission.observe_only);
+
+        let message = primary.encode_settings(0);
+        restarted_standby.follow_settings(None, false).unwrap();
+        let edits = restarted_standby.follow_settings(Some(&message), true).unwrap();
+        primary.apply_standby_edits(&restarted_standby.encode_reply(&message, edits, 0)).unwrap();
+        assert!(!primary.config.switch.admission.observe_only);
+        primary.apply_standby_edits(&reply_to_message(&mut restarted_standby, &primary.encode_settings(0))).unwrap();
+        assert!(primary.encode_settings(0).echoed_keys.is_empty());
+    }
+
+    #[test]
+    fn edit_that_is_reverted_before_the_answer_of_the_primary_does_not_persist() {
+        let (config, [mut primary, mut standby], _directories) = create_members();
         let first_message = primary.encode_settings(0);
         standby.follow_settings(Some(&first_message), true).unwrap();
 
