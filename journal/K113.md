@@ -18,3 +18,7 @@ learns of a revocation reads its file again, so one edit of both files revokes o
 
 **Remains.** A member that has missed a revocation, because it was down or has lost its disk, cannot tell a raise from a copy of
 that revocation's value. Its raise revokes only the tokens that it has known.
+
+No fix was attempted for that. Both histories leave the member the same file and data directory, and the ledger the same generation.
+Revoking in both would also revoke the current tokens at each recovery with an up-to-date file.
+`raise_at_a_member_that_has_missed_a_revocation_revokes_the_current_tokens` is its expected-failure test.

@@ -14,3 +14,6 @@ Any other value stays an edit, because the node has not had it.
 **Cost.** A read of the configuration file for each new revision or reply.
 
 **Remains.** A file that does not parse at that moment keeps its edit.
+
+No fix was attempted for that. When the file parses again, the member cannot tell whether the value preceded the newer one, or was
+written with the correction. `edit_in_a_file_that_was_invalid_does_not_undo_a_newer_value` is its expected-failure test.
