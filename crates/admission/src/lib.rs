@@ -32,6 +32,7 @@
 //!     max_in_flight_msat: 900_000_000,
 //!     incoming_slot_limit: 483,
 //!     incoming_liquidity_limit_msat: 900_000_000,
+//!     unsettled_counts: sablewire_admission::UnsettledCounts::ZERO,
 //! };
 //!
 //! // A slow jam crosses channel 2. Once that is congested, the node next to the attacker refuses the jam.
@@ -67,6 +68,7 @@ mod signal;
 mod stall;
 mod traffic;
 mod types;
+mod unsettled;
 mod usage;
 mod views;
 
@@ -76,5 +78,6 @@ pub use refusal::{Refusal, Resource, Rule};
 pub use reputation::Reputation;
 pub use signal::Headroom;
 pub use types::{Bucket, Grant, Link, PeerId, Request, Resolution, Settlement};
+pub use unsettled::{UnsettledCounts, UnsettledHtlcs};
 pub use usage::Usage;
 pub use views::{BucketUsage, PeerReputation};

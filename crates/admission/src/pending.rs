@@ -8,12 +8,12 @@
 use crate::{
     signal::Rank,
     stall::Progress,
-    types::{Grant, RankClasses},
+    types::{Grant, RankClasses, Request},
     usage::{Change, Usage},
 };
 
 /// Class `c` holds the ranks up to `2^c`, and the last class also all greater ones.
-const CLASS_COUNT: usize = 40;
+pub(crate) const CLASS_COUNT: usize = 40;
 /// The unit in which liquidity is ranked.
 const UNIT_MSAT: u64 = 1000;
 
@@ -45,11 +45,12 @@ impl PendingHtlcs {
         self.endorsed_progress.record_fulfill();
     }
 
-    /// Returns the lowest rank, no lower than `claimed`, that the pending HTLCs leave for one more. `stall` multiplies
-    /// only what the pair holds, so that the stalls of successive hops do not compound.
-    pub fn find_rank(&self, claimed: Rank, amount_msat: u64, stall: f64) -> (Rank, RankClasses) {
-        let size = compute_sizes(amount_msat)[1] as f64;
-        let (slots, slot_class) = find_free_class(&self.class_sums[0], claimed.slots, 1.0, stall);
+    /// Returns the lowest rank, no lower than the received one, that the pair's HTLCs leave for `request`. `stall`
+    /// multiplies only what the pair holds, so that the stalls of successive hops do not compound.
+    pub fn find_rank(&self, request: &Request, stall: f64) -> (Rank, RankClasses) {
+        let (claimed, size) = (request.headroom.decode_rank(), compute_sizes(request.amount_msat)[1] as f64);
+        let slot_sums = request.unsettled_counts.add_to_slot_sums(self.class_sums[0]);
+        let (slots, slot_class) = find_free_class(&slot_sums, claimed.slots, 1.0, stall);
         let (liquidity, liquidity_class) = find_free_class(&self.class_sums[1], claimed.liquidity * size, size, stall);
         (Rank { slots, liquidity: liquidity / size }, [slot_class, liquidity_class])
     }

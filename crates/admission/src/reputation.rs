@@ -31,7 +31,7 @@ pub struct Reputation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChannelScore {
     pub incoming_fees: DecayingSum,
-    /// For late and missing settles. `bolt-1071`: for endorsed HTLCs that resolved slowly.
+    /// For late settles. `bolt-1071`: for endorsed HTLCs that resolved slowly.
     pub incoming_penalty: DecayingSum,
     /// `headroom`: the sum of `pair_fees` with this incoming channel. BOLT policies: the revenue threshold.
     pub revenue: DecayingSum,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{excess::Excess, refusal::Refusal, signal::Headroom};
+use crate::{excess::Excess, refusal::Refusal, signal::Headroom, unsettled::UnsettledCounts};
 
 /// A peer's public key.
 pub type PeerId = [u8; 32];
@@ -44,6 +44,8 @@ pub struct Request {
     /// The incoming channel's limits, or 0 for the node's own payment.
     pub incoming_slot_limit: u32,
     pub incoming_liquidity_limit_msat: u64,
+    /// The incoming peer's forwards on the outgoing channel that are fulfilled and not yet settled.
+    pub unsettled_counts: UnsettledCounts,
 }
 
 impl Request {
@@ -129,6 +131,11 @@ impl Grant {
             excess: Excess::default(),
             charge: Charge::None,
         }
+    }
+
+    /// Returns the number of HTLCs that the channel would carry if every sender held as many, for its reputation, as this one.
+    pub fn get_slot_rank(&self) -> u32 {
+        self.headroom.decode_rank().slots as u32
     }
 
     /// The rule that would have refused this HTLC without observe-only mode.

@@ -13,7 +13,7 @@ pub struct PeerReputation {
     pub is_in_good_standing: bool,
     /// Earned on HTLCs that came from the peer.
     pub incoming_fees_msat: i64,
-    /// For late and missing settles. `bolt-1071`: for endorsed HTLCs that resolved slowly.
+    /// For late settles. `bolt-1071`: for endorsed HTLCs that resolved slowly.
     pub incoming_penalty_msat: i64,
     /// Of its pending endorsed HTLCs.
     pub incoming_risk_msat: i64,

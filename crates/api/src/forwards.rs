@@ -40,7 +40,7 @@ pub enum ForwardError {
     SlotsFull { scid: Scid, slot_limit: u32 },
     #[error("{required_msat} msat in flight would exceed max_in_flight_msat {limit_msat}")]
     InFlightCapReached { required_msat: Msat, limit_msat: Msat },
-    #[error("the incoming peer has {unsettled_count} fulfilled HTLCs unsettled, and its limit is {limit}")]
+    #[error("{unsettled_count} fulfilled HTLCs of the channel are unsettled, and the limit for this HTLC is {limit}")]
     SettlesOverdue { unsettled_count: u32, limit: u32 },
     #[error("{}", .0.describe_reason())]
     Admission(Refusal),

@@ -74,7 +74,10 @@ fn describe_remedy(error: &ForwardError) -> String {
             required_msat.saturating_sub(limit_msat)
         ),
         ForwardError::SettlesOverdue { unsettled_count, limit } => {
-            format!("the incoming peer settling {} of its fulfilled HTLCs", unsettled_count.saturating_sub(limit))
+            format!(
+                "{} fewer unsettled HTLCs, or an endorsed sender that holds fewer for its reputation",
+                unsettled_count.saturating_sub(limit)
+            )
         }
         ForwardError::PeerLimitExceeded { ref limit_name, required, .. }
             if limit_name.starts_with(NEW_PEER_LIMIT_PREFIX) =>

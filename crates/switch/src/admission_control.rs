@@ -7,7 +7,9 @@ use sablewire_admission::{
     self as admission, Admission, AdmissionConfig, Grant, Headroom, Reputation, Request, Resolution, Settlement,
 };
 use sablewire_api::{ForwardError, NEW_PEER_LIMIT_PREFIX, PeerLimits};
-use sablewire_proto::{MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick, graph::ChannelPolicy};
+use sablewire_proto::{
+    MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, MAX_SLOT_COUNT, Msat, NodeId, Scid, Tick, graph::ChannelPolicy,
+};
 
 use crate::{
     circuit::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
@@ -17,11 +19,8 @@ use crate::{
     replay::{ReplayFilter, ReplayTag},
 };
 
-/// The fulfilled HTLCs that an incoming channel may leave unsettled.
-const MAX_UNSETTLED_COUNT: u32 = 3072;
-/// The overdue settles that halve that limit. An honest peer is overdue whenever its own payer is, so a small count
-/// would let any sender close that peer's channel to new HTLCs.
-const OVERDUE_COUNT_PER_HALVING: u32 = 512;
+/// The entries of a proof that only HTLCs of a low rank may take, so that withheld settles cannot fill it.
+const RESERVED_PROOF_HTLC_COUNT: u32 = 2048;
 /// How far ahead of this node a sender's estimate of the tick may be when it computes the upfront fee.
 const CLOCK_TOLERANCE_TICKS: u64 = 60;
 
@@ -123,8 +122,7 @@ impl AdmissionControl {
 
     /// Checks the limits of the channel `scid`, which already counts the new HTLC.
     pub fn check_incoming_limits(&self, input: AdmissionInput, scid: Scid) -> Result<(), ForwardError> {
-        let (link, Counters { incoming, unsettled, overdue, .. }) =
-            (input.links.get(scid), input.circuits.get_counters(scid));
+        let (link, incoming) = (input.links.get(scid), input.circuits.get_counters(scid).incoming);
         if self.is_draining {
             return Err(ForwardError::Draining);
         }
@@ -133,11 +131,6 @@ impl AdmissionControl {
         }
         if incoming.htlc_count > MAX_SLOT_COUNT.into() {
             return Err(ForwardError::SlotsFull { scid, slot_limit: MAX_SLOT_COUNT.into() });
-        }
-        let unsettled_count = unsettled.htlc_count + overdue.htlc_count;
-        let limit = MAX_UNSETTLED_COUNT.checked_shr(overdue.htlc_count / OVERDUE_COUNT_PER_HALVING).unwrap_or(0);
-        if unsettled_count > limit {
-            return Err(ForwardError::SettlesOverdue { unsettled_count, limit });
         }
         let Some(limits) = self.peer_limits.get(&link.peer()) else { return Ok(()) };
         check_incoming_peer_limits(input, link.peer(), limits, "")
@@ -196,7 +189,8 @@ impl AdmissionControl {
         incoming_scid: Option<Scid>,
         offer: &Offer,
     ) -> Result<Grant, ForwardError> {
-        let (link, usage) = (input.links.get(offer.scid), input.circuits.get_counters(offer.scid).outgoing);
+        let (link, counters) = (input.links.get(offer.scid), input.circuits.get_counters(offer.scid));
+        let usage = counters.outgoing;
         check_outgoing_limits(input.context, link, usage, offer)
             .map_err(|error| self.holds.attribute_refusal(input, offer.scid, error))?;
         if let Some(limits) = self.peer_limits.get(&link.peer()) {
@@ -205,8 +199,9 @@ impl AdmissionControl {
         if let Some(incoming_scid) = incoming_scid {
             self.check_new_peer_limits(input, incoming_scid, offer)?;
         }
-        let request = build_request(input.context, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
+        let request = build_request(input, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
         let grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
+        check_unsettled_htlcs(counters, &grant)?;
         if self.load == Load::Saturated || (self.load == Load::High && !grant.is_endorsed) {
             return Err(ForwardError::Overloaded);
         }
@@ -323,12 +318,29 @@ pub(crate) fn check_capacity(link: &Link, usage: Usage, amount: Msat, upfront_fe
     Ok(())
 }
 
+/// Checks that the HTLC of `grant` finds as many free entries in the proof as its rank, or all the reserved ones.
+fn check_unsettled_htlcs(Counters { outgoing, unsettled, .. }: Counters, grant: &Grant) -> Result<(), ForwardError> {
+    let max_other_count = MAX_PROOF_HTLC_COUNT as u32 - grant.get_slot_rank().min(RESERVED_PROOF_HTLC_COUNT);
+    let limit = max_other_count.saturating_sub(outgoing.htlc_count);
+    if unsettled.htlc_count > limit {
+        return Err(ForwardError::SettlesOverdue { unsettled_count: unsettled.htlc_count, limit });
+    }
+    Ok(())
+}
+
 fn describe_link(link: &Link) -> admission::Link {
     admission::Link { peer: link.peer().0, channel_id: link.scid().0 }
 }
 
-fn build_request(context: &Context, incoming_link: Option<&Link>, link: &Link, usage: Usage, offer: &Offer) -> Request {
-    let policy = &link.info().policy;
+fn build_request(
+    input: AdmissionInput,
+    incoming_link: Option<&Link>,
+    link: &Link,
+    usage: Usage,
+    offer: &Offer,
+) -> Request {
+    let (context, policy) = (input.context, &link.info().policy);
+    let incoming_scids = incoming_link.map_or(&[][..], |link| input.links.list_peer_scids(&link.peer()));
     Request {
         now_ms: context.now().0,
         incoming: incoming_link.map(describe_link),
@@ -347,6 +359,7 @@ fn build_request(context: &Context, incoming_link: Option<&Link>, link: &Link, u
             .map_or(0, |link| link.peer_policy().max_htlc_count.min(MAX_SLOT_COUNT).into()),
         incoming_liquidity_limit_msat: incoming_link
             .map_or(0, |link| link.peer_policy().max_in_flight_msat.min(link.channel().capacity()).0),
+        unsettled_counts: input.circuits.count_unsettled_forwards(incoming_scids, link.scid()),
     }
 }
 

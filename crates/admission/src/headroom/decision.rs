@@ -64,8 +64,7 @@ pub(crate) fn evaluate_forward(
     let pending = context.occupancy.get_pending_htlcs(pair);
     let usual_count = pricing::ROUTINE_DEVIATION_COUNT * channel.concurrency.sqrt();
     let stall = pending.compute_stall(is_endorsed, outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
-    let (pair_rank, rank_classes) =
-        pending.find_rank(request.headroom.decode_rank(), request.amount_msat, stall.min(MAX_RANK_STALL));
+    let (pair_rank, rank_classes) = pending.find_rank(request, stall.min(MAX_RANK_STALL));
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(1.0 / sender_share);
 

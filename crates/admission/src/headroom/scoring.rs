@@ -115,15 +115,12 @@ pub(crate) fn record_settlement(
     settlement: &Settlement,
     decay: Decay,
 ) {
-    let fee_msat = f64::from(grant.fee_msat);
-    let incoming = reputation.get_score_mut(pair.0);
+    // A forwarder settles only after its own payer has, so a missing or late settle earns no standing and costs none.
     if !settlement.is_paid {
-        if !settlement.was_peer_offline {
-            incoming.incoming_penalty.add_value(decay, ENDORSEMENT_RISK * fee_msat);
-        }
         return;
     }
-    // A forwarder settles only after its own payer has, so a late settle cancels its fee and costs no more.
+    let fee_msat = f64::from(grant.fee_msat);
+    let incoming = reputation.get_score_mut(pair.0);
     if config.count_periods(settlement.delay_ms) > 2.0 && !settlement.was_peer_offline {
         incoming.incoming_penalty.add_value(decay, fee_msat);
     }

@@ -257,3 +257,18 @@ fn outage_of_a_distant_receiver_costs_no_standing() {
         }
     }
 }
+
+#[test]
+fn settles_that_a_sender_withholds_cost_no_forwarder_its_standing() {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+    for _ in 0..5 * CUSTOMER_PAYMENT_COUNT {
+        for (index, grant) in network.add_htlc(route, &build_request()).unwrap() {
+            let (forwarder, now_ms) = (&mut network.forwarders[index], network.now_ms);
+            forwarder.resolve(&grant, &Resolution { now_ms, hold_ms: 0, is_fulfilled: true, was_peer_offline: false });
+            let settlement = Settlement { now_ms, delay_ms: 60_000, is_paid: false, was_peer_offline: index == 0 };
+            forwarder.record_settlement(&grant, &settlement);
+        }
+    }
+    assert!(network.forwarders[1].describe_peer([1], network.now_ms).is_in_good_standing);
+}

@@ -22,6 +22,7 @@ pub fn build_request() -> Request {
         max_in_flight_msat: LIMIT_MSAT,
         incoming_slot_limit: 483,
         incoming_liquidity_limit_msat: LIMIT_MSAT,
+        unsettled_counts: UnsettledCounts::ZERO,
     }
 }
 

@@ -34,3 +34,4 @@ mod stalled_connections;
 mod support;
 mod swaps;
 mod wal;
+mod withheld_settles;

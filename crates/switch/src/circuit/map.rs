@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_admission::{UnsettledCounts, UnsettledHtlcs};
 use sablewire_proto::{CircuitTag, HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
 
 use super::htlc::{
-    HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source,
-    Successor,
+    HtlcKey, HtlcRef, IncomingHtlc, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source, Successor,
 };
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -22,10 +22,8 @@ pub(crate) struct Counters {
     /// HTLCs that hold a slot.
     pub outgoing: Usage,
     pub incoming: Usage,
-    /// Incoming HTLCs that are fulfilled and await their settle.
+    /// Outgoing HTLCs that are answered and stay in the channel until the upstream settle arrives.
     pub unsettled: Usage,
-    /// Incoming HTLCs whose settle did not arrive within the registration timeout.
-    pub overdue: Usage,
     /// Detached outgoing HTLCs that await their late settle.
     pub late: Usage,
     /// The HTLCs of both directions that are not detached.
@@ -38,6 +36,7 @@ struct ChannelHtlcs {
     incoming: foldhash::HashMap<HtlcId, Box<IncomingHtlc>>,
     outgoing: foldhash::HashMap<HtlcId, Box<OutgoingHtlc>>,
     counters: Counters,
+    unsettled_htlcs: UnsettledHtlcs,
 }
 
 type OrphanIndex = BTreeSet<(HashLock, HtlcKey)>;
@@ -91,16 +90,19 @@ impl Change {
             self.apply_to_index(orphans, (incoming.htlc.lock, key));
         }
         self.apply_to_count(&mut counters.pending_count);
-        let usage = match incoming.state {
-            IncomingState::Pending | IncomingState::Rejected(_) => &mut counters.incoming,
-            IncomingState::Fulfilled(_) => &mut counters.unsettled,
-            IncomingState::Lapsed(_) | IncomingState::Paid(_) => &mut counters.overdue,
-            IncomingState::Failed(_) => return,
-        };
-        self.apply_to_usage(usage, incoming.htlc.amount);
+        if incoming.is_unanswered() {
+            self.apply_to_usage(&mut counters.incoming, incoming.htlc.amount);
+        }
     }
 
-    fn count_outgoing(self, counters: &mut Counters, orphans: &mut OrphanIndex, key: HtlcKey, outgoing: &OutgoingHtlc) {
+    fn count_outgoing(
+        self,
+        counters: &mut Counters,
+        unsettled_htlcs: &mut UnsettledHtlcs,
+        orphans: &mut OrphanIndex,
+        key: HtlcKey,
+        outgoing: &OutgoingHtlc,
+    ) {
         if outgoing.source == Source::Unknown {
             self.apply_to_index(orphans, (outgoing.htlc.lock, key));
         }
@@ -109,6 +111,14 @@ impl Change {
         }
         match (&outgoing.state, outgoing.placement) {
             (OutgoingState::Offered, _) => self.apply_to_usage(&mut counters.outgoing, outgoing.htlc.amount),
+            (OutgoingState::Answered, Placement::InChannel) => {
+                self.apply_to_usage(&mut counters.unsettled, outgoing.htlc.amount);
+                match (self, &outgoing.grant) {
+                    (Self::Add, Some(grant)) => unsettled_htlcs.add_grant(grant),
+                    (Self::Remove, Some(grant)) => unsettled_htlcs.remove_grant(grant),
+                    (_, None) => {}
+                }
+            }
             (OutgoingState::Settling(_), Placement::Detached) => {
                 self.apply_to_usage(&mut counters.late, outgoing.htlc.amount)
             }
@@ -137,6 +147,13 @@ fn find_in_index(index: &OrphanIndex, hash: LockHash) -> impl Iterator<Item = (T
 impl CircuitMap {
     pub fn get_counters(&self, scid: Scid) -> Counters {
         self.channels.get(&scid).map(|channel| channel.counters).unwrap_or_default()
+    }
+
+    /// Counts the unsettled forwards from `incoming_scids` to `outgoing_scid`.
+    pub fn count_unsettled_forwards(&self, incoming_scids: &[Scid], outgoing_scid: Scid) -> UnsettledCounts {
+        self.channels.get(&outgoing_scid).map_or(UnsettledCounts::ZERO, |channel| {
+            channel.unsettled_htlcs.sum_counts(incoming_scids.iter().map(|scid| scid.0))
+        })
     }
 
     pub fn get_incoming(&self, key: HtlcKey) -> Option<&IncomingHtlc> {
@@ -214,10 +231,22 @@ impl CircuitMap {
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.outgoing.remove(&key.id);
         if let Some(previous) = &previous {
-            Change::Remove.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, previous);
+            Change::Remove.count_outgoing(
+                &mut channel.counters,
+                &mut channel.unsettled_htlcs,
+                &mut self.outgoing_orphans,
+                key,
+                previous,
+            );
         }
         if let Some(outgoing) = outgoing {
-            Change::Add.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, &outgoing);
+            Change::Add.count_outgoing(
+                &mut channel.counters,
+                &mut channel.unsettled_htlcs,
+                &mut self.outgoing_orphans,
+                key,
+                &outgoing,
+            );
             channel.outgoing.insert(key.id, Box::new(outgoing));
         }
         previous
@@ -237,9 +266,21 @@ impl CircuitMap {
         let channel = self.channels.get_mut(&key.scid)?;
         let outgoing = channel.outgoing.get_mut(&key.id)?;
         record_change(&mut self.changed, HtlcRef::Outgoing(key));
-        Change::Remove.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);
+        Change::Remove.count_outgoing(
+            &mut channel.counters,
+            &mut channel.unsettled_htlcs,
+            &mut self.outgoing_orphans,
+            key,
+            outgoing,
+        );
         let result = update(outgoing);
-        Change::Add.count_outgoing(&mut channel.counters, &mut self.outgoing_orphans, key, outgoing);
+        Change::Add.count_outgoing(
+            &mut channel.counters,
+            &mut channel.unsettled_htlcs,
+            &mut self.outgoing_orphans,
+            key,
+            outgoing,
+        );
         Some(result)
     }
 

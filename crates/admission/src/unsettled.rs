@@ -1,0 +1,58 @@
+//! The fulfilled HTLCs that await their settle. Their sender holds them, so they raise its rank and have no price.
+
+use foldhash::HashMap;
+
+use crate::{pending::CLASS_COUNT, types::Grant};
+
+/// This many of a pair's unsettled HTLCs do not raise its rank, because honest settles are batched.
+const USUAL_UNSETTLED_COUNT: u64 = 8;
+
+/// The unsettled forwards of one outgoing channel, by incoming channel id.
+#[derive(Default)]
+pub struct UnsettledHtlcs(HashMap<u64, UnsettledCounts>);
+
+/// The number of unsettled HTLCs in each rank class for slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnsettledCounts([u16; CLASS_COUNT]);
+
+impl UnsettledHtlcs {
+    pub fn add_grant(&mut self, grant: &Grant) {
+        self.change_count(grant, 1);
+    }
+
+    pub fn remove_grant(&mut self, grant: &Grant) {
+        self.change_count(grant, -1);
+    }
+
+    pub fn sum_counts(&self, incoming_channel_ids: impl Iterator<Item = u64>) -> UnsettledCounts {
+        let mut sums = UnsettledCounts::ZERO;
+        for counts in incoming_channel_ids.filter_map(|channel_id| self.0.get(&channel_id)) {
+            sums.0.iter_mut().zip(counts.0).for_each(|(sum, count)| *sum = sum.saturating_add(count));
+        }
+        sums
+    }
+
+    fn change_count(&mut self, grant: &Grant, change: i16) {
+        let Some(channel_id) = grant.incoming_channel_id else { return };
+        let counts = self.0.entry(channel_id).or_insert(UnsettledCounts::ZERO);
+        let count = &mut counts.0[usize::from(grant.rank_classes[0]).min(CLASS_COUNT - 1)];
+        *count = count.saturating_add_signed(change);
+        if *counts == UnsettledCounts::ZERO {
+            self.0.remove(&channel_id);
+        }
+    }
+}
+
+impl UnsettledCounts {
+    pub const ZERO: Self = Self([0; CLASS_COUNT]);
+
+    /// Returns `slot_sums` plus these counts, without the `USUAL_UNSETTLED_COUNT` HTLCs of the lowest ranks.
+    pub(crate) fn add_to_slot_sums(&self, mut slot_sums: [u64; CLASS_COUNT]) -> [u64; CLASS_COUNT] {
+        let mut exempt_count = USUAL_UNSETTLED_COUNT;
+        for (sum, count) in slot_sums.iter_mut().zip(self.0.map(u64::from)) {
+            *sum += count.saturating_sub(exempt_count);
+            exempt_count = exempt_count.saturating_sub(count);
+        }
+        slot_sums
+    }
+}

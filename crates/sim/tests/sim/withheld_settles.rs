@@ -1,0 +1,83 @@
+//! Senders that never settle their fulfilled HTLCs, on channels that they share with a customer.
+
+use sablewire_admission::AdmissionConfig;
+use sablewire_api::{InvoiceRequest, PaymentOptions};
+use sablewire_proto::{Msat, Scid, Tick, wire::PeerMessage};
+use sablewire_scenario::{FaultAction, NodeIndex};
+use sablewire_sim::{Payload, World, WorldConfig};
+
+use crate::support::*;
+
+const CUSTOMER_PATH: [NodeIndex; 4] = [A, B, C, D];
+const SINK: NodeIndex = E;
+const FIRST_SENDER: NodeIndex = SINK + 1;
+
+/// Attaches `sender_count` senders to B. No node registers, because there is no base fee and the timeout is long.
+fn start_hub_network(sender_count: NodeIndex) -> World {
+    let mut channel_ends = vec![[A, B], [B, C], [C, D], [C, SINK]];
+    channel_ends.extend((0..sender_count).map(|index| [FIRST_SENDER + index, B]));
+    let mut scenario = build_scenario(&channel_ends);
+    for policy in scenario.topology.channels.iter_mut().flat_map(|channel| &mut channel.policies) {
+        policy.base_fee_msat = Msat::ZERO;
+    }
+    let mut config = WorldConfig::new(1000, AdmissionConfig::default());
+    config.switch.registration_timeout_ms = Some(600_000);
+    let mut world = World::new(&scenario, config).unwrap();
+    (0..30).for_each(|_| assert_route_is_usable(&mut world, &CUSTOMER_PATH));
+    world
+}
+
+fn withhold_settles(world: &mut World) {
+    world.run_for(1000);
+    world.set_interceptor(|_, envelope| {
+        envelope.target < FIRST_SENDER || !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. }))
+    });
+}
+
+fn pay_sink(world: &mut World, sender: NodeIndex, payment_count: usize, amount_msat: Msat, is_endorsed: bool) {
+    let options = build_options(world, &[sender, B, C, SINK], Some(Tick(300)));
+    let options = PaymentOptions { endorsed: Some(is_endorsed), ..options };
+    let request = InvoiceRequest { amount_msat, ..InvoiceRequest::default() };
+    let invoices: Vec<_> = (0..payment_count).map(|_| create_invoice(world, SINK, request.clone())).collect();
+    world.execute_command(sender, |switch| {
+        for invoice in invoices {
+            switch.send_payment(invoice, options.clone()).unwrap();
+        }
+    });
+    world.run_for(200);
+}
+
+fn count_htlcs(world: &World, payer: NodeIndex, scid: Scid) -> usize {
+    get_channel(world, payer, scid).outgoing.proof.htlcs.len()
+}
+
+#[test]
+fn customer_passes_a_hub_whose_other_senders_withhold_their_settles() {
+    for is_endorsed in [false, true] {
+        let (mut world, senders) = (start_hub_network(8), FIRST_SENDER..FIRST_SENDER + 8);
+        senders.clone().for_each(|sender| pay_sink(&mut world, sender, 50, Msat(1), false));
+        withhold_settles(&mut world);
+        senders.cycle().take(24).for_each(|sender| pay_sink(&mut world, sender, 180, Msat(1), is_endorsed));
+        let htlc_count = count_htlcs(&world, B, BC);
+        assert!(htlc_count >= if is_endorsed { 2048 } else { 483 }, "htlc_count {htlc_count}");
+        (0..10).for_each(|_| assert_route_is_usable(&mut world, &CUSTOMER_PATH));
+    }
+}
+
+#[test]
+fn senders_with_a_third_of_the_reputation_cannot_fill_a_proof_across_a_restart() {
+    let (mut world, senders) = (start_hub_network(8), FIRST_SENDER..FIRST_SENDER + 8);
+    for sender in senders.clone() {
+        pay_sink(&mut world, sender, 2, AMOUNT, false);
+        pay_sink(&mut world, sender, 50, Msat(1), false);
+    }
+    withhold_settles(&mut world);
+    for batch_count in [16, 8] {
+        senders.clone().cycle().take(batch_count).for_each(|sender| pay_sink(&mut world, sender, 150, Msat(1), true));
+        let htlc_count = count_htlcs(&world, B, BC);
+        assert!((2048..2200).contains(&htlc_count), "htlc_count {htlc_count}");
+        world.inject_fault(B, FaultAction::Kill, 0);
+        world.run_for(10_000);
+        assert_route_is_usable(&mut world, &CUSTOMER_PATH);
+    }
+}
