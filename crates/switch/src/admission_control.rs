@@ -201,7 +201,7 @@ impl AdmissionControl {
         }
         let request = build_request(input, incoming_scid.map(|scid| input.links.get(scid)), link, usage, offer);
         let grant = self.admission.evaluate(&request).map_err(ForwardError::Admission)?;
-        check_unsettled_htlcs(counters, &grant)?;
+        check_unsettled_htlcs(link, counters, offer.amount, &grant)?;
         if self.load == Load::Saturated || (self.load == Load::High && !grant.is_endorsed) {
             return Err(ForwardError::Overloaded);
         }
@@ -303,7 +303,6 @@ fn check_outgoing_limits(context: &Context, link: &Link, usage: Usage, offer: &O
 
 /// Checks the slots, the balance and the in-flight cap of `link` for one more HTLC.
 pub(crate) fn check_capacity(link: &Link, usage: Usage, amount: Msat, upfront_fee: Msat) -> Result<(), ForwardError> {
-    let policy = &link.info().policy;
     if usage.htlc_count >= link.slot_limit() || link.is_proof_full() {
         return Err(ForwardError::SlotsFull { scid: link.scid(), slot_limit: link.slot_limit() });
     }
@@ -311,16 +310,27 @@ pub(crate) fn check_capacity(link: &Link, usage: Usage, amount: Msat, upfront_fe
     if required_msat > balance_msat {
         return Err(ForwardError::InsufficientBalance { balance_msat, required_msat });
     }
-    let required_msat = usage.amount + amount;
-    if required_msat > policy.max_in_flight_msat {
-        return Err(ForwardError::InFlightCapReached { required_msat, limit_msat: policy.max_in_flight_msat });
+    check_in_flight_cap(link, usage.amount + amount)
+}
+
+fn check_in_flight_cap(link: &Link, required_msat: Msat) -> Result<(), ForwardError> {
+    let limit_msat = link.info().policy.max_in_flight_msat;
+    if required_msat > limit_msat {
+        return Err(ForwardError::InFlightCapReached { required_msat, limit_msat });
     }
     Ok(())
 }
 
-/// Checks that the HTLC of `grant` finds as many free entries in the proof as its rank, or all the reserved ones.
-fn check_unsettled_htlcs(Counters { outgoing, unsettled, .. }: Counters, grant: &Grant) -> Result<(), ForwardError> {
-    let max_other_count = MAX_PROOF_HTLC_COUNT as u32 - grant.get_slot_rank().min(RESERVED_PROOF_HTLC_COUNT);
+/// Counts the unsettled HTLCs against the slots and the in-flight cap of `link`. Any sender can withhold its settles, so
+/// an endorsed HTLC instead needs as many free entries in the proof as its rank, or all the reserved ones.
+fn check_unsettled_htlcs(link: &Link, counters: Counters, amount: Msat, grant: &Grant) -> Result<(), ForwardError> {
+    let Counters { outgoing, unsettled, .. } = counters;
+    let max_other_count = if grant.is_endorsed {
+        MAX_PROOF_HTLC_COUNT as u32 - grant.get_slot_rank().min(RESERVED_PROOF_HTLC_COUNT)
+    } else {
+        check_in_flight_cap(link, outgoing.amount + unsettled.amount + amount)?;
+        link.slot_limit().saturating_sub(1)
+    };
     let limit = max_other_count.saturating_sub(outgoing.htlc_count);
     if unsettled.htlc_count > limit {
         return Err(ForwardError::SettlesOverdue { unsettled_count: unsettled.htlc_count, limit });

@@ -81,3 +81,29 @@ fn senders_with_a_third_of_the_reputation_cannot_fill_a_proof_across_a_restart()
         assert_route_is_usable(&mut world, &CUSTOMER_PATH);
     }
 }
+
+/// Returns the number of HTLCs in the channel BC, whose in-flight cap is 400,000 msat, after two senders in good
+/// standing have each left 300 payments of `amount_msat` unsettled.
+pub fn count_htlcs_after_withheld_settles(amount_msat: Msat, is_endorsed: bool) -> usize {
+    let (mut world, senders) = (start_hub_network(2), FIRST_SENDER..FIRST_SENDER + 2);
+    senders.clone().for_each(|sender| pay_sink(&mut world, sender, 50, Msat(1), false));
+    let mut policy = world.find_switch(B).unwrap().find_channel(BC).unwrap().policy;
+    (policy.max_in_flight_msat, policy.max_htlc_msat) = (Msat(400_000), Msat(400_000));
+    world.execute_command(B, |switch| switch.set_channel_policy(BC, policy).unwrap());
+    withhold_settles(&mut world);
+    senders.cycle().take(6).for_each(|sender| pay_sink(&mut world, sender, 100, amount_msat, is_endorsed));
+    count_htlcs(&world, B, BC)
+}
+
+#[test]
+fn unsettled_htlcs_count_against_the_limits_of_an_unendorsed_htlc() {
+    assert_eq!(count_htlcs_after_withheld_settles(Msat(1), false), 483);
+    assert_eq!(count_htlcs_after_withheld_settles(Msat(1000), false), 400);
+}
+
+#[test]
+#[should_panic(expected = "K146:")]
+fn unsettled_htlcs_count_against_the_limits_of_an_endorsed_htlc() {
+    let htlc_count = count_htlcs_after_withheld_settles(Msat(1), true);
+    assert!(htlc_count <= 483, "K146: the channel has {htlc_count} HTLCs");
+}
