@@ -127,6 +127,22 @@ pub fn list_cases() -> Vec<Case> {
     // The amounts descend from the whole balance, so the first HTLC that is admitted is the largest possible one.
     let large_htlcs =
         Strategy { placement: Placement::Adjacent, max_amount_share: 1.0, hold_ms: 800_000, ..liquidity_jam };
+    let long_routes = Workload { has_long_routes: true, ..init };
+    // After the first stage, the HTLCs cross the customers' own forwarders, with a default payment's expiry.
+    let route_holds =
+        Strategy { placement: Placement::RouteEnds, source_count: 4, hold_ms: 200_000, jam_count: 1500, ..STAGED_JAM };
+    let forged_holds = Strategy { tactic: Tactic::ForgePrices, ..route_holds };
+    let forged_failures =
+        Strategy { outcome: Outcome::Fail, hold_ms: 2000, jams_per_second: 300, jam_count: u64::MAX, ..forged_holds };
+    let slow_receivers = Strategy {
+        tactic: Tactic::SlowReceivers,
+        outcome: Outcome::Settle,
+        hold_ms: 0,
+        jams_per_second: 120,
+        ..QUICK_JAM
+    };
+    let ignored_fulfills =
+        Strategy { tactic: Tactic::IgnoreFulfills, source_count: 24, hold_ms: 0, jams_per_second: 1000, ..settling };
     let varied_attacks = [
         ("30-slots", ALL, slot_jam, limit_slots(30, 200)),
         ("30-slots-staged", &ALL[..2], STAGED_JAM, limit_slots(30, 200)),
@@ -159,6 +175,12 @@ pub fn list_cases() -> Vec<Case> {
         ("init-hold-at-peer", &ALL[..2], Strategy { tactic: Tactic::HoldAtPeer, sink_count: 1, ..large_htlcs }, init),
         ("init-infrequent", FREE, large_htlcs, make_infrequent(init)),
         ("init-long-holds", FREE, large_htlcs, Workload { has_long_holds: true, ..init }),
+        ("stalled-forwarders", &ALL[..2], route_holds, long_routes),
+        ("forged-prices", &ALL[..2], forged_holds, long_routes),
+        ("forged-prices-failures", &ALL[..2], forged_failures, long_routes),
+        ("slow-receivers", FREE, slow_receivers, long_routes),
+        ("ignored-fulfills", &ALL[..2], ignored_fulfills, Workload { has_no_base_fees: true, ..init }),
+        ("infrequent-ignored-fulfills", &ALL[..2], ignored_fulfills, make_infrequent(init)),
     ];
     let theft = Strategy { tactic: Tactic::KeepUpfrontFees, sink_count: 100, ..SLOW_JAM };
     let long_holds = Workload { has_long_holds: true, ..limit_slots(30, 0) };

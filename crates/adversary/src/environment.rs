@@ -13,7 +13,10 @@ use sablewire_scenario::{
     generate::{Edge, PathFinder, Random, sample_arrivals, sample_log_normal},
 };
 
-use crate::{Graph, Workload, workload::attach_infrequent_customers};
+use crate::{
+    Graph, Workload,
+    workload::{attach_infrequent_customers, attach_long_routes},
+};
 
 pub(crate) const TICK_MS: u64 = 25;
 /// Even seeds get the long warm-up, and odd seeds one of 40 ticks.
@@ -82,6 +85,10 @@ impl Environment {
         if workload.has_infrequent_customers {
             let target_payee = paths.edges[target_edge_index].payee;
             victim_paths = attach_infrequent_customers(&mut topology, &victim_paths, target_payee, random);
+        }
+        if workload.has_long_routes {
+            let target = &paths.edges[target_edge_index];
+            victim_paths = attach_long_routes(&mut topology, [target.payer, target.payee]);
         }
         workload.apply_policies(&mut topology, target_edge_index);
         let paths = PathFinder::new(&topology);

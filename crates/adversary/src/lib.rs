@@ -8,6 +8,7 @@ mod cases;
 mod environment;
 mod graphs;
 mod groups;
+mod interception;
 mod measurement;
 mod output;
 mod search;

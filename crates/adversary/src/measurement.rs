@@ -1,18 +1,14 @@
 //! Plays one case against one policy and reduces the records to figures.
 
-use std::ops::Range;
+use std::{cell::Cell, collections::HashSet, ops::Range, rc::Rc};
 
 use sablewire_admission::AdmissionConfig;
 use sablewire_audit::RunRecords;
-use sablewire_proto::wire::PeerMessage;
 use sablewire_scenario::{NodeIndex, PaymentClass, PhaseName, Scenario};
-use sablewire_sim::{Payload, World, WorldConfig, play_scenario};
+use sablewire_sim::{LEDGER, World, WorldConfig, play_scenario};
 use serde::Serialize;
 
-use crate::{Case, Environment, EnvironmentError, Tactic, environment::is_forwarded_over};
-
-/// No allowance, and collateral of 1/256 of a channel's reputation.
-const FORGED_HEADROOM: [u8; 4] = [0, 112, u8::MAX, u8::MAX];
+use crate::{Case, Environment, EnvironmentError, environment::is_forwarded_over, interception::intercept_messages};
 
 /// Success rates are those of the attack phase, and `None` without such payments.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -39,6 +35,9 @@ pub struct Measurement {
     /// What the group's senders paid.
     pub group_success_fee_msat: u64,
     pub group_upfront_fee_msat: u64,
+    /// `victim_retention` of the senders that their first hop showed in good standing when the attack began.
+    #[serde(skip)]
+    pub good_standing_retention: Option<f64>,
 }
 
 impl Case {
@@ -50,23 +49,33 @@ impl Case {
         let environment = &self.build_environment(environment)?;
         let (scenario, group_indices) = self.build_scenario(environment);
         let mut world = World::new(&scenario, WorldConfig::new(scenario.tick_ms, config.clone()))?;
-        if self.strategy.is_some_and(|strategy| strategy.tactic == Tactic::ForgeHeadroom) {
-            forge_headroom(&mut world, scenario.attackers.clone());
+        if let Some(strategy) = self.strategy {
+            intercept_messages(&mut world, strategy, environment, &scenario);
         }
+        let good_standing = Rc::new(Cell::default());
+        let recorded_standing = Rc::clone(&good_standing);
+        world.schedule_action(environment.attack_range_ms().start, move |world| {
+            recorded_standing.set(list_peers_in_good_standing(world))
+        });
         let records = play_scenario(&scenario, world, |_| {});
-        Ok(reduce_records(environment, &scenario, &records, &group_indices))
+        Ok(reduce_records(environment, &scenario, &records, &group_indices, &good_standing.take()))
     }
 }
 
-fn forge_headroom(world: &mut World, attackers: Vec<NodeIndex>) {
-    world.set_interceptor(move |_, envelope| {
-        if let Payload::Peer(PeerMessage::Update(update)) = &mut envelope.payload
-            && attackers.contains(&envelope.source)
-        {
-            update.routing.iter_mut().for_each(|routing| routing.headroom = FORGED_HEADROOM);
+/// Returns each node with each peer that it shows as `is_in_good_standing`.
+fn list_peers_in_good_standing(world: &World) -> HashSet<[NodeIndex; 2]> {
+    let mut pairs = HashSet::new();
+    for (node, switch) in world.list_nodes().filter_map(|node| Some((node, world.find_switch(node)?))) {
+        let channels: Vec<_> = switch.list_channels().collect();
+        for &peer in world.list_neighbors(node).iter().filter(|&&peer| peer != LEDGER) {
+            let peer_channels = channels.iter().filter(|channel| channel.peer == world.plan.node_ids[peer as usize]);
+            let channel_ids = peer_channels.map(|channel| channel.scid.0);
+            if switch.admission().describe_peer(channel_ids, switch.admission_time_ms()).is_in_good_standing {
+                pairs.insert([node, peer]);
+            }
         }
-        true
-    });
+    }
+    pairs
 }
 
 fn reduce_records(
@@ -74,6 +83,7 @@ fn reduce_records(
     scenario: &Scenario,
     records: &RunRecords,
     group_indices: &[usize],
+    good_standing: &HashSet<[NodeIndex; 2]>,
 ) -> Measurement {
     let (rows, results, target) = (&scenario.payments, &records.results, environment.target());
     let compute_success = |range_ms: &Range<u64>, is_member: &dyn Fn(usize) -> bool| {
@@ -88,8 +98,14 @@ fn reduce_records(
     };
     let (is_victim, attack_ms) = (scenario.find_victims(), environment.attack_range_ms());
     let baseline_ms = scenario.find_phase_range(PhaseName::Baseline).expect("an environment has a baseline phase");
-    let baseline_success = compute_success(&baseline_ms, &|index| is_victim[index]);
-    let victim_success = compute_success(&attack_ms, &|index| is_victim[index]);
+    let compute_retention = |is_member: &dyn Fn(usize) -> bool| {
+        let baseline_rate = compute_success(&baseline_ms, is_member).filter(|&rate| rate > 0.0)?;
+        Some((compute_success(&attack_ms, is_member)? / baseline_rate).min(1.0))
+    };
+    let is_in_good_standing = |index: usize| match &rows[index].route {
+        Some(route) => good_standing.contains(&[route[0], rows[index].sender]),
+        None => good_standing.iter().any(|&[_, peer]| peer == rows[index].sender),
+    };
 
     let [mut honest_fees_msat, mut honest_upfront_msat, mut honest_revenue_msat] = [0; 3];
     let [mut attacker_fees_msat, mut purchased_msat] = [0; 2];
@@ -109,10 +125,9 @@ fn reduce_records(
         }
     }
     Measurement {
-        baseline_success,
-        victim_retention: victim_success
-            .zip(baseline_success.filter(|&rate| rate > 0.0))
-            .map(|(rate, baseline_rate)| (rate / baseline_rate).min(1.0)),
+        baseline_success: compute_success(&baseline_ms, &|index| is_victim[index]),
+        victim_retention: compute_retention(&|index| is_victim[index]),
+        good_standing_retention: compute_retention(&|index| is_victim[index] && is_in_good_standing(index)),
         unendorsed_success: compute_success(&attack_ms, &|index| {
             rows[index].is_honest_settle() && !rows[index].is_endorsed() && crosses_target(index)
         }),

@@ -18,11 +18,11 @@ use crate::{Results, Row};
 /// Victims are promised this part of their baseline success.
 const PROMISED_RETENTION: f64 = 0.9;
 #[rustfmt::skip]
-const CSV_COLUMNS: [&str; 21] = [
+const CSV_COLUMNS: [&str; 22] = [
     "case", "policy", "topology", "seed", "baseline_success", "victim_retention", "unendorsed_success", "swap_success",
     "group_success", "upfront_fee_share", "target_revenue_msat", "honest_revenue_msat", "attacker_cost_msat",
     "spent_budget", "budget_unit_msat", "group_success_fee_msat", "group_upfront_fee_msat",
-    "control_group_upfront_fee_msat", "control_revenue_msat", "denied_revenue_msat", "strategy",
+    "control_group_upfront_fee_msat", "control_revenue_msat", "denied_revenue_msat", "strategy", "good_standing_retention",
 ];
 /// Indexed by `PolicyKind`.
 const POLICY_COLORS: [&str; 5] = ["#2f7de1", "#999999", "#555555", "#e08a00", "#b5399b"];
@@ -106,6 +106,27 @@ impl Results {
         table
     }
 
+    fn build_good_standing_table(&self) -> Table {
+        let mut table = vec![["case", "policy", "runs under 90%", "worst", "mean"].map(str::to_owned).into()];
+        let get_retention = |row: &Row| row.case.strategy.and(row.measurement.good_standing_retention);
+        for rows in self.split_by_case().flat_map(split_by_policy) {
+            let miss_count = rows.iter().filter_map(get_retention).filter(|&rate| rate < PROMISED_RETENTION).count();
+            if miss_count > 0 {
+                table.push(vec![
+                    rows[0].case.name.clone(),
+                    rows[0].policy.to_string(),
+                    format!("{miss_count} of {}", rows.len()),
+                    format_percentage(find_minimum(rows, get_retention)),
+                    format_percentage(compute_mean(rows, get_retention)),
+                ]);
+            }
+        }
+        if table.len() == 1 {
+            table.push(vec!["none found".to_owned()]);
+        }
+        table
+    }
+
     fn build_budget_table(&self) -> Table {
         let mut table =
             vec![["topology", "policy", "case", "budget", "fees paid", "victims"].map(str::to_owned).into()];
@@ -132,13 +153,15 @@ impl Results {
     }
 
     fn build_detail_table(&self) -> Table {
-        let header = "case,policy,worst baseline,worst victims,mean unendorsed,mean swaps,worst target revenue,\
-                      mean upfront share,worst upfront share of the group,least attacker cost,runs that cost less than they deny";
+        let header = "case,policy,worst baseline,worst victims,worst in good standing,mean unendorsed,mean swaps,\
+                      worst target revenue,mean upfront share,worst upfront share of the group,\
+                      least attacker cost,runs that cost less than they deny";
         let mut table = vec![header.split(',').map(str::to_owned).collect()];
         for rows in self.split_by_case().flat_map(split_by_policy) {
             let rates = [
                 find_minimum(rows, |row| row.measurement.baseline_success),
                 find_minimum(rows, |row| row.measurement.victim_retention),
+                find_minimum(rows, |row| row.measurement.good_standing_retention),
                 compute_mean(rows, |row| row.measurement.unendorsed_success),
                 compute_mean(rows, |row| row.measurement.swap_success),
                 find_minimum(rows, |row| {
@@ -158,9 +181,14 @@ impl Results {
         table
     }
 
-    fn build_summary_tables(&self) -> [(&'static str, Table, usize); 2] {
+    fn build_summary_tables(&self) -> [(&'static str, Table, usize); 3] {
         [
             ("Success of the victims, or of the case's group: worst run / mean", self.build_headline_table(), 1),
+            (
+                "Attacks that push endorsed payments under 90%, from senders in good standing when the attack began",
+                self.build_good_standing_table(),
+                2,
+            ),
             (
                 "Least budget that pushes victims under 90%; 1x is the target's honest revenue before the attack",
                 self.build_budget_table(),
@@ -234,7 +262,7 @@ impl Results {
                 row.control.target_revenue_msat,
                 row.compute_denied_revenue_msat(),
             );
-            (labels, &row.measurement, control, strategy)
+            (labels, &row.measurement, control, strategy, row.measurement.good_standing_retention)
         });
         write_table(&output_directory.join("attacks.csv"), &CSV_COLUMNS, records)?;
         write_text(&output_directory.join("attacks.html"), &self.render_page())

@@ -26,6 +26,9 @@ const PURCHASE_LIMIT_DIVISOR: u64 = 10;
 /// A liquidity jam repeats a descending sequence of amounts, from `max_amount_share` to about 0.2% of that.
 const AMOUNT_STEP_COUNT: usize = 300;
 const AMOUNT_STEP_RATIO: f64 = 0.98;
+/// A slow receiver is paused for `PAUSE_MS` of every `PAUSE_INTERVAL_MS`.
+const PAUSE_MS: u64 = 1750;
+const PAUSE_INTERVAL_MS: usize = 1800;
 
 /// Where the attacker's nodes open their channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub enum Placement {
     AlongRoutes,
     /// Behind the two neighbours of the target that carry the most victims.
     BehindNeighbors,
+    /// At the first and the last forwarder of the victims' routes.
+    RouteEnds,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +65,13 @@ pub enum Tactic {
     KeepUpfrontFees,
     /// The attacker's senders claim that they are congested. Only the simulator can play this.
     ForgeHeadroom,
+    /// Like `ForgeHeadroom`, with allowance prices that a new receiver covers, and collateral that honest pairs lock.
+    ForgePrices,
+    /// The attacker's senders go on sending but never settle, and its receivers never register. Only the simulator can
+    /// play this.
+    IgnoreFulfills,
+    /// Honest customers pay the attacker's receivers, which are paused most of the time and so report a queue.
+    SlowReceivers,
 }
 
 /// The payments that earn the attacker's reputation.
@@ -183,6 +195,7 @@ impl AttackBuilder<'_> {
             match self.strategy.placement {
                 Placement::Adjacent => path.truncate(1),
                 Placement::AlongRoutes => path.truncate(self.random.random_range(1..=3)),
+                Placement::RouteEnds => path.truncate(path.len().max(2) - 1),
                 Placement::BehindNeighbors => path = [target_node].into_iter().chain(neighbor).collect(),
             }
             // A channel that cannot carry the purchases back would be depleted by them.
@@ -211,7 +224,7 @@ impl AttackBuilder<'_> {
     fn build_path(&mut self, sink_index: usize) -> Vec<NodeIndex> {
         let outbound = &self.outbound_paths[sink_index % self.outbound_paths.len()];
         let inbound = match self.strategy.tactic {
-            Tactic::Sink => self.environment.sample_victim_path(self.random).0,
+            Tactic::Sink | Tactic::SlowReceivers => self.environment.sample_victim_path(self.random).0,
             _ => self.inbound_paths.choose(self.random).expect("source_count is positive"),
         };
         let excess_count = (inbound.len() + outbound.len() - 1).saturating_sub(MAX_ROUTE_HOP_COUNT);
@@ -337,11 +350,23 @@ impl AttackBuilder<'_> {
         }
     }
 
+    fn add_periodic_pauses(&mut self) {
+        let (sinks, range_ms) =
+            (&self.scenario.attackers[self.strategy.source_count..], self.environment.attack_range_ms());
+        for (index, &node) in sinks.iter().enumerate() {
+            for time_ms in range_ms.clone().skip(PAUSE_INTERVAL_MS * index / sinks.len()).step_by(PAUSE_INTERVAL_MS) {
+                let (action, target) = (FaultAction::Pause, FaultTarget::Node(node));
+                self.scenario.faults.push(Fault { time_ms, action, target, duration_ms: PAUSE_MS });
+            }
+        }
+    }
+
     /// Pauses the attacker's forwarders or senders one after another, until the end of the attack.
     fn add_pauses(&mut self) {
         let nodes = match self.strategy.tactic {
             Tactic::Stall => &self.scenario.attackers[self.strategy.source_count..],
             Tactic::WithholdSettles => &self.scenario.attackers[..self.strategy.source_count],
+            Tactic::SlowReceivers => return self.add_periodic_pauses(),
             _ => return,
         };
         let range_ms = self.environment.attack_range_ms();

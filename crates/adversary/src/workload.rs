@@ -13,6 +13,8 @@ use crate::{
 
 /// The infrequent senders, and the infrequent receivers. Each averages 1.5 to 3 payments before the attack.
 const CUSTOMER_COUNT: usize = 300;
+/// The customers with long routes. The one of rank `n` pays 1/n as often as the first: from 9 times a second to once in 10 s.
+const LONG_ROUTE_COUNT: usize = 60;
 const INIT_TICK_MS: u64 = 1000;
 const RECEIVERS_PER_SENDER: usize = 20;
 const LONG_HOLD_SHARE: f64 = 0.1;
@@ -30,6 +32,10 @@ pub struct Workload {
     pub mean_hold_ms: u64,
     /// The target charges only a proportional fee, and every other channel almost only a base fee.
     pub has_uneven_fees: bool,
+    /// No channel charges a base fee.
+    pub has_no_base_fees: bool,
+    /// The victims are 60 senders with routes of 3 to 6 hops, which share only the target.
+    pub has_long_routes: bool,
     /// A tenth of the honest payments are held for 2 to 5 s, and so are not endorsed.
     pub has_long_holds: bool,
     /// The victims are 300 senders and 300 receivers, each with one channel and an equal share of the payments.
@@ -60,6 +66,9 @@ impl Workload {
                 policy.max_in_flight_msat = default_policy.max_in_flight_msat;
                 policy.max_htlc_msat = default_policy.max_htlc_msat;
             }
+            if self.has_no_base_fees {
+                policy.base_fee_msat = Msat::ZERO;
+            }
             if self.has_uneven_fees {
                 (policy.base_fee_msat, policy.fee_rate_ppm) = if is_target { (Msat(0), 500) } else { (Msat(1000), 1) };
             }
@@ -88,5 +97,20 @@ pub(crate) fn attach_infrequent_customers(
         paths.extend(chosen_paths.map(|outbound| [&inbound[..], outbound].concat()));
     }
     paths.retain(|path| path[1..].len() <= MAX_ROUTE_HOP_COUNT);
+    paths
+}
+
+/// Attaches senders to the target's payer, and a line of nodes for each of them to its payee. A busy path is repeated.
+pub(crate) fn attach_long_routes(topology: &mut Topology, [payer, payee]: [NodeIndex; 2]) -> Vec<Vec<NodeIndex>> {
+    let mut attach_node =
+        |peer| topology.attach_node(format!("customer{}", topology.node_count()), peer, ATTACHED_CAPACITY);
+    let mut paths = Vec::new();
+    for index in 0..LONG_ROUTE_COUNT {
+        let mut path = vec![attach_node(payer), payer, payee];
+        for _ in index % 4..4 {
+            path.push(attach_node(path[path.len() - 1]));
+        }
+        paths.extend(std::iter::repeat_n(path, 100 / (index + 1)));
+    }
     paths
 }

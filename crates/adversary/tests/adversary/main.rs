@@ -34,6 +34,8 @@ fn prepaid_slow_jam_breaks_the_control_and_not_the_default_policy() {
     let (undefended, defended) = (&results.rows[0], &results.rows[1]);
     assert!(undefended.measurement.victim_retention.unwrap() < 0.5, "{undefended:?}");
     assert!(defended.measurement.victim_retention.unwrap() >= 0.99, "{defended:?}");
+    assert!(defended.measurement.good_standing_retention.unwrap() >= 0.99, "{defended:?}");
+    assert_eq!(undefended.measurement.good_standing_retention, None, "`none` gives no peer a standing");
     assert!((0.95..=1.0).contains(&defended.measurement.spent_budget), "{defended:?}");
     assert_eq!(results.find_breaking_row(PolicyKind::None, "hub-heavy"), Some(undefended));
     assert_eq!(results.find_breaking_row(PolicyKind::Headroom, "hub-heavy"), None);
