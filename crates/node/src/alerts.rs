@@ -52,6 +52,14 @@ pub fn measure_holdings(switch: &Switch, outgoing_scid: Scid) -> HashMap<Scid, H
     holdings
 }
 
+/// Removes the ranked `sources` without a refused, failed or pending HTLC. The first stays, because it has held the most.
+pub fn remove_idle_sources(sources: &mut Vec<AlertSource>) {
+    let first_scid = sources.first().map(|source| source.scid);
+    sources.retain(|source| {
+        Some(source.scid) == first_scid || source.refused_count + source.failed_count + source.pending_htlc_count > 0
+    });
+}
+
 /// Consecutive windows in which one outgoing channel exceeded a threshold.
 #[derive(Clone, Debug)]
 pub struct Incident {
@@ -168,11 +176,20 @@ impl AttackDetector {
             return None;
         }
 
+        let counts = FailureCounts { refused_count: is_refused.into(), failed_count: is_failed.into() };
+        // The failure of a held HTLC ends a jam that `check_slots` reports, and is no sign of a new one.
+        if is_failed && now.ms_since(event.received_at_ms) >= MIN_HOLD_MS {
+            let mut incidents = self.incidents.iter_mut();
+            let jam =
+                incidents.find(|incident| incident.scid == scid && !incident.is_flood() && incident.is_active(now))?;
+            jam.counts_by_incoming_scid.entry(event.incoming_scid).or_default().add_counts(counts);
+            return None;
+        }
+
         let window = self.windows.entry(scid).or_default();
         if now.ms_since(window.started_at) >= WINDOW_MS {
             *window = Window { started_at: now, ..Window::default() };
         }
-        let counts = FailureCounts { refused_count: is_refused.into(), failed_count: is_failed.into() };
         window.failed_count += counts.failed_count;
         window.congested_count += u64::from(is_refused || event.bucket.is_some_and(|bucket| bucket != Bucket::General));
         window.unreported_counts.entry(event.incoming_scid).or_default().add_counts(counts);
@@ -236,7 +253,7 @@ mod tests {
         let events = (0..count).map(|index| ForwardEvent {
             index,
             status,
-            received_at_ms: Timestamp(0),
+            received_at_ms: Timestamp(1_000_000 + index * gap_ms),
             resolved_at_ms: Timestamp(1_000_000 + index * gap_ms),
             incoming_scid: Scid(1),
             outgoing_scid: Some(Scid(2)),
@@ -271,6 +288,38 @@ mod tests {
             assert_eq!(record_events(&mut detector, ForwardStatus::Failed, 10, 0), []);
             assert_eq!(record_events(&mut detector, ForwardStatus::Settled, 90, 0), []);
         }
+    }
+
+    #[test]
+    fn expiry_of_a_slow_jam_counts_in_its_alert_and_starts_no_other() {
+        for bucket in [Bucket::General, Bucket::Protected] {
+            let (mut detector, now) = (AttackDetector::default(), Timestamp(MIN_HOLD_MS));
+            detector.merge_incident(Incident::new(Scid(2), AlertKind::SlotsHeld, now, HashMap::default()));
+            let event = ForwardEvent {
+                resolved_at_ms: now,
+                outgoing_scid: Some(Scid(2)),
+                bucket: Some(bucket),
+                ..ForwardEvent::new(ForwardStatus::Failed, Scid(1), Msat::ZERO, Timestamp(0))
+            };
+            assert!((0..400).all(|_| detector.record_event(&event).is_none()), "{bucket:?}");
+            assert_eq!(detector.incidents[0].counts_by_incoming_scid[&Scid(1)].failed_count, 400);
+        }
+    }
+
+    #[test]
+    fn only_the_first_source_is_named_without_an_htlc() {
+        let rows = [(1, 0, 0, 0), (2, 0, 0, 0), (3, 1, 0, 0), (4, 0, 1, 0), (5, 0, 0, 1)];
+        let mut sources = Vec::from(rows.map(|(scid, refused_count, failed_count, pending_htlc_count)| AlertSource {
+            scid: Scid(scid),
+            peer: NodeId([0; 32]),
+            peer_alias: String::new(),
+            refused_count,
+            failed_count,
+            pending_htlc_count,
+            pending_msat: Msat::ZERO,
+        }));
+        remove_idle_sources(&mut sources);
+        assert!(sources.iter().map(|source| source.scid.0).eq([1, 3, 4, 5]));
     }
 
     #[test]

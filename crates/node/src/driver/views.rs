@@ -7,7 +7,7 @@ use sablewire_api::{AdmissionView, AlertSource, AttackAlert, ChannelBuckets, Cha
 use sablewire_proto::Msat;
 
 use super::Driver;
-use crate::alerts::{FailureCounts, Incident, measure_holdings};
+use crate::alerts::{FailureCounts, Incident, measure_holdings, remove_idle_sources};
 
 const MAX_ALERT_SOURCE_COUNT: usize = 10;
 
@@ -97,6 +97,7 @@ impl Driver {
             });
         }
         incident.rank_sources(&mut sources, &holdings);
+        remove_idle_sources(&mut sources);
         sources.truncate(MAX_ALERT_SOURCE_COUNT);
         Some(AttackAlert {
             scid: channel.scid,
