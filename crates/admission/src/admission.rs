@@ -34,7 +34,7 @@ impl Admission {
         Self { config, reputation, links, accounts, occupancy, general_slots }
     }
 
-    /// Replaces the settings and the scores, and keeps the channels. The caller then occupies the pending grants again.
+    /// Replaces the settings and the scores, and keeps the channels. The caller then restores the pending grants.
     pub fn reset_state(&mut self, config: AdmissionConfig, reputation: Reputation) {
         let previous = std::mem::replace(self, Self::new(config, reputation));
         previous.links.into_iter().for_each(|link| self.add_channel(link));
@@ -55,7 +55,7 @@ impl Admission {
         &self.config
     }
 
-    /// The state to store in a snapshot. Occupancy is not part of it: call `occupy` again for each pending grant.
+    /// The state to store in a snapshot. Occupancy is not part of it: call `restore_grant` for each pending grant.
     pub fn reputation(&self) -> &Reputation {
         &self.reputation
     }
@@ -88,6 +88,14 @@ impl Admission {
     /// Counts a granted HTLC as pending.
     pub fn occupy(&mut self, grant: &Grant) {
         self.apply_change(Change::Occupy, grant);
+    }
+
+    /// Like [`Self::occupy`], after a restart or a reset. The HTLC does not stall its pair, which may have fulfilled since.
+    pub fn restore_grant(&mut self, grant: &Grant) {
+        self.occupy(grant);
+        if let Some(pair) = self.find_pair(grant) {
+            self.occupancy.record_fulfill(pair);
+        }
     }
 
     /// Ends a pending HTLC, exactly once for each `occupy`. Deterministic, so that a log replay repeats it.

@@ -9,7 +9,8 @@
 //! 4. [`Admission::record_settlement`] credits the fee once the incoming peer has paid.
 //!
 //! [`Admission::add_channel`] makes all channels of a peer, closed ones too, share one reputation. To restart, store
-//! [`Admission::reputation`], pass it to [`Admission::new`], add the channels, and occupy the pending grants again.
+//! [`Admission::reputation`], pass it to [`Admission::new`], add the channels, and pass each pending grant to
+//! [`Admission::restore_grant`].
 //!
 //! ```
 //! use sablewire_admission::{Admission, AdmissionConfig, Headroom, Link, Reputation, Request};

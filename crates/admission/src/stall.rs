@@ -8,7 +8,7 @@ const STALL_TOLERANCE_MS: f64 = 10.0;
 /// Counts a set of pending HTLCs of one pair.
 pub(super) struct Progress {
     pending_count: u32,
-    /// The HTLCs that were added after the pair's last fulfill. After a restart that is all of them.
+    /// The HTLCs that were added after the pair's last fulfill, and after the last restart or reload.
     unanswered_count: u32,
     unanswered_since_ms: u64,
 }

@@ -116,8 +116,9 @@ impl AdmissionControl {
         self.admission.add_channel(describe_link(link));
     }
 
+    /// Counts a grant from before the last start or reload as pending.
     pub fn occupy_slot(&mut self, grant: &Grant) {
-        self.admission.occupy(grant);
+        self.admission.restore_grant(grant);
     }
 
     /// Checks the limits of the channel `scid`, which already counts the new HTLC.
@@ -205,7 +206,7 @@ impl AdmissionControl {
         if self.load == Load::Saturated || (self.load == Load::High && !grant.is_endorsed) {
             return Err(ForwardError::Overloaded);
         }
-        self.occupy_slot(&grant);
+        self.admission.occupy(&grant);
         Ok(grant)
     }
 

@@ -272,3 +272,18 @@ fn settles_that_a_sender_withholds_cost_no_forwarder_its_standing() {
     }
     assert!(network.forwarders[1].describe_peer([1], network.now_ms).is_in_good_standing);
 }
+
+#[test]
+fn restored_htlc_does_not_stall_its_pair() {
+    let mut network = Network::new(3);
+    let route = network.get_customer_route();
+    let htlc = network.add_htlc(route, &build_request()).unwrap();
+    network.now_ms += 10_000;
+    network.settle_payments(route, 1);
+    for (index, grant) in htlc {
+        let forwarder = &mut network.forwarders[index];
+        forwarder.reset_state(AdmissionConfig::default(), forwarder.reputation().clone());
+        forwarder.restore_grant(&grant);
+    }
+    assert_eq!(network.add_htlc(route, &forge_request(3, -4)).err(), None);
+}
