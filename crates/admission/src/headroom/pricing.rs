@@ -43,7 +43,7 @@ const ALLOWANCE_PER_AMOUNT: f64 = 5.0;
 const ALLOWANCE_PER_RESERVE: f64 = 128.0;
 /// Slots cost less collateral than liquidity, where one HTLC can spend all of a reputation before its pair stalls.
 const SLOT_COLLATERAL_FACTOR: f64 = 0.5;
-/// An unendorsed HTLC never forfeits its collateral, so it locks more.
+/// An unendorsed HTLC forfeits its collateral only if it fails, so it locks more.
 const UNENDORSED_COLLATERAL_FACTOR: f64 = 4.0;
 /// The discount for a sender within its fair share of what is free. It ends at this multiple of that share.
 const MAX_RANK_DISCOUNT: f64 = 4.0;

@@ -88,12 +88,16 @@ pub(crate) fn record_resolution(
         reputation.get_score_mut(pair.1).jammed_share.update_value(build_jam_decay(decay), add_share);
     }
     match grant.charge {
-        Charge::Allowance { cost } if grant.is_endorsed || !resolution.is_fulfilled => {
+        _ if resolution.is_fulfilled && !grant.is_endorsed => {}
+        Charge::Allowance { cost } => {
             let penalty = severity * CREDIT_PENALTY * f64::from(cost);
             let credit = &mut reputation.get_score_mut(pair.1).credit;
             credit.update_value(decay, |credit| (credit - penalty).max(MIN_CREDIT));
         }
-        Charge::Collateral { pair_msat, outgoing_msat, .. } if grant.is_endorsed => {
+        Charge::Collateral { pair_msat, outgoing_msat, .. } => {
+            // A later hop may have removed the endorsement, so the holder of a fulfilled HTLC stakes only that payment.
+            let max_severity = if resolution.is_fulfilled { NOMINAL_FEE_MSAT / f64::from(outgoing_msat) } else { 1.0 };
+            let severity = severity.min(max_severity);
             if let Some(pair_fees) = reputation.pair_fees.get_mut(&pair) {
                 let penalty_msat = pair_fees.subtract_value(decay, severity * f64::from(pair_msat));
                 reputation.get_score_mut(pair.0).revenue.subtract_value(decay, penalty_msat);

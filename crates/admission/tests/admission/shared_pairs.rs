@@ -287,3 +287,33 @@ fn restored_htlc_does_not_stall_its_pair() {
     }
     assert_eq!(network.add_htlc(route, &forge_request(3, -4)).err(), None);
 }
+
+#[test]
+fn htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid() {
+    for is_fulfilled in [false, true] {
+        let mut network = Network::new(4);
+        let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+        let mut payment_count = 20;
+        network.settle_payments(route, payment_count);
+        for _ in 0..50 {
+            let Ok(mut htlc) =
+                network.add_htlc(Route { last_index: 1, receiver_id: 2, ..route }, &forge_request(3, -6))
+            else {
+                break;
+            };
+            let request = Request { is_endorsed: false, headroom: htlc[1].1.headroom, ..build_request() };
+            let Ok(last_hop) = network.add_htlc(Route { first_index: 2, sender_id: 2, ..route }, &request) else {
+                break;
+            };
+            htlc.extend(last_hop);
+            network.resolve_htlc(&htlc, 5000, is_fulfilled);
+            payment_count += usize::from(is_fulfilled);
+        }
+        let penalty_msat = network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat;
+        let max_penalty_msat = payment_count as i64 * PAYMENT_REPUTATION_MSAT;
+        assert!(
+            (1..=max_penalty_msat).contains(&penalty_msat),
+            "is_fulfilled {is_fulfilled}, penalty_msat {penalty_msat}"
+        );
+    }
+}
