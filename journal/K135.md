@@ -14,3 +14,6 @@ away for longer, the old copy serves, and the two copies have then really diverg
 **Test.** `old_copy_answers_no_node_before_the_others_have_had_time_to_reconnect` in `sablewire-ledger`. It fails without the fix.
 
 **Cost.** An unreplicated ledger serves 2.3 s later after a reboot or a move. An ordinary restart is unchanged.
+
+**Remainder.** Nodes now store their checkpoints, so a node that was away stops the old copy when it returns, even after a restart. That
+the copy serves until then has no fix: K37.md has the proof and the expected-failure test.

@@ -4,7 +4,6 @@
 """
 
 import argparse
-import shutil
 import sys
 import time
 import traceback
@@ -142,49 +141,6 @@ class Case(Network):
         self.restore_node("forwarder", backup)
         self.transfer_funds("other", "forwarder", AMOUNT_MSAT)
         return self.is_late_settle_wrong()
-
-    def send_transfer(self, key: str = "key", amount_msat: int = AMOUNT_MSAT) -> int:
-        """Repeats a transfer from the sender to the receiver until it has a result, and returns its HTTP status."""
-        request = {"node_id": self.node_ids["receiver"], "amount_msat": amount_msat, "idempotency_key": key}
-        return wait_until(
-            lambda: (status := self.send_request("sender", "transfers", request, 10)["status"]) in (200, 409) and status
-        )
-
-    def is_transfer_wrong(self) -> bool:
-        """Returns whether the first transfer is missing, a repeat of it changes the account, or other fields are accepted."""
-        account, gain = self.get_account(self.node_ids["sender"]), self.count_gain("receiver")
-        statuses = self.send_transfer(amount_msat=2 * AMOUNT_MSAT), self.send_transfer()
-        return (gain, statuses, self.get_account(self.node_ids["sender"])) != (1, (409, 200), account)
-
-    def copy_ledger_versions(self) -> None:
-        """Copies the ledger's directory before a transfer to ledger-old, and after it and a kill to ledger-current."""
-        self.set_paused("ledger0", True)
-        shutil.copytree(self.directory / "ledger0", self.directory / "ledger-old")
-        self.set_paused("ledger0", False)
-        self.send_transfer()
-        self.kill_processes("ledger0")
-        shutil.copytree(self.directory / "ledger0", self.directory / "ledger-current")
-
-    def start_ledger_version(self, version: str) -> bool:
-        """Follows the documented steps of a move to another machine. Returns whether the ledger still runs 6 s later."""
-        self.kill_processes("ledger0")
-        shutil.rmtree(self.directory / "ledger0")
-        shutil.copytree(self.directory / version, self.directory / "ledger0")
-        self.machines["ledger0"] = version
-        self.run_command("ledger0", "ledger", "trust-disk")
-        self.start_processes("ledger0")
-        return not wait_until(lambda: self.processes["ledger0"].poll() is not None, 6, is_required=False)
-
-    def reproduce_ledger_move(self) -> bool:
-        self.copy_ledger_versions()
-        return not self.start_ledger_version("ledger-current") or self.is_transfer_wrong()
-
-    def reproduce_ledger_rollback_unrevealed(self) -> bool:
-        """Every node restarts during the rollback, so none has a checkpoint."""
-        self.copy_ledger_versions()
-        self.kill_processes(*self.nodes)
-        self.start_processes(*self.nodes)
-        return self.start_ledger_version("ledger-old") and self.is_transfer_wrong()
 
 
 def main() -> int:

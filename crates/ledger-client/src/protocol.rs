@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use sablewire_proto::ledger::CheckpointStatement;
 use sablewire_proto::{
     NodeId, Tick,
-    crypto::Signable,
-    ledger::{Checkpoint, LedgerEvent, LedgerParameters, TransactionCounts},
+    ledger::{LedgerEvent, LedgerParameters, TransactionCounts},
     proof::Signed,
 };
 use serde::{Deserialize, Serialize};
@@ -16,16 +16,23 @@ pub const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The longest pause of a client without a session between two attempts. The clock waits that long after an outage.
 pub const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
-/// The ledger's statement that `checkpoint` is durable. A ledger that lacks it has been rolled back.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointStatement {
-    pub checkpoint: Checkpoint,
-    /// How often the operator had accepted a loss of blocks.
-    pub reset_count: u64,
+/// The newest statement that a client has.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum ClientCheckpoint {
+    None,
+    /// The process has received it. A ledger that lacks the checkpoint answers none of its requests.
+    Received(Signed<CheckpointStatement>),
+    /// An earlier process has stored it. A ledger whose operator has since accepted a loss of blocks ignores it.
+    Stored(Signed<CheckpointStatement>),
 }
 
-impl Signable for CheckpointStatement {
-    const DOMAIN: &'static str = "checkpoint";
+impl ClientCheckpoint {
+    pub fn get_statement(&self) -> Option<&Signed<CheckpointStatement>> {
+        match self {
+            Self::None => None,
+            Self::Received(statement) | Self::Stored(statement) => Some(statement),
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,8 +45,8 @@ pub struct EventMessage {
 /// A client's first message.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum SessionRequest {
-    /// Answered once the replica is the leader, by its index as a `u64`. The client then sends its newest
-    /// `Option<Signed<CheckpointStatement>>`, after which requests and [`EventMessage`]s follow.
+    /// Answered once the replica is the leader, by its index as a `u64`. The client then sends its
+    /// [`ClientCheckpoint`], after which requests and [`EventMessage`]s follow.
     Node,
     /// Answered by one `Result<T, String>`, after which the connection closes.
     Admin(AdminRequest),

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::admin::{AdminClient, AdminError};
 use self::leader_search::LeaderSearch;
-use crate::protocol::{CheckpointStatement, EventMessage, MAX_RESPONSE_BYTES, SessionRequest};
+use crate::protocol::{CheckpointStatement, ClientCheckpoint, EventMessage, MAX_RESPONSE_BYTES, SessionRequest};
 
 /// Bounds the time until the next attempt on an unresponsive replica.
 const REPLICA_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -52,15 +52,29 @@ pub struct LedgerClient {
     search: LeaderSearch,
     response_timeout: Duration,
     state: ClientState,
-    /// Covers every delivered event. A ledger answers no request unless it has this checkpoint.
-    statement: Option<Signed<CheckpointStatement>>,
+    checkpoint: ClientCheckpoint,
 }
 
 impl LedgerClient {
     /// `addresses` holds the `host:port` of each replica.
     pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
         let search = LeaderSearch::new(create_transport(keyring, network_id, &addresses), addresses);
-        Self { search, response_timeout: MIN_RESPONSE_TIMEOUT, state: ClientState::Connecting, statement: None }
+        Self {
+            search,
+            response_timeout: MIN_RESPONSE_TIMEOUT,
+            state: ClientState::Connecting,
+            checkpoint: ClientCheckpoint::None,
+        }
+    }
+
+    /// Sets the statement that an earlier process has stored. Call it before [`Self::receive_event`].
+    pub fn restore_statement(&mut self, statement: Signed<CheckpointStatement>) {
+        self.checkpoint = ClientCheckpoint::Stored(statement);
+    }
+
+    /// Returns a statement that covers every delivered event.
+    pub fn get_statement(&self) -> Option<&Signed<CheckpointStatement>> {
+        self.checkpoint.get_statement()
     }
 
     /// Sends `request` without blocking, on the connection of the last [`ClientEvent::Connected`]. Drops it while
@@ -91,7 +105,7 @@ impl LedgerClient {
                 ClientState::Accepted(connection) => *connection,
                 _ => self.search.wait_for_leader().await,
             };
-            connection.writer.enqueue_value(&self.statement);
+            connection.writer.enqueue_value(&self.checkpoint);
             let session = Session { connection, outstanding_count: 0, response_deadline: Instant::now() };
             self.state = ClientState::Connected(Box::new(session));
             return ClientEvent::Connected;
@@ -111,7 +125,7 @@ impl LedgerClient {
                 Err(create_timeout_error())
             }
         };
-        match result.and_then(|message| accept_message(&mut self.statement, message)) {
+        match result.and_then(|message| accept_message(&mut self.checkpoint, message)) {
             Ok(event) => {
                 if let LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(_), .. }) | LedgerEvent::Registry(_) =
                     event
@@ -132,19 +146,17 @@ impl LedgerClient {
     }
 }
 
-/// Stores the statement of `message` in `newest`. Fails if the ledger is behind it.
-fn accept_message(
-    newest: &mut Option<Signed<CheckpointStatement>>,
-    message: EventMessage,
-) -> Result<LedgerEvent, TransportError> {
+/// Stores the statement of `message` in `newest`. Fails if the ledger is behind it, without a newly accepted loss.
+fn accept_message(newest: &mut ClientCheckpoint, message: EventMessage) -> Result<LedgerEvent, TransportError> {
     if let Some(statement) = message.statement {
+        let known = newest.get_statement().filter(|known| known.body.reset_count >= statement.body.reset_count);
         let (height, known_height) =
-            (statement.body.checkpoint.height, newest.as_ref().map_or(0, |known| known.body.checkpoint.height));
+            (statement.body.checkpoint.height, known.map_or(0, |known| known.body.checkpoint.height));
         if height < known_height {
             let reason = format!("the ledger is at height {height}, but has confirmed height {known_height}");
             return Err(io::Error::other(reason).into());
         }
-        *newest = Some(statement);
+        *newest = ClientCheckpoint::Received(statement);
     }
     Ok(message.event)
 }
@@ -179,7 +191,7 @@ mod tests {
 
     #[test]
     fn event_of_a_ledger_behind_the_newest_checkpoint_is_not_delivered() {
-        let mut newest = None;
+        let mut newest = ClientCheckpoint::None;
         for (height, expected) in [(5, true), (5, true), (7, true), (6, false), (6, false)] {
             let checkpoint = sablewire_proto::ledger::Checkpoint { epoch_id: 1, height };
             let statement = Some(Signed::without_signature(CheckpointStatement { checkpoint, reset_count: 0 }));

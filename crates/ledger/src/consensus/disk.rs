@@ -21,9 +21,11 @@ pub(super) enum DiskState {
     Copied,
     /// The log is empty or known to lack records.
     Incomplete,
+    /// A node's checkpoint has shown that the leader's log lacks blocks, which no catch-up restores.
+    RolledBack,
 }
 
-/// Stored with the log, but never copied to another replica.
+/// Stored with the log, but not copied with it to another replica.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DiskRecord {
     pub state: DiskState,
@@ -63,6 +65,9 @@ impl DiskState {
         let Some(replication) = &config.replication else {
             return self.reject_stale_disk(config).map(|()| false);
         };
+        if self == Self::RolledBack {
+            self.reject_stale_disk(config)?;
+        }
         if !replication.trust_local_disk {
             key_file::reset_trust_option(config);
         } else if !is_log_empty {
@@ -77,8 +82,15 @@ impl DiskState {
             Self::Current | Self::Trusted | Self::Unverified => return Ok(()),
             Self::Copied => "may be an old copy: its WAL files are not those that wal.origin names",
             Self::Incomplete => "lacks confirmed blocks: it is an old copy, or its WAL was truncated or overwritten",
+            Self::RolledBack => {
+                "lacks confirmed blocks: a node has presented a signed checkpoint that is not in its log"
+            }
         };
         let remedy = match self {
+            Self::RolledBack if config.replication.is_some() => {
+                "restore the current directories of the replicas, or if none exists, run `sablewire ledger trust-disk \
+                 --allow-data-loss`"
+            }
             _ if config.replication.is_some() => "start it without replication.trust_local_disk, so that it catches up",
             Self::Copied => "if it was moved after the ledger had stopped, run `sablewire ledger trust-disk` once",
             _ => "use the current one, or if none exists, run `sablewire ledger trust-disk --allow-data-loss`",

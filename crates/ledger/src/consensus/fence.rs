@@ -15,6 +15,8 @@ pub(super) struct MessageHeader {
     /// The incarnations of another cluster with the same key mean nothing in this one.
     genesis_hash: String,
     incarnations: BTreeMap<u64, u64>,
+    /// A loss of blocks that the operator accepts on one replica is accepted on all.
+    reset_count: u64,
 }
 
 pub(crate) struct IncarnationFence {
@@ -39,6 +41,7 @@ impl IncarnationFence {
             sender_index: self.replica_index,
             genesis_hash: status.identity.genesis_hash,
             incarnations: status.disk.incarnations,
+            reset_count: status.disk.reset_count,
         }
     }
 
@@ -61,6 +64,9 @@ impl IncarnationFence {
             header.incarnations.get(&header.sender_index) == disk.incarnations.get(&header.sender_index);
         if disk.incarnations != status.disk.incarnations {
             self.store.update_disk_record(|stored| stored.incarnations = disk.incarnations)?;
+        }
+        if header.reset_count > status.disk.reset_count {
+            self.store.update_disk_record(|stored| stored.reset_count = header.reset_count)?;
         }
         if is_replaced {
             if status.disk.state != DiskState::Incomplete {

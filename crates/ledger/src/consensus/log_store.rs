@@ -138,26 +138,35 @@ impl LogStore {
 
     /// Makes the next opening treat the data directory as current.
     pub fn trust_disk(config: &LedgerConfig, network_id: NodeId, allows_data_loss: bool) -> Result<(), LedgerError> {
-        let allows_data_loss = allows_data_loss && config.replication.is_none();
         let mut durable = DurableImage::load(config, network_id, allows_data_loss)?;
         if durable.image.get_last_log_id().is_none() {
             return Err(LedgerError::InvalidInput(format!("{} holds no blocks", describe_directory(config))));
         }
         let disk = &mut durable.image.disk;
-        if disk.state == DiskState::Incomplete && !allows_data_loss {
+        // Any other replica can copy the missing blocks.
+        let allows_data_loss =
+            allows_data_loss && (config.replication.is_none() || disk.state == DiskState::RolledBack);
+        if disk.state >= DiskState::Incomplete && !allows_data_loss {
             return disk.state.reject_stale_disk(config);
         }
         if allows_data_loss {
             let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             disk.reset_count = now_ms.max(disk.reset_count + 1);
         }
-        disk.state = DiskState::Trusted;
+        let must_catch_up = allows_data_loss && config.replication.is_some();
+        disk.state = if must_catch_up { DiskState::Unverified } else { DiskState::Trusted };
         Ok(durable.finish_opening().with_context(|| describe_directory(config))?)
     }
 
     /// Durably records that confirmed entries are missing, so that a restart does not hide it.
     pub fn mark_incomplete(&self) -> anyhow::Result<()> {
-        self.update_disk_record(|disk| disk.state = DiskState::Incomplete)
+        self.update_disk_record(|disk| disk.state = disk.state.max(DiskState::Incomplete))
+    }
+
+    /// Durably records that the log lacks a checkpoint with `reset_count`. The next accepted loss exceeds that count,
+    /// whatever the wall clock shows.
+    pub fn mark_rolled_back(&self, reset_count: u64) -> anyhow::Result<()> {
+        self.update_disk_record(|disk| (disk.state, disk.reset_count) = (DiskState::RolledBack, reset_count))
     }
 
     /// Returns whether the directory may be an old copy, and has served no request yet.

@@ -66,6 +66,7 @@ impl EventSender {
 )]
 struct RollbackError {
     height: u64,
+    reset_count: u64,
 }
 
 pub(super) enum Input {
@@ -82,10 +83,12 @@ pub(super) enum Input {
         requests: Vec<LedgerRequest>,
         done_sender: oneshot::Sender<()>,
     },
-    /// `is_known_sender` receives whether the state includes the checkpoint.
+    /// `is_accepted_sender` receives whether the session may continue.
     Checkpoint {
         statement: Signed<CheckpointStatement>,
-        is_known_sender: oneshot::Sender<bool>,
+        /// The client's process has not received `statement` itself.
+        is_stored: bool,
+        is_accepted_sender: oneshot::Sender<bool>,
     },
     Close(ConnectionId),
     Admin {
@@ -138,8 +141,8 @@ impl Sequencer {
         loop {
             if self.raft.with_raft_state(|state| state.server_state.is_leader()).await? {
                 let Err(error) = self.serve_as_leader(&mut input_receiver).await;
-                if error.is::<RollbackError>() {
-                    self.store.mark_incomplete()?;
+                if let Some(rollback) = error.downcast_ref::<RollbackError>() {
+                    self.store.mark_rolled_back(rollback.reset_count)?;
                     return Err(error);
                 }
                 if self.hints.is_leader.send_replace(false) {
@@ -326,8 +329,8 @@ impl Sequencer {
                 self.dispatch_events();
                 let _ = done_sender.send(());
             }
-            Input::Checkpoint { statement, is_known_sender } => {
-                let _ = is_known_sender.send(self.check_statement(&statement)?);
+            Input::Checkpoint { statement, is_stored, is_accepted_sender } => {
+                let _ = is_accepted_sender.send(self.check_statement(&statement, is_stored)?);
             }
             Input::Close(connection_id) => {
                 self.event_senders.remove(&connection_id);
@@ -347,14 +350,17 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Returns whether the state includes the checkpoint. The leadership was confirmed after `statement` arrived, so a
+    /// Returns whether the client may be served. The leadership was confirmed after `statement` arrived, so a
     /// genuine checkpoint can be missing only after a rollback.
-    fn check_statement(&self, statement: &Signed<CheckpointStatement>) -> Result<bool, RollbackError> {
+    fn check_statement(&self, statement: &Signed<CheckpointStatement>, is_stored: bool) -> Result<bool, RollbackError> {
         let (CheckpointStatement { checkpoint, reset_count }, network_id) = (statement.body, self.keyring.node_id());
         let is_known = self.service.lock().state().checkpoints().contains(checkpoint);
         if !is_known && statement.is_signed_by(&network_id, &*self.keyring, &network_id) {
             if reset_count >= self.store.get_reset_count() {
-                return Err(RollbackError { height: checkpoint.height });
+                return Err(RollbackError { height: checkpoint.height, reset_count });
+            }
+            if is_stored {
+                return Ok(true);
             }
             tracing::warn!(checkpoint.height, "refusing a node that has seen discarded blocks, until it restarts");
         }

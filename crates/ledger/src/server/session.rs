@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use sablewire_ledger_client::protocol::{AdminRequest, SessionRequest};
+use sablewire_ledger_client::protocol::{AdminRequest, ClientCheckpoint, SessionRequest};
 use sablewire_proto::{
     NodeId, encode,
     ledger::{ConnectionId, LedgerRequest},
@@ -185,12 +185,15 @@ impl Frontend {
         }
     }
 
-    /// Fails unless the state includes everything that the client has received in earlier sessions.
+    /// Fails unless the state includes everything that the client has received in earlier sessions. A restarted client is
+    /// exempt from that for an accepted loss.
     async fn verify_checkpoint(&self, reader: &mut MessageReader) -> anyhow::Result<()> {
-        let Some(statement) = timeout(self.timeouts.idle, reader.receive_value()).await?? else { return Ok(()) };
-        let (is_known_sender, is_known_receiver) = oneshot::channel();
-        self.input_sender.send(Input::Checkpoint { statement, is_known_sender }).await?;
-        if !is_known_receiver.await? {
+        let checkpoint: ClientCheckpoint = timeout(self.timeouts.idle, reader.receive_value()).await??;
+        let Some(statement) = checkpoint.get_statement().cloned() else { return Ok(()) };
+        let is_stored = matches!(checkpoint, ClientCheckpoint::Stored(_));
+        let (is_accepted_sender, is_accepted_receiver) = oneshot::channel();
+        self.input_sender.send(Input::Checkpoint { statement, is_stored, is_accepted_sender }).await?;
+        if !is_accepted_receiver.await? {
             sleep(CHECKPOINT_REFUSAL_DELAY).await;
             bail!("the client presented an unknown checkpoint");
         }

@@ -145,7 +145,7 @@ async fn registry_query_ignores_the_locks_beyond_its_limit() {
 #[tokio::test]
 async fn full_replication_listener_evicts_a_socket_without_the_ledger_key() {
     /// The encoding of `ReplicaRequest::GetStatus` for replica 0, after an empty `MessageHeader`.
-    const STATUS_REQUEST: [u8; 5] = [0; 5];
+    const STATUS_REQUEST: [u8; 6] = [0; 6];
     sablewire_store::files::raise_descriptor_limit().unwrap();
     let (directory, ports) = (TempDir::new().unwrap(), [(); 4].map(|()| reserve_port()));
     let (address, addresses) = (ports[0].1, ports[..3].iter().map(|(_, address)| address.to_string()));

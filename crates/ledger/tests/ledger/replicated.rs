@@ -459,3 +459,32 @@ async fn reelected_leader_drops_the_transactions_of_its_earlier_term() {
     sleep(OBSERVATION_TIME).await;
     assert_eq!(admin.get_status().await.unwrap().pending_transaction_count, 0);
 }
+
+#[tokio::test]
+async fn loss_that_is_accepted_on_one_replica_stops_no_other() {
+    let mut cluster =
+        Cluster::start_with_config(3, |config| config.replication.as_mut().unwrap().election_timeout_ms = 1500);
+    let leader = cluster.wait_for_leader().await;
+    let body = CheckpointStatement { checkpoint: Checkpoint { epoch_id: 1, height: u64::MAX }, reset_count: 0 };
+    let create_restarted_client = |configs: &[LedgerConfig]| {
+        let mut client = create_client(configs);
+        client.restore_statement(Signed::new(body, &*create_keys(LEDGER_SEED), &get_network_id()));
+        client
+    };
+    let mut client = create_restarted_client(&cluster.configs);
+    let mut stopped_index = leader;
+    let wait_for_stop = wait_until(async || {
+        stopped_index = (stopped_index + 1) % 3;
+        timeout(Duration::ZERO, cluster.servers[stopped_index].as_mut().unwrap().wait_for_failure()).await.is_ok()
+    });
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Connected);
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
+    wait_for_stop.await;
+    cluster.servers[stopped_index] = None;
+    assert_start_refused(&cluster.configs[stopped_index], "--allow-data-loss");
+    trust_disk(&cluster.configs[stopped_index], true).unwrap();
+    cluster.start_replica(stopped_index);
+    cluster.wait_for_leader().await;
+    cluster.servers[stopped_index] = None;
+    open_channel(&mut create_restarted_client(&cluster.configs), 1).await;
+}

@@ -192,3 +192,37 @@ async fn old_copy_answers_no_node_before_the_others_have_had_time_to_reconnect()
     let (event, ()) = tokio::join!(receive_event(&mut uninformed_client), present_checkpoint);
     assert_eq!(event, ClientEvent::Disconnected);
 }
+
+#[tokio::test]
+async fn stored_checkpoint_stops_an_old_copy_until_the_loss_is_accepted() {
+    // The second count is that of an earlier loss, which was accepted with a wall clock in the future.
+    for reset_count in [0, u64::MAX / 4] {
+        let fixture = Fixture::create().await;
+        let configs = slice::from_ref(&fixture.config);
+        let checkpoint = Checkpoint { height: u64::MAX, ..fixture.client.get_statement().unwrap().body.checkpoint };
+        let body = CheckpointStatement { checkpoint, reset_count };
+        let statement = Signed::new(body, &*create_keys(LEDGER_SEED), &get_network_id());
+        fixture.roll_back_machine();
+        let mut server = LedgerServer::start(fixture.config.clone()).unwrap();
+        let mut client = create_client(configs);
+        client.restore_statement(statement);
+        assert_session_refused(&mut client).await;
+        timeout(TIMEOUT, server.wait_for_failure()).await.expect("the ledger stops");
+        drop(server);
+        assert!(trust_disk(&fixture.config, false).is_err());
+        trust_disk(&fixture.config, true).unwrap();
+        let _server = LedgerServer::start(fixture.config.clone()).unwrap();
+        timeout(TIMEOUT, open_channel(&mut client, 3)).await.expect("the ledger serves the restarted client");
+    }
+}
+
+/// A known issue: to the ledger, this start equals that of a complete directory whose other nodes never return.
+#[tokio::test]
+#[should_panic(expected = "the old copy has assigned a confirmed scid again")]
+async fn old_copy_serves_no_node_while_every_newer_checkpoint_is_absent() {
+    let fixture = Fixture::create().await;
+    fixture.roll_back_machine();
+    let _server = LedgerServer::start(fixture.config.clone()).unwrap();
+    let scid = timeout(TIMEOUT, open_channel(&mut create_client(slice::from_ref(&fixture.config)), 3)).await;
+    assert_ne!(scid, Ok(Scid(2)), "the old copy has assigned a confirmed scid again");
+}

@@ -90,9 +90,12 @@ impl Driver {
         results: ResultWriter,
         clock: Clock,
         network: Arc<Network>,
-        (ledger, tokens): (LedgerClient, Arc<TokenStore>),
+        (mut ledger, tokens): (LedgerClient, Arc<TokenStore>),
         pacer: Pacer,
     ) -> Self {
+        if let Some(statement) = switch.get_ledger_checkpoint() {
+            ledger.restore_statement(statement.clone());
+        }
         Self {
             switch,
             now: clock.read_time().monotonic,
@@ -315,6 +318,9 @@ impl Driver {
                         | LedgerEvent::GraphSnapshot(_)
                         | LedgerEvent::GraphUpdates { .. }
                 );
+                if let Some(statement) = self.ledger.get_statement() {
+                    self.switch.record_ledger_checkpoint(statement, &event);
+                }
                 self.switch.handle_ledger_event(event);
             }
         }

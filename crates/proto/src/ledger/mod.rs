@@ -23,7 +23,7 @@ mod storage_fee;
 #[cfg(test)]
 mod tests;
 
-pub use checkpoint::{Checkpoint, CheckpointHistory};
+pub use checkpoint::{Checkpoint, CheckpointHistory, CheckpointStatement};
 pub use genesis::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
 pub use grants::{Acquisition, NodeGrant};
 pub use messages::*;

@@ -1,6 +1,9 @@
-//! Nodes with intact disks, after `ledger trust-disk --allow-data-loss`.
+//! Nodes with intact disks, after the ledger has lost blocks.
+
+use std::fs;
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 
 use crate::{network::*, testbed::*};
 
@@ -43,4 +46,47 @@ fn undone_close_is_repeated() {
     testbed.start_nodes(&mut nodes);
     nodes.iter().for_each(|node| node.wait_for_payout(scid));
     assert_eq!(nodes.each_ref().map(|node| testbed.get_total_funds(node)), expected_funds);
+}
+
+#[test]
+fn restarted_payer_or_payee_stops_a_ledger_that_has_lost_their_transfer() {
+    for node_index in 0..2 {
+        let (mut testbed, mut nodes) = Testbed::create(["payer", "payee"]);
+        testbed.start_nodes(&mut nodes);
+        let (path, ledger_id) = (testbed.directory.path().to_owned(), Pid::from_child(&testbed.ledger.child));
+        let copy_path = path.join("copy");
+        kill_process(ledger_id, Signal::STOP).unwrap();
+        copy_directory(&path.join("ledger-data"), &copy_path.join("ledger-data"));
+        kill_process(ledger_id, Signal::CONT).unwrap();
+        for name in ["ledger.toml", "ledger.key"] {
+            fs::copy(path.join(name), copy_path.join(name)).unwrap();
+        }
+        nodes[0].post("/v1/transfers", json!({"node_id": nodes[1].node_id, "amount_msat": AMOUNT_MSAT}));
+        nodes[0].kill_process();
+        wait_until("the payee reports the transfer", || {
+            get_integer(&nodes[1].get("/v1/getinfo"), "/account/balance_msat") > INITIAL_BALANCE_MSAT
+        });
+        nodes[1].kill_process();
+        testbed.ledger.child.kill().unwrap();
+        testbed.ledger.child.wait().unwrap();
+        nodes[node_index].restart();
+
+        let start_copy = |trust_arguments: &[&str]| {
+            let [mut trust_command, ledger_command] = [trust_arguments, &["ledger"]].map(|arguments| {
+                let mut command = create_command(&copy_path, arguments);
+                command.env(WITNESS_DIRECTORY_VARIABLE, copy_path.join("witness"));
+                command
+            });
+            assert!(trust_command.output().unwrap().status.success());
+            Process::spawn(ledger_command, copy_path.join("ledger.log"))
+        };
+        let mut ledger = start_copy(&["ledger", "trust-disk"]);
+        wait_until("the old copy stops", || {
+            assert_eq!(nodes[node_index].get("/v1/getinfo")["is_synced"], false);
+            ledger.child.try_wait().unwrap().is_some()
+        });
+        assert!(ledger.read_log().contains("signed checkpoint"));
+        let _ledger = start_copy(&["ledger", "trust-disk", "--allow-data-loss"]);
+        nodes[node_index].wait_until_synced();
+    }
 }

@@ -1,9 +1,11 @@
 //! The node's session with the ledger.
 
+mod checkpoint;
 mod ownership;
 mod session;
 mod submissions;
 
+pub(crate) use checkpoint::{LedgerCheckpoint, SignedCheckpoint};
 pub(crate) use ownership::{NodeOwnership, OwnershipRecord};
 pub(crate) use session::{LedgerSession, MAX_HEARTBEAT_AGE_TICKS};
 pub(crate) use submissions::{Purpose, Submissions};

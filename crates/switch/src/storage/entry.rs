@@ -14,7 +14,7 @@ use crate::{
     clock::NodeTime,
     history::HistoryManifest,
     invoices::InvoiceRecord,
-    ledger::OwnershipRecord,
+    ledger::{OwnershipRecord, SignedCheckpoint},
     link::{LinkEvent, LinkInfo},
     payments::{PaidInvoice, PaymentRecord},
     recovery::RecoveryRecord,
@@ -81,4 +81,5 @@ pub(crate) enum Entry<'a> {
     Network(NodeId),
     FirstNewIncarnation(u64),
     UnwitnessedChannels(Cow<'a, BTreeSet<Scid>>),
+    LedgerCheckpoint(Cow<'a, SignedCheckpoint>),
 }

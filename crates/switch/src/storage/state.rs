@@ -20,7 +20,7 @@ use crate::{
     clock::NodeTime,
     context::Context,
     invoices::{InvoiceRegistry, InvoiceState},
-    ledger::NodeOwnership,
+    ledger::{LedgerCheckpoint, NodeOwnership},
     link::{LinkInfo, LinkTable},
     outbox::Sequence,
     payments::OutboundPayments,
@@ -39,6 +39,7 @@ pub(crate) struct State {
     pub accounting: Accounting,
     pub recovery: Recovery,
     pub ownership: NodeOwnership,
+    pub ledger_checkpoint: LedgerCheckpoint,
     settings: Option<Settings>,
     /// `None` until a ledger has answered, so that a mistyped `network_id` can be corrected.
     network_id: Option<NodeId>,
@@ -74,6 +75,7 @@ impl State {
             accounting,
             recovery,
             ownership: NodeOwnership::default(),
+            ledger_checkpoint: LedgerCheckpoint::default(),
             settings: None,
             network_id: None,
             are_settings_changed: false,
@@ -180,6 +182,7 @@ impl State {
             || self.admission_control.has_changes()
             || self.recovery.has_changes()
             || self.ownership.has_changes()
+            || self.ledger_checkpoint.has_changes()
             || self.are_settings_changed
             || *self.accounting.totals() != self.saved_totals
     }
@@ -238,6 +241,9 @@ impl State {
         payments.history().list_live().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
         write(Entry::Ownership(Borrowed(self.ownership.record())));
+        if let Some(statement) = self.ledger_checkpoint.get_statement() {
+            write(Entry::LedgerCheckpoint(Borrowed(statement)));
+        }
         write(Entry::Recovery(Borrowed(recovery.record())));
         write(Entry::UnwitnessedChannels(Borrowed(recovery.unwitnessed_scids())));
         write(Entry::FirstNewIncarnation(recovery.get_first_new_incarnation()));
@@ -261,6 +267,9 @@ impl State {
         self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
         self.payments.drain_changes().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
         self.ownership.take_change().into_iter().for_each(|record| write(Entry::Ownership(Borrowed(record))));
+        if let Some(statement) = self.ledger_checkpoint.take_change() {
+            write(Entry::LedgerCheckpoint(Borrowed(statement)));
+        }
         let (is_record_changed, fingerprints) = self.recovery.take_changes();
         if is_record_changed {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
@@ -322,6 +331,7 @@ impl State {
             }
             Entry::Rollback(scid) => self.recovery.restore_rollback(scid),
             Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
+            Entry::LedgerCheckpoint(statement) => self.ledger_checkpoint.set_statement(&statement, false),
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod forward;
 mod incoming;
 mod late_settles;
 mod ledger;
+mod ledger_loss;
 mod legs;
 mod notices;
 mod orphans;
