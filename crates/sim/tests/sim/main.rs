@@ -14,6 +14,7 @@ mod jamming;
 mod known_issues;
 mod late_settles;
 mod ledger_commands;
+mod ledger_data_loss;
 mod ledger_outages;
 mod mass_events;
 mod model_traces;

@@ -2,10 +2,12 @@
 
 mod checkpoint;
 mod ownership;
+mod received_settles;
 mod session;
 mod submissions;
 
 pub(crate) use checkpoint::{LedgerCheckpoint, SignedCheckpoint};
 pub(crate) use ownership::{NodeOwnership, OwnershipRecord};
+pub(crate) use received_settles::{ReceivedSettles, ReceivedSettlesRecord};
 pub(crate) use session::{LedgerSession, MAX_HEARTBEAT_AGE_TICKS};
 pub(crate) use submissions::{Purpose, Submissions};

@@ -14,7 +14,7 @@ use crate::{
     clock::NodeTime,
     history::HistoryManifest,
     invoices::InvoiceRecord,
-    ledger::{OwnershipRecord, SignedCheckpoint},
+    ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
     link::{LinkEvent, LinkInfo},
     payments::{PaidInvoice, PaymentRecord},
     recovery::RecoveryRecord,
@@ -82,4 +82,5 @@ pub(crate) enum Entry<'a> {
     FirstNewIncarnation(u64),
     UnwitnessedChannels(Cow<'a, BTreeSet<Scid>>),
     LedgerCheckpoint(Cow<'a, SignedCheckpoint>),
+    ReceivedSettles(ReceivedSettlesRecord),
 }

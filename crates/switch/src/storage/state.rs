@@ -20,7 +20,7 @@ use crate::{
     clock::NodeTime,
     context::Context,
     invoices::{InvoiceRegistry, InvoiceState},
-    ledger::{LedgerCheckpoint, NodeOwnership},
+    ledger::{LedgerCheckpoint, NodeOwnership, ReceivedSettles},
     link::{LinkInfo, LinkTable},
     outbox::Sequence,
     payments::OutboundPayments,
@@ -40,6 +40,7 @@ pub(crate) struct State {
     pub recovery: Recovery,
     pub ownership: NodeOwnership,
     pub ledger_checkpoint: LedgerCheckpoint,
+    pub received_settles: ReceivedSettles,
     settings: Option<Settings>,
     /// `None` until a ledger has answered, so that a mistyped `network_id` can be corrected.
     network_id: Option<NodeId>,
@@ -76,6 +77,7 @@ impl State {
             recovery,
             ownership: NodeOwnership::default(),
             ledger_checkpoint: LedgerCheckpoint::default(),
+            received_settles: ReceivedSettles::default(),
             settings: None,
             network_id: None,
             are_settings_changed: false,
@@ -183,6 +185,7 @@ impl State {
             || self.recovery.has_changes()
             || self.ownership.has_changes()
             || self.ledger_checkpoint.has_changes()
+            || self.received_settles.has_changes()
             || self.are_settings_changed
             || *self.accounting.totals() != self.saved_totals
     }
@@ -244,6 +247,10 @@ impl State {
         if let Some(statement) = self.ledger_checkpoint.get_statement() {
             write(Entry::LedgerCheckpoint(Borrowed(statement)));
         }
+        self.received_settles
+            .build_snapshot_record()
+            .into_iter()
+            .for_each(|record| write(Entry::ReceivedSettles(record)));
         write(Entry::Recovery(Borrowed(recovery.record())));
         write(Entry::UnwitnessedChannels(Borrowed(recovery.unwitnessed_scids())));
         write(Entry::FirstNewIncarnation(recovery.get_first_new_incarnation()));
@@ -270,6 +277,7 @@ impl State {
         if let Some(statement) = self.ledger_checkpoint.take_change() {
             write(Entry::LedgerCheckpoint(Borrowed(statement)));
         }
+        self.received_settles.take_change().into_iter().for_each(|record| write(Entry::ReceivedSettles(record)));
         let (is_record_changed, fingerprints) = self.recovery.take_changes();
         if is_record_changed {
             write(Entry::Recovery(Borrowed(self.recovery.record())));
@@ -332,6 +340,7 @@ impl State {
             Entry::Rollback(scid) => self.recovery.restore_rollback(scid),
             Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
             Entry::LedgerCheckpoint(statement) => self.ledger_checkpoint.set_statement(&statement, false),
+            Entry::ReceivedSettles(record) => self.received_settles.restore_record(record),
         }
         Ok(())
     }

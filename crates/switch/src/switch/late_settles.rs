@@ -72,8 +72,11 @@ impl Switch {
     }
 
     pub(super) fn handle_late_settles(&mut self, first_index: u64, settles: Vec<LateSettle>) {
-        let known_count = self.state.accounting.totals().received_late_settle_count.saturating_sub(first_index);
-        for settle in settles.into_iter().skip(known_count as usize) {
+        for (index, settle) in (first_index..).zip(settles) {
+            let booked_count = self.totals().received_late_settle_count;
+            if !self.state.received_settles.insert_settle(index, &settle, booked_count) {
+                continue;
+            }
             self.state.accounting.increment(Counter::ReceivedLateSettle);
             if self.state.links.find(settle.scid).is_none() {
                 continue;

@@ -163,6 +163,7 @@ impl Switch {
         }
         state.admission_control.forwarded_onions.prune_tags(heartbeat.tick);
         state.payments.wake_waiting_payments(context);
+        state.received_settles.complete_list(state.accounting.totals().received_late_settle_count);
         // The grant has revealed any earlier disk, except one from before the ledger stored grants. That has paid fees.
         if heartbeat.account.fee_paid_msat.max(heartbeat.fee_debt) == Msat::ZERO {
             state.recovery.confirm_new_node();

@@ -14,6 +14,10 @@ impl Switch {
 
     /// Stores `statement`, which covers `event`. Call it before [`Self::handle_ledger_event`].
     pub fn record_ledger_checkpoint(&mut self, statement: &Signed<CheckpointStatement>, event: &LedgerEvent) {
+        if self.get_ledger_checkpoint().is_some_and(|previous| previous.body.reset_count != statement.body.reset_count)
+        {
+            self.state.received_settles.rewind_cursor();
+        }
         // The API reports these, although they change nothing that is stored.
         let is_record_required = match event {
             LedgerEvent::Receipt { .. } => true,

@@ -81,7 +81,7 @@ impl Switch {
                     self.withdraw_acceptances();
                 }
                 self.state.recovery.take_last_results();
-                self.ledger.subscribe(&mut self.context, self.state.accounting.totals().received_late_settle_count);
+                self.ledger.subscribe(&mut self.context, self.state.received_settles.get_next_index());
                 self.submissions.set_connected(&mut self.context, true);
             }
             Ownership::Contested => {}
