@@ -3,7 +3,7 @@
 use sablewire_api::CommandError;
 use sablewire_proto::{
     Msat, NodeId,
-    ledger::{LedgerEvent, Receipt},
+    ledger::{LedgerEvent, LedgerRequest, Ownership, Receipt},
 };
 use sablewire_switch::{Output, Switch};
 
@@ -51,6 +51,23 @@ fn repeat_of_a_pending_request_is_not_refused_without_the_ledger() {
                 switch.handle_ledger_disconnected();
                 submit_command(switch, is_transfer, NONCE).unwrap();
                 assert!(matches!(submit_command(switch, is_transfer, NONCE + 1), Err(CommandError::Unavailable(_))));
+            })
+            .unwrap();
+    }
+}
+
+#[test]
+fn request_between_the_grant_and_the_first_heartbeat_is_submitted() {
+    for is_transfer in [true, false] {
+        start_line()
+            .execute_command(A, |switch| {
+                let grant = switch.get_grant().unwrap().clone();
+                switch.handle_ledger_connected();
+                switch.handle_ledger_event(LedgerEvent::Ownership(Ownership::Granted(grant)));
+                submit_command(switch, is_transfer, NONCE).unwrap();
+                assert!(commit_and_take_outputs(switch).iter().any(|output| {
+                    matches!(output, Output::Ledger(LedgerRequest::Submit(transaction)) if transaction.body.nonce == NONCE)
+                }));
             })
             .unwrap();
     }

@@ -116,7 +116,7 @@ impl Switch {
             return Err(CommandError::InvalidArgument(format!("{field} {node_id} is this node")));
         }
         let purpose = Purpose::Command { nonce };
-        if !self.ledger.is_ready() && !self.submissions.is_pending(&purpose) {
+        if !self.ledger.is_subscribed() && !self.submissions.is_pending(&purpose) {
             return Err(CommandError::Unavailable("the ledger is unreachable".into()));
         }
         // Every unanswered request with `nonce` gets the receipt of the newest submission.
