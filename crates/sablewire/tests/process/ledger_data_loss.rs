@@ -3,7 +3,7 @@
 use std::fs;
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{network::*, testbed::*};
 
@@ -88,5 +88,40 @@ fn restarted_payer_or_payee_stops_a_ledger_that_has_lost_their_transfer() {
         assert!(ledger.read_log().contains("signed checkpoint"));
         let _ledger = start_copy(&["ledger", "trust-disk", "--allow-data-loss"]);
         nodes[node_index].wait_until_synced();
+    }
+}
+
+#[test]
+fn undone_channel_is_closed_and_its_payment_fails() {
+    let (mut testbed, mut nodes) = Testbed::create(["alice", "bob", "carol"]);
+    testbed.start_nodes(&mut nodes);
+    nodes[0].open_balanced_channel(&nodes[1]);
+    copy_ledger_data(&mut testbed, "ledger-data", "copy");
+    nodes.iter_mut().for_each(Node::restart);
+    testbed.start_nodes(&mut nodes);
+    let scid = nodes[1].open_balanced_channel(&nodes[2]);
+    // The restart downloads the graph.
+    nodes[0].restart();
+    nodes[0].wait_for_channels(1);
+    let invoices = [0, 1].map(|sender_index| {
+        let invoice = nodes[2].create_hold_invoice(30_000);
+        nodes[sender_index].start_payment(&invoice, json!({}));
+        nodes[2].wait_for_invoice_status(&invoice, "accepted");
+        invoice
+    });
+    nodes.iter_mut().for_each(Node::kill_process);
+    copy_ledger_data(&mut testbed, "copy", "ledger-data");
+    for _ in 0..2 {
+        testbed.start_nodes(&mut nodes);
+        nodes[1..].iter().for_each(|node| assert_eq!(node.get_channel(scid)["state"], "closed"));
+        for (sender, invoice) in nodes.iter().zip(&invoices) {
+            assert_status(&sender.wait_for_payment(invoice), "failed");
+            nodes[2].wait_for_invoice_status(invoice, "cancelled");
+        }
+        for node in &nodes {
+            let is_idle = |info: &Value| info["pending_htlc_count"] == 0 && info["unconfirmed_channel_count"] == 0;
+            wait_for_value("no HTLC is pending and every channel is confirmed", || node.get("/v1/getinfo"), is_idle);
+        }
+        nodes.iter_mut().for_each(Node::kill_process);
     }
 }

@@ -59,6 +59,7 @@ impl Switch {
             LedgerEvent::PeerGrants(grants) => grants.iter().for_each(|grant| self.handle_peer_grant(grant)),
             LedgerEvent::Channels(records) => {
                 records.into_iter().for_each(|record| self.handle_channel_record(record));
+                self.close_undone_channels();
                 self.add_unpublished_policies_to_graph();
                 self.state.recovery.complete_channel_list(self.context.clock.wall_time());
                 self.wake_all_orphans();

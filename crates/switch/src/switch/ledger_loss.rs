@@ -1,11 +1,13 @@
 //! Stores the evidence against a ledger that loses blocks, and follows one whose operator has accepted the loss.
 
 use sablewire_proto::{
-    ledger::{CheckpointStatement, LedgerEvent},
+    Msat, Scid,
+    ledger::{ChannelRecord, ChannelStatus, CheckpointStatement, CloseReason, LedgerEvent},
     proof::Signed,
 };
 
 use super::Switch;
+use crate::{circuit::HtlcRef, link::LinkPhase};
 
 impl Switch {
     pub fn get_ledger_checkpoint(&self) -> Option<&Signed<CheckpointStatement>> {
@@ -25,5 +27,42 @@ impl Switch {
             _ => false,
         };
         self.state.ledger_checkpoint.set_statement(statement, is_record_required);
+    }
+
+    /// Closes each stored channel whose open an accepted loss has undone. Call it after the ledger's list of channels.
+    pub(super) fn close_undone_channels(&mut self) {
+        if self.get_ledger_checkpoint().is_some_and(|statement| statement.body.reset_count > 0) {
+            let links = self.state.links.iter().filter(|link| {
+                let has_htlcs = || self.state.circuits.list_htlcs(link.scid()).next().is_some();
+                !link.is_listed() && (link.info().phase != LinkPhase::PaidOut || has_htlcs())
+            });
+            let scids: Vec<_> = links.map(|link| link.scid()).collect();
+            scids.into_iter().for_each(|scid| self.close_undone_channel(scid));
+        }
+    }
+
+    /// The capacity is in the opener's account again, and neither a payout nor a late settle can pay an HTLC of `scid`.
+    fn close_undone_channel(&mut self, scid: Scid) {
+        let (link, reason) = (self.state.links.get_mut(scid), CloseReason::OperatorRequest);
+        let status = ChannelStatus::Closed {
+            initiator: link.info().side,
+            reason,
+            tick: self.context.tick(),
+            payouts: [Msat::ZERO; 2],
+            has_submitted: [false; 2],
+        };
+        link.set_record(ChannelRecord { status, ..link.info().record.clone() });
+        self.freeze_link(scid, reason);
+        for htlc in Vec::from_iter(self.state.circuits.list_htlcs(scid)) {
+            match htlc {
+                HtlcRef::Incoming(key) => self.delete_incoming(key),
+                HtlcRef::Outgoing(key) => {
+                    self.fail_outgoing(key, None);
+                    self.delete_outgoing(key);
+                }
+            }
+        }
+        self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
+        self.verify_if_caught_up(scid);
     }
 }
