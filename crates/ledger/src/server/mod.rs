@@ -6,6 +6,7 @@
 mod schedule;
 mod sequencer;
 mod session;
+mod socket_limits;
 #[cfg(test)]
 mod tests;
 
@@ -38,7 +39,6 @@ use crate::{
 };
 
 const MAX_QUEUED_INPUT_COUNT: usize = 1024;
-const MAX_REPLICA_CONNECTION_COUNT: usize = 256;
 
 /// What the sequencer and the frontend know of each other. No answer depends on these values.
 struct SharedHints {
@@ -58,6 +58,11 @@ impl SharedHints {
             connections: ConnectionTable::new(config.max_connections),
         })
     }
+}
+
+struct ReplicaListener {
+    socket: std::net::TcpListener,
+    connections: Arc<ConnectionTable>,
 }
 
 /// Declares that the data directory of a stopped ledger is its newest one. Fails if blocks are known to be missing,
@@ -81,14 +86,17 @@ pub struct LedgerServer {
 
 impl LedgerServer {
     /// Opens the data directory, binds the listeners and starts the threads. Must be called inside a tokio runtime.
-    pub fn start(config: LedgerConfig) -> Result<Self, LedgerError> {
+    pub fn start(mut config: LedgerConfig) -> Result<Self, LedgerError> {
         config.validate().map_err(LedgerError::InvalidInput)?;
+        let replica_connections = ConnectionTable::new(socket_limits::apply_descriptor_limit(&mut config)?);
         let keyring: Arc<dyn Keyring> = Arc::new(load_or_create_keys(&config)?);
         let network_id = keyring.node_id();
         let store = LogStore::open(&config, network_id)?;
         let client_listener = bind_address(config.listen_address)?;
         let replica_listener =
             config.replication.as_ref().map(|replication| bind_address(replication.listen_address)).transpose()?;
+        let replica_listener =
+            replica_listener.map(|socket| ReplicaListener { socket, connections: replica_connections });
 
         let (failure_sender, failure_receiver) = mpsc::channel(1);
         let mut server = Self {
@@ -176,7 +184,7 @@ async fn run_consensus(
     config: LedgerConfig,
     keyring: Arc<dyn Keyring>,
     store: LogStore,
-    replica_listener: Option<std::net::TcpListener>,
+    replica_listener: Option<ReplicaListener>,
     raft_cell: RaftCell,
     hints: Arc<SharedHints>,
     input_receiver: mpsc::Receiver<sequencer::Input>,
@@ -187,8 +195,8 @@ async fn run_consensus(
     let network = ReplicaNetwork::spawn(&config, &transport, &fence);
     let create_timer = |timeout| ElectionTimer::new(config.replica_index(), timeout, store.clone());
     let timer = config.election_timeout().map(create_timer);
-    if let Some((listener, timer)) = replica_listener.zip(timer.clone()) {
-        let listener = TcpListener::from_std(listener).context("cannot register the listener")?;
+    if let Some((ReplicaListener { socket, connections }, timer)) = replica_listener.zip(timer.clone()) {
+        let listener = TcpListener::from_std(socket).context("cannot register the listener")?;
         let handler = ReplicaServer {
             network_id,
             replica_index: config.replica_index(),
@@ -198,7 +206,7 @@ async fn run_consensus(
             fence: fence.clone(),
         };
         let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
-        tokio::spawn(ConnectionTable::new(MAX_REPLICA_CONNECTION_COUNT).accept_connections(listener, serve));
+        tokio::spawn(connections.accept_connections(listener, serve));
     }
     let service = SharedService::new(keyring.clone());
     let raft = start_raft(&config, store.clone(), service.clone(), network, &fence, timer).await?;

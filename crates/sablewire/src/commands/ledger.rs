@@ -3,10 +3,8 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anstream::println;
-use anyhow::Context;
 use sablewire_ledger::{LedgerConfig, LedgerError, LedgerServer, load_or_create_keys, read_keys, trust_disk};
 use sablewire_ledger_client::AdminClient;
-use sablewire_node::files::raise_descriptor_limit;
 use sablewire_proto::{NodeId, crypto::Keyring};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
@@ -84,7 +82,6 @@ async fn run_daemon(config: LedgerConfig) -> CommandResult {
         .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false))
         .with(filter)
         .init();
-    raise_descriptor_limit().context("cannot raise RLIMIT_NOFILE")?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut hangup = signal(SignalKind::hangup())?;

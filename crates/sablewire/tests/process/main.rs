@@ -19,6 +19,7 @@ mod jamming_controls;
 mod late_settles;
 mod launcher;
 mod ledger_data_loss;
+mod ledger_limits;
 mod limits;
 mod metrics;
 mod network;
