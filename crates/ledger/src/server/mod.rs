@@ -7,6 +7,7 @@ mod schedule;
 mod sequencer;
 mod session;
 mod socket_limits;
+mod standby_connections;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use tokio::{
 use self::{
     sequencer::Sequencer,
     session::{Frontend, Timeouts},
+    standby_connections::StandbyConnections,
 };
 use crate::{
     LedgerConfig, LedgerError,
@@ -111,7 +113,10 @@ impl LedgerServer {
         let hints = SharedHints::new(&config);
 
         let transport = Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES);
-        let frontend = Arc::new(Frontend::new(transport, input_sender, hints.clone(), Timeouts::DEFAULT));
+        let service = SharedService::new(keyring.clone());
+        let mut frontend = Frontend::new(transport, input_sender, hints.clone(), Timeouts::DEFAULT);
+        frontend.standby_connections = config.replication.is_some().then(|| StandbyConnections::new(service.clone()));
+        let frontend = Arc::new(frontend);
         let connections = hints.connections.clone();
         server.spawn_thread("frontend", failure_sender.clone(), async move {
             let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
@@ -120,8 +125,15 @@ impl LedgerServer {
             Ok(())
         })?;
 
-        let consensus =
-            run_consensus(config, keyring, store, replica_listener, server.raft.clone(), hints, input_receiver);
+        let consensus = run_consensus(
+            config,
+            keyring,
+            (store, service),
+            replica_listener,
+            server.raft.clone(),
+            hints,
+            input_receiver,
+        );
         server.spawn_thread("consensus", failure_sender, consensus)?;
         Ok(server)
     }
@@ -183,7 +195,7 @@ impl Drop for LedgerServer {
 async fn run_consensus(
     config: LedgerConfig,
     keyring: Arc<dyn Keyring>,
-    store: LogStore,
+    (store, service): (LogStore, SharedService),
     replica_listener: Option<ReplicaListener>,
     raft_cell: RaftCell,
     hints: Arc<SharedHints>,
@@ -208,7 +220,6 @@ async fn run_consensus(
         let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
         tokio::spawn(connections.accept_connections(listener, serve));
     }
-    let service = SharedService::new(keyring.clone());
     let raft = start_raft(&config, store.clone(), service.clone(), network, &fence, timer).await?;
     raft_cell.get_or_init(|| raft.clone());
     if config.replication.is_some() {

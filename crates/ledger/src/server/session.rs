@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     SharedHints,
     sequencer::{EventSender, Input},
+    standby_connections::StandbyConnections,
 };
 
 pub(super) const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
@@ -54,6 +55,8 @@ impl Timeouts {
 }
 
 pub(super) struct Frontend {
+    /// `None` for an unreplicated ledger.
+    pub standby_connections: Option<StandbyConnections>,
     hints: Arc<SharedHints>,
     transport: Transport,
     timeouts: Timeouts,
@@ -71,6 +74,7 @@ impl Frontend {
         timeouts: Timeouts,
     ) -> Self {
         Self {
+            standby_connections: None,
             hints,
             transport,
             timeouts,
@@ -82,7 +86,7 @@ impl Frontend {
     }
 
     pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
-        let (connection, request) = slot.run_until_evicted(self.accept_session(stream)).await?;
+        let (connection, request) = slot.run_until_evicted(self.accept_session(stream, &slot)).await?;
         if let SessionRequest::Admin(request) = request {
             if connection.remote_id == self.transport.network_id {
                 slot.protect_from_eviction();
@@ -96,7 +100,11 @@ impl Frontend {
     }
 
     /// Holds a node's request until this replica is the leader.
-    async fn accept_session(&self, stream: TcpStream) -> anyhow::Result<(Connection, SessionRequest)> {
+    async fn accept_session(
+        &self,
+        stream: TcpStream,
+        slot: &ConnectionSlot,
+    ) -> anyhow::Result<(Connection, SessionRequest)> {
         let mut connection = self.transport.accept(stream).await?;
         connection.reader.set_max_message_bytes(MAX_SESSION_REQUEST_BYTES);
         let request = timeout(self.timeouts.session_request, connection.reader.receive_value()).await??;
@@ -104,6 +112,9 @@ impl Frontend {
         ensure!(*is_leader.borrow() || !matches!(request, SessionRequest::Admin(_)), "this replica is not the leader");
         let is_duplicate =
             matches!(request, SessionRequest::Standby { leader_index } if leader_index == self.hints.replica_index);
+        let (node_id, must_wait) = (connection.remote_id, is_duplicate || !*is_leader.borrow());
+        let standby_connections = self.standby_connections.as_ref().filter(|_| must_wait);
+        let _permit = standby_connections.and_then(|connections| connections.protect_connection(node_id, slot));
         let wait_for_leadership = async { is_leader.wait_for(|is_leader| *is_leader && !is_duplicate).await.map(drop) };
         tokio::select! {
             biased;

@@ -1,6 +1,11 @@
 use sablewire_ledger::ReplicationConfig;
-use sablewire_transport::bind_listener;
-use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch};
+use sablewire_ledger_client::protocol::SessionRequest;
+use sablewire_transport::{Transport, bind_listener};
+use tokio::{
+    io::{AsyncReadExt, copy_bidirectional},
+    net::TcpStream,
+    sync::watch,
+};
 
 use super::*;
 
@@ -487,4 +492,21 @@ async fn loss_that_is_accepted_on_one_replica_stops_no_other() {
     cluster.wait_for_leader().await;
     cluster.servers[stopped_index] = None;
     open_channel(&mut create_restarted_client(&cluster.configs), 1).await;
+}
+
+#[tokio::test]
+async fn full_follower_keeps_the_standby_connection_of_a_funded_node() {
+    const MAX_CONNECTION_COUNT: usize = 4;
+    let cluster = Cluster::start_with_config(3, |config| config.max_connections = MAX_CONNECTION_COUNT);
+    let address = cluster.configs[(cluster.wait_for_leader().await + 1) % 3].listen_address;
+    let transport = Transport::new(create_keys(NODE_SEED), get_network_id(), 1024);
+    let mut connection = transport.connect(address, get_network_id()).await.unwrap();
+    connection.writer.send_value(&SessionRequest::Node).await.unwrap();
+    let mut sockets = Vec::new();
+    for _ in 0..=MAX_CONNECTION_COUNT {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    assert_eq!(sockets[0].read(&mut [0]).await.unwrap(), 0);
+    // An eviction of the older `connection` would have preceded that one.
+    assert!(!matches!(timeout(Duration::from_millis(100), connection.reader.receive()).await, Ok(Err(_))));
 }
