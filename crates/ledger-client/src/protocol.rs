@@ -53,6 +53,9 @@ pub enum SessionRequest {
     /// Like `Node`, from a client that has a session with replica `leader_index`. That replica never answers, so a
     /// client that reaches it at two addresses does not keep moving between them.
     Standby { leader_index: u64 },
+    /// Like `Node`, from a client that no replica has accepted in time. A follower that reaches the leader answers with
+    /// its own index, and relays the session.
+    Relay,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

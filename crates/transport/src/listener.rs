@@ -7,7 +7,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -30,6 +30,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct ConnectionTable {
     capacity: usize,
     permits: Arc<Semaphore>,
+    next_arrival_index: AtomicU64,
     /// The eviction signal of each unprotected connection.
     evictable: Mutex<BTreeMap<SlotKey, Arc<Notify>>>,
     /// The eviction signal of each connection that has claimed an identity.
@@ -55,7 +56,13 @@ pub struct ConnectionSlot {
 impl ConnectionTable {
     pub fn new(capacity: usize) -> Arc<Self> {
         let permits = Arc::new(Semaphore::new(capacity));
-        Arc::new(Self { capacity, permits, evictable: Mutex::default(), identities: Mutex::default() })
+        Arc::new(Self {
+            capacity,
+            permits,
+            next_arrival_index: AtomicU64::new(0),
+            evictable: Mutex::default(),
+            identities: Mutex::default(),
+        })
     }
 
     pub fn connection_count(&self) -> usize {
@@ -71,10 +78,10 @@ impl ConnectionTable {
     ) where
         F: Future<Output = Result<(), E>> + Send + 'static,
     {
-        for arrival_index in 0.. {
+        loop {
             match accept_stream(&listener).await {
                 Ok((stream, remote_address)) => {
-                    let slot = self.acquire_slot(arrival_index).await;
+                    let slot = self.acquire_slot().await;
                     let task = Box::pin(serve(stream, slot));
                     tokio::spawn(async move {
                         if let Err(error) = task.await {
@@ -90,12 +97,14 @@ impl ConnectionTable {
         }
     }
 
-    async fn acquire_slot(self: &Arc<Self>, arrival_index: u64) -> ConnectionSlot {
+    /// Waits for a free slot, and evicts a connection if that is necessary and possible.
+    pub async fn acquire_slot(self: &Arc<Self>) -> ConnectionSlot {
         let permit = tokio::select! {
             biased;
             permit = Arc::clone(&self.permits).acquire_owned() => permit.expect("the semaphore is never closed"),
             never = self.evict_oldest_if_full() => match never {},
         };
+        let arrival_index = self.next_arrival_index.fetch_add(1, Ordering::Relaxed);
         let key = SlotKey { evictable_at: Instant::now() + MIN_EVICTION_AGE, arrival_index };
         let eviction = Arc::new(Notify::new());
         self.evictable.lock().unwrap().insert(key, Arc::clone(&eviction));

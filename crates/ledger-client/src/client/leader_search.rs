@@ -2,6 +2,7 @@
 //!
 //! A client keeps an authenticated standby connection to every replica except the one that serves it. A replica accepts
 //! those sessions when it becomes the leader, so a client needs neither a timeout nor a handshake to leave a failed one.
+//! A client that cannot reach the leader asks the followers to relay its session, until the leader accepts it directly.
 
 use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
@@ -75,6 +76,7 @@ impl LeaderSearch {
                 transport: self.transport.clone(),
                 address: address.clone(),
                 leader_index: self.leader_index.subscribe(),
+                needs_relay: false,
             };
             *attempt = Some(Box::pin(dialer.retry_until_accepted(delay)));
         }
@@ -85,6 +87,8 @@ struct Dialer {
     transport: Transport,
     address: String,
     leader_index: watch::Receiver<Option<u64>>,
+    /// The previous request has expired, and no replica had accepted the client.
+    needs_relay: bool,
 }
 
 impl Dialer {
@@ -111,8 +115,14 @@ impl Dialer {
 
     async fn request_session(&mut self) -> Result<(Connection, u64), TransportError> {
         let leader_index = *self.leader_index.borrow();
-        let request =
-            leader_index.map_or(SessionRequest::Node, |leader_index| SessionRequest::Standby { leader_index });
+        let is_relay_request = std::mem::take(&mut self.needs_relay) && leader_index.is_none();
+        let request = match leader_index {
+            Some(leader_index) => SessionRequest::Standby { leader_index },
+            None if is_relay_request => SessionRequest::Relay,
+            None => SessionRequest::Node,
+        };
+        let mut leader_receiver = self.leader_index.clone();
+        let other_session = async move { leader_receiver.wait_for(Option::is_some).await.map(drop) };
         let mut connection = open_session(&self.transport, &self.address, request).await?;
         let expiry = async {
             self.wait_while_served(STANDBY_RENEWAL_INTERVAL).await;
@@ -120,10 +130,13 @@ impl Dialer {
         };
         let replica_index = tokio::select! {
             biased;
-            replica_index = connection.reader.receive_value() => replica_index?,
-            () = expiry => return Err(create_timeout_error()),
+            // A relayed session must not replace another one.
+            _ = other_session, if is_relay_request => None,
+            replica_index = connection.reader.receive_value() => Some(replica_index?),
+            () = expiry => None,
         };
-        Ok((connection, replica_index))
+        self.needs_relay = self.leader_index.borrow().is_none();
+        Ok((connection, replica_index.ok_or_else(create_timeout_error)?))
     }
 
     /// Returns once the client has no session, or after at most `duration`.

@@ -199,6 +199,11 @@ impl LogStore {
         self.lock().image.vote.map_or(0, |vote| vote.leader_id.term)
     }
 
+    /// Returns the winner of the current term, if this replica knows it.
+    pub fn get_leader_index(&self) -> Option<u64> {
+        self.lock().image.vote.filter(|vote| vote.committed)?.leader_id.voted_for()
+    }
+
     pub fn get_reset_count(&self) -> u64 {
         self.lock().image.disk.reset_count
     }

@@ -19,7 +19,7 @@ use std::{
 pub(crate) use election::ElectionTimer;
 pub(crate) use fence::IncarnationFence;
 pub(crate) use log_store::LogStore;
-pub(crate) use network::{ReplicaNetwork, ReplicaServer};
+pub(crate) use network::{ReplicaNetwork, ReplicaServer, encode_relay_request};
 use openraft::{EmptyNode, SnapshotPolicy};
 use serde::Serialize;
 use serde_bytes::ByteBuf;

@@ -12,6 +12,7 @@ use openraft::{
         VoteResponse,
     },
 };
+use sablewire_proto::NodeId;
 use sablewire_transport::{Connection, Transport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -49,6 +50,13 @@ pub(super) enum ReplicaRequest {
     InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
     PreVote(Candidacy),
     HasJoined,
+    /// Has no response. The connection continues as a session of this node, which the caller has authenticated.
+    RelaySession(NodeId),
+}
+
+/// Returns the first message of a connection to the replica `leader_index` that relays a session of `node_id`.
+pub(crate) fn encode_relay_request(fence: &IncarnationFence, leader_index: u64, node_id: NodeId) -> Vec<u8> {
+    encode_postcard(&(fence.create_header(), leader_index, ReplicaRequest::RelaySession(node_id)))
 }
 
 impl ReplicaRequest {
@@ -206,7 +214,7 @@ impl RaftNetwork<TypeConfig> for ReplicaClient {
 /// Answers the calls of the other replicas.
 #[derive(Clone)]
 pub(crate) struct ReplicaServer {
-    pub network_id: sablewire_proto::NodeId,
+    pub network_id: NodeId,
     pub replica_index: u64,
     pub store: LogStore,
     pub raft: RaftCell,
@@ -215,14 +223,22 @@ pub(crate) struct ReplicaServer {
 }
 
 impl ReplicaServer {
-    pub async fn serve_connection(self, mut connection: Connection) -> anyhow::Result<()> {
+    /// Returns `connection`, with the node as its `remote_id`, if it becomes a relayed session.
+    pub async fn serve_connection(self, mut connection: Connection) -> anyhow::Result<Connection> {
         ensure!(connection.remote_id == self.network_id, "node {} is not a replica", connection.remote_id);
         loop {
             let message = timeout(IDLE_TIMEOUT, connection.reader.receive()).await??;
             let (header, target, request): (MessageHeader, u64, ReplicaRequest) = postcard::from_bytes(message)?;
             ensure!(target == self.replica_index, "a call for replica {target} reached replica {}", self.replica_index);
             let is_allowed = self.fence.accept_header(&header)? || !request.is_fenced();
-            let mut response = if is_allowed { self.execute_request(request).await? } else { Vec::new() };
+            let mut response = match request {
+                ReplicaRequest::RelaySession(remote_id) => {
+                    ensure!(is_allowed, "the relaying replica or this replica has a replaced disk or another genesis");
+                    return Ok(Connection { remote_id, ..connection });
+                }
+                request if is_allowed => self.execute_request(request).await?,
+                _ => Vec::new(),
+            };
             // The header is created last, so that a caller that was replaced during its call discards the response.
             response.splice(..0, encode_postcard(&self.fence.create_header()));
             timeout(IMAGE_TIMEOUT, connection.writer.send(&response)).await??;
@@ -235,6 +251,7 @@ impl ReplicaServer {
             ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
             ReplicaRequest::GetImage => (encode_postcard(&self.store.get_image()), false),
             ReplicaRequest::HasJoined => (encode_postcard(&self.raft.get().is_some()), false),
+            ReplicaRequest::RelaySession(_) => unreachable!("serve_connection handles it"),
             ReplicaRequest::PreVote(candidacy) => {
                 (encode_postcard(&(self.raft.get().is_some() && self.timer.supports_candidacy(candidacy))), false)
             }
@@ -268,7 +285,7 @@ mod tests {
 
     fn create_fence(directory: &tempfile::TempDir) -> Arc<IncarnationFence> {
         let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
-        IncarnationFence::new(0, LogStore::open(&config, sablewire_proto::NodeId([1; 32])).unwrap())
+        IncarnationFence::new(0, LogStore::open(&config, NodeId([1; 32])).unwrap())
     }
 
     #[tokio::test]

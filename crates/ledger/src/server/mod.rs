@@ -3,6 +3,7 @@
 //! The *consensus* thread runs Raft, the WAL and the [`Sequencer`]. The *frontend* thread runs the handshakes and
 //! sockets of clients, so that thousands of simultaneous reconnections delay neither a tick nor an election.
 
+mod relay;
 mod schedule;
 mod sequencer;
 mod session;
@@ -21,13 +22,14 @@ use anyhow::{Context, anyhow};
 use sablewire_ledger_client::protocol::MAX_RESPONSE_BYTES;
 use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
 use sablewire_store::{Segment, run_as_owner};
-use sablewire_transport::{ConnectionSlot, ConnectionTable, Transport, bind_listener};
+use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, Transport, bind_listener};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{mpsc, watch},
 };
 
 use self::{
+    relay::SessionRelay,
     sequencer::Sequencer,
     session::{Frontend, Timeouts},
     standby_connections::StandbyConnections,
@@ -46,6 +48,8 @@ const MAX_QUEUED_INPUT_COUNT: usize = 1024;
 struct SharedHints {
     replica_index: u64,
     is_leader: watch::Sender<bool>,
+    /// The replica that this one follows.
+    remote_leader_index: watch::Sender<Option<u64>>,
     graph_version: AtomicU64,
     /// Every client socket, from before its handshake.
     connections: Arc<ConnectionTable>,
@@ -56,6 +60,7 @@ impl SharedHints {
         Arc::new(Self {
             replica_index: config.replica_index(),
             is_leader: watch::Sender::new(false),
+            remote_leader_index: watch::Sender::new(None),
             graph_version: AtomicU64::new(0),
             connections: ConnectionTable::new(config.max_connections),
         })
@@ -65,6 +70,8 @@ impl SharedHints {
 struct ReplicaListener {
     socket: std::net::TcpListener,
     connections: Arc<ConnectionTable>,
+    /// Passes the sessions that a follower relays to the frontend.
+    session_sender: mpsc::Sender<Connection>,
 }
 
 /// Declares that the data directory of a stopped ledger is its newest one. Fails if blocks are known to be missing,
@@ -97,8 +104,9 @@ impl LedgerServer {
         let client_listener = bind_address(config.listen_address)?;
         let replica_listener =
             config.replication.as_ref().map(|replication| bind_address(replication.listen_address)).transpose()?;
+        let (session_sender, session_receiver) = mpsc::channel(1);
         let replica_listener =
-            replica_listener.map(|socket| ReplicaListener { socket, connections: replica_connections });
+            replica_listener.map(|socket| ReplicaListener { socket, connections: replica_connections, session_sender });
 
         let (failure_sender, failure_receiver) = mpsc::channel(1);
         let mut server = Self {
@@ -116,10 +124,16 @@ impl LedgerServer {
         let service = SharedService::new(keyring.clone());
         let mut frontend = Frontend::new(transport, input_sender, hints.clone(), Timeouts::DEFAULT);
         frontend.standby_connections = config.replication.is_some().then(|| StandbyConnections::new(service.clone()));
+        let fence = IncarnationFence::new(config.replica_index(), store.clone());
+        frontend.relay = config.replication.as_ref().map(|replication| {
+            let transport = Transport::new(keyring.clone(), network_id, MAX_RESPONSE_BYTES);
+            SessionRelay::new(transport, replication.replica_addresses.clone(), fence.clone(), hints.clone())
+        });
         let frontend = Arc::new(frontend);
         let connections = hints.connections.clone();
         server.spawn_thread("frontend", failure_sender.clone(), async move {
             let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
+            tokio::spawn(frontend.clone().accept_relayed_sessions(session_receiver));
             let serve = move |stream, slot| frontend.clone().serve_connection(stream, slot);
             connections.accept_connections(listener, serve).await;
             Ok(())
@@ -128,7 +142,7 @@ impl LedgerServer {
         let consensus = run_consensus(
             config,
             keyring,
-            (store, service),
+            (store, service, fence),
             replica_listener,
             server.raft.clone(),
             hints,
@@ -195,7 +209,7 @@ impl Drop for LedgerServer {
 async fn run_consensus(
     config: LedgerConfig,
     keyring: Arc<dyn Keyring>,
-    (store, service): (LogStore, SharedService),
+    (store, service, fence): (LogStore, SharedService, Arc<IncarnationFence>),
     replica_listener: Option<ReplicaListener>,
     raft_cell: RaftCell,
     hints: Arc<SharedHints>,
@@ -203,11 +217,11 @@ async fn run_consensus(
 ) -> Result<(), LedgerError> {
     let network_id = keyring.node_id();
     let transport = Transport::new(keyring.clone(), network_id, MAX_RESPONSE_BYTES);
-    let fence = IncarnationFence::new(config.replica_index(), store.clone());
     let network = ReplicaNetwork::spawn(&config, &transport, &fence);
     let create_timer = |timeout| ElectionTimer::new(config.replica_index(), timeout, store.clone());
     let timer = config.election_timeout().map(create_timer);
-    if let Some((ReplicaListener { socket, connections }, timer)) = replica_listener.zip(timer.clone()) {
+    if let Some((ReplicaListener { socket, connections, session_sender }, timer)) = replica_listener.zip(timer.clone())
+    {
         let listener = TcpListener::from_std(socket).context("cannot register the listener")?;
         let handler = ReplicaServer {
             network_id,
@@ -217,7 +231,8 @@ async fn run_consensus(
             timer,
             fence: fence.clone(),
         };
-        let serve = move |stream, slot| serve_replica(transport.clone(), handler.clone(), stream, slot);
+        let serve =
+            move |stream, slot| serve_replica(transport.clone(), handler.clone(), session_sender.clone(), stream, slot);
         tokio::spawn(connections.accept_connections(listener, serve));
     }
     let raft = start_raft(&config, store.clone(), service.clone(), network, &fence, timer).await?;
@@ -238,6 +253,7 @@ async fn run_consensus(
 async fn serve_replica(
     transport: Transport,
     server: ReplicaServer,
+    session_sender: mpsc::Sender<Connection>,
     stream: TcpStream,
     slot: ConnectionSlot,
 ) -> anyhow::Result<()> {
@@ -245,7 +261,13 @@ async fn serve_replica(
     if connection.remote_id == transport.network_id {
         slot.protect_from_eviction();
     }
-    slot.run_until_evicted(server.serve_connection(connection)).await
+    let session = slot.run_until_evicted(server.serve_connection(connection)).await?;
+    // A full frontend must not fill the replication listener.
+    slot.allow_eviction();
+    slot.run_until_evicted(async {
+        session_sender.send(session).await.map_err(|_| anyhow!("the frontend has stopped"))
+    })
+    .await
 }
 
 fn bind_address(address: SocketAddr) -> anyhow::Result<std::net::TcpListener> {

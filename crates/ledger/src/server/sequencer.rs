@@ -139,7 +139,13 @@ impl Sequencer {
     /// Serves clients whenever this replica is the leader. Returns only on a fatal error.
     pub async fn run(mut self, mut input_receiver: mpsc::Receiver<Input>) -> anyhow::Result<()> {
         loop {
-            if self.raft.with_raft_state(|state| state.server_state.is_leader()).await? {
+            let is_leader = self.raft.with_raft_state(|state| state.server_state.is_leader()).await?;
+            let leader_index =
+                self.store.get_leader_index().filter(|index| !is_leader && *index != self.hints.replica_index);
+            self.hints
+                .remote_leader_index
+                .send_if_modified(|index| std::mem::replace(index, leader_index) != leader_index);
+            if is_leader {
                 let Err(error) = self.serve_as_leader(&mut input_receiver).await;
                 if let Some(rollback) = error.downcast_ref::<RollbackError>() {
                     self.store.mark_rolled_back(rollback.reset_count)?;

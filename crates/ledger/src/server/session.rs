@@ -23,6 +23,7 @@ use tokio::{
 
 use super::{
     SharedHints,
+    relay::SessionRelay,
     sequencer::{EventSender, Input},
     standby_connections::StandbyConnections,
 };
@@ -57,6 +58,8 @@ impl Timeouts {
 pub(super) struct Frontend {
     /// `None` for an unreplicated ledger.
     pub standby_connections: Option<StandbyConnections>,
+    /// `None` for an unreplicated ledger.
+    pub relay: Option<SessionRelay>,
     hints: Arc<SharedHints>,
     transport: Transport,
     timeouts: Timeouts,
@@ -75,6 +78,7 @@ impl Frontend {
     ) -> Self {
         Self {
             standby_connections: None,
+            relay: None,
             hints,
             transport,
             timeouts,
@@ -93,13 +97,26 @@ impl Frontend {
             }
             return slot.run_until_evicted(self.serve_admin(connection, request)).await;
         }
+        self.serve_session(connection, slot).await
+    }
+
+    /// Serves the sessions that the followers relay to this replica.
+    pub async fn accept_relayed_sessions(self: Arc<Self>, mut session_receiver: mpsc::Receiver<Connection>) {
+        while let Some(mut connection) = session_receiver.recv().await {
+            connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
+            let slot = self.hints.connections.acquire_slot().await;
+            tokio::spawn(self.clone().serve_session(connection, slot));
+        }
+    }
+
+    async fn serve_session(self: Arc<Self>, connection: Connection, slot: ConnectionSlot) -> anyhow::Result<()> {
         let connection_id = ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed));
         let result = slot.run_until_evicted(self.serve_node(connection_id, connection, &slot)).await;
         self.input_sender.send(Input::Close(connection_id)).await?;
         result
     }
 
-    /// Holds a node's request until this replica is the leader.
+    /// Holds a node's request until this replica is the leader. A session that it relays instead ends with an error.
     async fn accept_session(
         &self,
         stream: TcpStream,
@@ -114,14 +131,22 @@ impl Frontend {
             matches!(request, SessionRequest::Standby { leader_index } if leader_index == self.hints.replica_index);
         let (node_id, must_wait) = (connection.remote_id, is_duplicate || !*is_leader.borrow());
         let standby_connections = self.standby_connections.as_ref().filter(|_| must_wait);
-        let _permit = standby_connections.and_then(|connections| connections.protect_connection(node_id, slot));
+        let permit = standby_connections.and_then(|connections| connections.protect_connection(node_id, slot));
         let wait_for_leadership = async { is_leader.wait_for(|is_leader| *is_leader && !is_duplicate).await.map(drop) };
-        tokio::select! {
+        let relay = self.relay.as_ref().filter(|_| matches!(request, SessionRequest::Relay));
+        // The boxes keep the state of a relay out of every standby connection.
+        let open_relayed_session = async { Box::pin(relay?.open_session(node_id, permit.is_some())).await.ok() };
+        let relayed_session = tokio::select! {
             biased;
             _ = connection.reader.receive() => bail!("the client ended its standby connection"),
-            result = timeout(self.timeouts.idle, wait_for_leadership) => result??,
-        }
+            result = timeout(self.timeouts.idle, wait_for_leadership) => result?.map(|()| None)?,
+            Some(session) = open_relayed_session => Some(session),
+        };
         connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
+        if let Some(session) = relayed_session {
+            let Err(error) = Box::pin(session.serve_client(connection, self.timeouts)).await;
+            return Err(error);
+        }
         Ok((connection, request))
     }
 

@@ -510,3 +510,21 @@ async fn full_follower_keeps_the_standby_connection_of_a_funded_node() {
     // An eviction of the older `connection` would have preceded that one.
     assert!(!matches!(timeout(Duration::from_millis(100), connection.reader.receive()).await, Ok(Err(_))));
 }
+
+/// The election timeout is longer than the default, so that a loaded machine causes no election of its own.
+#[tokio::test]
+async fn follower_relays_a_session_until_its_node_reaches_the_leader() {
+    const NODE_INDEX: usize = 3;
+    let cluster =
+        Cluster::start_with_config(3, |config| config.replication.as_mut().unwrap().election_timeout_ms = 3000);
+    cluster.cut_links.send_replace(vec![[NODE_INDEX, cluster.wait_for_leader().await]]);
+    let proxies = cluster.configs.iter().enumerate().map(|(index, config)| {
+        let (isolated_index, cut_links) = (cluster.isolated_index.subscribe(), cluster.cut_links.subscribe());
+        spawn_proxy([NODE_INDEX, index], config.listen_address, isolated_index, cut_links)
+    });
+    let mut client = LedgerClient::new(create_keys(NODE_SEED), get_network_id(), proxies.collect());
+    assert_eq!(open_channel(&mut client, 1).await, Scid(1));
+    cluster.cut_links.send_replace(Vec::new());
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
+    assert_eq!(open_channel(&mut client, 2).await, Scid(2));
+}
