@@ -14,3 +14,12 @@ ledger's leader, and then no grant.
 **Test.** `starts_without_the_ledger_do_not_forget_an_unreceived_grant` in the simulator. It fails without the fix.
 
 **Cost.** One more WAL record at each start.
+
+## The overflow
+
+A process whose list is too long for an acquisition now asks the ledger which process has the stored grant. It drops the older half of
+the list except that one, and then asks for its own grant. Until the answer it stays behind the placeholder, so the list has at most 257 entries.
+A dropped process cannot get a grant later, because the ledger keeps four connections of an identity and 128 newer processes have had one.
+
+`unanswered_acquisitions_do_not_displace_an_unreceived_grant` in the simulator shows it, and was not run without the fix. The cost is one round
+trip in 128 such starts, and two new messages in wire format 4.

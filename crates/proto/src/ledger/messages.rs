@@ -267,6 +267,8 @@ pub enum LedgerRequest {
     /// Stores the generation of the node's API tokens, without waiting for a tick. Ignored unless the node has had a grant,
     /// and `generation` exceeds the stored one.
     RaiseTokenGeneration { generation: u32 },
+    /// Answered by [`LedgerEvent::GrantedInstance`].
+    QueryGrantedInstance,
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -368,4 +370,6 @@ pub enum LedgerEvent {
     /// The node has revoked the API tokens of all lower generations. Goes to each of its connections on a change. Unless it
     /// is 0, it also precedes the answer to an acquisition and to a [`StandbyRequest::Query`].
     TokenGeneration(u32),
+    /// The process that has the stored grant of the connection's node.
+    GrantedInstance(Option<InstanceId>),
 }

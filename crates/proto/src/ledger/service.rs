@@ -231,6 +231,9 @@ impl LedgerService {
                 self.state.answer_payout_query(&remote_id, scid, &lock_hashes).map(Box::new).map(LedgerEvent::Payout)
             }
             LedgerRequest::Standby(request) => self.handle_standby_request(connection_id, remote_id, *request),
+            LedgerRequest::QueryGrantedInstance => {
+                Some(LedgerEvent::GrantedInstance(self.state.get_grant(&remote_id).map(|grant| grant.body.instance_id)))
+            }
             LedgerRequest::RaiseTokenGeneration { generation } => {
                 if self.state.accepts_token_generation(&remote_id, generation) {
                     let pending_generation = self.token_generations.entry(remote_id).or_default();

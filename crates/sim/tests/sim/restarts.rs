@@ -207,6 +207,28 @@ fn starts_without_the_ledger_do_not_forget_an_unreceived_grant() {
     assert_promises(&mut world);
 }
 
+#[test]
+fn unanswered_acquisitions_do_not_displace_an_unreceived_grant() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let grants =
+        capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Event(LedgerEvent::Ownership(_))));
+    world.inject_fault(B, Kill, 0);
+    wait_until(&mut world, |_| !grants.borrow().is_empty());
+    for _ in 0..300 {
+        let requests = capture_messages(&mut world, |envelope| {
+            envelope.source == B && matches!(envelope.payload, Payload::Request(_))
+        });
+        world.inject_fault(B, Kill, 0);
+        wait_until(&mut world, |_| !requests.borrow().is_empty());
+    }
+    world.set_interceptor(|_, _| true);
+    reconnect_hosts(&mut world, B, LEDGER);
+    wait_until(&mut world, |world| is_synced(world, B));
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
+    assert_promises(&mut world);
+}
+
 /// Returns a line in which C is down, B to C is full, and B has missed the returned payment's add.
 fn start_full_line() -> (World, PaymentHash) {
     let mut world = start_line();

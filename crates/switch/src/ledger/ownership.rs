@@ -44,13 +44,24 @@ impl NodeOwnership {
         let instances = &mut self.record.instances;
         if instances.last() != Some(&UNLISTED_INSTANCE) {
             instances.last_mut().into_iter().for_each(|(_, has_ended)| *has_ended = has_predecessor_ended);
-            if instances.len() == MAX_PREDECESSOR_COUNT {
-                // If that process got a grant and never heard of it, the disk passes for stale, which is safe.
-                instances.remove(1);
-            }
             instances.push(UNLISTED_INSTANCE);
         }
         (self.instance_id, self.ended_instance_id, self.is_changed) = (instance_id, ended_instance_id, true);
+    }
+
+    /// Returns whether the disk has had more processes since its last grant than an acquisition can list.
+    pub fn has_excess_instances(&self) -> bool {
+        self.record.instances.len() > MAX_PREDECESSOR_COUNT
+    }
+
+    /// Drops the older half of the processes, except `granted_id`. The others have no connection on which they could
+    /// still get a grant.
+    pub fn prune_instances(&mut self, granted_id: Option<InstanceId>) {
+        let instances = &mut self.record.instances;
+        let newer_instances = instances.split_off(instances.len() / 2);
+        instances.retain(|(id, _)| Some(*id) == granted_id);
+        instances.extend(newer_instances);
+        self.is_changed = true;
     }
 
     /// Lists this process among those of the disk. The change must be durable before the ledger hears of its id.

@@ -106,6 +106,11 @@ impl LedgerSession {
         self.phase != Phase::Disconnected
     }
 
+    pub fn query_granted_instance(&mut self, context: &mut Context) {
+        self.phase = Phase::Acquiring;
+        context.outbox.push_immediate(Output::Ledger(LedgerRequest::QueryGrantedInstance));
+    }
+
     pub fn acquire_node(&mut self, context: &mut Context, acquisition: Acquisition) {
         self.phase = Phase::Acquiring;
         context.outbox.push_durable(Output::Ledger(LedgerRequest::AcquireNode(Box::new(acquisition))));

@@ -48,6 +48,7 @@ impl Switch {
         match event {
             _ if self.exit_reason.is_some() => {}
             LedgerEvent::Ownership(ownership) => self.handle_ownership(ownership),
+            LedgerEvent::GrantedInstance(instance_id) => self.handle_granted_instance(instance_id),
             LedgerEvent::Challenge { challenger } => {
                 self.context.outbox.push_immediate(Output::Ledger(LedgerRequest::KeepNode { challenger }));
             }

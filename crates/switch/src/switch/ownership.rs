@@ -58,7 +58,17 @@ impl Switch {
         self.state.recovery.record().is_channel_list_stale
     }
 
+    pub(super) fn handle_granted_instance(&mut self, instance_id: Option<InstanceId>) {
+        if self.ledger.is_connected() && self.state.ownership.has_excess_instances() {
+            self.state.ownership.prune_instances(instance_id);
+            self.acquire_node();
+        }
+    }
+
     pub(super) fn acquire_node(&mut self) {
+        if self.state.ownership.has_excess_instances() {
+            return self.ledger.query_granted_instance(&mut self.context);
+        }
         self.state.ownership.record_instance();
         let address = self.context.identity.address.clone();
         let acquisition = self.state.ownership.build_acquisition(address, self.is_disk_unconfirmed());
