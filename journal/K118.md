@@ -21,3 +21,14 @@ fail without the fix. `earlier_block_is_replayed_without_free_rules` guards the 
 
 **Cost.** At most 16 MiB of node ids in the state, and a fourth queue. 16,384 newer identities displace the rules of a node that has never had
 funds, until it reconnects.
+
+## Displaced rules
+
+Bounded memory cannot hold the rules of unboundedly many free identities, but it can refuse the opens that it cannot judge. Dropped rules now
+leave a tombstone for the first two bytes of the id, which allows no peer. A grant or a transfer copies it to the identity, or an opener could
+lift it with 1 msat. The ledger closes the displaced node's connection, so a running node sets its rules again at once.
+
+`displaced_rules_allow_no_open_until_their_node_sets_them_again` in `sablewire-proto` shows it, and was not run without the fix.
+
+The cost is at most 65,536 entries, about 3 MiB. After such a flood, a channel to a node that has never had funds can need that node to run first.
+The 257th long allowlist is still rejected, with an alert, and its node keeps its earlier rules meanwhile.

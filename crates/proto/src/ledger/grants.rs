@@ -99,7 +99,9 @@ impl LedgerState {
         }
     }
 
-    pub(super) fn store_grant(&mut self, grant: &Signed<NodeGrant>) {
+    /// Returns the identity whose channel rules `grant` has displaced.
+    pub(super) fn store_grant(&mut self, grant: &Signed<NodeGrant>) -> Option<NodeId> {
+        self.copy_tombstone(grant.body.node_id);
         let table = &mut self.grant_table;
         if table.grants.insert(grant.body.node_id, grant.clone()).is_none() {
             table.recent_identities.push_back(grant.body.node_id);
@@ -112,10 +114,9 @@ impl LedgerState {
             self.grant_table.grants.remove(&node_id);
             self.standby_records.remove(&node_id);
             self.token_generations.remove(&node_id);
-            if !self.accounts.contains_key(&node_id) {
-                self.channel_rules.remove(&node_id);
-            }
+            return self.drop_free_rules(&node_id).then_some(node_id);
         }
+        None
     }
 
     /// Returns whether `node_id` has a grant, and only a token generation below `generation`.

@@ -19,6 +19,8 @@ pub(super) struct BlockOutcome {
     pub changed_scids: BTreeSet<Scid>,
     /// The index of the first new late settle of each payee.
     pub first_settle_indexes: BTreeMap<NodeId, usize>,
+    /// The identities whose channel rules were dropped.
+    pub displaced_node_ids: Vec<NodeId>,
 }
 
 pub(super) fn validate_announcement(node: &GraphNode) -> Result<(), String> {
@@ -54,13 +56,13 @@ impl LedgerState {
         self.is_ticking |= block.clock != ClockAction::Hold;
         self.checkpoints.record_block(block.new_epoch_id);
         self.last_assigned_scid = self.last_assigned_scid.max(block.last_reserved_scid);
-        block.grants.iter().for_each(|grant| self.store_grant(grant));
+        let displaced_node_ids = block.grants.iter().filter_map(|grant| self.store_grant(grant)).collect();
         block.standby_records.iter().for_each(|(node_id, record)| self.store_standby_record(*node_id, record));
         block
             .token_generations
             .iter()
             .for_each(|(node_id, generation)| self.store_token_generation(*node_id, *generation));
-        let mut outcome = BlockOutcome::default();
+        let mut outcome = BlockOutcome { displaced_node_ids, ..BlockOutcome::default() };
         for transaction in &block.transactions {
             let receipt = match self.check_transaction(transaction, self.tick, block.rule_set) {
                 Ok(fee) => {
@@ -469,6 +471,7 @@ impl LedgerState {
 
     fn transfer_funds(&mut self, payer: NodeId, payee: NodeId, amount: Msat) {
         self.accounts.entry(payer).or_default().funds.balance_msat -= amount;
+        self.copy_tombstone(payee);
         self.accounts.entry(payee).or_default().deposit(amount);
     }
 

@@ -321,6 +321,12 @@ impl LedgerService {
                 self.events.extend(subscribers.map(|id| (id, LedgerEvent::PeerGrants(vec![grant.clone()]))));
             }
         }
+        // A running node reconnects, and sets its rules again.
+        for node_id in outcome.displaced_node_ids {
+            if let Some(connection_id) = self.ownership.find_owner(node_id) {
+                self.evict_connection(connection_id);
+            }
+        }
         let mut changes = BTreeMap::<ConnectionId, Vec<_>>::new();
         for channel in outcome.changed_scids.iter().map(|scid| &self.state.channels[scid]) {
             for node_id in channel.nodes {

@@ -161,7 +161,7 @@ pub struct LedgerState {
     pub(super) late_settle_keys: BTreeSet<(Scid, Side, HtlcId)>,
     /// The payee and the amount, by author and nonce.
     pub(super) transfers: BTreeMap<(NodeId, u64), (NodeId, Msat)>,
-    /// A node without an entry has the default rules.
+    /// A node with neither an entry nor a tombstone has the default rules.
     pub(super) channel_rules: BTreeMap<NodeId, ChannelRules>,
     pub(super) checkpoints: CheckpointHistory,
     pub(super) grant_table: GrantTable,
@@ -274,7 +274,7 @@ impl LedgerState {
     }
 
     pub fn get_channel_rules(&self, node_id: &NodeId) -> ChannelRules {
-        self.channel_rules.get(node_id).cloned().unwrap_or_default()
+        self.channel_rules.get(node_id).or_else(|| self.find_tombstone(node_id)).cloned().unwrap_or_default()
     }
 
     /// Every late settle that has paid `payee`, oldest first.

@@ -157,3 +157,29 @@ fn grant_drops_the_queued_settings_of_earlier_processes() {
     assert_eq!(harness.service.state().transaction_counts(), expected);
     assert_eq!(harness.service.pending_transaction_count(), 0);
 }
+
+#[test]
+fn displaced_rules_allow_no_open_until_their_node_sets_them_again() {
+    for (is_granted_again, is_funded) in [(false, false), (true, false), (false, true)] {
+        let mut harness = Harness::new(0);
+        let [peer, unknown_peer] = [C, D].map(|node| harness.keys[node].node_id());
+        harness.send_request(C, LedgerRequest::AcquireNode(Box::default()));
+        grant_nodes(&mut harness, [peer]);
+        harness.execute_operation(C, create_allowlist(1));
+        grant_nodes(&mut harness, list_identities(grants::MAX_RECENT_IDENTITY_COUNT));
+        let evicted_id = harness.service.poll_evicted_connection();
+        harness.restart_service();
+        grant_nodes(&mut harness, is_granted_again.then_some(peer));
+        if is_funded {
+            harness.execute_operation(A, Operation::Transfer { payee: peer, amount: Msat(1) });
+        }
+        assert_rejected(harness.execute_operation(A, create_open(peer, 1_000_000, 0)), "is not in allowed_peers");
+        assert_eq!(evicted_id, Some(ConnectionId(C as u64)));
+
+        grant_nodes(&mut harness, [peer]);
+        harness.execute_operation(C, Operation::SetChannelRules(ChannelRules::default()));
+        for peer in [peer, unknown_peer] {
+            assert!(matches!(harness.execute_operation(A, create_open(peer, 1_000_000, 0)), Receipt::ChannelOpened(_)));
+        }
+    }
+}
