@@ -15,6 +15,7 @@ use openraft::{
 use sablewire_proto::NodeId;
 use sablewire_transport::{Connection, Transport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_bytes::{ByteBuf, Bytes};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::timeout,
@@ -25,11 +26,13 @@ use super::{
     election::Candidacy,
     encode_postcard,
     fence::{IncarnationFence, MessageHeader},
+    image::Image,
 };
 use crate::LedgerConfig;
 
 pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(5);
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const IMAGE_CHUNK_BYTES: usize = 4 << 20;
 /// Frees the connections of replicas that disappeared without closing them.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,7 +47,10 @@ type RpcResult<T, E = Infallible> = Result<T, RPCError<u64, EmptyNode, RaftError
 #[derive(Serialize, Deserialize)]
 pub(super) enum ReplicaRequest {
     GetStatus,
-    GetImage,
+    /// Answered by up to `IMAGE_CHUNK_BYTES` of the encoded [`Image`], as of the connection's last call with `offset` 0.
+    GetImage {
+        offset: usize,
+    },
     Vote(VoteRequest<u64>),
     AppendEntries(AppendEntriesRequest<TypeConfig>),
     InstallSnapshot(InstallSnapshotRequest<TypeConfig>),
@@ -142,7 +148,7 @@ impl ReplicaClient {
     }
 
     pub(super) async fn call<T: DeserializeOwned>(&self, request: ReplicaRequest) -> anyhow::Result<T> {
-        let timeout = if matches!(request, ReplicaRequest::GetImage) { IMAGE_TIMEOUT } else { RPC_TIMEOUT };
+        let timeout = if matches!(request, ReplicaRequest::GetImage { .. }) { IMAGE_TIMEOUT } else { RPC_TIMEOUT };
         let (response_sender, response_receiver) = oneshot::channel();
         let is_fenced = request.is_fenced();
         let request = encode_postcard(&(self.fence.create_header(), self.replica_index, request));
@@ -155,6 +161,18 @@ impl ReplicaClient {
             self.replica_index
         );
         Ok(postcard::from_bytes(body)?)
+    }
+
+    /// Downloads the replica's log and snapshot, which can exceed the limit of a message.
+    pub(super) async fn download_image(&self) -> anyhow::Result<Image> {
+        let mut bytes = Vec::new();
+        loop {
+            let chunk: ByteBuf = self.call(ReplicaRequest::GetImage { offset: bytes.len() }).await?;
+            bytes.extend_from_slice(&chunk);
+            if chunk.len() < IMAGE_CHUNK_BYTES {
+                return Ok(postcard::from_bytes(&bytes)?);
+            }
+        }
     }
 
     /// While `is_suspended`, the calls of `openraft` to this replica wait without being sent.
@@ -226,6 +244,7 @@ impl ReplicaServer {
     /// Returns `connection`, with the node as its `remote_id`, if it becomes a relayed session.
     pub async fn serve_connection(self, mut connection: Connection) -> anyhow::Result<Connection> {
         ensure!(connection.remote_id == self.network_id, "node {} is not a replica", connection.remote_id);
+        let mut image_bytes = Vec::new();
         loop {
             let message = timeout(IDLE_TIMEOUT, connection.reader.receive()).await??;
             let (header, target, request): (MessageHeader, u64, ReplicaRequest) = postcard::from_bytes(message)?;
@@ -236,7 +255,7 @@ impl ReplicaServer {
                     ensure!(is_allowed, "the relaying replica or this replica has a replaced disk or another genesis");
                     return Ok(Connection { remote_id, ..connection });
                 }
-                request if is_allowed => self.execute_request(request).await?,
+                request if is_allowed => self.execute_request(request, &mut image_bytes).await?,
                 _ => Vec::new(),
             };
             // The header is created last, so that a caller that was replaced during its call discards the response.
@@ -245,11 +264,25 @@ impl ReplicaServer {
         }
     }
 
-    async fn execute_request(&self, request: ReplicaRequest) -> anyhow::Result<Vec<u8>> {
+    /// `image_bytes` holds the encoded image from the first chunk of a download to its last.
+    fn encode_image_chunk(&self, offset: usize, image_bytes: &mut Vec<u8>) -> anyhow::Result<Vec<u8>> {
+        if offset == 0 {
+            *image_bytes = encode_postcard(&self.store.get_image());
+        }
+        let remaining =
+            image_bytes.get(offset..).with_context(|| format!("no download has reached offset {offset}"))?;
+        let response = encode_postcard(&Bytes::new(&remaining[..remaining.len().min(IMAGE_CHUNK_BYTES)]));
+        if remaining.len() < IMAGE_CHUNK_BYTES {
+            *image_bytes = Vec::new();
+        }
+        Ok(response)
+    }
+
+    async fn execute_request(&self, request: ReplicaRequest, image_bytes: &mut Vec<u8>) -> anyhow::Result<Vec<u8>> {
         let get_raft = || self.raft.get().context("this replica has not caught up yet");
         let (response, is_contact) = match request {
             ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
-            ReplicaRequest::GetImage => (encode_postcard(&self.store.get_image()), false),
+            ReplicaRequest::GetImage { offset } => (self.encode_image_chunk(offset, image_bytes)?, false),
             ReplicaRequest::HasJoined => (encode_postcard(&self.raft.get().is_some()), false),
             ReplicaRequest::RelaySession(_) => unreachable!("serve_connection handles it"),
             ReplicaRequest::PreVote(candidacy) => {
@@ -305,6 +338,27 @@ mod tests {
         }
         assert_eq!([is_queued(&mut client).await, is_queued(&mut client).await], [false, true]);
         assert_eq!(call_receiver.len(), MAX_CONFIRMATION_BACKLOG + 1);
+    }
+
+    #[tokio::test]
+    async fn image_above_the_message_limit_is_downloaded() {
+        const MAX_MESSAGE_BYTES: usize = IMAGE_CHUNK_BYTES + 1024;
+        let (directory, keys) = (tempfile::tempdir().unwrap(), Arc::new(Keys::from_seed(&[1; 32])));
+        let (listener, network_id) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), keys.node_id());
+        let address = listener.local_addr().unwrap();
+        let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
+        let store = LogStore::open(&config, network_id).unwrap();
+        let mut image = store.get_image();
+        image.snapshot.state = [1, 2, 3].repeat(MAX_MESSAGE_BYTES / 3 + 1).into();
+        store.replace_log(image.clone()).unwrap();
+        let (fence, timer) =
+            (IncarnationFence::new(1, store.clone()), ElectionTimer::new(1, RPC_TIMEOUT, store.clone()));
+        let transport = Transport::new(keys, network_id, MAX_MESSAGE_BYTES);
+        let replication = Some(ReplicationConfig::new(address, vec![address.to_string(); 3], 0));
+        let network = ReplicaNetwork::spawn(&LedgerConfig { replication, ..config }, &transport, &fence);
+        let server = ReplicaServer { network_id, replica_index: 1, store, raft: RaftCell::default(), timer, fence };
+        tokio::spawn(async move { server.serve_connection(transport.accept(listener.accept().await?.0).await?).await });
+        assert!(network.0[&1].download_image().await.unwrap().snapshot.state == image.snapshot.state);
     }
 
     #[tokio::test]

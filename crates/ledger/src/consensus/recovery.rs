@@ -14,7 +14,7 @@ use tokio::{task::JoinSet, time::sleep};
 use super::{
     IncarnationFence, Vote,
     disk::DiskState,
-    image::{Image, ReplicaStatus},
+    image::ReplicaStatus,
     log_store::LogStore,
     network::{ReplicaClient, ReplicaNetwork, ReplicaRequest},
 };
@@ -154,7 +154,7 @@ async fn adopt_newest_state(store: &LogStore, answers: &[Answer]) -> anyhow::Res
     if let Some((client, newest)) = answers.iter().max_by_key(|(_, status)| status.last_log_id)
         && newest.last_log_id > local.last_log_id
     {
-        let image: Image = client.call(ReplicaRequest::GetImage).await?;
+        let image = client.download_image().await?;
         let status = image.get_status();
         ensure!(
             status.last_log_id >= newest.last_log_id,

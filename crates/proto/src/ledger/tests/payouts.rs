@@ -87,3 +87,23 @@ fn storage_fee_refuses_no_response_and_is_due_after_a_cooperative_close_too() {
     harness.execute_operation(A, Operation::CooperativeClose { agreement, signatures });
     assert_eq!(harness.get_account(B).fee_debt_msat, Msat(45_889));
 }
+
+/// A known issue: a peer that is away may need the list, and cannot be charged for it.
+#[test]
+#[should_panic(expected = "bytes for an unpaid storage fee")]
+fn side_without_funds_stores_only_its_allowance() {
+    let mut harness = Harness::new(0);
+    harness.execute_operation(A, create_open(harness.keys[B].node_id(), 1_000_000, 0));
+    harness
+        .execute_operation(B, Operation::Transfer { payee: harness.keys[A].node_id(), amount: BALANCE - Msat(1000) });
+    let initial_bytes = encode(harness.service.state()).len();
+    let evidence = harness.create_evidence(&[&harness.create_proof(B, 1, 0, &[])], None);
+    harness.execute_operation(B, create_close_with_settles(evidence, crate::MAX_PROOF_HTLC_COUNT));
+    harness.advance_ticks(WINDOW);
+    let added_bytes = encode(harness.service.state()).len() - initial_bytes;
+    let is_paid = harness.get_account(B).fee_debt_msat == Msat::ZERO;
+    assert!(
+        is_paid || added_bytes <= 80 * 1024,
+        "the state has grown by {added_bytes} bytes for an unpaid storage fee"
+    );
+}
