@@ -9,3 +9,5 @@
   that it has generated, and the first grant or membership removes it.
 - **Test:** `member_without_its_directory_and_marker_does_not_answer_as_an_empty_node`. It fails without the fix.
 - **Cost:** A node that is recovered from its seed alone creates no invoice before it reaches the ledger.
+- **Failed attempt:** The first version also refused a restored backup of format 2, which has no grant either.
+  `payment_that_format_2_has_dropped_gives_a_conflict` showed that.

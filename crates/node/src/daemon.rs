@@ -132,7 +132,7 @@ impl Daemon {
         tokens.issue_tokens(config.api.token_generation, has_all_revocations(&files.wal.witness))?;
         reloader.share_settings(&pair);
         switch.set_disk_claim(disk_claim);
-        let is_disk_new = switch.get_disk_incarnation() == 0 && switch.is_disk_unconfirmed();
+        let is_disk_new = switch.is_awaiting_first_grant();
         pair.may_replace_lost_disk.store(is_disk_new && !unused_seed::has_valid_marker(&config.seed_file), Relaxed);
         pair.record_disk_proof(files.wal.witness.has_predecessor_ended());
         instance_lock.iter_mut().for_each(|lock| lock.set_instance_id(switch.get_instance_id().0));

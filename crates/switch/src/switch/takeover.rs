@@ -9,6 +9,11 @@ use crate::{
 };
 
 impl Switch {
+    /// Returns whether the disk started empty, and no process of it has had a grant. Another member may then have the node.
+    pub fn is_awaiting_first_grant(&self) -> bool {
+        self.get_disk_incarnation() == 0 && self.is_disk_unconfirmed() && self.state.recovery.record().may_be_new_node
+    }
+
     pub(super) fn start_takeover_grace(&mut self) {
         self.takeover_forwards.get_or_insert_default();
         self.context.schedule_after(Task::EndTakeoverGrace, TAKEOVER_GRACE_MS);
