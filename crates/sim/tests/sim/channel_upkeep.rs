@@ -70,6 +70,29 @@ fn close_can_be_cancelled_until_the_peer_is_told() {
     assert_promises(&mut world);
 }
 
+/// After its restart, B keeps the failed HTLC in the channel until A returns.
+#[test]
+fn channel_works_while_its_close_waits_for_a_failed_htlc() {
+    for (closer, is_cancelled) in combine_cases([B, C], [false, true]) {
+        let mut world = start_default_network(&[[A, B], [B, C]]);
+        start_hold(&mut world, 5000);
+        world.run_for(1000);
+        world.inject_fault(A, Kill, 60_000);
+        world.inject_fault(B, Kill, 0);
+        world.run_for(10_000);
+        assert_eq!(get_channel(&world, B, BC).outgoing.proof.htlcs.len(), 1);
+        world.close_channel(closer, BC, false);
+        world.run_for(12_000);
+        assert_route_is_usable(&mut world, &[B, C]);
+        if is_cancelled {
+            world.execute_command(closer, |switch| switch.cancel_close(BC)).unwrap().unwrap();
+        }
+        world.run_for(60_000);
+        assert_eq!(is_closed(&world, BC), !is_cancelled);
+        assert_promises(&mut world);
+    }
+}
+
 #[test]
 fn outage_over_a_weekend_closes_a_channel_only_with_a_configured_stall_limit() {
     for has_stall_limit in [false, true] {

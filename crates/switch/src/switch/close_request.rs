@@ -4,7 +4,7 @@
 //! service until its pending HTLCs have ended, and then refuses new ones briefly. If another hold has entered meanwhile,
 //! that repeats.
 
-use sablewire_api::{CommandError, HtlcState};
+use sablewire_api::CommandError;
 use sablewire_proto::{HtlcId, MAX_EXPIRY_TICKS, Scid, Tick};
 
 use super::Switch;
@@ -38,7 +38,8 @@ impl Switch {
     }
 
     pub(super) fn advance_close_request(&mut self, scid: Scid, service_end: Tick) {
-        let htlcs: Vec<_> = self.list_channel_htlcs(scid).filter(|htlc| htlc.state != HtlcState::Failed).collect();
+        // A failed HTLC counts too, because its payer can retain it for a late settle.
+        let htlcs: Vec<_> = self.list_channel_htlcs(scid).collect();
         if htlcs.is_empty() {
             return self.start_shutdown(scid, true);
         }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use sablewire_api::{ChannelState, HtlcState};
+use sablewire_api::ChannelState;
 use sablewire_client::Client;
 use sablewire_proto::{Scid, ledger::CloseReason};
 
@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
 
 async fn warn_of_pending_htlcs(client: &Client, scid: Scid) -> anyhow::Result<()> {
     let mut htlcs = client.list_htlcs().await?;
-    htlcs.retain(|htlc| htlc.scid == scid && htlc.state != HtlcState::Failed);
+    htlcs.retain(|htlc| htlc.scid == scid);
     if let Some(description) = describe_pending_htlcs(&htlcs) {
         print_warning(format_args!(
             "the close waits, because {description}; `closechannel {scid} --cancel` withdraws it"
