@@ -709,3 +709,31 @@ fn events_that_were_unreadable_at_a_start_are_counted_once() {
     }
     assert!(!path.exists());
 }
+
+#[test]
+fn fee_report_counts_forwards_that_were_unreadable_when_a_segment_started() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, events) = (directory.path(), Vec::from_iter((0..600).map(create_event)));
+    let assert_report = |end_index: usize, start_ms: Option<Timestamp>| {
+        let mut expected = ForwardTotals::default();
+        let selected = events[..end_index].iter().filter(|event| Some(event.resolved_at_ms) >= start_ms);
+        selected.for_each(|event| expected.add_event(event));
+        let reader = HistoryReader::open(directory, end_index as u64).unwrap();
+        let report = reader.compute_fee_report(TimeRange { start_ms, end_ms: None }).unwrap();
+        assert_eq!((report.is_complete, report.total), (true, expected), "{end_index} {start_ms:?}");
+        let channel_fees: Msat = report.channels.iter().map(|channel| channel.outgoing.success_fee_msat).sum();
+        assert_eq!(channel_fees, expected.success_fee_msat);
+    };
+    [0..84, 84..100].into_iter().for_each(|indices| append_events(directory, indices));
+    HistoryWriter::open(directory, HistoryConfig::default()).unwrap().sync().unwrap();
+    flip_bit(directory, 64, 1500);
+    append_events(directory, 100..300);
+    flip_bit(directory, 64, 1500);
+    [None, Some(1000), Some(1002)].into_iter().for_each(|time| assert_report(300, time.map(Timestamp)));
+    append_events(directory, 300..600);
+    [None, Some(1000), Some(1002)].into_iter().for_each(|time| assert_report(600, time.map(Timestamp)));
+    let config = HistoryConfig { max_size_mib: 0, ..HistoryConfig::default() };
+    HistoryWriter::open(directory, config).unwrap().apply_retention().unwrap();
+    assert_eq!(list_segments(directory).unwrap().len(), 1);
+    assert_report(600, None);
+}

@@ -6,6 +6,8 @@ use sablewire_api::{ChannelForwardTotals, FeeReport, ForwardQuery, ForwardTotals
 use sablewire_proto::Timestamp;
 
 use super::{
+    corrections::{apply_corrections, find_corrections},
+    header::Corrections,
     index::{RunSegments, SegmentIndex, ignore_damage},
     scan::Scan,
     summary::Summary,
@@ -24,10 +26,14 @@ pub fn compute_fee_report(index: &SegmentIndex, range: TimeRange) -> io::Result<
 
 fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRange) -> io::Result<FeeReport> {
     let last_segment_index = index.first_indices.len().checked_sub(1).ok_or(io::ErrorKind::InvalidData)?;
+    let corrections = &find_corrections(index)?;
     let (origin, end) =
         (Bound { summary: Summary::default(), lost_count: Some(0) }, end_ms.unwrap_or(Timestamp(u64::MAX)));
     if start_ms.or(end_ms).is_none() {
-        return Ok(build_report(&[[origin, read_bound_in_segment(index, last_segment_index, end)?]], true));
+        return Ok(build_report(
+            &[[origin, read_bound_in_segment(index, corrections, last_segment_index, end)?]],
+            true,
+        ));
     }
     // The first header has the totals of all earlier events, but not of a part of them.
     let is_exact = !index.has_events_before_segments(start_ms.unwrap_or(end))?;
@@ -38,33 +44,45 @@ fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRan
         scan.skip_segments();
         bounds.push(summarize_scan(&mut scan)?);
     } else if start_ms.is_none() {
-        bounds.push([origin, read_bound_at_header(index, 0)?]);
+        bounds.push([origin, read_bound_at_header(index, corrections, 0)?]);
     }
     let start = start_ms.unwrap_or_default().min(end);
     for run in index.list_runs()? {
-        bounds.push([find_bound(index, &run, start)?, find_bound(index, &run, end)?]);
+        bounds.push([find_bound(index, corrections, &run, start)?, find_bound(index, corrections, &run, end)?]);
     }
     Ok(build_report(&bounds, is_exact))
 }
 
-fn find_bound(index: &SegmentIndex, run: &RunSegments, time: Timestamp) -> io::Result<Bound> {
+fn find_bound(
+    index: &SegmentIndex,
+    corrections: &Corrections,
+    run: &RunSegments,
+    time: Timestamp,
+) -> io::Result<Bound> {
     if run.ended_at.is_some_and(|ended_at| ended_at < time) {
-        return read_bound_at_header(index, run.segments.end);
+        return read_bound_at_header(index, corrections, run.segments.end);
     }
     match index.find_segments_before(run, time)? {
-        end if end == run.segments.start => read_bound_at_header(index, end),
-        end => read_bound_in_segment(index, end - 1, time),
+        end if end == run.segments.start => read_bound_at_header(index, corrections, end),
+        end => read_bound_in_segment(index, corrections, end - 1, time),
     }
 }
 
-fn read_bound_at_header(index: &SegmentIndex, segment_index: usize) -> io::Result<Bound> {
-    let summary = index.read_header(segment_index)?.summary;
-    Ok(Bound { lost_count: index.first_indices[segment_index].checked_sub(summary.total.get_count(None)), summary })
+fn read_bound_at_header(index: &SegmentIndex, corrections: &Corrections, segment_index: usize) -> io::Result<Bound> {
+    let first_index = index.first_indices[segment_index];
+    let summary = apply_corrections(corrections, first_index, index.read_header(segment_index)?.summary);
+    Ok(Bound { lost_count: first_index.checked_sub(summary.total.get_count(None)), summary })
 }
 
-fn read_bound_in_segment(index: &SegmentIndex, segment_index: usize, time: Timestamp) -> io::Result<Bound> {
+fn read_bound_in_segment(
+    index: &SegmentIndex,
+    corrections: &Corrections,
+    segment_index: usize,
+    time: Timestamp,
+) -> io::Result<Bound> {
     let (segment, gaps) = index.read_segment(segment_index)?;
-    let mut summary = segment.header.ok_or(io::ErrorKind::InvalidData)?.summary;
+    let header = segment.header.ok_or(io::ErrorKind::InvalidData)?;
+    let mut summary = apply_corrections(corrections, segment.first_index, header.summary);
     let events = &segment.events[..segment.events.partition_point(|event| event.resolved_at_ms < time)];
     summary.add_events(events);
     let next_index = events.last().map_or(segment.first_index, |event| event.index + 1);

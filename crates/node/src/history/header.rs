@@ -1,6 +1,6 @@
 //! The first frame of a segment.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::ForwardEvent;
@@ -27,18 +27,27 @@ pub struct Header {
     pub max_resolved_at: Timestamp,
     /// The node's running time when the segment was started.
     pub running_time_ms: u64,
+    pub corrections: Corrections,
 }
+
+/// The totals of events that were unreadable when a segment started, and readable later, by that segment's first index.
+/// The `summary` of that segment and of every later one omits them.
+pub type Corrections = BTreeMap<u64, Summary>;
 
 impl BorshDeserialize for Header {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let summary = Summary::deserialize_reader(reader)?;
         let mut remainder = Vec::new();
+        reader.read_to_end(&mut remainder)?;
+        let mut remainder = &remainder[..];
         // A header of version 0.1.0 ends here. That version has one run, and measures ages by the wall clock.
-        let (run, max_resolved_at, running_time_ms) = match reader.read_to_end(&mut remainder)? {
-            0 => (Run::default(), summary.last_resolved_at, summary.last_resolved_at.0),
-            _ => borsh::from_slice(&remainder)?,
+        let (run, max_resolved_at, running_time_ms) = match remainder {
+            [] => (Run::default(), summary.last_resolved_at, summary.last_resolved_at.0),
+            _ => BorshDeserialize::deserialize(&mut remainder)?,
         };
-        Ok(Self { summary, run, max_resolved_at, running_time_ms })
+        // A header of storage format 2 or 3 ends here.
+        let corrections = if remainder.is_empty() { Corrections::new() } else { borsh::from_slice(remainder)? };
+        Ok(Self { summary, run, max_resolved_at, running_time_ms, corrections })
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod compacted;
 mod content;
+mod corrections;
 mod coverage;
 mod export;
 mod fees;

@@ -1,6 +1,6 @@
 //! Cumulative totals of forwards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::{ChannelForwardTotals, ForwardError, ForwardEvent, ForwardTotals};
@@ -22,6 +22,19 @@ impl Summary {
     pub fn get_channel(&self, scid: Scid) -> ChannelForwardTotals {
         let position = self.channels.binary_search_by_key(&scid, |channel| channel.scid);
         position.map_or(ChannelForwardTotals { scid, ..Default::default() }, |index| self.channels[index])
+    }
+
+    /// Replaces each total with the result of `combine` for it and the corresponding one of `other`.
+    pub fn combine_totals(&mut self, other: &Self, combine: fn(ForwardTotals, ForwardTotals) -> ForwardTotals) {
+        self.total = combine(self.total, other.total);
+        self.unknown_outgoing = combine(self.unknown_outgoing, other.unknown_outgoing);
+        let scids: BTreeSet<_> = self.channels.iter().chain(&other.channels).map(|channel| channel.scid).collect();
+        let combine_channel = |scid| {
+            let (left, right) = (self.get_channel(scid), other.get_channel(scid));
+            let (incoming, outgoing) = (combine(left.incoming, right.incoming), combine(left.outgoing, right.outgoing));
+            ChannelForwardTotals { scid, incoming, outgoing }
+        };
+        self.channels = scids.into_iter().map(combine_channel).collect();
     }
 
     pub fn add_events(&mut self, events: &[ForwardEvent]) {

@@ -15,7 +15,9 @@ use sablewire_store::files;
 
 use super::{
     content::describe_file_error,
+    corrections::find_corrections,
     header::{Header, Run},
+    index::SegmentIndex,
     layout::Layout,
     power_loss::{read_synced_length, record_synced_position},
     quarantine::{NameChecker, quarantine_file},
@@ -217,6 +219,11 @@ impl HistoryWriter {
         let is_run_known = header.is_some() && segments.len() == 1;
         let mut header = Header { running_time_ms: self.running_time.read_ms(), ..header.unwrap_or_default() };
         segments.iter().rev().for_each(|segment| header.add_events(&segment.events));
+        if header.summary.total.get_count(None) < first_index {
+            let mut index = SegmentIndex::open(&self.directory, first_index)?;
+            index.first_indices.retain(|index| *index < first_index);
+            header.corrections = find_corrections(&index)?;
+        }
         let previous_ended_at = header.summary.last_resolved_at;
         if !is_run_known || started_at < previous_ended_at {
             let previous_segment_first_index = segments.first().map_or(0, |segment| segment.first_index);
