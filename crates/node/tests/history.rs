@@ -737,3 +737,16 @@ fn fee_report_counts_forwards_that_were_unreadable_when_a_segment_started() {
     assert_eq!(list_segments(directory).unwrap().len(), 1);
     assert_report(600, None);
 }
+
+#[test]
+fn fee_report_of_a_range_is_exact_after_the_lifetime_total_has_saturated() {
+    let (directory, amount_msat) = (tempfile::tempdir().unwrap(), Msat(u64::MAX / 150));
+    let events =
+        (0..400).map(|index| ForwardEvent { amount_msat, status: ForwardStatus::Settled, ..create_event(index) });
+    write_events(directory.path(), HistoryConfig::default(), events);
+    let reader = HistoryReader::open(directory.path(), 400).unwrap();
+    for (start_ms, expected) in [(Some(Timestamp(1003)), 100 * amount_msat.0), (None, u64::MAX)] {
+        let report = reader.compute_fee_report(TimeRange { start_ms, end_ms: None }).unwrap();
+        assert_eq!(report.total.settled_msat, Msat(expected));
+    }
+}

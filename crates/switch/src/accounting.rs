@@ -57,6 +57,11 @@ fn list_fields(totals: &mut Totals) -> [&mut u64; 18] {
     ]
 }
 
+/// Saturates, because the same funds can circulate any number of times.
+fn add_to_total(total: &mut Msat, amount: Msat) {
+    *total = total.saturating_add(amount);
+}
+
 impl Accounting {
     pub fn totals(&self) -> &Totals {
         &self.totals
@@ -92,8 +97,8 @@ impl Accounting {
             ForwardStatus::Failed => &mut totals.failed_forward_count,
             ForwardStatus::LocalFailed => &mut totals.refused_forward_count,
         } += 1;
-        totals.success_fee_earned_msat += event.success_fee_msat;
-        totals.upfront_fee_earned_msat += event.upfront_fee_msat.saturating_sub(self.prebooked_fee);
+        add_to_total(&mut totals.success_fee_earned_msat, event.success_fee_msat);
+        add_to_total(&mut totals.upfront_fee_earned_msat, event.upfront_fee_msat.saturating_sub(self.prebooked_fee));
         (event.index, event.resolved_at_ms) = (self.next_forward_index, context.clock.wall_time());
         self.unsaved_events.push(event.clone());
         self.emit_forward(context, event);
@@ -106,20 +111,20 @@ impl Accounting {
     }
 
     pub fn book_attempt(&mut self, upfront_fee: Msat) {
-        self.totals.upfront_fee_paid_msat += upfront_fee;
+        add_to_total(&mut self.totals.upfront_fee_paid_msat, upfront_fee);
     }
 
     pub fn book_payment(&mut self, amount: Msat, success_fee: Msat) {
-        self.totals.sent_msat += amount;
-        self.totals.success_fee_paid_msat += success_fee;
+        add_to_total(&mut self.totals.sent_msat, amount);
+        add_to_total(&mut self.totals.success_fee_paid_msat, success_fee);
     }
 
     pub fn book_receipt(&mut self, amount: Msat) {
-        self.totals.received_msat += amount;
+        add_to_total(&mut self.totals.received_msat, amount);
     }
 
     pub fn book_surplus(&mut self, amount: Msat) {
-        self.totals.surplus_msat = self.totals.surplus_msat.saturating_add(amount);
+        add_to_total(&mut self.totals.surplus_msat, amount);
     }
 
     pub fn encode_totals(&self) -> TotalsRecord {
@@ -136,5 +141,22 @@ impl Accounting {
 
     pub fn take_events(&mut self) -> Vec<ForwardEvent> {
         take(&mut self.unsaved_events)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lifetime_amounts_saturate() {
+        let mut accounting = Accounting::default();
+        let field_count = accounting.encode_totals().0.len();
+        accounting.restore_totals(TotalsRecord(vec![u64::MAX; field_count]));
+        accounting.book_attempt(Msat(1));
+        accounting.book_payment(Msat(1), Msat(1));
+        accounting.book_receipt(Msat(1));
+        accounting.book_surplus(Msat(1));
+        assert_eq!(accounting.encode_totals().0, vec![u64::MAX; field_count]);
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use sablewire_api::{ChannelForwardTotals, FeeReport, ForwardQuery, ForwardTotals, TimeRange};
-use sablewire_proto::Timestamp;
+use sablewire_proto::{Msat, Timestamp};
 
 use super::{
     corrections::{apply_corrections, find_corrections},
@@ -49,6 +49,12 @@ fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRan
     let start = start_ms.unwrap_or_default().min(end);
     for run in index.list_runs()? {
         bounds.push([find_bound(index, corrections, &run, start)?, find_bound(index, corrections, &run, end)?]);
+    }
+    let is_saturated = |ForwardTotals { settled_msat, success_fee_msat, upfront_fee_msat, .. }| {
+        [settled_msat, success_fee_msat, upfront_fee_msat].contains(&Msat(u64::MAX))
+    };
+    if bounds.iter().any(|[_, end]| is_saturated(end.summary.total)) {
+        return sum_events(index, TimeRange { start_ms, end_ms });
     }
     Ok(build_report(&bounds, is_exact))
 }
