@@ -182,6 +182,11 @@ pub enum PeerMessage {
     },
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
     Superseded(Box<Signed<NodeGrant>>),
+    /// The failures that exceed the size limit of the following `Reestablish` or `Release`.
+    ExcessFailures {
+        scid: Scid,
+        failures: Vec<(HtlcId, FailurePacket)>,
+    },
 }
 
 fn serialize_update(update: &Update, writer: &mut impl io::Write) -> io::Result<()> {
@@ -218,6 +223,7 @@ impl PeerMessage {
             Self::CloseSigned(agreement) => agreement.body.scid,
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::Superseded(_) => Scid::default(),
+            Self::ExcessFailures { scid, .. } => *scid,
             Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,
             Self::Fulfill { scid, .. } | Self::Ping { scid } | Self::Ack { scid, .. } | Self::Shutdown { scid } => {
                 *scid

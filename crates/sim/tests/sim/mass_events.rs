@@ -101,3 +101,26 @@ fn outage_longer_than_the_expiry_delta_changes_no_outcome() {
         }
     }
 }
+
+#[test]
+fn failures_of_a_full_channel_are_readable_after_a_reconnection() {
+    for path in [&[A, B][..], &[C, A, B]] {
+        let mut world = start_network(&[[A, B], [C, A]], |_| {});
+        let invoices = world.execute_command(B, |switch| {
+            [(); 400].map(|()| switch.create_invoice(build_request(HoldAction::Fail, 1000)).unwrap().invoice)
+        });
+        let options = build_options(&world, path, None);
+        world.execute_command(path[0], |switch| {
+            invoices.unwrap().map(|invoice| switch.send_payment(invoice, options.clone()).unwrap().index)
+        });
+        world.run_for(900);
+        drop_messages(&mut world, B, A);
+        world.run_for(300);
+        reconnect_hosts(&mut world, A, B);
+        wait_until(&mut world, |world| world.resolved_payments.len() == 400);
+        for (_, _, view) in &world.resolved_payments {
+            assert_eq!(view.failure_reason.as_deref(), Some("payment_rejected"));
+        }
+        assert_promises(&mut world);
+    }
+}

@@ -90,6 +90,10 @@ impl Switch {
             (_, PeerMessage::Superseded(grant)) => self.handle_superseded(*grant),
             (Some(_), PeerMessage::QueryDetached { ids, .. }) => self.answer_detached_query(scid, ids),
             (Some(_), PeerMessage::Abandoned { ids, .. }) => self.handle_abandoned(scid, ids),
+            // The session can start between this message and its `Reestablish`.
+            (Some(_), PeerMessage::ExcessFailures { failures, .. }) => {
+                self.state.links.get_mut(scid).receive_excess_failures(failures)
+            }
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
                 self.handle_fulfill(HtlcKey { scid, id }, opening, timing)
@@ -234,7 +238,8 @@ impl Switch {
         release: Signed<Release>,
         failures: Vec<(HtlcId, FailurePacket)>,
     ) -> Result<(), Violation> {
-        let mut failures: foldhash::HashMap<_, _> = failures.into_iter().collect();
+        let excess_failures = self.state.links.get_mut(scid).take_excess_failures();
+        let mut failures: foldhash::HashMap<_, _> = excess_failures.into_iter().chain(failures).collect();
         for id in self.state.links.get_mut(scid).receive_release(&mut self.context, release)? {
             let packet = failures.remove(&id).unwrap_or_else(FailurePacket::unauthenticated);
             self.fail_outgoing(HtlcKey { scid, id }, Some(packet));

@@ -16,6 +16,7 @@ use sablewire_proto::{
     channel::Channel,
     graph::ChannelPolicy,
     ledger::{ChannelRecord, ChannelStatus},
+    onion::FailurePacket,
     proof::{ExpiryStatement, Release, SettledHtlc, Signed},
     wire::{Add, AddRouting, MAX_RECEIVED_SETTLE_COUNT, ProofDelta, RemovalKind, Update},
 };
@@ -123,6 +124,8 @@ pub(crate) struct Link {
     silent_interval_count: u8,
     round_trip: RoundTripEstimator,
     close_wait: Option<CloseWait>,
+    /// For the peer's next release.
+    excess_failures: Vec<(HtlcId, FailurePacket)>,
     staged: Staged,
     /// When the last two updates with adds were signed, the older first.
     add_times: [NodeTime; 2],
@@ -152,6 +155,7 @@ impl Link {
             silent_interval_count: 0,
             round_trip: RoundTripEstimator::default(),
             close_wait: None,
+            excess_failures: Vec::new(),
             staged: Staged::default(),
             add_times: Default::default(),
             durable_proof: CommittedProof::default(),

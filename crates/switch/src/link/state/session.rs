@@ -18,7 +18,7 @@ use crate::{
 
 /// A peer with this many unacknowledged updates receives no new HTLCs.
 const MAX_UNACKNOWLEDGED_UPDATE_COUNT: usize = 4096;
-/// Keep a message within its size limit. The payer treats a missing failure as an unreadable one.
+/// Keep a message within its size limit. Further failures precede it in `ExcessFailures`.
 pub(super) const MAX_RELEASE_FAILURE_COUNT: usize = 4000;
 const MAX_REESTABLISH_FAILURE_COUNT: usize = 128;
 /// The first, one for a peer that dropped it, and one with the recent settles. A peer must not be able to ask for more,
@@ -115,6 +115,7 @@ impl Link {
             Session::Reestablishing { .. } | Session::Active { .. } => return,
         };
         let released_ids = &self.channel.incoming.release.body.htlc_ids;
+        let failures = self.send_excess_failures(context, circuits, released_ids, MAX_REESTABLISH_FAILURE_COUNT);
         // No HTLC that was added before a lock's expiry outlasts it by more than `MAX_EXPIRY_TICKS`.
         let settles = self
             .received_settles
@@ -125,7 +126,7 @@ impl Link {
             evidence: self.channel.sign_evidence(&*context.keyring, &context.identity.network_id),
             acknowledged_sequence: self.channel.acknowledged_sequence(),
             has_agreed_to_close: self.has_agreed_to_close(),
-            failures: self.list_failures(circuits, released_ids, MAX_REESTABLISH_FAILURE_COUNT),
+            failures,
             recent_settles: has_recent_settles.then(|| self.settle_log.list_settles()),
             tags: Side::BOTH.map(|payer| self.list_tags(circuits, payer)),
             received_settles: settles.copied().collect(),
@@ -187,6 +188,7 @@ impl Link {
         context.waits.cancel(Task::Ping(self.scid()));
         self.staged.removals.clear();
         self.staged.failed_ids.clear();
+        self.excess_failures = Vec::new();
     }
 
     /// Acknowledges the updates through `sequence`, except those that are not durable and therefore unsent.
@@ -292,9 +294,23 @@ impl Link {
         keys.map(|key| circuits.get_tag(to_reference(key))).collect()
     }
 
-    /// Returns the failures of the last `limit` of `ids`.
-    pub(super) fn list_failures(
+    /// Retains those of `failures` that the peer's next release can name.
+    pub fn receive_excess_failures(&mut self, mut failures: Vec<(HtlcId, FailurePacket)>) {
+        let proof = &self.channel.outgoing.proof;
+        failures.retain(|(id, _)| proof.find_htlc(*id).is_some());
+        failures.truncate(proof.htlcs.len());
+        failures.shrink_to_fit();
+        self.excess_failures = failures;
+    }
+
+    pub fn take_excess_failures(&mut self) -> Vec<(HtlcId, FailurePacket)> {
+        std::mem::take(&mut self.excess_failures)
+    }
+
+    /// Returns at most `limit` failures of `ids`, and sends the others.
+    pub(super) fn send_excess_failures(
         &self,
+        context: &mut Context,
         circuits: &CircuitMap,
         ids: &[HtlcId],
         limit: usize,
@@ -303,7 +319,12 @@ impl Link {
             IncomingState::Failed(packet) => Some((id, packet.clone())),
             _ => None,
         };
-        ids[ids.len().saturating_sub(limit)..].iter().filter_map(find_failure).collect()
+        let mut failures: Vec<_> = ids.iter().filter_map(find_failure).collect();
+        if failures.len() > limit {
+            let message = PeerMessage::ExcessFailures { scid: self.scid(), failures: failures.split_off(limit) };
+            context.outbox.push_durable(Output::Message { peer: self.peer(), message });
+        }
+        failures
     }
 
     /// Applies an acknowledgement, and restarts the peer's timeout if it made progress.

@@ -102,7 +102,7 @@ impl Link {
     pub fn sign_release(&mut self, context: &mut Context, circuits: &CircuitMap) {
         let failed_ids = take(&mut self.staged.failed_ids);
         if !failed_ids.is_empty() {
-            let failures = self.list_failures(circuits, &failed_ids, MAX_RELEASE_FAILURE_COUNT);
+            let failures = self.send_excess_failures(context, circuits, &failed_ids, MAX_RELEASE_FAILURE_COUNT);
             self.log_event(LinkEvent::ReleaseSent(failed_ids));
             self.send_message(
                 context,
