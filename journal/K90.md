@@ -12,9 +12,10 @@ every request that waits for its nonce.
 Numbering the submissions was rejected: the first request would still get 409 while its key can take effect.
 
 The search for the same mistake found a 503 for the repeat of a transaction that was pending when the ledger connection broke.
-That repeat now waits with the first request. A restarted process cannot know its predecessor's submissions, and a repeat counts against
-the limit of 512 waiting requests, so a 503 still covers only the request that gets it. docs/api.md says so.
+That repeat now waits with the first request. So does a repeat that finds all 512 permits taken. A restarted process does not
+know its predecessor's submissions, whose clients got no answer, so a 503 still covers only the request that gets it. docs/api.md says so.
 
-**Tests.** `ledger_commands` in the simulator. Both tests fail without the fix.
+**Tests.** `ledger_commands` in the simulator. Both tests fail without the fix. The limit has
+`repeat_of_a_pending_transfer_is_not_refused_at_the_limit`.
 
 **Cost.** One scan of the outbox for each transfer or open.

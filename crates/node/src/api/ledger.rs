@@ -26,11 +26,20 @@ impl Api {
         nonce: u64,
         submit: impl FnOnce(&mut Switch) -> ApiResult<()> + Send + 'static,
     ) -> ApiResult<Receipt> {
-        let permit = Arc::clone(&self.transaction_permits).try_acquire_owned().map_err(|_| {
-            let message =
-                format!("{MAX_PENDING_TRANSACTION_COUNT} channel opens and transfers already await the ledger");
-            ApiError::new(ErrorCode::Unavailable, message)
-        })?;
+        let permit = match Arc::clone(&self.transaction_permits).try_acquire_owned() {
+            Ok(permit) => permit,
+            // A refusal would suggest that the pending transaction has no effect.
+            Err(_) if self.pending_nonces.lock().unwrap().contains(&nonce) => {
+                Arc::clone(&self.transaction_permits).acquire_owned().await.expect("the semaphore is never closed")
+            }
+            Err(_) => {
+                let message =
+                    format!("{MAX_PENDING_TRANSACTION_COUNT} channel opens and transfers already await the ledger");
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
+        };
+        let pending_nonces = Arc::clone(&self.pending_nonces);
+        pending_nonces.lock().unwrap().push(nonce);
         let handle = self.driver.clone();
         // The transaction stays pending if the client disconnects, so a task holds the permit.
         let submission = tokio::spawn(async move {
@@ -39,7 +48,11 @@ impl Api {
                 submit(&mut driver.switch)?;
                 Ok(driver.receipts.watch_receipt(nonce))
             });
-            DriverHandle::receive_reply(call.await?).await
+            let result = async { DriverHandle::receive_reply(call.await?).await }.await;
+            let mut nonces = pending_nonces.lock().unwrap();
+            let index = nonces.iter().position(|other| *other == nonce).expect("this request added the nonce");
+            nonces.swap_remove(index);
+            result
         });
         submission.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))?
     }

@@ -65,6 +65,8 @@ pub struct Api {
     backup_permits: Arc<Semaphore>,
     history_permits: Arc<Semaphore>,
     transaction_permits: Arc<Semaphore>,
+    /// One entry for each held permit of `transaction_permits`.
+    pending_nonces: Arc<std::sync::Mutex<Vec<u64>>>,
     read_timeout: Duration,
 }
 
@@ -93,6 +95,7 @@ impl Api {
             backup_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
             transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
+            pending_nonces: Arc::default(),
             read_timeout: API_READ_TIMEOUT,
         }
     }

@@ -145,6 +145,20 @@ async fn abandoned_requests_to_open_a_channel_count_against_the_limit() {
 }
 
 #[tokio::test]
+async fn repeat_of_a_pending_transfer_is_not_refused_at_the_limit() {
+    let (directory, (calls, _call_receiver)) = (tempfile::tempdir().unwrap(), mpsc::channel(MAX_CALL_COUNT));
+    let api = create_api(directory.path(), DriverHandle { calls });
+    let transfer_funds = |index: usize| {
+        let request = json!({"node_id": NodeId([3; 32]), "amount_msat": 1, "idempotency_key": index.to_string()});
+        api.transfer_funds(serde_json::from_value(request).unwrap()).now_or_never()
+    };
+    for index in (0..MAX_PENDING_TRANSACTION_COUNT).chain([0]) {
+        assert!(transfer_funds(index).is_none(), "transfer {index} does not await the ledger");
+    }
+    assert_eq!(transfer_funds(MAX_PENDING_TRANSACTION_COUNT).unwrap().unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
 async fn read_timeout_ends_each_stage_of_a_request() {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sablewire/tests/fixtures/tls");
     let tls_config = TlsConfig { certificate_file: fixtures.join("test.crt"), key_file: fixtures.join("test.key") };
