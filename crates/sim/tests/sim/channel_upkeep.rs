@@ -191,3 +191,35 @@ fn continual_fee_changes_do_not_keep_an_old_fee_valid() {
     let payment_hash = send_payment(&mut world, &[A, B, C], HoldAction::Settle, 0);
     assert_result(&world, A, payment_hash, PaymentStatus::Failed, "fee_insufficient");
 }
+
+/// The ledger loses a force-close whose payout has an update that B never received, and then repeats it.
+#[test]
+fn repeated_payout_is_booked_once() {
+    let mut world = start_line();
+    let get_record = |world: &World| world.get_ledger_state().get_channel(AB).cloned().unwrap();
+    let open_record = get_record(&world);
+    let payouts = capture_messages(&mut world, |envelope| {
+        envelope.target == B
+            && (envelope.source == A || matches!(envelope.payload, Payload::Event(LedgerEvent::Payout(_))))
+    });
+    send_payment(&mut world, &[A, B, C], HoldAction::Settle, 0);
+    world.close_channel(A, AB, true);
+    world.run_for(get_dispute_window_ms(&world) + 10_000);
+    let payout = payouts.take().into_iter().find_map(|payload| match payload {
+        Payload::Event(event) => Some(event),
+        _ => None,
+    });
+    let (payout, closed_record) = (payout.unwrap(), get_record(&world));
+    let totals = world.execute_command(B, |switch| {
+        switch.handle_ledger_event(payout.clone());
+        let first_totals = *switch.totals();
+        for record in [open_record, closed_record] {
+            switch.handle_ledger_event(LedgerEvent::Channels(vec![record]));
+        }
+        switch.handle_ledger_event(payout);
+        [first_totals, *switch.totals()]
+    });
+    let [first_totals, second_totals] = totals.unwrap();
+    assert!(first_totals.upfront_fee_earned_msat + first_totals.surplus_msat > Msat::ZERO);
+    assert_eq!(first_totals, second_totals);
+}

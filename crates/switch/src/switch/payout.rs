@@ -70,13 +70,15 @@ impl Switch {
         self.collect_outgoing(scid, |_, _| true)
             .into_iter()
             .for_each(|htlc| self.detach_outgoing(HtlcKey { scid, id: htlc.id }));
+        // An undone payout has booked the updates that never arrived.
+        let is_repeated = self.state.links.get(scid).was_payout_undone();
         // Storage format 1 dropped the record of an owed HTLC when it booked it.
         let (proof, circuits) = (&self.state.links.get(scid).channel().incoming.proof, &self.state.circuits);
         plan.settles.retain(|&SettledHtlc { id, .. }| {
-            proof.find_htlc(id).is_none() || circuits.get_incoming(HtlcKey { scid, id }).is_some()
+            (!is_repeated && proof.find_htlc(id).is_none()) || circuits.get_incoming(HtlcKey { scid, id }).is_some()
         });
         self.remove_incoming_htlcs(scid, plan.settles, |_| true);
-        if !is_stale {
+        if !is_stale && !is_repeated {
             for fee in plan.upfront_fees {
                 let event = ForwardEvent::new(ForwardStatus::LocalFailed, scid, fee, self.context.clock.wall_time());
                 self.state.accounting.book_forward(

@@ -51,6 +51,7 @@ pub(crate) enum LinkEvent {
     Replaced(Box<Channel>, SettleLog),
     PlainSettleReceived(SettledHtlc, CircuitTag),
     PeerIncarnationObserved(u64),
+    PayoutUndone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +111,8 @@ pub(crate) struct Link {
     received_settles: VecDeque<(SettledHtlc, CircuitTag)>,
     /// The peer's last incarnation that has used the channel, or 0.
     peer_incarnation: u64,
+    /// The ledger has lost a payout that this node had booked.
+    was_payout_undone: bool,
     session: Session,
     liveness: Liveness,
     /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
@@ -146,6 +149,7 @@ impl Link {
             settle_log: SettleLog::default(),
             received_settles: VecDeque::new(),
             peer_incarnation: 0,
+            was_payout_undone: false,
             session: Session::Inactive,
             liveness: Liveness::Idle,
             add_deadlines: VecDeque::new(),
@@ -227,6 +231,13 @@ impl Link {
         if self.info.record != record {
             self.info_mut().record = record;
         }
+        if self.info.phase == LinkPhase::PaidOut && !self.is_closed() {
+            self.log_event(LinkEvent::PayoutUndone);
+        }
+    }
+
+    pub fn was_payout_undone(&self) -> bool {
+        self.was_payout_undone
     }
 
     /// Lets the ledger's next record replace the stored policy of a stale disk, which a lost period may have changed.
@@ -288,7 +299,7 @@ impl Link {
     /// Returns events that recreate the stored state, apart from the `LinkInfo`.
     pub fn list_snapshot_events(&self) -> impl Iterator<Item = LinkEvent> {
         let settles = self.received_settles.iter().map(|&(settle, tag)| LinkEvent::PlainSettleReceived(settle, tag));
-        settles.chain([
+        settles.chain(self.was_payout_undone.then_some(LinkEvent::PayoutUndone)).chain([
             LinkEvent::PeerIncarnationObserved(self.peer_incarnation),
             LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone()),
         ])
@@ -328,6 +339,7 @@ impl Link {
                 self.received_settles.push_back((settle, tag));
             }
             LinkEvent::PeerIncarnationObserved(incarnation) => self.peer_incarnation = *incarnation,
+            LinkEvent::PayoutUndone => self.was_payout_undone = true,
             LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),
             LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
             LinkEvent::Replaced(replacement, settle_log) => {
