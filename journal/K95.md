@@ -15,7 +15,7 @@ preimages and forwarded HTLCs after their expiry, and reported `is_synced`.
 | Revealing a preimage | Upper, with 503. The answer 409 needs the lower one |
 | The minimum expiry of an outgoing HTLC, the upfront fee demanded, admission, `hold_deadline_ms` | Upper |
 | Accepting an HTLC for an invoice, the limit of 2,500 ticks, claims, pruning | Lower |
-| An own default expiry, `max_forward_expiry_ticks` | Upper, plus the ledger's downtime for 30 s after a reconnection |
+| An own default expiry, `max_forward_expiry_ticks` | Upper, plus the ledger's downtime for 30 s after a reconnection, or [60 s](K246.md) |
 
 `is_synced` is false from the disconnection until the next heartbeat.
 

@@ -271,7 +271,7 @@ fn check_fees_and_expiry(
     let max_expiry = Tick(incoming.htlc.lock.expiry.0.saturating_sub(policy.expiry_delta_ticks())).min(
         context
             .tick()
-            .saturating_add(context.ticks.estimate_peer_lead(context.now()))
+            .saturating_add(context.ticks.estimate_sender_lead(context.now()))
             .saturating_add(context.config.max_forward_expiry_ticks),
     );
     check_expiry(context, offer.lock.expiry, max_expiry)?;

@@ -1,11 +1,33 @@
 //! Estimates the ledger's tick between its answers. The estimate schedules work and never decides who is paid.
 
-use sablewire_proto::{Tick, ledger::Heartbeat};
+use sablewire_proto::{Tick, Timestamp, ledger::Heartbeat};
 
 use crate::{clock::NodeTime, ledger::MAX_HEARTBEAT_AGE_TICKS};
 
 /// How long after its own reconnection a node expects that others have not reached the ledger yet.
 const RECONNECTION_GRACE_MS: u64 = 30_000;
+/// A sender can reconnect at the end of the grace period, and then adds the downtime to its expiries for another one.
+const DOWNTIME_ALLOWANCE_MS: u64 = 2 * RECONNECTION_GRACE_MS;
+/// A smaller change of the tick origin is an error of the estimate.
+const MIN_ORIGIN_CHANGE_TICKS: u64 = 8;
+
+/// The ledger's downtime, which counts until `end`.
+#[derive(Clone, Copy, Default)]
+struct Downtime {
+    duration_ms: u64,
+    end: NodeTime,
+}
+
+impl Downtime {
+    fn get_duration_ms(self, now: NodeTime) -> u64 {
+        if now < self.end { self.duration_ms } else { 0 }
+    }
+
+    fn add_outage(&mut self, now: NodeTime, duration_ms: u64, validity_ms: u64) {
+        *self =
+            Self { duration_ms: duration_ms.saturating_add(self.get_duration_ms(now)), end: now.add_ms(validity_ms) };
+    }
+}
 
 pub(crate) struct TickClock {
     pub tick_ms: u64,
@@ -15,8 +37,11 @@ pub(crate) struct TickClock {
     is_running: bool,
     /// When a disconnection stopped this clock. The ledger may have continued.
     disconnected_at: Option<NodeTime>,
-    /// The ledger's recent downtime in ms, and the time until which disconnected nodes may still count it as ticks.
-    recent_downtime: (u64, NodeTime),
+    /// What disconnected nodes may still count as ticks.
+    recent_downtime: Downtime,
+    /// What senders may still add to their expiries.
+    allowed_downtime: Downtime,
+    has_compared_origin: bool,
 }
 
 impl TickClock {
@@ -27,7 +52,9 @@ impl TickClock {
             reference_time: NodeTime(0),
             is_running: false,
             disconnected_at: None,
-            recent_downtime: Default::default(),
+            recent_downtime: Downtime::default(),
+            allowed_downtime: Downtime::default(),
+            has_compared_origin: false,
         }
     }
 
@@ -42,7 +69,36 @@ impl TickClock {
 
     /// Returns by how many ticks another node's latest tick may exceed [`Self::estimate_tick`].
     pub fn estimate_peer_lead(&self, now: NodeTime) -> u64 {
-        let peer_ms = self.estimate_latest_ms(now).saturating_add(self.get_recent_downtime_ms(now));
+        self.compute_lead(now, self.recent_downtime)
+    }
+
+    /// Returns by how many ticks a sender may have extended its default expiry.
+    pub fn estimate_sender_lead(&self, now: NodeTime) -> u64 {
+        self.compute_lead(now, self.allowed_downtime)
+    }
+
+    /// Returns the tick origin if it must replace `stored_origin`. The origin is the wall time of tick 0, and advances by
+    /// each downtime, so it shows a new process the outages that it has missed. Call it after each heartbeat.
+    pub fn compare_origin(
+        &mut self,
+        now: NodeTime,
+        wall_time: Timestamp,
+        stored_origin: Option<Timestamp>,
+    ) -> Option<Timestamp> {
+        let origin = Timestamp(wall_time.0.saturating_sub(self.estimate_ledger_ms(now)));
+        let is_first = !std::mem::replace(&mut self.has_compared_origin, true);
+        let Some(stored_origin) = stored_origin else { return Some(origin) };
+        if origin.0.abs_diff(stored_origin.0) < self.to_ms(MIN_ORIGIN_CHANGE_TICKS) {
+            return None;
+        }
+        if is_first {
+            self.allowed_downtime.add_outage(now, origin.ms_since(stored_origin), DOWNTIME_ALLOWANCE_MS);
+        }
+        (self.allowed_downtime.get_duration_ms(now) == 0).then_some(origin)
+    }
+
+    fn compute_lead(&self, now: NodeTime, downtime: Downtime) -> u64 {
+        let peer_ms = self.estimate_latest_ms(now).saturating_add(downtime.get_duration_ms(now));
         // A node with an older heartbeat takes no HTLC.
         Tick(peer_ms / self.tick_ms).ticks_since(self.estimate_tick(now)).min(MAX_HEARTBEAT_AGE_TICKS)
     }
@@ -71,8 +127,8 @@ impl TickClock {
         self.set_running(now, heartbeat.is_ticking);
         let downtime_ms = latest_ms.saturating_sub(self.ledger_ms);
         if self.disconnected_at.take().is_some() && downtime_ms > self.tick_ms {
-            let downtime_ms = downtime_ms.saturating_add(self.get_recent_downtime_ms(now));
-            self.recent_downtime = (downtime_ms, now.add_ms(RECONNECTION_GRACE_MS));
+            self.recent_downtime.add_outage(now, downtime_ms, RECONNECTION_GRACE_MS);
+            self.allowed_downtime.add_outage(now, downtime_ms, DOWNTIME_ALLOWANCE_MS);
         }
     }
 
@@ -87,11 +143,6 @@ impl TickClock {
         // Half a tick, so that a query that came too early is repeated no sooner than half a tick later.
         let latest_ms = earliest_ms.saturating_add(now.ms_since(requested_at) + self.tick_ms / 2);
         (self.ledger_ms, self.reference_time) = (self.estimate_ledger_ms(now).clamp(earliest_ms, latest_ms), now);
-    }
-
-    fn get_recent_downtime_ms(&self, now: NodeTime) -> u64 {
-        let (downtime_ms, grace_end) = self.recent_downtime;
-        if now < grace_end { downtime_ms } else { 0 }
     }
 
     fn estimate_latest_ms(&self, now: NodeTime) -> u64 {

@@ -74,3 +74,32 @@ fn disconnected_forwarder_refuses_an_expired_htlc() {
     assert!(matches!(world.refusals[..], [(B, ForwardError::ExpiryOutOfRange { .. })]), "{:?}", world.refusals);
     assert_promises(&mut world);
 }
+
+fn start_line_with_expiry_limit() -> sablewire_sim::World {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_forward_expiry_ticks = 500);
+    world.run_for(1000);
+    world
+}
+
+#[test]
+fn forward_expiry_limit_admits_default_payments_after_an_outage() {
+    for restart_delay_ms in [Some(21_000), Some(24_000), None] {
+        let mut world = start_line_with_expiry_limit();
+        world.inject_fault(LEDGER, Kill, 22_000);
+        world.partition_hosts(A, LEDGER, 27_000);
+        world.run_for(restart_delay_ms.unwrap_or(22_000));
+        if restart_delay_ms.is_some() {
+            world.inject_fault(B, Kill, 0);
+        }
+        world.run_for(2000);
+        for _ in 0..70 {
+            assert_route_is_usable(&mut world, &[A, B, C]);
+            world.run_for(1000);
+        }
+        let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+        let expiry = world.get_ledger_state().tick().saturating_add(510);
+        pay_invoice(&mut world, &[A, B, C], &invoice, Some(expiry));
+        assert_promises(&mut world);
+        assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "expiry_out_of_range");
+    }
+}

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Reputation;
 use sablewire_api::ForwardEvent;
-use sablewire_proto::{Msat, NodeId, Scid, proof::SettledHtlc};
+use sablewire_proto::{Msat, NodeId, Scid, Timestamp, proof::SettledHtlc};
 
 use crate::{
     accounting::TotalsRecord,
@@ -83,4 +83,6 @@ pub(crate) enum Entry<'a> {
     UnwitnessedChannels(Cow<'a, BTreeSet<Scid>>),
     LedgerCheckpoint(Cow<'a, SignedCheckpoint>),
     ReceivedSettles(ReceivedSettlesRecord),
+    /// The wall time of tick 0, as of before any recent downtime of the ledger.
+    TickOrigin(Timestamp),
 }

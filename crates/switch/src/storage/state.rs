@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::Totals;
 use sablewire_archive::Directory;
-use sablewire_proto::{NodeId, Scid, Tick, encode};
+use sablewire_proto::{NodeId, Scid, Tick, Timestamp, encode};
 
 use super::{
     entry::{Entry, RecoveryError, STORAGE_VERSION, Settings},
@@ -44,6 +44,7 @@ pub(crate) struct State {
     settings: Option<Settings>,
     /// `None` until a ledger has answered, so that a mistyped `network_id` can be corrected.
     network_id: Option<NodeId>,
+    tick_origin: Option<Timestamp>,
     are_settings_changed: bool,
     saved_totals: Totals,
     last_record_bytes: usize,
@@ -80,6 +81,7 @@ impl State {
             received_settles: ReceivedSettles::default(),
             settings: None,
             network_id: None,
+            tick_origin: None,
             are_settings_changed: false,
             saved_totals,
             last_record_bytes: 0,
@@ -136,6 +138,14 @@ impl State {
     /// Call it before anything that the ledger has sent changes the state.
     pub fn bind_network(&mut self, context: &Context) {
         self.are_settings_changed |= self.network_id.replace(context.identity.network_id).is_none();
+    }
+
+    /// Call it after each heartbeat.
+    pub fn update_tick_origin(&mut self, context: &mut Context) {
+        let (now, wall_time) = (context.now(), context.clock.wall_time());
+        if let Some(origin) = context.ticks.compare_origin(now, wall_time, self.tick_origin) {
+            (self.tick_origin, self.are_settings_changed) = (Some(origin), true);
+        }
     }
 
     /// The ledger's tick length, if the node has ever heard it.
@@ -230,6 +240,7 @@ impl State {
         });
         self.settings.iter().for_each(|settings| write(Entry::Settings(Borrowed(settings))));
         self.network_id.into_iter().for_each(|network_id| write(Entry::Network(network_id)));
+        self.tick_origin.into_iter().for_each(|origin| write(Entry::TickOrigin(origin)));
         write(Entry::Reputation(Borrowed(admission_control.admission().reputation())));
         admission_control.list_snapshot_events().for_each(|event| write(Entry::AdmissionEvent(event)));
         write(Entry::ReplayTags(Borrowed(admission_control.forwarded_onions.unbatched())));
@@ -263,6 +274,7 @@ impl State {
         if let Some(settings) = self.settings.as_ref().filter(|_| take(&mut self.are_settings_changed)) {
             write(Entry::Settings(Borrowed(settings)));
             self.network_id.into_iter().for_each(|network_id| write(Entry::Network(network_id)));
+            self.tick_origin.into_iter().for_each(|origin| write(Entry::TickOrigin(origin)));
         }
         self.links.drain_changes(sequence, |scid, info, events| {
             info.into_iter().for_each(|info| write(Entry::Link(Borrowed(info))));
@@ -300,6 +312,7 @@ impl State {
                 self.settings = Some(settings.into_owned());
             }
             Entry::Network(network_id) => self.network_id = Some(network_id),
+            Entry::TickOrigin(origin) => self.tick_origin = Some(origin),
             Entry::Link(info) => {
                 check_node_id(context, info.record.nodes[info.side.index()])?;
                 self.set_link_info(info.into_owned());

@@ -163,6 +163,7 @@ impl Switch {
         if state.tick_ms() != Some(context.ticks.tick_ms) {
             state.apply_settings(context, Some(context.ticks.tick_ms));
         }
+        state.update_tick_origin(context);
         state.admission_control.forwarded_onions.prune_tags(heartbeat.tick);
         state.payments.wake_waiting_payments(context);
         state.received_settles.complete_list(state.accounting.totals().received_late_settle_count);
