@@ -33,9 +33,23 @@ def check_fee_report(checkpoint: Checkpoint, hub: str) -> Iterator[str]:
             yield from compare_values(f"{prefix} {direction} total of {channel['scid']}", channel[direction], expected)
 
 
+def is_late_settle(forward: JsonObject, successor: JsonObject | None) -> bool:
+    """Return whether `successor` is the settled row of the same HTLC as the failed row `forward`."""
+    names = ("received_at_ms", "incoming_scid", "amount_msat", "upfront_fee_msat")
+    return (
+        successor is not None
+        and (forward["status"], successor["status"]) == ("failed", "settled")
+        and all(forward[name] == successor[name] for name in names)
+    )
+
+
 def check_forward_durability(record: Record, checkpoint: Checkpoint, hub: str) -> Iterator[str]:
     """Require consecutive indices, and every forward that `hub` has shown since its last disk loss, unchanged."""
-    history = dict(enumerate(checkpoint.histories[hub]))
+    history = {forward["index"]: forward for forward in checkpoint.histories[hub]}
+    superseding = {item["superseded_index"]: item for item in history.values() if "superseded_index" in item}
+    expected_indices = [index for index in range(len(history) + len(superseding)) if index not in superseding]
+    if [forward["index"] for forward in checkpoint.histories[hub]] != expected_indices:
+        yield f"{checkpoint.name}: the forwards of {hub} do not have consecutive indices"
     loss_time = max(
         (time for time in record.get_disk_fault_times(hub, "fault_end") if time < checkpoint.time), default=0
     )
@@ -46,6 +60,8 @@ def check_forward_durability(record: Record, checkpoint: Checkpoint, hub: str) -
             and loss_time < request["start_time"] < checkpoint.time
         ):
             for forward in request["response"]["items"]:
+                if is_late_settle(forward, superseding.get(forward["index"])):
+                    continue
                 if forward != history.get(forward["index"]):
                     yield f"{checkpoint.name}: {hub} changed the forward {forward} to {history.get(forward['index'])}"
 

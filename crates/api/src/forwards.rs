@@ -1,5 +1,7 @@
 //! Finished forwards, and the reasons for refusing one.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{Bucket, Refusal};
 use sablewire_proto::{Msat, NodeId, Scid, Tick, Timestamp, onion::FailureCode};
@@ -109,6 +111,10 @@ pub struct ForwardEvent {
     /// With a status other than `local_failed`, a refusal that observe-only mode did not enforce.
     pub refusal: Option<ForwardError>,
 }
+
+/// The failed events of forwards that were settled afterwards, by the index of the settled event. That event has the
+/// upfront fee too, so queries and totals omit the failed one.
+pub type SupersededForwards = BTreeMap<u64, ForwardEvent>;
 
 impl ForwardEvent {
     /// Returns an event of which only the incoming channel and the upfront fee are known.

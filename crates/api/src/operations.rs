@@ -99,6 +99,9 @@ pub struct ForwardView {
     pub event: ForwardEvent,
     /// Present if `refusal` is.
     pub explanation: Option<Explanation>,
+    /// The index under which the forward was listed as failed before its settle arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superseded_index: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,13 +2,13 @@
 
 use sablewire_api::{Explanation, ForwardError, ForwardEvent, ForwardView, NEW_PEER_LIMIT_PREFIX};
 
-pub fn describe_forward(event: ForwardEvent) -> ForwardView {
+pub fn describe_forward(event: ForwardEvent, superseded_index: Option<u64>) -> ForwardView {
     let explanation = event.refusal.as_ref().map(|error| Explanation {
         rule: get_rule_name(error).to_owned(),
         reason: error.to_string(),
         remedy: describe_remedy(error),
     });
-    ForwardView { event, explanation }
+    ForwardView { event, explanation, superseded_index }
 }
 
 pub fn get_rule_name(error: &ForwardError) -> &'static str {

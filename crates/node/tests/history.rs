@@ -750,3 +750,33 @@ fn fee_report_of_a_range_is_exact_after_the_lifetime_total_has_saturated() {
         assert_eq!(report.total.settled_msat, Msat(expected));
     }
 }
+
+#[test]
+fn superseded_failure_is_in_no_page_export_or_report() {
+    let directory = tempfile::tempdir().unwrap();
+    append_events(directory.path(), 0..400);
+    let superseded = SupersededForwards::from([(250, create_event(7)), (398, create_event(392))]);
+    let open_reader = || HistoryReader::open(directory.path(), 399).unwrap().exclude_superseded(&superseded);
+    let reader = open_reader();
+    assert_eq!(reader.find_event(7).unwrap(), None);
+    for (start_ms, end_ms) in [(None, None), (None, Some(Timestamp(1001))), (Some(Timestamp(1002)), None)] {
+        let query = ForwardQuery { start_ms, end_ms, limit: 1000, ..ForwardQuery::default() };
+        let events = (0..399).filter(|index| ![7, 392].contains(index)).map(create_event);
+        let expected = Vec::from_iter(events.filter(|event| query.matches(event)));
+        let page = reader.read_page(&query).unwrap();
+        assert_eq!((&page.items, page.warnings.len()), (&expected, 0));
+        let text = RefCell::new(Vec::new());
+        export_csv(&reader, &query, &|chunk| std::io::Write::write_all(&mut *text.borrow_mut(), &chunk)).unwrap();
+        assert_eq!(String::from_utf8(text.into_inner()).unwrap().lines().count(), expected.len() + 1);
+        let mut expected_total = ForwardTotals::default();
+        expected.iter().for_each(|event| expected_total.add_event(event));
+        let report = reader.compute_fee_report(TimeRange { start_ms, end_ms }).unwrap();
+        assert_eq!((report.is_complete, report.total), (true, expected_total));
+        let failed_count: u64 = report.channels.iter().map(|channel| channel.incoming.failed_count).sum();
+        assert_eq!(failed_count, expected_total.failed_count);
+    }
+    let expected = reader.compute_fee_report(TimeRange::default()).unwrap();
+    let config = HistoryConfig { max_size_mib: 0, ..HistoryConfig::default() };
+    HistoryWriter::open(directory.path(), config).unwrap().apply_retention().unwrap();
+    assert_eq!(open_reader().compute_fee_report(TimeRange::default()).unwrap(), expected);
+}

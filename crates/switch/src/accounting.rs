@@ -1,12 +1,15 @@
 //! The lifetime totals and the forward history. One function books a fee in both.
 
-use std::mem::take;
+use std::{mem::take, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_api::{ForwardEvent, ForwardStatus, Totals};
+use sablewire_api::{ForwardEvent, ForwardStatus, SupersededForwards, Totals};
 use sablewire_proto::Msat;
 
 use crate::{context::Context, outbox::Output};
+
+/// Bounds the state that a payer can cause by settling failed forwards.
+const MAX_SUPERSEDED_FORWARD_COUNT: usize = 65_536;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Counter {
@@ -30,6 +33,7 @@ pub(crate) struct Accounting {
     next_forward_index: u64,
     /// The upfront fees of pending forwards that the totals of storage format 1 already include.
     prebooked_fee: Msat,
+    superseded_forwards: Arc<SupersededForwards>,
     unsaved_events: Vec<ForwardEvent>,
 }
 
@@ -89,8 +93,8 @@ impl Accounting {
         } += 1;
     }
 
-    /// Adds a finished forward and its fees to the totals and the history, and sets its index and time.
-    pub fn book_forward(&mut self, context: &mut Context, mut event: ForwardEvent) {
+    /// Adds a finished forward and its fees to the totals and the history, and returns it with its index and time.
+    pub fn book_forward(&mut self, context: &mut Context, mut event: ForwardEvent) -> ForwardEvent {
         let totals = &mut self.totals;
         *match event.status {
             ForwardStatus::Settled => &mut totals.settled_forward_count,
@@ -101,7 +105,30 @@ impl Accounting {
         add_to_total(&mut totals.upfront_fee_earned_msat, event.upfront_fee_msat.saturating_sub(self.prebooked_fee));
         (event.index, event.resolved_at_ms) = (self.next_forward_index, context.clock.wall_time());
         self.unsaved_events.push(event.clone());
-        self.emit_forward(context, event);
+        self.emit_forward(context, event.clone());
+        event
+    }
+
+    /// Books the settled `event` in place of the same forward's `failed_event`.
+    pub fn supersede_forward(&mut self, context: &mut Context, failed_event: ForwardEvent, event: ForwardEvent) {
+        if self.superseded_forwards.len() >= MAX_SUPERSEDED_FORWARD_COUNT {
+            self.book_forward(context, event);
+            return;
+        }
+        let upfront_fee_msat = failed_event.upfront_fee_msat;
+        let index = self.book_forward(context, ForwardEvent { upfront_fee_msat, ..event }).index;
+        let totals = &mut self.totals;
+        totals.failed_forward_count -= 1;
+        totals.upfront_fee_earned_msat = totals.upfront_fee_earned_msat.saturating_sub(upfront_fee_msat);
+        self.insert_superseded_forward(index, failed_event);
+    }
+
+    pub fn insert_superseded_forward(&mut self, settled_index: u64, failed_event: ForwardEvent) {
+        Arc::make_mut(&mut self.superseded_forwards).insert(settled_index, failed_event);
+    }
+
+    pub fn get_superseded_forwards(&self) -> &Arc<SupersededForwards> {
+        &self.superseded_forwards
     }
 
     /// Also replays a stored event, whose fees the stored totals include.

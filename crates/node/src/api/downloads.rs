@@ -104,9 +104,9 @@ impl Api {
     pub(super) async fn export_forwards(&self, request: Request) -> ApiResult<Response> {
         let query: ForwardQuery = parse_query(&request)?;
         let download = Self::reserve_download(&self.export_permits, accepts_trailers(&request))?;
-        let (end_index, _) = self.driver.read_committed_state(|driver| driver.switch.next_forward_index()).await?;
+        let (state, _) = self.driver.read_committed_state(super::history::HistoryState::new).await?;
         let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, Arc::new(reader)));
-        let (notices, reader) = self.run_history_query(end_index, open_reader).await?;
+        let (notices, reader) = self.run_history_query(state, open_reader).await?;
         let mut response = self
             .serve_download(request.version(), download, "text/csv; charset=utf-8", move |_, write_chunk| {
                 export_csv(&reader, &query, write_chunk)

@@ -23,6 +23,8 @@ struct Scrape {
     alerts: Vec<AttackAlert>,
     admission: AdmissionView,
     peers: Vec<PeerView>,
+    /// Includes the superseded failures, because a counter must not fall.
+    failure_count: u64,
 }
 
 /// Each metric has a name, a value and a help text.
@@ -62,7 +64,11 @@ impl Scrape {
             ("incoming_removed", totals.incoming_removed_count, "Incoming HTLCs removed by a proof or a close."),
             ("outgoing_add", totals.outgoing_add_count, "HTLCs that this node has added."),
             ("settled_forward", totals.settled_forward_count, "Forwards that settled."),
-            ("failed_forward", totals.failed_forward_count, "Forwards that failed downstream or expired."),
+            (
+                "failed_forward",
+                self.failure_count,
+                "Forwards that failed downstream or expired, even if settled later.",
+            ),
             ("refused_forward", totals.refused_forward_count, "Forwards that this node refused."),
             ("observed_refusal", self.admission.observed_refusal_count, "HTLCs admitted only by observe_only."),
             ("expired_htlc", totals.expired_htlc_count, "Outgoing HTLCs that reached their expiry unanswered."),
@@ -166,7 +172,10 @@ impl Api {
         let (info, mut channels, alerts) = tokio::try_join!(self.get_info(), self.list_channels(), self.list_alerts())?;
         channels.retain(|channel| channel.state != ChannelState::Closed);
         let (admission, peers) = (self.get_admission().await?, self.list_peers().await?);
-        Ok(Scrape { info, channels, alerts, admission, peers })
+        let call = self.driver.call(|driver| {
+            Ok(driver.switch.totals().failed_forward_count + driver.switch.get_superseded_forwards().len() as u64)
+        });
+        Ok(Scrape { info, channels, alerts, admission, peers, failure_count: call.await? })
     }
 
     pub(super) async fn render_metrics(&self) -> ApiResult<Response> {

@@ -123,12 +123,12 @@ async fn abandoned_history_queries_count_until_they_finish() {
     let mut finish_senders = Vec::new();
     for _ in 0..MAX_HISTORY_QUERY_COUNT {
         let (finish_sender, finish_receiver) = std::sync::mpsc::channel::<()>();
-        abandon_request(api.run_history_query(0, move |_| Ok(finish_receiver.recv()))).await;
+        abandon_request(api.run_history_query(Default::default(), move |_| Ok(finish_receiver.recv()))).await;
         finish_senders.push(finish_sender);
     }
-    assert!(timeout(SHORT_TIMEOUT, api.run_history_query(0, |_| Ok(()))).await.is_err());
+    assert!(timeout(SHORT_TIMEOUT, api.run_history_query(Default::default(), |_| Ok(()))).await.is_err());
     finish_senders.pop();
-    api.run_history_query(0, |_| Ok(())).await.unwrap();
+    api.run_history_query(Default::default(), |_| Ok(())).await.unwrap();
 }
 
 #[tokio::test]

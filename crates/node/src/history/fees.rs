@@ -77,7 +77,17 @@ fn find_bound(
 fn read_bound_at_header(index: &SegmentIndex, corrections: &Corrections, segment_index: usize) -> io::Result<Bound> {
     let first_index = index.first_indices[segment_index];
     let summary = apply_corrections(corrections, first_index, index.read_header(segment_index)?.summary);
-    Ok(Bound { lost_count: first_index.checked_sub(summary.total.get_count(None)), summary })
+    Ok(build_bound(index, first_index, summary))
+}
+
+/// `summary` has the totals of the stored events before `next_index`.
+fn build_bound(index: &SegmentIndex, next_index: u64, mut summary: Summary) -> Bound {
+    let lost_count = next_index.checked_sub(summary.total.get_count(None));
+    let events = index.superseded_events.iter().flat_map(|events| events.range(..next_index));
+    let mut superseded = Summary::default();
+    superseded.add_events(&Vec::from_iter(events.map(|(_, event)| event.clone())));
+    summary.combine_totals(&superseded, ForwardTotals::saturating_sub);
+    Bound { summary, lost_count }
 }
 
 fn read_bound_in_segment(
@@ -89,11 +99,14 @@ fn read_bound_in_segment(
     let (segment, gaps) = index.read_segment(segment_index)?;
     let header = segment.header.ok_or(io::ErrorKind::InvalidData)?;
     let mut summary = apply_corrections(corrections, segment.first_index, header.summary);
-    let events = &segment.events[..segment.events.partition_point(|event| event.resolved_at_ms < time)];
+    let end_index = if index.superseded_events.is_some() { index.end_index } else { u64::MAX };
+    let event_count = segment.events.partition_point(|event| event.resolved_at_ms < time && event.index < end_index);
+    let events = &segment.events[..event_count];
     summary.add_events(events);
     let next_index = events.last().map_or(segment.first_index, |event| event.index + 1);
     let is_at_gap = gaps.iter().any(|gap| gap.indices.start == next_index);
-    Ok(Bound { lost_count: next_index.checked_sub(summary.total.get_count(None)).filter(|_| !is_at_gap), summary })
+    let bound = build_bound(index, next_index, summary);
+    Ok(Bound { lost_count: bound.lost_count.filter(|_| !is_at_gap), ..bound })
 }
 
 /// Needs no header. The result omits the events that retention has deleted.

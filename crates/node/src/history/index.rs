@@ -1,6 +1,7 @@
 //! Finds segments by time, from their names and headers.
 
 use std::{
+    collections::BTreeMap,
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -25,6 +26,9 @@ pub struct SegmentIndex {
     pub first_indices: Vec<u64>,
     /// Every event before this index should be in the files.
     pub end_index: u64,
+    /// The failed events that a settled one before `end_index` has replaced, by their own index. If they are given, no
+    /// query returns them, or any event from `end_index` on.
+    pub superseded_events: Option<BTreeMap<u64, ForwardEvent>>,
 }
 
 /// The retained segments of one run.
@@ -43,12 +47,18 @@ impl SegmentIndex {
             compacted_indices,
             first_indices: segment_indices,
             end_index,
+            superseded_events: None,
         })
+    }
+
+    pub fn is_listed(&self, index: u64) -> bool {
+        self.superseded_events.as_ref().is_none_or(|events| index < self.end_index && !events.contains_key(&index))
     }
 
     /// Returns `None` if the directory still has the same files.
     pub fn reopen_if_changed(&self) -> io::Result<Option<Self>> {
-        let index = Self::open(&self.directory, self.end_index)?;
+        let superseded_events = self.superseded_events.clone();
+        let index = Self { superseded_events, ..Self::open(&self.directory, self.end_index)? };
         let is_changed = index.first_indices != self.first_indices || index.compacted_indices != self.compacted_indices;
         Ok(is_changed.then_some(index))
     }

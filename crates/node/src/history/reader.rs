@@ -2,7 +2,7 @@
 
 use std::{io, ops::Range, path::Path};
 
-use sablewire_api::{FeeReport, ForwardEvent, ForwardQuery, ForwardStatus, Page, TimeRange};
+use sablewire_api::{FeeReport, ForwardEvent, ForwardQuery, ForwardStatus, Page, SupersededForwards, TimeRange};
 
 use super::{fees, index::SegmentIndex, scan::Scan, segment::Gap};
 
@@ -20,8 +20,20 @@ impl HistoryReader {
         Ok(Self { index: SegmentIndex::open(directory, end_index)? })
     }
 
+    /// Removes `superseded`, which must be current at `end_index`, and all later events from the view.
+    pub fn exclude_superseded(mut self, superseded: &SupersededForwards) -> Self {
+        self.index.superseded_events = Some(superseded.values().map(|event| (event.index, event.clone())).collect());
+        // A page must not continue after events that it has omitted.
+        let segment_count = self.index.first_indices.partition_point(|index| *index <= self.index.end_index);
+        self.index.first_indices.truncate(segment_count.max(1));
+        self
+    }
+
     /// Fails if `index` is in a gap.
     pub fn find_event(&self, index: u64) -> io::Result<Option<ForwardEvent>> {
+        if !self.index.is_listed(index) {
+            return Ok(None);
+        }
         let find_file = |first_indices: &[u64]| first_indices.partition_point(|first| *first <= index).checked_sub(1);
         let (events, gaps) = match (find_file(&self.index.first_indices), find_file(&self.index.compacted_indices)) {
             (Some(segment_index), _) => {

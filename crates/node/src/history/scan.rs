@@ -97,7 +97,7 @@ impl<'a> Scan<'a> {
             },
         };
         self.add_gaps(gaps);
-        events.retain(|event| self.query.matches(event));
+        events.retain(|event| self.query.matches(event) && self.index.is_listed(event.index));
         if reverse {
             events.reverse();
         }

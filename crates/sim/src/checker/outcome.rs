@@ -262,8 +262,21 @@ impl Checker {
     fn check_forward_events(&self, world: &World, node: NodeIndex) -> CheckResult {
         let switch = get_switch(world, node);
         let totals = switch.totals();
-        let events =
-            self.nodes[node as usize].forward_events.range(..switch.next_forward_index()).map(|(_, event)| event);
+        let (all_events, superseded) = (&self.nodes[node as usize].forward_events, switch.get_superseded_forwards());
+        for (index, failed) in superseded.iter() {
+            let is_same_forward = all_events.get(index).is_some_and(|settled| {
+                (failed.status, settled.status) == (ForwardStatus::Failed, ForwardStatus::Settled)
+                    && (failed.incoming_scid, failed.received_at_ms) == (settled.incoming_scid, settled.received_at_ms)
+                    && (failed.amount_msat, failed.upfront_fee_msat) == (settled.amount_msat, settled.upfront_fee_msat)
+            });
+            ensure!(
+                is_same_forward && all_events.get(&failed.index) == Some(failed),
+                "forward history",
+                "event {index} of node {node} supersedes the unrelated {failed:?}"
+            );
+        }
+        let events = all_events.range(..switch.next_forward_index()).map(|(_, event)| event);
+        let events = events.filter(|event| superseded.values().all(|failed| failed.index != event.index));
         let counts = [ForwardStatus::Settled, ForwardStatus::Failed, ForwardStatus::LocalFailed]
             .map(|status| events.clone().filter(|event| event.status == status).count() as u64);
         let success_fee: Msat = events.clone().map(|event| event.success_fee_msat).sum();

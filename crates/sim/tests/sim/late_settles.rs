@@ -329,7 +329,6 @@ fn settle_of_an_earlier_pass_does_not_pay_the_orphan_of_a_later_one() {
 
 /// B forgets the fulfill and fails the forward at its expiry. A's settle then arrives in the channel, or through the ledger.
 #[test]
-#[should_panic(expected = "K102:")]
 fn forward_that_is_settled_after_its_failure_has_one_event() {
     for is_closed_first in [false, true] {
         let mut world = start_line();
@@ -345,13 +344,20 @@ fn forward_that_is_settled_after_its_failure_has_one_event() {
         }
         reconnect_hosts(&mut world, A, B);
         world.run_for(200 * TICK_MS);
+        assert_eq!(get_totals(&world, B).failed_forward_count, 1);
+        world.inject_fault(B, sablewire_scenario::FaultAction::Kill, 0);
+        world.run_for(1000);
         if is_closed_first {
             world.close_channel(B, AB, true);
         }
         world.run_for(outage_ms);
         assert_promises(&mut world);
         let totals = get_totals(&world, B);
-        assert_eq!((totals.settled_forward_count, totals.failed_forward_count), (1, 0), "K102: it has two");
+        assert_eq!((totals.settled_forward_count, totals.failed_forward_count), (1, 0));
+        world.inject_fault(B, sablewire_scenario::FaultAction::Kill, 0);
+        world.run_for(1000);
+        let superseded = world.find_switch(B).unwrap().get_superseded_forwards();
+        assert_eq!(Vec::from_iter(superseded.iter().map(|(index, event)| (*index, event.index))), [(1, 0)]);
         assert_eq!(totals.received_late_settle_count, u64::from(is_closed_first));
     }
 }

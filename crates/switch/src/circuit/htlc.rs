@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Grant;
+use sablewire_api::ForwardEvent;
 use sablewire_proto::{
     AttemptSecret, CircuitTag, HtlcId, Msat, Scid, Tick, Timestamp,
     ledger::Registration,
@@ -118,6 +119,9 @@ pub(crate) struct IncomingHtlc {
     /// Kept for the payer.
     pub tag: CircuitTag,
     pub release_delay: ReleaseDelay,
+    /// The booked failure, which a settle supersedes. It is stored in an entry of its own.
+    #[borsh(skip)]
+    pub failed_event: Option<Box<ForwardEvent>>,
     /// The record that holds the add. A fulfill acknowledges it, and so must not precede it.
     #[borsh(skip)]
     pub add_sequence: Sequence,
@@ -193,6 +197,7 @@ impl IncomingHtlc {
             is_endorsed: false,
             tag: CircuitTag::EMPTY,
             release_delay: ReleaseDelay::None,
+            failed_event: None,
             add_sequence: Sequence::default(),
             registry: RegistryProgress::Idle,
         }

@@ -85,4 +85,10 @@ pub(crate) enum Entry<'a> {
     ReceivedSettles(ReceivedSettlesRecord),
     /// The wall time of tick 0, as of before any recent downtime of the ledger.
     TickOrigin(Timestamp),
+    /// Follows each `Incoming` entry of an HTLC that has a `failed_event`.
+    FailedForward(HtlcKey, Box<ForwardEvent>),
+    SupersededForward {
+        settled_index: u64,
+        failed_event: ForwardEvent,
+    },
 }

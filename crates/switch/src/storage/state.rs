@@ -238,6 +238,9 @@ impl State {
             next_forward_index: accounting.next_forward_index(),
             prebooked_fee: accounting.prebooked_fee(),
         });
+        for (&settled_index, failed_event) in accounting.get_superseded_forwards().iter() {
+            write(Entry::SupersededForward { settled_index, failed_event: failed_event.clone() });
+        }
         self.settings.iter().for_each(|settings| write(Entry::Settings(Borrowed(settings))));
         self.network_id.into_iter().for_each(|network_id| write(Entry::Network(network_id)));
         self.tick_origin.into_iter().for_each(|origin| write(Entry::TickOrigin(origin)));
@@ -247,7 +250,7 @@ impl State {
         for link in links.iter() {
             write(Entry::Link(Borrowed(link.info())));
             link.list_snapshot_events().for_each(|event| write(Entry::LinkEvent(link.scid(), event)));
-            circuits.list_htlcs(link.scid()).for_each(|htlc| write(build_htlc_entry(circuits, htlc)));
+            circuits.list_htlcs(link.scid()).for_each(|htlc| write_htlc_entries(circuits, htlc, &mut write));
         }
         write(Entry::ArchivedInvoices(Box::new(invoices.history().build_manifest())));
         write(Entry::ArchivedPayments(Box::new(payments.history().build_manifest())));
@@ -281,8 +284,13 @@ impl State {
             events.into_iter().for_each(|event| write(Entry::LinkEvent(scid, event)));
         });
         self.admission_control.take_events().into_iter().for_each(|event| write(Entry::AdmissionEvent(event)));
-        self.accounting.take_events().into_iter().for_each(|event| write(Entry::Forward(event)));
-        self.circuits.take_changes().into_iter().for_each(|htlc| write(build_htlc_entry(&self.circuits, htlc)));
+        for event in self.accounting.take_events() {
+            if let Some(failed_event) = self.accounting.get_superseded_forwards().get(&event.index).cloned() {
+                write(Entry::SupersededForward { settled_index: event.index, failed_event });
+            }
+            write(Entry::Forward(event));
+        }
+        self.circuits.take_changes().into_iter().for_each(|htlc| write_htlc_entries(&self.circuits, htlc, &mut write));
         self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
         self.payments.drain_changes().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
         self.ownership.take_change().into_iter().for_each(|record| write(Entry::Ownership(Borrowed(record))));
@@ -340,6 +348,12 @@ impl State {
                 );
             }
             Entry::Forward(event) => self.accounting.emit_forward(context, event),
+            Entry::FailedForward(key, event) => {
+                _ = self.circuits.update_incoming(key, |incoming| incoming.failed_event = Some(event))
+            }
+            Entry::SupersededForward { settled_index, failed_event } => {
+                self.accounting.insert_superseded_forward(settled_index, failed_event)
+            }
             Entry::HistoryPosition { next_forward_index, prebooked_fee } => {
                 self.accounting.restore_position(next_forward_index, prebooked_fee)
             }
@@ -356,6 +370,15 @@ impl State {
             Entry::ReceivedSettles(record) => self.received_settles.restore_record(record),
         }
         Ok(())
+    }
+}
+
+fn write_htlc_entries(circuits: &CircuitMap, htlc: HtlcRef, write: &mut impl FnMut(Entry)) {
+    write(build_htlc_entry(circuits, htlc));
+    if let HtlcRef::Incoming(key) = htlc
+        && let Some(event) = circuits.get_incoming(key).and_then(|incoming| incoming.failed_event.clone())
+    {
+        write(Entry::FailedForward(key, event));
     }
 }
 

@@ -129,8 +129,7 @@ impl Switch {
         AdmissionInput { context: &self.context, links: &self.state.links, circuits: &self.state.circuits }
     }
 
-    /// Books the forward of `key` with `status`, and its upfront fee unless an earlier event has. `complete` can change
-    /// the event.
+    /// Books the forward of `key` with `status`, in place of an earlier failure. `complete` can change the event.
     pub(super) fn book_forward(
         &mut self,
         key: HtlcKey,
@@ -157,7 +156,15 @@ impl Switch {
             ..ForwardEvent::new(status, key.scid, upfront_fee.unwrap_or_default(), incoming.received_at)
         };
         complete(&mut event);
-        self.state.accounting.book_forward(&mut self.context, event);
+        let accounting = &mut self.state.accounting;
+        if let Some(failed_event) = incoming.failed_event.clone() {
+            circuits.update_incoming(key, |incoming| incoming.failed_event = None);
+            return accounting.supersede_forward(&mut self.context, *failed_event, event);
+        }
+        let event = accounting.book_forward(&mut self.context, event);
+        if status == ForwardStatus::Failed {
+            circuits.update_incoming(key, |incoming| incoming.failed_event = Some(Box::new(event)));
+        }
     }
 
     pub(super) fn book_refusal(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {

@@ -61,6 +61,10 @@ impl Switch {
         self.state.accounting.next_forward_index()
     }
 
+    pub fn get_superseded_forwards(&self) -> &std::sync::Arc<sablewire_api::SupersededForwards> {
+        self.state.accounting.get_superseded_forwards()
+    }
+
     pub fn admission(&self) -> &Admission {
         self.state.admission_control.admission()
     }
