@@ -233,3 +233,17 @@ fn swap_that_expires_at_a_hung_forwarder_is_not_retried() {
     let view = collect_failures(&mut world, 1).remove(0);
     assert_eq!((view.failure_reason.as_deref(), view.attempt_count), (Some("expired"), 1));
 }
+
+#[test]
+fn heartbeats_do_not_shorten_the_retry_interval_for_a_draining_node() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.execute_command(B, |switch| switch.set_draining(true));
+    start_payment(&mut world, [A, C]);
+    for _ in 0..25 {
+        world.execute_command(A, |switch| switch.request_heartbeat());
+        world.run_for(100);
+    }
+    world.execute_command(B, |switch| switch.set_draining(false));
+    assert_all_settle(&mut world, 1);
+    assert_eq!(world.resolved_payments[0].2.attempt_count, 5);
+}

@@ -19,7 +19,7 @@ use crate::{circuit::Offer, context::Context, link::LinkTable};
 
 pub(super) const MAX_ATTEMPT_COUNT: u32 = 64;
 /// The delay before a payment tries a draining node again, if no other route exists.
-const UNAVAILABLE_RETRY_DELAY_MS: u64 = 700;
+pub(super) const UNAVAILABLE_RETRY_DELAY_MS: u64 = 700;
 
 /// What follows a failed attempt, or a failed try to start one.
 pub(super) enum Step {
@@ -29,6 +29,8 @@ pub(super) enum Step {
     Delay {
         delay_ms: u64,
     },
+    /// The only route has an unavailable node. No event ends this wait early.
+    RetryLater,
     /// With this reason, unless the payment has a `last_failure`.
     Fail(&'static str),
     /// As `Fail`, because no route meets this limit.
@@ -67,7 +69,7 @@ impl ActivePayment {
                 && self.last_failure.as_deref() == Some(FailureCode::NodeUnavailable.as_str())
                 && self.excluded_channels.pop().is_some()
             {
-                return Err(Step::Delay { delay_ms: UNAVAILABLE_RETRY_DELAY_MS });
+                return Err(Step::RetryLater);
             }
         }
         route.map_err(|limit| match limit {

@@ -23,7 +23,7 @@ use sablewire_proto::{
 use sablewire_routing::{AttemptOutcome, Router};
 
 use self::{
-    attempt::{MAX_ATTEMPT_COUNT, Step},
+    attempt::{MAX_ATTEMPT_COUNT, Step, UNAVAILABLE_RETRY_DELAY_MS},
     send_window::SendWindow,
 };
 use crate::{
@@ -34,7 +34,7 @@ use crate::{
     link::LinkTable,
     outbox::Output,
     recovery::LostPeriod,
-    waits::Task,
+    waits::{Deadline, Task},
 };
 
 /// How long a payment waits for the ledger's graph changes.
@@ -56,6 +56,8 @@ pub(crate) struct OutboundPayments {
     waiting_indices: Vec<u64>,
     /// Until when each payment that has been delayed may be delayed again.
     delay_deadlines: BTreeMap<u64, NodeTime>,
+    /// The earliest time of the next attempt, by payment index.
+    retry_times: BTreeMap<u64, NodeTime>,
     /// The failures that wait for the lease, by payment index.
     withheld_failures: BTreeMap<u64, Step>,
     window: SendWindow,
@@ -71,6 +73,7 @@ impl OutboundPayments {
             active_count,
             waiting_indices,
             delay_deadlines,
+            retry_times: BTreeMap::new(),
             withheld_failures,
             window,
         }
@@ -194,6 +197,10 @@ impl OutboundPayments {
     ) -> Option<(Offer, Attempt)> {
         let &PaymentRecord { upfront_fee, attempt_count, .. } =
             self.history.get(index).filter(|_| !self.withheld_failures.contains_key(&index))?;
+        if let Some(&retry_time) = self.retry_times.get(&index).filter(|time| context.now() < **time) {
+            context.waits.schedule(Task::Payment { index }, Deadline::Time(retry_time));
+            return None;
+        }
         let can_delay = self.can_delay_payment(context.now(), index);
         let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
         context.waits.cancel(Task::Payment { index });
@@ -321,6 +328,7 @@ impl OutboundPayments {
         self.active_count -= 1;
         self.window.finish_payment(index);
         self.delay_deadlines.remove(&index);
+        self.retry_times.remove(&index);
     }
 
     pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {
@@ -422,6 +430,10 @@ impl OutboundPayments {
         match step {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
             Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
+            Step::RetryLater => {
+                self.retry_times.insert(index, context.now().add_ms(UNAVAILABLE_RETRY_DELAY_MS));
+                self.delay_payment(context, index, UNAVAILABLE_RETRY_DELAY_MS);
+            }
             Step::RefreshGraph => {
                 active.has_refreshed_graph = true;
                 // Without the ledger, the timeout continues the payments and nothing else clears this list.
