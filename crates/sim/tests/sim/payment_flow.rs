@@ -247,3 +247,17 @@ fn heartbeats_do_not_shorten_the_retry_interval_for_a_draining_node() {
     assert_all_settle(&mut world, 1);
     assert_eq!(world.resolved_payments[0].2.attempt_count, 5);
 }
+
+/// The payment waits for its sender's session, and its first attempt then takes longer than the limit on that wait.
+#[test]
+fn earlier_wait_does_not_prevent_the_retry_of_a_draining_node() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.execute_command(C, |switch| switch.set_draining(true));
+    world.partition_hosts(A, B, 500);
+    world.run_for(100);
+    start_payment(&mut world, [A, C]);
+    world.inject_fault(C, Pause, 12_000);
+    world.run_for(13_000);
+    world.execute_command(C, |switch| switch.set_draining(false));
+    assert_all_settle(&mut world, 1);
+}

@@ -54,7 +54,7 @@ pub(crate) struct OutboundPayments {
     active_count: usize,
     /// Payments that wait for a newer graph.
     waiting_indices: Vec<u64>,
-    /// Until when each payment that has been delayed may be delayed again.
+    /// Until when each payment that has been delayed may be delayed again before its next attempt.
     delay_deadlines: BTreeMap<u64, NodeTime>,
     /// The earliest time of the next attempt, by payment index.
     retry_times: BTreeMap<u64, NodeTime>,
@@ -235,6 +235,7 @@ impl OutboundPayments {
         record.attempt_count += 1;
         record.hop_count = attempt.hops.len() as u32;
         record.upfront_fee += upfront_fee;
+        self.delay_deadlines.remove(&index);
         self.get_active_mut(index).expect("the attempt was just planned").attempt = Some(attempt);
     }
 
