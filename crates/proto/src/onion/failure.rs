@@ -41,15 +41,19 @@ pub enum FailureCode {
     InvoiceOutcomeUnknown,
     /// The receiver has accepted another HTLC for the invoice, whose result is still open.
     InvoicePaymentPending,
+    /// The forwarder's incoming channel or peer is at a limit.
+    IncomingChannelCongested,
+    /// The forwarder is closing its incoming channel.
+    IncomingChannelClosing,
 }
 
 impl FailureCode {
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::ChannelCongested => "channel_congested",
+            Self::ChannelCongested | Self::IncomingChannelCongested => "channel_congested",
             Self::InsufficientBalance => "insufficient_balance",
             Self::PeerUnavailable => "peer_unavailable",
-            Self::UnknownChannel => "unknown_channel",
+            Self::UnknownChannel | Self::IncomingChannelClosing => "unknown_channel",
             Self::NodeOverloaded => "node_overloaded",
             Self::NodeUnavailable => "node_unavailable",
             Self::AmountOutOfRange => "amount_out_of_range",

@@ -176,3 +176,28 @@ fn draining_sender_starts_no_attempt() {
         assert_eq!(get_status(&world, A, invoice.payment_hash), expected_status);
     }
 }
+
+#[test]
+fn refusal_for_the_incoming_peer_is_retried_through_another_peer() {
+    let (cheap, expensive) = (build_policy(0, 40), build_policy(5000, 40));
+    let mut world =
+        start_with_policies(&[([A, B], cheap), ([A, C], cheap), ([B, D], cheap), ([C, D], expensive), ([D, E], cheap)]);
+    let limits = sablewire_api::PeerLimits { max_incoming_msat: Some(Msat(1)), ..Default::default() };
+    let peer = world.plan.node_ids[B as usize];
+    world.execute_command(D, |switch| switch.set_peer_limits(peer, limits));
+    assert_settled(&complete_payment(&mut world, [A, E], AMOUNT, PaymentOptions::default()), 2);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn refusal_for_a_closing_incoming_channel_is_retried_on_a_parallel_one() {
+    let mut world = start_network(&[[A, B], [A, B], [B, C]], |_| {});
+    let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+    world.set_link_conditions([A, B], 100, None);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    world.run_for(10);
+    let scid = world.find_switch(A).unwrap().list_htlcs().next().unwrap().scid;
+    world.close_channel(B, scid, false);
+    assert_promises(&mut world);
+    assert_settled(&world.resolved_payments[0].2, 2);
+}

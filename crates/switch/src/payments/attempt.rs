@@ -143,6 +143,11 @@ impl ActivePayment {
                 router.penalize_node(now, &reporter);
                 self.exclude_channel(incoming_scid, reason)
             }
+            (Some(IncomingChannelCongested | IncomingChannelClosing), _) => {
+                let payer = attempt.hops[..failure.hop_index].last().map_or(context.node_id, |(_, node_id)| *node_id);
+                router.penalize_pair(now, &payer, &reporter);
+                self.exclude_channel(incoming_scid, reason)
+            }
             (Some(code), Some((outgoing_scid, payee))) => {
                 if code != InsufficientBalance {
                     router.penalize_pair(now, &reporter, payee);

@@ -4,7 +4,7 @@ use sablewire_admission::Grant;
 use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
     CircuitTag, MAX_EXPIRY_TICKS, Msat, Scid, Tick,
-    onion::{HopPayload, PeeledOnion},
+    onion::{FailureCode, HopPayload, PeeledOnion},
     proof::HashLock,
     wire::{Add, AddRouting},
 };
@@ -174,9 +174,22 @@ impl Switch {
     }
 
     fn refuse_forward(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
-        let code = error.failure_code();
+        let code = self.select_failure_code(key.scid, &error);
         self.book_refusal(key, outgoing_scid, error);
         self.fail_incoming_with_code(key, code);
+    }
+
+    /// Returns the code that tells the sender which channel to avoid after a refusal with `error`.
+    fn select_failure_code(&self, incoming_scid: Scid, error: &ForwardError) -> FailureCode {
+        let limit_check =
+            self.state.admission_control.check_incoming_limits(self.build_admission_input(), incoming_scid);
+        let is_incoming = limit_check.as_ref().err() == Some(error)
+            || matches!(error, ForwardError::PeerLimitExceeded { limit_name, .. } if limit_name.contains("max_incoming"));
+        match error.failure_code() {
+            FailureCode::ChannelCongested if is_incoming => FailureCode::IncomingChannelCongested,
+            FailureCode::UnknownChannel if is_incoming => FailureCode::IncomingChannelClosing,
+            code => code,
+        }
     }
 
     fn try_forward(&mut self, key: HtlcKey, offer: Offer) -> Result<(), ForwardError> {
