@@ -262,6 +262,12 @@ pub(crate) fn check_expiry(context: &Context, expiry: Tick, max_expiry: Tick) ->
     Err(ForwardError::ExpiryOutOfRange { expiry, min_expiry, max_expiry })
 }
 
+/// Returns whether `error` refuses an expiry that is valid if the ledger has stopped since the node's disconnection.
+pub(crate) fn is_expiry_undecided(context: &Context, error: &ForwardError) -> bool {
+    matches!(*error, ForwardError::ExpiryOutOfRange { expiry, max_expiry, .. }
+        if (context.tick().saturating_add(MIN_EXPIRY_TICKS)..=max_expiry).contains(&expiry))
+}
+
 fn check_fees_and_expiry(
     context: &Context,
     policy: &ChannelPolicy,

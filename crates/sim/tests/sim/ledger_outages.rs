@@ -103,3 +103,31 @@ fn forward_expiry_limit_admits_default_payments_after_an_outage() {
         assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "expiry_out_of_range");
     }
 }
+
+#[test]
+fn payment_with_a_given_expiry_waits_for_the_tick() {
+    for (is_ledger_stopped, has_route) in combine_cases([true, false], [true, false]) {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+        world.run_for(100);
+        if is_ledger_stopped {
+            world.inject_fault(LEDGER, Kill, 22_000);
+        } else {
+            world.partition_hosts(A, LEDGER, 22_000);
+        }
+        let mut options = build_options(&world, &[A, B, C], Some(Tick(150)));
+        if !has_route {
+            options.route = None;
+            world.partition_hosts(B, LEDGER, 24_000);
+        }
+        world.run_for(10_000);
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+        world.run_for(20_000);
+        assert_promises(&mut world);
+        if is_ledger_stopped {
+            assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+        } else {
+            assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "expiry_out_of_range");
+        }
+    }
+}

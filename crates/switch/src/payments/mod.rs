@@ -27,6 +27,7 @@ use self::{
     send_window::SendWindow,
 };
 use crate::{
+    admission_control::is_expiry_undecided,
     circuit::Offer,
     clock::NodeTime,
     context::Context,
@@ -41,6 +42,8 @@ use crate::{
 const GRAPH_TIMEOUT_MS: u64 = 1000;
 /// The longest that a payment waits for its node to sync, for a channel to connect or for a node to restart.
 const MAX_DELAY_MS: u64 = 10_000;
+/// Exceeds the interval at which other nodes redial the ledger.
+const RECONNECTION_DELAY_MS: u64 = 500;
 /// The most that a receiver's clock is assumed to be ahead of this node's.
 const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
 
@@ -56,6 +59,8 @@ pub(crate) struct OutboundPayments {
     waiting_indices: Vec<u64>,
     /// Until when each payment that has been delayed may be delayed again before its next attempt.
     delay_deadlines: BTreeMap<u64, NodeTime>,
+    /// Payments whose expiry is valid only if the unreachable ledger has stopped.
+    undecided_indices: BTreeSet<u64>,
     /// The earliest time of the next attempt, by payment index.
     retry_times: BTreeMap<u64, NodeTime>,
     /// The failures that wait for the lease, by payment index.
@@ -73,6 +78,7 @@ impl OutboundPayments {
             active_count,
             waiting_indices,
             delay_deadlines,
+            undecided_indices: BTreeSet::new(),
             retry_times: BTreeMap::new(),
             withheld_failures,
             window,
@@ -248,7 +254,10 @@ impl OutboundPayments {
         scid: Scid,
         error: &ForwardError,
     ) {
-        if let Some(active) = self.get_active_mut(index).filter(|active| active.attempt.is_none()) {
+        if is_expiry_undecided(context, error) {
+            self.undecided_indices.insert(index);
+            self.window.finish_payment(index);
+        } else if let Some(active) = self.get_active_mut(index).filter(|active| active.attempt.is_none()) {
             let step = active.interpret_refusal(scid, error);
             self.take_step(context, lost_period, index, step);
         }
@@ -380,6 +389,11 @@ impl OutboundPayments {
     /// Continues the payments that wait for a heartbeat or a newer graph.
     pub fn wake_waiting_payments(&mut self, context: &mut Context) {
         self.wake_delayed_payments(context);
+        for index in take(&mut self.undecided_indices) {
+            self.delay_deadlines.remove(&index);
+            self.retry_times.insert(index, context.now().add_ms(RECONNECTION_DELAY_MS));
+            context.waits.wake(Task::Payment { index });
+        }
         take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
     }
 

@@ -12,7 +12,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     accounting::Counter,
-    admission_control::{AdmissionEvent, AdmissionInput, check_capacity, check_expiry},
+    admission_control::{AdmissionEvent, AdmissionInput, check_capacity, check_expiry, is_expiry_undecided},
     circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
     waits::{Deadline, Task},
 };
@@ -188,6 +188,7 @@ impl Switch {
         match error.failure_code() {
             FailureCode::ChannelCongested if is_incoming => FailureCode::IncomingChannelCongested,
             FailureCode::UnknownChannel if is_incoming => FailureCode::IncomingChannelClosing,
+            _ if is_expiry_undecided(&self.context, error) => FailureCode::NodeUnavailable,
             code => code,
         }
     }
