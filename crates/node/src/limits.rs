@@ -16,9 +16,7 @@ pub const MAX_QUEUED_READ_COUNT: usize = 4;
 /// The bytes of all peers that may await the driver of a single-threaded node: about 250 adds. See journal/overload.md.
 pub const MIN_INPUT_BUDGET_BYTES: usize = 256 << 10;
 pub const INPUT_BUDGET_BYTES_PER_WORKER: usize = 1 << 20;
-/// The messages that may await one connection's socket.
-pub const MAX_OUTBOX_MESSAGE_COUNT: usize = 32_768;
-/// The limit on their total encoded length.
+/// The total size of the messages that may await one connection's socket. Each counts at least its size in memory.
 pub const MAX_OUTBOX_BYTES: usize = 64 << 20;
 /// The capacity of the driver's queue of network inputs, and the most that share one commit.
 pub const MAX_INPUT_COUNT: usize = 1024;

@@ -7,11 +7,11 @@ use std::{
 
 use tokio::{runtime, sync::Notify, task::AbortHandle};
 
-use crate::limits::{MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGE_COUNT};
+use crate::limits::MAX_OUTBOX_BYTES;
 
 /// Unlike a tokio channel, it holds no buffer while it is empty.
 pub struct Outbox<T> {
-    /// With their total encoded length.
+    /// With their total size.
     messages: Mutex<(Vec<T>, usize)>,
     has_messages: Notify,
 }
@@ -25,7 +25,7 @@ impl<T> Outbox<T> {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the remote end has left {MAX_OUTBOX_MESSAGE_COUNT} messages or {MAX_OUTBOX_BYTES} bytes unread")]
+#[error("the remote end has left {MAX_OUTBOX_BYTES} bytes unread")]
 pub struct OutboxFull;
 
 /// The driver's end of a connection. Dropping it closes the connection.
@@ -50,11 +50,11 @@ impl<T> ConnectionHandle<T> {
         let mut guard = self.outbox.messages.lock().unwrap();
         let (messages, queued_bytes) = &mut *guard;
         let queued_count = messages.len();
-        if queued_count >= MAX_OUTBOX_MESSAGE_COUNT || *queued_bytes >= MAX_OUTBOX_BYTES {
+        if *queued_bytes >= MAX_OUTBOX_BYTES {
             return Err(OutboxFull);
         }
         messages.push(message);
-        *queued_bytes += encoded_length;
+        *queued_bytes += encoded_length.max(size_of::<T>());
         drop(guard);
         if queued_count == 0 {
             self.outbox.has_messages.notify_one();
@@ -85,10 +85,11 @@ mod tests {
     #[tokio::test]
     async fn send_fails_while_the_outbox_is_full() {
         let connection = ConnectionHandle::spawn(0, &runtime::Handle::current(), |_| async {});
-        (0..MAX_OUTBOX_MESSAGE_COUNT).try_for_each(|index| connection.send(index, 1)).unwrap();
-        assert!(connection.send(0, 1).is_err());
-        assert!(connection.outbox.take_messages().await.into_iter().eq(0..MAX_OUTBOX_MESSAGE_COUNT));
-        connection.send(7, 1).unwrap();
-        assert_eq!(connection.outbox.take_messages().await, [7]);
+        let messages = (0..MAX_OUTBOX_BYTES as u64 / 256).map(|index| [index; 32]);
+        messages.clone().try_for_each(|message| connection.send(message, 1)).unwrap();
+        assert!(connection.send([0; 32], 1).is_err());
+        assert!(connection.outbox.take_messages().await.into_iter().eq(messages));
+        connection.send([7; 32], 1).unwrap();
+        assert_eq!(connection.outbox.take_messages().await, [[7; 32]]);
     }
 }
