@@ -3,13 +3,17 @@ use sablewire_sim::{
     campaign::{run_schedule, run_schedules},
 };
 
+fn check_schedules(seeds: std::ops::Range<u64>, coverage: &mut Coverage) {
+    run_schedules(seeds, false, |report| {
+        assert_eq!(report.violation, None, "replay with `sablewire campaign --seed {} --trace`", report.seed);
+        *coverage += report.coverage;
+    });
+}
+
 #[test]
 fn fault_schedules_violate_no_promise() {
     let mut coverage = Coverage::default();
-    run_schedules(0..300, false, |report| {
-        assert_eq!(report.violation, None, "replay with `sablewire campaign --seed {} --trace`", report.seed);
-        coverage += report.coverage;
-    });
+    check_schedules(0..300, &mut coverage);
     let counts = [Situation::SettledPayment, Situation::ExpiredHtlc, Situation::Registration, Situation::Close]
         .map(|situation| coverage.get_count(situation));
     assert!(counts.iter().all(|count| *count >= 100), "{coverage:?}");
@@ -21,6 +25,12 @@ fn fault_schedules_violate_no_promise() {
     let rare_counts = [Situation::LateSettle, Situation::SecondPayer, Situation::RefusedProcess]
         .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");
+    // Any change of the timing changes the schedules, and 300 of them can lack the rarest situation.
+    for first_seed in (300..900).step_by(20) {
+        if Situation::ALL.iter().any(|situation| coverage.get_count(*situation) == 0) {
+            check_schedules(first_seed..first_seed + 20, &mut coverage);
+        }
+    }
     for situation in Situation::ALL {
         assert!(coverage.get_count(*situation) > 0, "no schedule has {}", situation.description());
     }
