@@ -13,5 +13,6 @@ The other sums in the node and the ledger were read. Balances, pending amounts a
 the sum of late settles saturate. A channel stops sending before `transferred` overflows. Event counts rise by one at a time.
 
 **Tests.** `lifetime_amounts_saturate` in the switch, and `fee_report_of_a_range_is_exact_after_the_lifetime_total_has_saturated`.
+They were not run without the fix; the reproduction, which failed before, passes.
 
 **Cost.** A total stays at 2^64 - 1, the largest value of the API's type.

@@ -10,7 +10,8 @@
 stores the difference as a correction, so it survives retention. The headers' own totals stay unchanged, because filters rely on their
 differences to skip segments.
 
-**Test.** `fee_report_counts_forwards_that_were_unreadable_when_a_segment_started` in the node's history tests.
+**Test.** `fee_report_counts_forwards_that_were_unreadable_when_a_segment_started` in the node's history tests. It was not run
+without the fix; the reproduction, which failed before, passes.
 
 **Cost.** A header grows by four bytes, and by each correction. While forwards are missing, a report and a new segment read every header and
 each damaged segment.

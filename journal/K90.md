@@ -16,6 +16,6 @@ That repeat now waits with the first request. So does a repeat that finds all 51
 know its predecessor's submissions, whose clients got no answer, so a 503 still covers only the request that gets it. docs/api.md says so.
 
 **Tests.** `ledger_commands` in the simulator. Both tests fail without the fix. The limit has
-`repeat_of_a_pending_transfer_is_not_refused_at_the_limit`.
+`repeat_of_a_pending_transfer_is_not_refused_at_the_limit`, which was not run without its fix.
 
 **Cost.** One scan of the outbox for each transfer or open.
