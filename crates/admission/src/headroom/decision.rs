@@ -32,6 +32,8 @@ const MAX_COLLATERAL_STALL: f64 = 32.0;
 const NEWCOMER_ALLOWANCE: f64 = 1.0;
 /// Collateral up to this part of a pair's reputation is small. A jam raises its own price beyond it.
 const SMALL_COLLATERAL_SHARE: f64 = 1.0 / 256.0;
+/// The senders behind a peer share its standing, so their pending fees count as at most this multiple of an HTLC's own.
+const MAX_RISK_FACTOR: f64 = 256.0;
 
 /// The records of a request's pair of peers.
 struct PairRecords<'a> {
@@ -59,7 +61,7 @@ pub(crate) fn evaluate_forward(
     let standing_msat = incoming.incoming_fees.get_value(decay) - incoming.incoming_penalty.get_value(decay);
     let is_endorsed = request.is_endorsed
         && request.incoming.is_some_and(|link| link.peer != request.outgoing.peer)
-        && standing_msat >= ENDORSEMENT_RISK * endorsed_fees_msat;
+        && standing_msat >= ENDORSEMENT_RISK * endorsed_fees_msat.min(MAX_RISK_FACTOR * f64::from(grant.fee_msat));
 
     let pending = context.occupancy.get_pending_htlcs(pair);
     let usual_count = pricing::ROUTINE_DEVIATION_COUNT * channel.concurrency.sqrt();

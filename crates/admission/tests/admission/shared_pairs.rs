@@ -317,3 +317,16 @@ fn htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid(
         );
     }
 }
+
+#[test]
+fn large_holds_do_not_use_up_the_standing_of_a_forwarder() {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 1, first_index: 1, last_index: 1, receiver_id: 200 };
+    for exponent in (0..20).rev() {
+        network.add_htlc(route, &Request { base_fee_msat: 1 << exponent, ..build_request() }).unwrap();
+    }
+    let peer = network.forwarders[1].describe_peer([1], network.now_ms);
+    assert!(peer.incoming_risk_msat >= peer.incoming_fees_msat - 1, "{peer:?}");
+    let htlc = network.add_htlc(network.get_customer_route(), &build_request()).unwrap();
+    assert!(htlc.iter().all(|(_, grant)| grant.is_endorsed));
+}
