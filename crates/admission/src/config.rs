@@ -25,6 +25,15 @@ impl PolicyKind {
     pub fn charges_upfront_fees(self) -> bool {
         self != Self::None
     }
+
+    /// Returns the key of the score of `account_id`. The policies' sums differ in meaning and half-life, so they share none.
+    pub(crate) fn compute_score_id(self, account_id: u64) -> u64 {
+        match self {
+            Self::Bolt1071 => account_id ^ (1 << 62),
+            Self::Bolt1280 => account_id ^ (1 << 63),
+            Self::Headroom | Self::None | Self::UpfrontOnly => account_id,
+        }
+    }
 }
 
 impl fmt::Display for PolicyKind {

@@ -47,7 +47,7 @@ pub(crate) fn describe_peer(
     let mut account_ids = BTreeSet::new();
     for channel_id in channel_ids {
         let account_id = context.accounts.get_account_id(channel_id);
-        let score = context.reputation.get_score(account_id);
+        let score = context.reputation.get_score(context.config.policy.compute_score_id(account_id));
         let incoming = context.occupancy.incoming.get_exposure(account_id);
         let outgoing = context.occupancy.outgoing.get_exposure(channel_id);
         let (risk_msat, locked_msat) = match context.config.policy {

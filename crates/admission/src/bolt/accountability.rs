@@ -5,7 +5,7 @@ use foldhash::HashMap;
 
 use super::limits::{compute_bucket_limit, compute_max_hold_ms};
 use crate::{
-    config::AdmissionConfig,
+    config::{AdmissionConfig, PolicyKind},
     context::Context,
     decay::Decay,
     refusal::{Refusal, Resource, Rule},
@@ -77,8 +77,13 @@ pub(crate) fn evaluate_forward(
     let revenue_decay = context.config.build_revenue_decay(request.now_ms, grant.tick_ms);
     let reputation_check = Rule::OutgoingReputation.check_reputation(
         context.occupancy.outgoing.get_exposure(pair.1).locked_msat,
-        risk_msat + context.reputation.get_score(pair.0).revenue.get_value(revenue_decay),
-        context.reputation.get_score(pair.1).outgoing_fees.get_value(decay),
+        risk_msat
+            + context
+                .reputation
+                .get_score(PolicyKind::Bolt1280.compute_score_id(pair.0))
+                .revenue
+                .get_value(revenue_decay),
+        context.reputation.get_score(PolicyKind::Bolt1280.compute_score_id(pair.1)).outgoing_fees.get_value(decay),
     );
     let buckets = context.occupancy.incoming.get_exposure(pair.0).buckets;
     let fits_bucket = |bucket: Bucket| {
@@ -140,7 +145,8 @@ fn find_general_slots(
 fn may_use_congestion(context: Context, request: &Request) -> bool {
     let (channel_id, limit) = (request.outgoing.channel_id, compute_limit(request, Bucket::Congestion));
     let window_ms = context.config.bolt.revenue_window_ticks.saturating_mul(request.tick_ms);
-    let misused_at_ms = context.reputation.get_score(channel_id).congestion_misused_at_ms;
+    let misused_at_ms =
+        context.reputation.get_score(PolicyKind::Bolt1280.compute_score_id(channel_id)).congestion_misused_at_ms;
     request.amount_msat <= limit.amount_msat / u64::from(limit.htlc_count)
         && context.occupancy.outgoing.get_exposure(channel_id).buckets[Bucket::Congestion as usize].htlc_count == 0
         && misused_at_ms.is_none_or(|time_ms| request.now_ms.saturating_sub(time_ms) >= window_ms)
@@ -161,7 +167,7 @@ pub(crate) fn record_resolution(
     let revenue_decay = config.build_revenue_decay(resolution.now_ms, grant.tick_ms);
     let cost_msat = compute_opportunity_cost_msat(config, grant, resolution.hold_ms);
     let (fee_msat, is_accountable) = (f64::from(grant.fee_msat), grant.headroom == ACCOUNTABLE);
-    let outgoing = reputation.get_score_mut(pair.1);
+    let outgoing = reputation.get_score_mut(PolicyKind::Bolt1280.compute_score_id(pair.1));
     if grant.bucket == Bucket::Congestion && cost_msat > 0.0 {
         outgoing.congestion_misused_at_ms = Some(resolution.now_ms);
     }
@@ -173,6 +179,9 @@ pub(crate) fn record_resolution(
         if is_accountable || cost_msat == 0.0 {
             outgoing.outgoing_fees.add_value(decay, fee_msat);
         }
-        reputation.get_score_mut(pair.0).revenue.add_value(revenue_decay, fee_msat);
+        reputation
+            .get_score_mut(PolicyKind::Bolt1280.compute_score_id(pair.0))
+            .revenue
+            .add_value(revenue_decay, fee_msat);
     }
 }

@@ -3,7 +3,7 @@
 
 use super::limits::{compute_bucket_limit, compute_max_hold_ms};
 use crate::{
-    config::AdmissionConfig,
+    config::{AdmissionConfig, PolicyKind},
     context::Context,
     decay::Decay,
     refusal::{Refusal, Rule},
@@ -19,13 +19,16 @@ pub(crate) fn evaluate_forward(
     pair: Pair,
     grant: Grant,
 ) -> Result<Grant, Refusal> {
-    let (decay, score) =
-        (context.config.build_decay(request.now_ms, grant.tick_ms), context.reputation.get_score(pair.0));
+    let (decay, score) = (
+        context.config.build_decay(request.now_ms, grant.tick_ms),
+        context.reputation.get_score(PolicyKind::Bolt1071.compute_score_id(pair.0)),
+    );
     let reputation_msat = score.incoming_fees.get_value(decay) - score.incoming_penalty.get_value(decay);
     let risk_msat = f64::from(grant.fee_msat) * context.config.count_periods(compute_max_hold_ms(request)).ceil();
     let total_risk_msat = context.occupancy.incoming.get_exposure(pair.0).locked_msat + risk_msat;
     let revenue_decay = context.config.build_revenue_decay(request.now_ms, grant.tick_ms);
-    let threshold_msat = context.reputation.get_score(pair.1).revenue.get_value(revenue_decay);
+    let threshold_msat =
+        context.reputation.get_score(PolicyKind::Bolt1071.compute_score_id(pair.1)).revenue.get_value(revenue_decay);
     if request.is_endorsed && reputation_msat - total_risk_msat >= threshold_msat {
         let charge = Charge::Bolt1071 { risk_msat: risk_msat as f32 };
         return Ok(Grant { bucket: Bucket::Protected, charge, ..grant });
@@ -47,7 +50,7 @@ pub(crate) fn record_resolution(
     let revenue_decay = config.build_revenue_decay(resolution.now_ms, grant.tick_ms);
     let fee_msat = f64::from(grant.fee_msat);
     let late_period_count = (config.count_periods(resolution.hold_ms) - 1.0).max(0.0).ceil();
-    let incoming = reputation.get_score_mut(pair.0);
+    let incoming = reputation.get_score_mut(PolicyKind::Bolt1071.compute_score_id(pair.0));
     if grant.is_endorsed {
         incoming.incoming_penalty.add_value(decay, late_period_count * fee_msat);
     }
@@ -57,6 +60,9 @@ pub(crate) fn record_resolution(
         }
         // A channel's revenue counts both directions.
         incoming.revenue.add_value(revenue_decay, fee_msat);
-        reputation.get_score_mut(pair.1).revenue.add_value(revenue_decay, fee_msat);
+        reputation
+            .get_score_mut(PolicyKind::Bolt1071.compute_score_id(pair.1))
+            .revenue
+            .add_value(revenue_decay, fee_msat);
     }
 }

@@ -40,3 +40,23 @@ fn second_channel_neither_adds_an_allowance_nor_clears_a_penalty() {
     jams.iter().for_each(|grants| line.resolve_htlc(grants, 15_000, false));
     assert!(line.0[1].describe_peer([13], 0).allowance < 0.5);
 }
+
+#[test]
+fn trial_of_another_policy_leaves_the_scores_unchanged() {
+    for policy in PolicyKind::ALL.into_iter().filter(|policy| *policy != PolicyKind::Headroom) {
+        let (mut line, now_ms) = (Line::new(PolicyKind::Headroom), 20_000);
+        line.settle_payments(&[1, TARGET], 100);
+        let read_scores = |node: &Admission| {
+            [1, TARGET].map(|id| (node.count_payments(id, now_ms), node.describe_peer([id], now_ms)))
+        };
+        let set_policy = |node: &mut Admission, policy| {
+            node.reset_state(AdmissionConfig { policy, ..AdmissionConfig::default() }, node.reputation().clone())
+        };
+        let expected = read_scores(&line.0[0]);
+        set_policy(&mut line.0[0], policy);
+        let grants = line.add_htlc(&[1, TARGET], &Request { now_ms, ..build_request() }).unwrap();
+        line.resolve_htlc_at(&grants, now_ms, 10, true);
+        set_policy(&mut line.0[0], PolicyKind::Headroom);
+        assert_eq!(read_scores(&line.0[0]), expected, "{policy}");
+    }
+}
