@@ -63,36 +63,6 @@ class Case(Network):
         wait_until(lambda: all(map(self.is_idle, self.nodes)), 60, is_required=False)
         time.sleep(1)
 
-    def run_lost_decision(self, stopped_nodes: list[str], delay_s: float = 0) -> bool:
-        """The sender loses its disk `delay_s` after it reports `settled`. `stopped_nodes` are down until the expiry."""
-        backup = self.create_backup("sender", "backup")
-        self.create_invoice()
-        status = self.pay_invoice()["status"]
-        time.sleep(delay_s)
-        self.kill_processes("sender", *stopped_nodes)
-        self.restore_node("sender", backup)
-        time.sleep(10)
-        self.start_processes(*stopped_nodes)
-        self.wait_until_confirmed(*self.nodes)
-        self.wait_until_idle()
-        print("payment status before the loss:", status)
-        return status == "settled" and self.count_gain("receiver") != 1
-
-    def reproduce_lost_decision(self) -> bool:
-        return self.run_lost_decision(["forwarder", "receiver"])
-
-    @set_options(channels=[("sender", "receiver")])
-    def reproduce_lost_decision_direct(self) -> bool:
-        return self.run_lost_decision(["receiver"], 0.05)
-
-    def reproduce_lost_decision_registered(self) -> bool:
-        """A control for lost_decision: the receiver runs and can register."""
-        return self.run_lost_decision(["forwarder"])
-
-    def reproduce_lost_decision_delayed(self) -> bool:
-        """A control for lost_decision: `settle_delay_ms` has passed."""
-        return self.run_lost_decision(["forwarder", "receiver"], 0.15)
-
     def create_pending_late_settle(self) -> None:
         """All three nodes are down past the expiry. The sender returns with its settle after the forwarder has detached the HTLC."""
         self.empty_account("forwarder", "other")

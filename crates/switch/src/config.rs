@@ -29,7 +29,7 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SwitchConfig {
-    /// The longest that a settle or a removal waits to share a proof and a write with other updates.
+    /// The longest that a forward's settle or a removal waits to share a proof and a write with other updates.
     pub settle_delay_ms: u64,
     /// The default ticks from sending a payment to the expiry of its last hop, not counting the invoice's hold.
     pub final_expiry_ticks: u64,

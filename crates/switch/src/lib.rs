@@ -28,6 +28,7 @@ mod invoices;
 mod ledger;
 mod link;
 mod outbox;
+mod own_settles;
 mod payments;
 mod recovery;
 mod replay;

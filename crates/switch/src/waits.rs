@@ -5,11 +5,15 @@ use std::collections::{BTreeSet, VecDeque};
 
 use sablewire_proto::{Scid, Tick};
 
-use crate::{circuit::HtlcRef, clock::NodeTime};
+use crate::{
+    circuit::{HtlcKey, HtlcRef},
+    clock::NodeTime,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Task {
     Htlc(HtlcRef),
+    OwnSettle(HtlcKey),
     Link(Scid),
     Ping(Scid),
     Keepalive,

@@ -10,7 +10,7 @@ const EXPIRY_TICKS: u64 = 160;
 /// Exceeds the default expiry delta of one forwarder.
 const ROUTE_DELTA_TICKS: u64 = 50;
 
-/// A payment that the sender has settled, and whose receiver was killed after its fulfill and before any registration.
+/// A payment that the sender has decided to pay, and whose receiver was killed after its fulfill and before any registration.
 struct InterruptedPayment {
     sender: Node,
     forwarder: Node,
@@ -44,7 +44,11 @@ impl InterruptedPayment {
         receiver.kill_process();
         forwarder.pause_process();
         sender.resume_process();
-        assert_status(&sender.wait_for_payment(&invoice), "settled");
+        wait_for_value(
+            "the sender has decided to pay",
+            || sender.get_payment(&invoice),
+            |payment| payment["preimage"].is_string(),
+        );
         Self { sender, forwarder, receiver, scids, invoice, expiry_tick, initial_funds, testbed }
     }
 
@@ -52,9 +56,11 @@ impl InterruptedPayment {
         self.testbed.wait_for_tick(self.expiry_tick + ROUTE_DELTA_TICKS);
     }
 
-    /// Keeps the forwarder down until the receiver's channel has paid out without the HTLC.
+    /// Keeps the sender and the forwarder down until the receiver's channel has paid out without the HTLC.
     fn close_outgoing_channel_after_expiry(&mut self) {
         self.forwarder.kill_process();
+        self.sender.wait_for_htlc_count(0);
+        self.sender.kill_process();
         self.wait_for_expiry();
         assert_eq!(self.testbed.get_ledger_status()["registration_count"], 0);
         self.receiver.restart();
@@ -84,6 +90,7 @@ impl InterruptedPayment {
         receiver.wait_for_invoice_status(invoice, "settled");
         let nodes = [sender, forwarder, receiver];
         nodes.iter().for_each(|node| node.wait_for_htlc_count(0));
+        assert_status(&sender.wait_for_payment(invoice), "settled");
         let cost_msat = get_payment_cost(&sender.get_payment(invoice));
         let [sender_msat, forwarder_msat, receiver_msat] = self.initial_funds;
         assert_eq!(
@@ -110,6 +117,8 @@ impl InterruptedPayment {
 fn receiver_is_paid_after_both_channels_were_force_closed() {
     let mut payment = InterruptedPayment::start();
     payment.close_outgoing_channel_after_expiry();
+    payment.sender.restart();
+    payment.sender.wait_until_synced();
     payment.sender.start_force_close(payment.scids[0]);
     payment.sender.wait_for_payout(payment.scids[0]);
     payment.forwarder.restart();
@@ -121,6 +130,7 @@ fn receiver_is_paid_after_both_channels_were_force_closed() {
 fn receiver_is_paid_once_if_the_settle_arrives_after_its_payout() {
     let mut payment = InterruptedPayment::start();
     payment.close_outgoing_channel_after_expiry();
+    payment.sender.restart();
     payment.forwarder.restart();
     payment.assert_receiver_is_paid();
     payment.assert_forward_is_booked();
@@ -137,7 +147,6 @@ fn receiver_is_paid_once_if_the_settle_arrives_after_its_payout() {
 #[test]
 fn unfunded_late_settle_is_paid_once_the_account_has_funds() {
     let mut payment = InterruptedPayment::start();
-    payment.sender.kill_process();
     payment.close_outgoing_channel_after_expiry();
     let InterruptedPayment { sender, forwarder, receiver, invoice, testbed, .. } = &mut payment;
     forwarder.restart();

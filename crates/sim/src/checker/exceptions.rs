@@ -1,7 +1,7 @@
 //! Every exception to promises 7 and 8, one for each row of the limits in docs/protocol.md. Apart from a shared plain lock,
 //! each needs a lost disk or a cheater. journal/remaining-exceptions.md says why each remains.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::collections::BTreeSet;
 
 use sablewire_proto::{
     PaymentHash,
@@ -35,24 +35,13 @@ impl Checker {
                 || successor.is_some_and(|outgoing| self.may_have_lost_settle(world, hop, outgoing)))
     }
 
-    /// Returns whether a sender has lost its decision to settle the first `hop`, which it stored within `decision_ms`.
-    pub(super) fn may_have_lost_decision(
-        &self,
-        world: &World,
-        (direction, record): Hop,
-        decision_ms: RangeInclusive<u64>,
-    ) -> bool {
-        self.has_lost_writes(direction.payer, decision_ms) && needs_settle(world, record)
-    }
-
-    /// Returns whether a copy can have brought back a decision to settle the first `hop`, which a power loss had dropped.
-    /// A sender can decide after the expiry, until it reports the failure or retries at `abandoned_at_ms`.
-    pub(super) fn may_have_restored_decision(&self, (direction, record): Hop, abandoned_at_ms: u64) -> bool {
-        let expired_at_ms =
-            self.tick_times_ms.get(&record.htlc.lock.expiry).map_or(u64::MAX, |time_ms| time_ms + RECONNECT_MARGIN_MS);
-        let mut times_ms = self.nodes[direction.payer as usize].restored_write_times_ms.iter();
-        let decision_ms = record.added_at_ms..=expired_at_ms.max(abandoned_at_ms);
-        record.is_fulfilled && times_ms.any(|time_ms| decision_ms.contains(time_ms))
+    /// Returns whether a cheater has both released and registered the route of the first `hop`, and the sender has lost the
+    /// decision to pay that overrides the release.
+    pub(super) fn is_registration_voided_by_cheater(&self, world: &World, hop @ (direction, record): Hop) -> bool {
+        record.is_released
+            && record.is_registered_in_time(world)
+            && self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+            && self.list_route(hop).iter().any(|(direction, _)| !self.is_honest(direction.payee))
     }
 
     /// Returns whether `hop` can have been paid because a cheater, or another payment, registered its plain lock. Without

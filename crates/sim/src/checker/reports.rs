@@ -157,13 +157,7 @@ impl Checker {
         let paid_count = own_attempts.clone().filter(is_paid).count();
         let is_unknowing = self.has_repeated_unknowingly(node, view.payment_hash)
             && (!is_final || self.may_keep_wrong_result(node, view.payment_hash));
-        let is_lost_failure =
-            !is_final && view.status == PaymentStatus::Failed && self.has_lost_writes(node, time_ms..=time_ms);
-        let last_attempt_ms = own_attempts.clone().map(|hop| hop.1.added_at_ms).max().unwrap_or(0);
-        let abandoned_at_ms = if is_lost_failure { time_ms } else { last_attempt_ms };
-        let is_repeated =
-            own_attempts.clone().any(|hop| hop.1.is_paid && self.may_have_restored_decision(hop, abandoned_at_ms));
-        ensure!(paid_count <= 1 + usize::from(is_repeated), "one paid attempt", "node {node} paid {view:?} twice");
+        ensure!(paid_count <= 1, "one paid attempt", "node {node} paid {view:?} twice");
         match view.status {
             PaymentStatus::Pending => {
                 ensure!(self.has_lost_data(node), "known outcome", "node {node} reports {view:?}");
@@ -172,23 +166,13 @@ impl Checker {
                 let mut earlier_hops = attempts.iter().map(|(_, hop)| hop).filter(|hop| hop.1.added_at_ms < time_ms);
                 let is_paid = paid_count > 0
                     || earlier_hops.any(|hop| {
-                        is_paid(hop)
-                            && !(is_lost_failure && self.may_have_restored_decision(*hop, time_ms))
-                            && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
+                        is_paid(hop) && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
                     });
-                ensure!(
-                    !is_paid || is_unknowing || (is_repeated && !is_final),
-                    "failed payment is unpaid",
-                    "node {node} paid {view:?}"
-                );
+                ensure!(!is_paid || is_unknowing, "failed payment is unpaid", "node {node} paid {view:?}");
             }
             // `check_circuits` follows a paid hop to the receiver. The checker does not value a cheater's channel.
             PaymentStatus::Settled => {
-                // A crash can follow the write of the decision and precede its report.
-                let is_excused = |hop @ (_, record): Hop| {
-                    let decision_ms = if time_ms == 0 { record.added_at_ms..=u64::MAX } else { time_ms..=time_ms };
-                    !self.is_hop_reliable(hop) || self.may_have_lost_decision(world, hop, decision_ms)
-                };
+                let is_excused = |hop| !self.is_hop_reliable(hop) || self.is_registration_voided_by_cheater(world, hop);
                 // A hidden rollback has dropped the release that voids the registration.
                 let is_release_hidden = (is_unknowing
                     || (self.nodes[node as usize].is_loss_hidden

@@ -114,7 +114,7 @@ impl World {
         let is_complete = is_forced || (is_log_idle && !process.pending.unwritten_records.is_empty());
         let commit =
             process.apply_storage_input(move |switch, results| results.commit_cycle(switch, is_complete, is_disk_full));
-        let Process { switch, wal, pending, clock, has_grant, .. } = process;
+        let Process { switch, wal, pending, has_grant, .. } = process;
         if let Some(reason) = switch.get_exit_reason() {
             match commit.record.map_or(Ok(()), |record| wal.append(&record)) {
                 Ok(()) => self.handle_exit(host, reason),
@@ -123,7 +123,6 @@ impl World {
             return None;
         }
         let is_grant_new = !std::mem::replace(has_grant, switch.get_grant().is_some()) && *has_grant;
-        let timeout_us = switch.poll_timeout().map(|time| clock.to_true_us(time).max(now_us + write_latency_us));
         if commit.record.is_some() && !is_log_idle && is_checked {
             let channels = switch.list_channels().filter_map(|view| switch.find_channel_state(view.scid));
             pending.unwritten_releases.extend(channels.map(|channel| channel.incoming.release.body.clone()));
@@ -143,8 +142,13 @@ impl World {
             let outputs = self.find_running_process(host)?.take_outputs();
             self.dispatch_outputs(host, outputs, 0);
         }
-        let write = self.get_machine(host).process.as_ref().and_then(|process| process.pending.write.as_ref());
-        if let Some(wake_us) = write.map(|write| write.end_us).into_iter().chain(timeout_us).min() {
+        let wake_us =
+            self.get_machine(host).process.as_deref().and_then(|Process { switch, pending, clock, .. }| {
+                let timeout_us =
+                    switch.poll_timeout().map(|time| clock.to_true_us(time).max(now_us + write_latency_us));
+                pending.write.as_ref().map(|write| write.end_us).into_iter().chain(timeout_us).min()
+            });
+        if let Some(wake_us) = wake_us {
             self.schedule_wake(host, wake_us);
         }
         Some(result)

@@ -104,7 +104,8 @@ fn outage_over_a_weekend_closes_a_channel_only_with_a_configured_stall_limit() {
             }
         });
         world.allow_long_outages();
-        let payment_hash = send_payment(&mut world, &[A, B, C], HoldAction::Settle, 0);
+        let payment_hash = send_payment(&mut world, &[A, B, C], HoldAction::Settle, 100);
+        wait_for_decision(&mut world, A, payment_hash);
         world.inject_fault(B, Kill, if has_stall_limit { HOUR_MS } else { 64 * HOUR_MS });
         assert!(world.run_until(65 * HOUR_MS, |world| world.find_switch(B).is_some()));
         assert_eq!(is_open(&world, BC), !has_stall_limit);

@@ -50,8 +50,11 @@ fn invoice_is_payable_again_once_the_clock_has_stepped_back() {
 #[test]
 fn clock_step_changes_no_reputation_and_no_timer() {
     let run_with_step = |step_ms: i64, has_restart| {
-        let mut world =
-            start_network(&[[A, B], [B, C]], |config| config.switch.admission.policy = PolicyKind::Headroom);
+        let mut world = start_network(&[[A, B], [B, C]], |config| {
+            config.switch.admission.policy = PolicyKind::Headroom;
+            // The heartbeat after a step would shift the random latencies of all later messages.
+            config.max_latency_us = 0;
+        });
         for (action, hold_ms) in [(Settle, 0), (Settle, 1000), (Fail, 1500), (Wait, 0), (Settle, 9000)] {
             send_payment(&mut world, &[A, B, C], action, hold_ms);
         }

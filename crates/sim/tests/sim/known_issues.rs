@@ -6,7 +6,7 @@ use sablewire_api::{
     InvoiceStatus, PaymentOptions, PaymentStatus,
 };
 use sablewire_proto::{Tick, invoice::Invoice, wire::PeerMessage};
-use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, Pause};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill, Pause};
 use sablewire_sim::{LEDGER, Payload, World};
 
 use crate::support::*;
@@ -85,21 +85,6 @@ fn request_that_reaches_two_processes_is_one_payment() {
     let first_gain = compute_gain(&world, A);
     send_request(&mut world);
     assert_eq!(compute_gain(&world, A), first_gain, "K21: the second process pays for another attempt");
-}
-
-#[test]
-#[should_panic(expected = "K22:")]
-fn unsynced_decision_does_not_pay_a_failed_payment() {
-    let mut world = start_line();
-    let payment_hash = send_payment(&mut world, &[A, B], Settle, 2000);
-    world.run_for(1900);
-    world.back_up_unsynced_write(A);
-    wait_until(&mut world, |world| world.count_backups(A) == 1);
-    world.inject_fault(B, Isolate, 20_000);
-    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Failed);
-    restore_disk(&mut world, A, Restore::Backup, 0);
-    world.run_for(30_000);
-    assert!(!has_paid_amount(&world, A), "K22: the failed payment is paid");
 }
 
 #[test]

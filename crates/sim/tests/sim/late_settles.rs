@@ -55,7 +55,7 @@ fn payer_that_misses_the_dispute_window_pays_by_a_late_settle() {
     drop_messages(&mut world, B, C);
     world.partition_hosts(C, LEDGER, 200 * TICK_MS);
     wait_until(&mut world, |world| get_channel(world, B, BC).outgoing.proof.htlcs.is_empty());
-    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Settled);
     world.allow_long_outages();
     world.inject_fault(B, PowerLoss, get_dispute_window_ms(&world) + 300 * TICK_MS);
     world.close_channel(C, BC, true);
@@ -112,7 +112,7 @@ fn forked_final_proof_does_not_revive_a_released_htlc() {
         pay_invoice(&mut world, &[A, B, C], &invoice, None);
         world.run_for(20);
         let second_hash = send_payment(&mut world, &[A, B, C], Wait, 0);
-        send_payment(&mut world, &[B, C], Settle, 0);
+        send_payment(&mut world, &[A, B, C], Settle, 0);
         assert_eq!(get_channel(&world, B, BC).outgoing.proof.htlcs.len(), 3, "the settle is decided and unsigned");
         world.back_up_disk(B);
         for payment_hash in [invoice.payment_hash, second_hash] {
@@ -164,7 +164,7 @@ fn late_settle_overrides_a_release_that_reached_only_the_ledger() {
     let payment_hash = send_payment(&mut world, &[A, B, C, D], Settle, 100);
     world.partition_hosts(B, LEDGER, 140 * TICK_MS);
     drop_messages(&mut world, A, B);
-    assert!(world.run_until(1000, |world| get_status(world, A, payment_hash) == PaymentStatus::Settled));
+    wait_for_decision(&mut world, A, payment_hash);
     world.inject_fault(C, Kill, 0);
     world.inject_fault(D, Kill, 200 * TICK_MS);
     world.run_for(1000);
@@ -175,11 +175,12 @@ fn late_settle_overrides_a_release_that_reached_only_the_ledger() {
     assert_eq!(get_totals(&world, D).received_msat, AMOUNT);
 }
 
-/// Kills B and C as A reports `settled`. Nobody registers if both outages outlast the expiry at tick 160.
+/// Kills B and C as A decides to pay. Nobody registers if both outages outlast the expiry at tick 160.
 fn kill_route_after_fulfill(world: &mut World, [forwarder_outage_ms, receiver_outage_ms]: [u64; 2]) -> Invoice {
     let invoice = create_invoice(world, C, build_request(Settle, 0));
     pay_invoice(world, &[A, B, C], &invoice, None);
-    wait_for_status(world, A, invoice.payment_hash, PaymentStatus::Settled);
+    wait_for_decision(world, A, invoice.payment_hash);
+    world.partition_hosts(A, LEDGER, 160 * TICK_MS);
     world.inject_fault(B, Kill, forwarder_outage_ms);
     world.inject_fault(C, Kill, receiver_outage_ms);
     invoice
@@ -336,7 +337,7 @@ fn forward_that_is_settled_after_its_failure_has_one_event() {
         pay_invoice(&mut world, &[A, B, C], &invoice, None);
         world.run_for(100);
         drop_messages(&mut world, A, B);
-        wait_until(&mut world, |world| count_results(world, PaymentStatus::Settled) == 1);
+        wait_for_decision(&mut world, A, invoice.payment_hash);
         let outage_ms = 300 * TICK_MS + if is_closed_first { get_dispute_window_ms(&world) } else { 0 };
         world.allow_long_outages();
         for (node, outage_ms) in [(A, outage_ms), (B, 0), (C, outage_ms)] {

@@ -18,6 +18,7 @@ mod ledger_data_loss;
 mod ledger_outages;
 mod mass_events;
 mod model_traces;
+mod own_settles;
 mod payment_flow;
 mod peer_input;
 mod published_settings;

@@ -91,12 +91,13 @@ fn outage_longer_than_the_expiry_delta_changes_no_outcome() {
     for node in [A, B, C] {
         for action in [FaultAction::PowerLoss, FaultAction::Pause, FaultAction::Isolate] {
             let mut world = start_line();
-            let payment_hash = send_payment(&mut world, &[A, B, C], HoldAction::Settle, 0);
-            assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+            let payment_hash = send_payment(&mut world, &[A, B, C], HoldAction::Settle, 100);
+            wait_for_decision(&mut world, A, payment_hash);
             assert_eq!(get_balance(&world, C, BC), DEPOSIT);
             world.inject_fault(node, action, 2000 * TICK_MS);
             assert_promises(&mut world);
             assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT);
+            assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
             assert!(is_open(&world, AB) && is_open(&world, BC));
         }
     }

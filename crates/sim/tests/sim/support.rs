@@ -366,6 +366,13 @@ pub fn wait_for_status(world: &mut World, sender: NodeIndex, payment_hash: Payme
     wait_until(world, |world| world.find_switch(sender).is_some() && get_status(world, sender, payment_hash) == status);
 }
 
+/// Runs until `sender` has decided to pay, which precedes its settle.
+#[track_caller]
+pub fn wait_for_decision(world: &mut World, sender: NodeIndex, payment_hash: PaymentHash) {
+    let find_preimage = |world: &World| world.find_switch(sender)?.find_payment_by_hash(&payment_hash)?.preimage;
+    wait_until(world, |world| find_preimage(world).is_some());
+}
+
 /// Asserts that a new payment along `path` settles at once.
 #[track_caller]
 pub fn assert_route_is_usable(world: &mut World, path: &[NodeIndex]) {

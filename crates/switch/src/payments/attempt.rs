@@ -3,7 +3,7 @@
 use rand::Rng;
 use sablewire_api::ForwardError;
 use sablewire_proto::{
-    AttemptSecret, LockHash, Msat, Scid,
+    AttemptSecret, LockHash, Msat, Scid, Tick,
     lock::LockKind,
     onion::{Failure, FailureCode, OnionPacket},
     proof::HashLock,
@@ -95,8 +95,12 @@ impl ActivePayment {
             .map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
         let offer = Offer { scid: hops[0].scid, amount, lock: HashLock { hash, expiry }, upfront_fee, routing };
+        let final_expiry = Some(Tick(expiry.0 - (hops[0].htlc.expiry_ticks - hops[hops.len() - 1].htlc.expiry_ticks)));
         let hops = hops.iter().map(|hop| (hop.scid, hop.payee)).collect();
-        Ok((offer, Attempt { hops, secrets, success_fee: amount - self.invoice.amount_msat }))
+        Ok((
+            offer,
+            Attempt { hops, secrets, success_fee: amount - self.invoice.amount_msat, final_expiry, preimage: None },
+        ))
     }
 
     /// Handles this node's own refusal to use the channel `scid`.

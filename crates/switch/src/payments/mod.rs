@@ -116,9 +116,21 @@ impl OutboundPayments {
         }
     }
 
+    /// Sets the preimage that the active payment `index` shows.
+    pub fn set_preimage(&mut self, index: u64, preimage: Option<Preimage>) {
+        if let Some(attempt) = self.get_attempt_mut(index) {
+            attempt.preimage = preimage;
+        }
+    }
+
+    pub fn get_attempt_mut(&mut self, index: u64) -> Option<&mut Attempt> {
+        self.get_active_mut(index)?.attempt.as_mut()
+    }
+
+    /// Returns whether the node has decided to pay `payment_hash`.
     pub fn is_settled(&self, payment_hash: PaymentHash) -> bool {
         let record = self.history.find_newest(Key::Hash(payment_hash), &[ResultClass::Paid]);
-        record.is_some_and(|record| matches!(record.state, PaymentState::Settled { .. }))
+        record.is_some_and(|record| record.to_view().preimage.is_some())
     }
 
     /// Returns the payment that an equal request has started.

@@ -110,6 +110,12 @@ pub(crate) struct Attempt {
     pub hops: Vec<(Scid, NodeId)>,
     pub secrets: Vec<HopSecret>,
     pub success_fee: Msat,
+    /// The last hop's expiry, which formats 1 to 3 lack. It is stored with `preimage`, in an entry of their own.
+    #[borsh(skip)]
+    pub final_expiry: Option<Tick>,
+    /// Set once the node has decided to pay.
+    #[borsh(skip)]
+    pub preimage: Option<Preimage>,
 }
 
 impl ActivePayment {
@@ -170,7 +176,9 @@ impl PaymentRecord {
 
     pub fn to_view(&self) -> PaymentView {
         let (status, preimage, success_fee_msat, failure_reason) = match &self.state {
-            PaymentState::Active(_) => (PaymentStatus::Pending, None, Msat::ZERO, None),
+            PaymentState::Active(active) => {
+                (PaymentStatus::Pending, active.attempt.as_ref().and_then(|attempt| attempt.preimage), Msat::ZERO, None)
+            }
             &PaymentState::Settled { preimage, success_fee } => {
                 (PaymentStatus::Settled, Some(preimage), success_fee, None)
             }

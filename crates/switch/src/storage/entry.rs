@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Reputation;
 use sablewire_api::ForwardEvent;
-use sablewire_proto::{Msat, NodeId, Scid, Timestamp, proof::SettledHtlc};
+use sablewire_proto::{Msat, NodeId, Preimage, Scid, Tick, Timestamp, proof::SettledHtlc};
 
 use crate::{
     accounting::TotalsRecord,
@@ -16,6 +16,7 @@ use crate::{
     invoices::InvoiceRecord,
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
     link::{LinkEvent, LinkInfo},
+    own_settles::OwnSettle,
     payments::{PaidInvoice, PaymentRecord},
     recovery::RecoveryRecord,
     replay::ReplayTag,
@@ -90,5 +91,12 @@ pub(crate) enum Entry<'a> {
     SupersededForward {
         settled_index: u64,
         failed_event: ForwardEvent,
+    },
+    OwnSettle(HtlcKey, Option<Cow<'a, OwnSettle>>),
+    /// Follows each `Payment` that has an attempt, whose encoding is that of format 3.
+    AttemptDetails {
+        payment_index: u64,
+        final_expiry: Option<Tick>,
+        preimage: Option<Preimage>,
     },
 }

@@ -23,7 +23,8 @@ use crate::{
     ledger::{LedgerCheckpoint, NodeOwnership, ReceivedSettles},
     link::{LinkInfo, LinkTable},
     outbox::Sequence,
-    payments::OutboundPayments,
+    own_settles::OwnSettleTable,
+    payments::{Attempt, OutboundPayments, PaymentRecord},
     recovery::{Recovery, ResultIndex},
 };
 
@@ -35,6 +36,7 @@ pub(crate) struct State {
     pub circuits: CircuitMap,
     pub invoices: InvoiceRegistry,
     pub payments: OutboundPayments,
+    pub own_settles: OwnSettleTable,
     pub admission_control: AdmissionControl,
     pub accounting: Accounting,
     pub recovery: Recovery,
@@ -73,6 +75,7 @@ impl State {
             circuits,
             invoices: InvoiceRegistry::new(result_directory),
             payments: OutboundPayments::new(result_directory),
+            own_settles: OwnSettleTable::default(),
             admission_control,
             accounting,
             recovery,
@@ -191,6 +194,7 @@ impl State {
             || self.links.has_changes()
             || self.invoices.history().has_changes()
             || self.payments.history().has_changes()
+            || self.own_settles.has_changes()
             || self.admission_control.has_changes()
             || self.recovery.has_changes()
             || self.ownership.has_changes()
@@ -255,7 +259,8 @@ impl State {
         write(Entry::ArchivedInvoices(Box::new(invoices.history().build_manifest())));
         write(Entry::ArchivedPayments(Box::new(payments.history().build_manifest())));
         invoices.history().list_live().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
-        payments.history().list_live().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
+        payments.history().list_live().flat_map(list_payment_entries).for_each(&mut write);
+        self.own_settles.iter().for_each(|(key, settle)| write(Entry::OwnSettle(*key, Some(Borrowed(settle)))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
         write(Entry::Ownership(Borrowed(self.ownership.record())));
         if let Some(statement) = self.ledger_checkpoint.get_statement() {
@@ -292,7 +297,10 @@ impl State {
         }
         self.circuits.take_changes().into_iter().for_each(|htlc| write_htlc_entries(&self.circuits, htlc, &mut write));
         self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
-        self.payments.drain_changes().for_each(|payment| write(Entry::Payment(Borrowed(payment))));
+        self.payments.drain_changes().flat_map(list_payment_entries).for_each(&mut write);
+        for key in self.own_settles.take_changes() {
+            write(Entry::OwnSettle(key, self.own_settles.get(key).map(Borrowed)));
+        }
         self.ownership.take_change().into_iter().for_each(|record| write(Entry::Ownership(Borrowed(record))));
         if let Some(statement) = self.ledger_checkpoint.take_change() {
             write(Entry::LedgerCheckpoint(Borrowed(statement)));
@@ -337,6 +345,13 @@ impl State {
                 self.invoices.restore_invoice(record.into_owned());
             }
             Entry::Payment(record) => self.payments.restore_payment(record.into_owned()),
+            Entry::AttemptDetails { payment_index, final_expiry, preimage } => {
+                if let Some(attempt) = self.payments.get_attempt_mut(payment_index) {
+                    (attempt.final_expiry, attempt.preimage) = (final_expiry, preimage);
+                }
+            }
+            Entry::OwnSettle(key, Some(settle)) => self.own_settles.insert(key, settle.into_owned()),
+            Entry::OwnSettle(key, None) => _ = self.own_settles.remove(key),
             Entry::ArchivedInvoices(manifest) => self.invoices.history_mut().load_manifest(*manifest),
             Entry::ArchivedPayments(manifest) => self.payments.history_mut().load_manifest(*manifest),
             Entry::PaidInvoice(invoice) => self.payments.restore_paid_invoice(invoice),
@@ -380,6 +395,16 @@ fn write_htlc_entries(circuits: &CircuitMap, htlc: HtlcRef, write: &mut impl FnM
     {
         write(Entry::FailedForward(key, event));
     }
+}
+
+fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_>> {
+    let attempt = record.active().and_then(|active| active.attempt.as_ref());
+    let details = attempt.map(|&Attempt { final_expiry, preimage, .. }| Entry::AttemptDetails {
+        payment_index: record.index,
+        final_expiry,
+        preimage,
+    });
+    std::iter::once(Entry::Payment(Borrowed(record))).chain(details)
 }
 
 fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {

@@ -60,6 +60,7 @@ impl Switch {
         }
         if let ChannelStatus::Closing { reason, .. } | ChannelStatus::Closed { reason, .. } = status {
             self.freeze_link(scid, reason);
+            self.wake_own_settles(scid);
         }
         self.context.waits.wake(Task::Link(scid));
     }
@@ -183,7 +184,9 @@ impl Switch {
         }
         // A settle in the final proof saves a late one. An unverified channel signs nothing, so it reuses no sequence.
         for (key, outgoing) in state.circuits.list_outgoing(scid).filter(|_| state.recovery.is_verified(scid)) {
-            if let (&OutgoingState::Settling(opening), Placement::InChannel) = (&outgoing.state, outgoing.placement) {
+            if let (&OutgoingState::Settling(opening), Placement::InChannel) = (&outgoing.state, outgoing.placement)
+                && state.own_settles.is_durable(key, &context.outbox)
+            {
                 state.links.stage_removal(
                     context,
                     key,

@@ -48,20 +48,26 @@ impl Switch {
         self.context.rng.start_cycle();
     }
 
-    /// Returns the monotonic time at which the next cycle is due if no input arrives. Call it after a commit.
+    /// Returns the monotonic time at which the next cycle is due if no input arrives. Call it after a commit, and
+    /// after [`Self::set_durable_sequence`].
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let context = &self.context;
         let tick = context.waits.first_tick().filter(|_| self.ledger.is_ready());
         let tick_time = tick.and_then(|tick| context.ticks.estimate_time(tick));
         let times =
             [tick_time, context.waits.first_time(), self.state.links.first_removal_deadline(), self.commit_deadline];
-        times.into_iter().flatten().min().map(|time| context.clock.to_monotonic(time))
+        let decision = self.state.own_settles.find_awaited_sequence();
+        let settle_time = decision.filter(|sequence| context.outbox.is_durable(*sequence)).map(|_| context.now());
+        times.into_iter().flatten().chain(settle_time).min().map(|time| context.clock.to_monotonic(time))
     }
 
     /// Runs the due timeouts and ends the cycle. Changes on which no message depends stay buffered unless `is_forced`.
     pub fn commit(&mut self, is_forced: bool) -> Commit {
         let now = self.context.now();
         self.context.waits.wake_due_tasks(now, self.ledger.is_ready().then(|| self.context.tick()));
+        while let Some(key) = self.state.own_settles.pop_durable_key(&self.context.outbox) {
+            self.advance_outgoing(key);
+        }
         self.run_ready_tasks();
         self.state.links.flush_delayed_removals(&self.context, self.context.outbox.is_commit_required());
         while let Some(scid) = self.state.links.pop_urgent() {
@@ -112,9 +118,12 @@ impl Switch {
         }
     }
 
-    /// Returns the first committed record that an `is_selected` output awaits.
+    /// Returns the first committed record that an `is_selected` output, or the settle of an own payment, awaits.
     pub fn find_awaited_sequence(&self, is_selected: impl Fn(&Output) -> bool) -> Option<Sequence> {
-        self.context.outbox.find_awaited_sequence(is_selected)
+        let outbox = &self.context.outbox;
+        let decision =
+            self.state.own_settles.find_awaited_sequence().filter(|sequence| *sequence < outbox.next_sequence());
+        outbox.find_awaited_sequence(is_selected).into_iter().chain(decision).min()
     }
 
     /// Returns what can replace every record so far. Call it as [`Self::encode_snapshot`].
@@ -131,18 +140,23 @@ impl Switch {
 
     /// Creates the proofs for a link's staged adds and removals.
     pub(super) fn sign_updates(&mut self, scid: Scid) {
+        let mut has_own_settle = false;
         while let Some(removals) =
             self.state.links.get_mut(scid).sign_next_update(&mut self.context, &self.state.circuits)
         {
             self.state.accounting.increment(Counter::SignedProof);
             for removal in removals {
                 let key = HtlcKey { scid, id: removal.id };
+                has_own_settle |= self.state.own_settles.get(key).is_some();
                 if removal.kind == RemovalKind::Detached {
                     self.detach_outgoing(key)
                 } else {
                     self.delete_outgoing(key)
                 }
             }
+        }
+        if has_own_settle {
+            self.state.links.get_mut(scid).request_acknowledgement(&mut self.context);
         }
     }
 }

@@ -45,6 +45,7 @@ impl Switch {
         self.submissions.cancel(&Purpose::LateSettle(key));
         self.carriers.remove_carrier(key);
         self.delete_outgoing(key);
+        self.confirm_own_settle(key);
     }
 
     /// Tells the payer that this node holds the HTLC `key`, if it is a carrier.

@@ -285,6 +285,9 @@ impl Switch {
     /// Records a timely registration for `htlc`, and for the incoming HTLCs that pay for it. These expire later, so a
     /// registration can be timely for them alone.
     pub(super) fn apply_registration(&mut self, htlc: HtlcRef, registrations: &Registrations) {
+        if let HtlcRef::Outgoing(key) = htlc {
+            self.confirm_registered_settle(key, registrations);
+        }
         let circuits = &mut self.state.circuits;
         let Some((lock, _)) = circuits.get_progress_mut(htlc) else { return };
         let Some(&registration) = registrations.get(&lock.hash) else { return };

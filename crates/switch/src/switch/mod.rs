@@ -17,6 +17,7 @@ mod legs;
 mod notices;
 mod orphans;
 mod outgoing;
+mod own_settles;
 mod ownership;
 mod payout;
 mod peer;
@@ -179,6 +180,7 @@ impl Switch {
         self.context.waits.wake(Task::Link(scid));
         self.context.waits.wake(Task::QueryDetached(scid));
         self.state.circuits.list_htlcs(scid).for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
+        self.wake_own_settles(scid);
     }
 
     fn wake_all_links(&mut self) {
@@ -191,6 +193,7 @@ impl Switch {
             match task {
                 Task::Htlc(HtlcRef::Incoming(key)) => self.advance_incoming(key, None),
                 Task::Htlc(HtlcRef::Outgoing(key)) => self.advance_outgoing(key),
+                Task::OwnSettle(key) => self.advance_own_settle(key),
                 Task::Link(scid) => self.advance_link(scid),
                 Task::Ping(scid) => state.links.get_mut(scid).ping_peer(context),
                 Task::Keepalive => {

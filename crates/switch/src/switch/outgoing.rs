@@ -45,6 +45,8 @@ impl Switch {
             is_endpoint: matches!(outgoing.source, Source::Payment { .. }),
         };
         match (resolve(circuit, answer), &outgoing.state) {
+            (Decision::Settle, OutgoingState::Settling(_))
+                if !self.state.own_settles.is_durable(key, &self.context.outbox) => {}
             (Decision::Settle, &OutgoingState::Settling(opening)) => {
                 self.remove_outgoing(key, RemovalKind::settled(opening))
             }
@@ -130,36 +132,23 @@ impl Switch {
         let Self { context, state, .. } = self;
         let previous = state.circuits.update_outgoing(key, |outgoing| {
             outgoing.state = OutgoingState::Settling(opening);
-            (std::mem::replace(&mut outgoing.source, Source::None), outgoing.htlc, outgoing.queue)
+            (std::mem::replace(&mut outgoing.source, Source::None), outgoing.htlc)
         });
         context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
         match previous {
-            Some((Source::Forward(incoming_key), htlc, _)) => {
+            Some((Source::Forward(incoming_key), htlc)) => {
                 let successor = Successor::Prepaid { scid: key.scid, amount: htlc.amount };
                 state.circuits.update_incoming(incoming_key, |incoming| incoming.successor = successor);
                 self.fulfill_incoming(incoming_key, opening);
             }
-            Some((Source::Payment { index }, htlc, queue)) => {
+            Some((Source::Payment { index }, htlc)) => {
                 let payment_hash = state.payments.history().get(index).map(|record| record.payment_hash);
-                if let Some((amount, success_fee)) =
-                    state.payments.settle_payment(context, index, &mut self.router, opening.preimage, queue)
-                {
-                    state.accounting.book_payment(amount, success_fee);
-                    // A rollback can hide a release, which voids the registration.
-                    if !context.is_disk_verified
-                        && !state.recovery.is_verified(key.scid)
-                        && !state.recovery.is_channel_stale(key.scid)
-                        && let Some(outgoing) = state.circuits.get_outgoing(key)
-                        && matches!(outgoing.registry, RegistryProgress::Owed(_))
-                    {
-                        state.payments.mark_provisional(index);
-                    }
-                }
+                self.start_own_settle(key, index, opening);
                 self.wake_orphans(htlc.lock.hash);
                 self.wake_swap_legs(htlc.lock.hash);
                 payment_hash.into_iter().for_each(|hash| self.fulfill_incoming_leg(hash, opening.preimage));
             }
-            Some((Source::Unknown, htlc, _)) => self.wake_orphans(htlc.lock.hash),
+            Some((Source::Unknown, htlc)) => self.wake_orphans(htlc.lock.hash),
             Some((Source::None, ..)) | None => {}
         }
     }
@@ -243,7 +232,8 @@ impl Switch {
                 let is_late = outgoing.fulfilled_at.is_some_and(|time| {
                     context.now().ms_since(time) >= config.compute_registration_timeout_ms(context.ticks.tick_ms) / 2
                 });
-                let delay_ms = if is_late { 0 } else { config.settle_delay_ms.min(max_delay_ms) };
+                let is_awaited = state.own_settles.get(key).is_some();
+                let delay_ms = if is_late || is_awaited { 0 } else { config.settle_delay_ms.min(max_delay_ms) };
                 let statement = match (&outgoing.registry, kind) {
                     (RegistryProgress::Expired(statement), RemovalKind::Expired | RemovalKind::Detached) => {
                         Some(statement.clone())

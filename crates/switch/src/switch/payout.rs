@@ -60,9 +60,11 @@ impl Switch {
         }
         // The ledger lacks this node's last proofs if the node missed the dispute window.
         self.repeat_signed_settles(scid, &plan.outgoing_htlcs);
+        self.finish_removed_settles(scid, !is_stale || plan.is_own_proof_paid);
         for (id, opening) in plan.paid_outgoing {
             self.settle_outgoing(HtlcKey { scid, id }, opening);
             self.delete_outgoing(HtlcKey { scid, id });
+            self.confirm_own_settle(HtlcKey { scid, id });
         }
         plan.omitted_outgoing
             .iter()

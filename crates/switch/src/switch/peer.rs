@@ -49,9 +49,15 @@ impl Switch {
     pub fn handle_peer_message(&mut self, verified: VerifiedMessage) {
         let scid = verified.message.scid();
         self.record_delivery(&verified.peer, &verified.message);
+        let get_acknowledged_sequence =
+            |switch: &Self| switch.state.links.find(scid).map(|link| link.channel().acknowledged_sequence());
+        let previous_sequence = get_acknowledged_sequence(self);
         if let Err(violation) = self.dispatch_message(verified) {
             self.context.raise_alert(Alert::ProtocolViolation { scid, description: violation.to_string() });
             self.freeze_link(scid, CloseReason::ProtocolViolation);
+        }
+        if get_acknowledged_sequence(self) != previous_sequence {
+            self.wake_own_settles(scid);
         }
         self.run_ready_tasks();
     }

@@ -71,6 +71,7 @@ impl Switch {
                 matches!(incoming.state, IncomingState::Failed(_)) && incoming.placement == Placement::InChannel
             });
             failed.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.withdraw_failure(key));
+            self.withdraw_own_settles(scid);
             self.wake_link(scid);
         }
     }
@@ -191,6 +192,7 @@ impl Switch {
                     find_outgoing_tag,
                 );
                 self.repeat_signed_settles(scid, &channel.outgoing.proof.htlcs);
+                self.finish_removed_settles(scid, false);
             }
             let (proof, release) = (channel.incoming.proof.clone(), channel.incoming.release.body.clone());
             self.state.links.get_mut(scid).replace_channel(channel);

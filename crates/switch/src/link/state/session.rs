@@ -220,6 +220,13 @@ impl Link {
         }
     }
 
+    /// Sends a ping behind this cycle's updates, and starts the peer's timeout.
+    pub fn request_acknowledgement(&mut self, context: &mut Context) {
+        self.round_trip.record_ping(context.now());
+        self.send_message(context, PeerMessage::Ping { scid: self.scid() });
+        self.start_peer_timeout(context);
+    }
+
     /// Ends a keepalive interval. It finds a hung peer before an HTLC does.
     pub fn ping_idle_peer(&mut self, context: &mut Context) {
         self.silent_interval_count = self.silent_interval_count.saturating_add(1);
@@ -269,9 +276,14 @@ impl Link {
     /// Starts the peer's timeout if it owes an acknowledgement. Fulfills and releases normally make a ping unnecessary.
     pub(super) fn await_acknowledgement(&mut self, context: &mut Context) {
         if self.liveness == Liveness::Idle
-            && self.is_active()
             && self.channel.unacknowledged_updates().iter().rev().any(needs_acknowledgement)
         {
+            self.start_peer_timeout(context);
+        }
+    }
+
+    fn start_peer_timeout(&mut self, context: &mut Context) {
+        if self.liveness == Liveness::Idle && self.is_active() {
             self.liveness = Liveness::Waiting;
             context.schedule_after(Task::Ping(self.scid()), context.config.peer_timeout_ms / 4);
         }

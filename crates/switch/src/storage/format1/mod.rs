@@ -330,6 +330,8 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         has_refreshed_graph: active.has_refreshed_graph,
         last_failure: active.last_failure,
         attempt: active.attempt.map(|old::Attempt { hops, secrets, success_fee }| Attempt {
+            final_expiry: None,
+            preimage: None,
             hops,
             secrets,
             success_fee,

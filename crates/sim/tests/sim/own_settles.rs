@@ -1,0 +1,88 @@
+//! A sender reports `settled` only once its peer or the ledger has a copy of the decision to pay.
+
+use sablewire_api::{HoldAction::Settle, PaymentStatus};
+use sablewire_proto::PaymentHash;
+use sablewire_scenario::{
+    FaultAction::{EmptyDisk, Isolate, Kill},
+    NodeIndex,
+};
+use sablewire_sim::{LEDGER, World};
+
+use crate::support::*;
+
+const OUTAGE_MS: u64 = 60_000;
+
+/// Runs until A has decided to pay along `path`, and kills the other nodes before the settle leaves.
+fn decide_and_kill_payees(world: &mut World, path: &[NodeIndex]) -> PaymentHash {
+    let payment_hash = send_payment(world, path, Settle, 100);
+    wait_for_decision(world, A, payment_hash);
+    path[1..].iter().for_each(|node| world.inject_fault(*node, Kill, OUTAGE_MS));
+    payment_hash
+}
+
+#[test]
+fn settled_payment_survives_the_loss_of_its_senders_disk() {
+    for path in [&[A, B][..], &[A, B, C]] {
+        let mut world = start_line();
+        let payment_hash = send_payment(&mut world, path, Settle, 100);
+        wait_for_status(&mut world, A, payment_hash, PaymentStatus::Settled);
+        path[1..].iter().for_each(|node| world.inject_fault(*node, Kill, OUTAGE_MS));
+        world.inject_fault(A, EmptyDisk, 0);
+        world.run_for(OUTAGE_MS);
+        assert_promises(&mut world);
+        assert_gain(&world, path[path.len() - 1], 1);
+    }
+}
+
+#[test]
+fn registration_settles_a_payment_whose_peer_is_down() {
+    for is_restarted in [false, true] {
+        let mut world = start_line();
+        let payment_hash = decide_and_kill_payees(&mut world, &[A, B, C]);
+        world.run_for(100);
+        if is_restarted {
+            world.inject_fault(A, Kill, 0);
+        }
+        world.run_for(10_000);
+        assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+        world.inject_fault(A, EmptyDisk, 0);
+        world.run_for(OUTAGE_MS);
+        assert_promises(&mut world);
+        assert_gain(&world, C, 1);
+    }
+}
+
+#[test]
+fn payment_without_a_timely_registration_waits_for_its_peer_or_a_close() {
+    for is_closed in [false, true] {
+        let mut world = start_line();
+        let payment_hash = decide_and_kill_payees(&mut world, &[A, B, C]);
+        world.partition_hosts(A, LEDGER, 7000);
+        world.run_for(20_000);
+        assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Pending);
+        if is_closed {
+            world.close_channel(A, AB, true);
+            world.run_for(1000);
+            assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+        }
+        world.run_for(OUTAGE_MS);
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+        assert_gain(&world, C, 1);
+    }
+}
+
+#[test]
+fn unsynced_decision_does_not_pay_a_failed_payment() {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 2000);
+    world.run_for(1900);
+    world.back_up_unsynced_write(A);
+    wait_until(&mut world, |world| world.count_backups(A) == 1);
+    world.inject_fault(B, Isolate, 20_000);
+    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Failed);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(30_000);
+    assert_gain(&world, B, 0);
+    assert_promises(&mut world);
+}
