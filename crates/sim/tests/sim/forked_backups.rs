@@ -7,7 +7,7 @@ use sablewire_api::{
 use sablewire_proto::{
     HtlcId, Msat, Tick,
     invoice::Invoice,
-    ledger::{LedgerEvent, LedgerRequest, Operation},
+    ledger::{ChannelStatus, CloseReason, LedgerEvent, LedgerRequest, Operation},
     proof::ProofHeader,
     wire::PeerMessage,
 };
@@ -292,4 +292,25 @@ fn settle_of_a_superseded_proof_is_signed_again() {
     reconnect_hosts(&mut world, C, LEDGER);
     assert_promises(&mut world);
     assert_eq!(get_totals(&world, C).received_msat, AMOUNT);
+}
+
+#[test]
+fn undelivered_adds_are_dropped_if_the_peer_has_agreed_to_close() {
+    for add_count in [1, 2] {
+        let (mut world, _) = start_fork(add_count);
+        let agreements = capture_messages(&mut world, |envelope| {
+            matches!(&envelope.payload, Payload::Request(LedgerRequest::Submit(transaction))
+                if matches!(transaction.body.operation, Operation::CooperativeClose { .. }))
+        });
+        world.close_channel(A, AB, false);
+        wait_until(&mut world, |_| !agreements.borrow().is_empty());
+        world.run_for(100);
+        restore_disk(&mut world, A, Restore::Backup, 0);
+        world.run_for(2000);
+        reconnect_hosts(&mut world, B, LEDGER);
+        assert_promises(&mut world);
+        let status = world.get_ledger_state().get_channel(AB).unwrap().status;
+        assert!(matches!(status, ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }), "{status:?}");
+        assert_gain(&world, A, 0);
+    }
 }

@@ -38,14 +38,19 @@ pub(crate) fn plan_rebuild(
         (is_proof_forgotten(current, outgoing), is_release_forgotten(current, incoming));
     let is_loss_proven = has_newer_proof || has_newer_release;
     let has_gap = link.is_behind(message);
-    if !is_loss_proven && !has_gap {
+    // The peer has agreed with another disk of this node, and would take a retransmission for a violation.
+    let has_abandoned_updates = message.has_agreed_to_close
+        && recovery.is_channel_stale(scid)
+        && outgoing.proof.htlcs.is_empty()
+        && (current.acknowledged_sequence()..current.outgoing.sequence()).contains(&outgoing.sequence());
+    if !is_loss_proven && !has_gap && !has_abandoned_updates {
         return Ok(None);
     }
     if !has_valid_evidence(context, link, message) {
         return Err("the reestablish message has invalid evidence");
     }
     let (mut channel, mut settles) = (current.clone(), Vec::new());
-    if has_newer_proof {
+    if has_newer_proof || has_abandoned_updates {
         // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
         let mut added = circuits.list_outgoing(scid).filter(|(_, entry)| {
             (entry.is_added_since_start || recovery.follows_rollback())
