@@ -121,7 +121,11 @@ impl Checker {
             let acknowledged_sequence = channel
                 .filter(|_| !self.has_lost_data(direction.payer))
                 .map_or(u64::MAX, |channel| channel.acknowledged_sequence());
-            let unpaid = direction.htlcs.iter().filter(|record| !record.is_paid);
+            let unpaid = direction.htlcs.iter().filter(|record| {
+                let is_removed =
+                    record.removal_sequence.is_some_and(|sequence| sequence <= direction.received_sequence);
+                !(record.is_paid || (is_removed && !record.is_detached))
+            });
             let owed: Msat =
                 unpaid.filter(|record| record.is_registered_in_time(world)).map(|record| record.htlc.amount).sum();
             let settled_late = list_late_settles(world, direction).filter(|settle| {

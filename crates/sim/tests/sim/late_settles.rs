@@ -362,3 +362,30 @@ fn forward_that_is_settled_after_its_failure_has_one_event() {
         assert_eq!(totals.received_late_settle_count, u64::from(is_closed_first));
     }
 }
+
+#[test]
+fn stale_closer_is_refunded_for_a_released_htlc_whose_lock_is_registered() {
+    for (path, closer, scid) in [(&[A, B][..], A, AB), (&[A, B, C], B, BC)] {
+        let (mut world, receiver) = (start_line_with_registrant(|_| {}), closer + 1);
+        let invoice = create_swap_invoice(&mut world, receiver, Wait);
+        pay_invoice(&mut world, path, &invoice, Some(EXPIRY));
+        wait_until(&mut world, |world| get_invoice_status(world, receiver, &invoice) == InvoiceStatus::Accepted);
+        world.back_up_disk(closer);
+        cancel_invoice(&mut world, receiver, invoice.payment_hash);
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
+        world.run_for(1000);
+        let expected_gain = compute_gain(&world, closer);
+        // After a proven loss, the force-close of a stale channel waits for `max_stall_ticks`.
+        let outage_ms = get_dispute_window_ms(&world) + world.config.switch.get_detach_ticks() * TICK_MS + 10_000;
+        world.allow_long_outages();
+        world.inject_fault(receiver, Kill, outage_ms);
+        register_swap_preimage(&mut world);
+        restore_disk(&mut world, closer, Restore::Backup, 0);
+        world.run_for(4000);
+        world.close_channel(closer, scid, true);
+        world.run_for(outage_ms + 10_000);
+        assert!(get_balance(&world, closer, scid) <= DEPOSIT - AMOUNT, "the payout lacks the HTLC");
+        assert_eq!((compute_gain(&world, closer), count_results(&world, PaymentStatus::Settled)), (expected_gain, 0));
+        assert_promises(&mut world);
+    }
+}

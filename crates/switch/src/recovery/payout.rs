@@ -110,7 +110,14 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
 
     // The peer's proof pays at least what this node's copy is owed, whether or not the peer lists those settles.
     let owed = list_owed(&known_proof.htlcs, &|id| !is_stale && !channel.incoming.release.body.contains(id));
-    let paid: Vec<SettledHtlc> = paid_incoming.map(|(_, paid)| paid).unwrap_or_default();
+    // The stale proof can contain HTLCs that have ended since. `known_proof` includes those that were settled.
+    let (ended, paid): (Vec<SettledHtlc>, Vec<_>) =
+        paid_incoming.into_iter().flat_map(|(_, paid)| paid).partition(|settle| {
+            is_peer_stale
+                && settle.id < known_proof.header.body.next_htlc_id
+                && (known_proof.find_htlc(settle.id).is_none() || channel.incoming.release.body.contains(settle.id))
+        });
+    let max_overpayment = shortfall + unmatched + widen(ended.iter().map(|settle| settle.amount).sum());
     // An owed HTLC that the ledger has paid is booked even if a stale proof omits other transfers.
     let confirmed = owed.iter().filter(|settle| paid.binary_search_by_key(&settle.id, |other| other.id).is_ok());
     let confirmed_amount: Msat = confirmed.map(|settle| settle.amount).sum();
@@ -129,7 +136,7 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
     let own_adds = channel.unacknowledged_updates().iter().flat_map(|update| &update.delta.adds);
     let unpaid_fees = own_adds.filter(|add| add.htlc.id >= header.next_htlc_id).map(|add| add.upfront_fee);
     let remaining_funds = funds - widen(confirmed_amount);
-    let overpayment = is_peer_stale.then(|| remaining_funds.min(widen(surplus)).min((shortfall + unmatched).max(0)));
+    let overpayment = is_peer_stale.then(|| remaining_funds.min(widen(surplus)).min(max_overpayment.max(0)));
     PayoutPlan {
         outgoing_htlcs,
         next_outgoing_id: header.next_htlc_id,

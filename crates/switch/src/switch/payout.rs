@@ -4,14 +4,15 @@ use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
     HtlcId, Msat, Preimage, Scid, Tick,
     ledger::{LateSettle, PayoutAnswer},
-    lock::Opening,
+    lock::{LockKind, Opening},
     proof::SettledHtlc,
 };
 
 use super::Switch;
 use crate::{
-    circuit::{HtlcKey, OutgoingHtlc, Placement},
+    circuit::{HtlcKey, OutgoingHtlc, Placement, Source},
     link::LinkPhase,
+    payments::PaymentState,
     recovery::{LostPeriod, has_missed_dispute, is_loss_proven_by_payout, plan_payout},
     waits::{Deadline, Task},
 };
@@ -61,7 +62,11 @@ impl Switch {
         // The ledger lacks this node's last proofs if the node missed the dispute window.
         self.repeat_signed_settles(scid, &plan.outgoing_htlcs);
         self.finish_removed_settles(scid, !is_stale || plan.is_own_proof_paid);
+        let may_lack_release = is_stale && !self.state.links.get(scid).has_peer_submitted();
         for (id, opening) in plan.paid_outgoing {
+            if may_lack_release {
+                self.withdraw_unfulfilled_payment(HtlcKey { scid, id });
+            }
             self.settle_outgoing(HtlcKey { scid, id }, opening);
             self.delete_outgoing(HtlcKey { scid, id });
             self.confirm_own_settle(HtlcKey { scid, id });
@@ -120,6 +125,17 @@ impl Switch {
             }
         }
         is_counted
+    }
+
+    /// Marks the payment of the paid HTLC `key` as unknown if another payment can have registered its lock. The lost period
+    /// may then have reported its failure, and the peer refunds it.
+    fn withdraw_unfulfilled_payment(&mut self, key: HtlcKey) {
+        if let Some(&OutgoingHtlc { source: Source::Payment { index }, fulfilled_at: None, htlc, .. }) =
+            self.state.circuits.get_outgoing(key)
+            && htlc.lock.hash.kind() == LockKind::Plain
+        {
+            self.state.payments.resolve_payment(&mut self.context, index, PaymentState::OutcomeUnknown);
+        }
     }
 
     /// Stores the refund as a detached HTLC, so that it is retried and reported like any late settle.

@@ -62,8 +62,16 @@ impl Link {
 
     /// The ledger has this node's signature on the close.
     pub fn has_submitted(&self) -> bool {
+        self.has_side_submitted(self.info.side)
+    }
+
+    pub fn has_peer_submitted(&self) -> bool {
+        self.has_side_submitted(self.info.side.opposite())
+    }
+
+    fn has_side_submitted(&self, side: Side) -> bool {
         matches!(self.info.record.status, ChannelStatus::Closing { has_submitted, .. } | ChannelStatus::Closed { has_submitted, .. }
-            if has_submitted[self.info.side.index()])
+            if has_submitted[side.index()])
     }
 
     /// A `Shutdown` counts for one session, because a stale disk can lose it. One that precedes the `Reestablish` also
