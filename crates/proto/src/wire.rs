@@ -94,7 +94,8 @@ pub struct Update {
     /// One entry for each add.
     pub routing: Vec<AddRouting>,
     pub statements: Vec<Arc<Signed<ExpiryStatement>>>,
-    /// One entry for each add. A node stores them with its HTLCs, so only a [`PeerMessage`] encodes them.
+    /// One entry for each add, and then one for each detachment. A node stores them with its HTLCs, so only a
+    /// [`PeerMessage`] encodes them.
     #[borsh(skip)]
     pub tags: Vec<CircuitTag>,
 }
@@ -180,6 +181,16 @@ pub enum PeerMessage {
         scid: Scid,
         ids: Vec<HtlcId>,
     },
+    /// The queried HTLCs of which the sender may have lost the record.
+    QueryDetachmentTags {
+        scid: Scid,
+        ids: Vec<HtlcId>,
+    },
+    /// Each HTLC with the tag that came with its detachment.
+    DetachmentTags {
+        scid: Scid,
+        htlcs: Vec<(Htlc, CircuitTag)>,
+    },
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
     Superseded(Box<Signed<NodeGrant>>),
     /// The failures that exceed the size limit of the following `Reestablish` or `Release`.
@@ -224,6 +235,7 @@ impl PeerMessage {
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::Superseded(_) => Scid::default(),
             Self::ExcessFailures { scid, .. } => *scid,
+            Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,
             Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,
             Self::Fulfill { scid, .. } | Self::Ping { scid } | Self::Ack { scid, .. } | Self::Shutdown { scid } => {
                 *scid

@@ -202,12 +202,17 @@ impl Checker {
 
     /// Returns whether the payee of `hop` has lost the receipt of its settle, and nobody can show it that settle, or the
     /// `successor`.
-    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop, (outgoing, successor): Hop) -> bool {
+    fn may_have_lost_settle(&self, world: &World, (direction, record): Hop, outgoing: Hop) -> bool {
         let is_unlisted = self.may_be_unlisted(world, (direction, record));
         let settled_ms = record.removed_at_ms.filter(|_| !record.is_detached);
-        (is_unlisted && settled_ms.is_some_and(|time_ms| self.has_lost_writes(direction.payee, time_ms..=u64::MAX)))
-            || (successor.is_detached
-                && (successor.is_acknowledgement_lost || self.has_lost_removal((outgoing, successor))))
+        // Only the payee has the tag of a lost detachment.
+        let (next_direction, successor) = outgoing;
+        let is_tag_lost = successor.is_detached
+            && (successor.is_acknowledgement_lost || self.has_lost_removal(outgoing))
+            && self.has_lost_data(next_direction.payee);
+        is_tag_lost
+            || (is_unlisted
+                && settled_ms.is_some_and(|time_ms| self.has_lost_writes(direction.payee, time_ms..=u64::MAX)))
     }
 
     /// Returns whether the payer of `hop` can be unable to list its settle.

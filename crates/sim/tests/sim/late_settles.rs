@@ -389,3 +389,57 @@ fn stale_closer_is_refunded_for_a_released_htlc_whose_lock_is_registered() {
         assert_promises(&mut world);
     }
 }
+
+/// A is down from its decision to pay until B has detached the HTLC to C. B is then restored from before the payment.
+#[test]
+fn settle_reaches_an_htlc_that_a_lost_period_has_detached() {
+    for (is_settled_before_loss, is_restarted) in combine_cases([false, true], [false, true]) {
+        let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_stall_ticks = Some(60));
+        world.allow_long_outages();
+        world.back_up_disk(B);
+        let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 100);
+        wait_for_decision(&mut world, A, payment_hash);
+        [B, C].into_iter().for_each(|node| world.inject_fault(node, Kill, 10_000));
+        world.run_for(10);
+        world.inject_fault(A, Kill, 20_000);
+        world.run_for(19_000);
+        assert!(get_channel(&world, B, BC).outgoing.proof.htlcs.is_empty());
+        world.inject_fault(C, Kill, 10_000);
+        capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Request(LedgerRequest::Submit(_))));
+        if is_settled_before_loss {
+            wait_until(&mut world, |world| get_info(world, B).pending_late_settle_msat == AMOUNT);
+        }
+        restore_disk(&mut world, B, Restore::Backup, 0);
+        capture_messages(&mut world, |envelope| {
+            matches!(envelope.payload, Payload::Peer(PeerMessage::QueryDetached { .. }))
+        });
+        world.run_for(12_000);
+        if is_restarted {
+            world.inject_fault(B, Kill, 0);
+            world.run_for(2000);
+        }
+        reconnect_hosts(&mut world, B, C);
+        world.run_for(3000);
+        assert_promises(&mut world);
+        assert_late_settles(&world, C, 1);
+    }
+}
+
+#[test]
+fn payee_cannot_present_a_settled_htlc_as_detached() {
+    let mut world = start_line();
+    let messages = record_messages(&mut world, B, C);
+    assert_route_is_usable(&mut world, &[A, B, C]);
+    world.run_for(1000);
+    world.inject_fault(B, EmptyDisk, 0);
+    world.run_for(2000);
+    let added_htlc = messages.borrow().iter().find_map(|message| match message {
+        PeerMessage::Update(update) => Some((update.delta.adds[0].htlc, update.tags[0])),
+        _ => None,
+    });
+    let (peer, message) =
+        (world.plan.node_ids[C as usize], PeerMessage::DetachmentTags { scid: BC, htlcs: vec![added_htlc.unwrap()] });
+    world.execute_command(B, |switch| switch.handle_peer_message(switch.codec().verify(peer, message).unwrap()));
+    assert_promises(&mut world);
+    assert_gain(&world, C, 1);
+}

@@ -1,7 +1,7 @@
 //! Circuit tags, by which a node that has lost its disk finds the incoming HTLC of an outgoing one.
 //!
 //! A tag is the fingerprint of the incoming HTLC, masked with that of the outgoing one. The payee can neither read it nor
-//! make it name another incoming HTLC.
+//! make it name another incoming HTLC. A detachment has a tag with another mask, which shows that the HTLC left unpaid.
 
 use sablewire_proto::{CircuitTag, Scid, proof::Htlc};
 
@@ -15,6 +15,7 @@ pub(crate) const NO_SOURCE: Fingerprint = 1;
 pub(crate) struct TagKeys {
     incoming: [u8; 32],
     outgoing: [u8; 32],
+    detached: [u8; 32],
 }
 
 fn compute_fingerprint(key: &[u8; 32], scid: Scid, htlc: &Htlc) -> Fingerprint {
@@ -25,8 +26,9 @@ fn compute_fingerprint(key: &[u8; 32], scid: Scid, htlc: &Htlc) -> Fingerprint {
 
 impl TagKeys {
     pub fn new(circuit_key: &[u8; 32]) -> Self {
-        let [incoming, outgoing] = [b"incoming", b"outgoing"].map(|name| blake3::keyed_hash(circuit_key, name).into());
-        Self { incoming, outgoing }
+        let [incoming, outgoing, detached] =
+            [b"incoming", b"outgoing", b"detached"].map(|name| blake3::keyed_hash(circuit_key, name).into());
+        Self { incoming, outgoing, detached }
     }
 
     pub fn identify_incoming(&self, scid: Scid, incoming: &Htlc) -> Fingerprint {
@@ -35,6 +37,17 @@ impl TagKeys {
 
     pub fn compute_tag(&self, source: Fingerprint, scid: Scid, outgoing: &Htlc) -> CircuitTag {
         CircuitTag((source ^ compute_fingerprint(&self.outgoing, scid, outgoing)).to_le_bytes())
+    }
+
+    /// Returns the tag for the detachment of `outgoing`, whose add had `tag`.
+    pub fn compute_detachment_tag(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> CircuitTag {
+        CircuitTag(
+            (self.read_source(tag, scid, outgoing) ^ compute_fingerprint(&self.detached, scid, outgoing)).to_le_bytes(),
+        )
+    }
+
+    pub fn read_detachment_source(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> Fingerprint {
+        Fingerprint::from_le_bytes(tag.0) ^ compute_fingerprint(&self.detached, scid, outgoing)
     }
 
     pub fn read_source(&self, tag: CircuitTag, scid: Scid, outgoing: &Htlc) -> Fingerprint {

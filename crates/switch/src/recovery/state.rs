@@ -17,6 +17,9 @@ use crate::{circuit::Fingerprint, resolver::SyncState};
 /// The orphan settles that one channel may add in one run. A peer can present any number of adds as retransmitted.
 const MAX_ORPHAN_SETTLE_COUNT: usize = 2 * MAX_PROOF_HTLC_COUNT;
 
+/// The orphan settles of earlier runs that are kept for a payee that has yet to show a detached HTLC.
+const MAX_UNMATCHED_SETTLE_COUNT: usize = 65_536;
+
 /// How often one channel can be removed from `rollback_scids`. Each stale start withdraws the node's release, so a peer
 /// with two releases can always let the node adopt the older one, and then show the newer one.
 const MAX_CLEARED_ROLLBACK_COUNT: u8 = 3;
@@ -282,14 +285,16 @@ impl Recovery {
         })
     }
 
-    /// Drops the settles of earlier runs for which no orphan exists.
+    /// Limits the settles of earlier runs for which no orphan exists, by dropping those with the earliest expiries.
     pub fn prune_orphan_settles(&mut self, has_orphan: impl Fn(LockHash) -> bool) {
-        self.orphan_settles.retain(|fingerprint, settle| {
-            let is_needed =
-                self.new_fingerprints.contains(fingerprint) || has_orphan(settle.opening.compute_lock_hash());
-            self.changed_fingerprints.extend((!is_needed).then_some(fingerprint));
-            is_needed
+        let unmatched = self.orphan_settles.iter().filter(|(fingerprint, settle)| {
+            !self.new_fingerprints.contains(fingerprint) && !has_orphan(settle.opening.compute_lock_hash())
         });
+        let mut unmatched: Vec<_> = unmatched.map(|(fingerprint, settle)| (settle.expiry, *fingerprint)).collect();
+        unmatched.sort_unstable();
+        for (_, fingerprint) in unmatched.into_iter().rev().skip(MAX_UNMATCHED_SETTLE_COUNT) {
+            self.set_orphan_settle(fingerprint, None);
+        }
     }
 
     pub fn orphan_settles(&self) -> &BTreeMap<Fingerprint, SettledHtlc> {

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use sablewire_proto::{
-    MAX_EXPIRY_TICKS, Msat, Preimage,
+    MAX_EXPIRY_TICKS, Msat, Preimage, Scid,
     ledger::{LateSettle, Operation},
     lock::Opening,
     onion::OnionPacket,
@@ -38,6 +38,13 @@ impl Switch {
             self.submissions.submit(&mut self.context, Purpose::LateSettle(key), Operation::SettleLate(settle));
         }
         is_active
+    }
+
+    /// Stores `settle` as a detached HTLC of the channel `scid` that this node has decided to pay.
+    pub(super) fn add_late_settle(&mut self, scid: Scid, settle: SettledHtlc) {
+        self.adopt_outgoing_htlcs(scid, Vec::new(), &[settle.to_htlc()], |_| None);
+        self.settle_outgoing(HtlcKey { scid, id: settle.id }, settle.opening);
+        self.detach_outgoing(HtlcKey { scid, id: settle.id });
     }
 
     /// Drops the detached HTLC `key`, which the ledger has paid.

@@ -14,6 +14,7 @@ mod late_settles;
 mod ledger;
 mod ledger_loss;
 mod legs;
+mod lost_detachments;
 mod notices;
 mod orphans;
 mod outgoing;

@@ -37,16 +37,22 @@ impl Switch {
         );
     }
 
+    /// Returns false while a rebuild or a payout can bring back an HTLC of which the node has no record.
+    pub(super) fn has_all_outgoing_records(&self, scid: Scid) -> bool {
+        let link = self.state.links.get(scid);
+        (link.is_active() || link.info().phase == LinkPhase::PaidOut)
+            && self.state.recovery.is_verified(scid)
+            && self.ledger.has_recent_heartbeat(self.context.now())
+    }
+
     pub(super) fn answer_detached_query(&mut self, scid: Scid, mut ids: Vec<HtlcId>) {
-        let Self { context, state, .. } = self;
-        let link = state.links.get(scid);
-        // A rebuild or a payout can bring back an HTLC of which the node has no record now.
-        let is_complete = (link.is_active() || link.info().phase == LinkPhase::PaidOut)
-            && state.recovery.is_verified(scid)
-            && self.ledger.has_recent_heartbeat(context.now());
-        let first_id = state.recovery.record().first_new_htlc_ids.get(&scid).copied().unwrap_or_default();
+        let is_complete = self.has_all_outgoing_records(scid);
+        let first_id = self.state.recovery.record().first_new_htlc_ids.get(&scid).copied().unwrap_or_default();
         ids.truncate(MAX_PROOF_HTLC_COUNT);
-        ids.retain(|&id| is_complete && id >= first_id && state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
+        ids.retain(|&id| is_complete && self.state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
+        let (lost_ids, ids): (Vec<_>, _) = ids.into_iter().partition(|id| *id < first_id);
+        self.query_detachment_tags(scid, lost_ids);
+        let (context, link) = (&mut self.context, self.state.links.get(scid));
         if !ids.is_empty() {
             context
                 .outbox

@@ -144,9 +144,7 @@ impl Switch {
             self.state.recovery.set_overpayment(scid, Some(0));
             let (id, opening) = (LateSettle::compute_refund_id(cause), Opening::plain(Preimage([0; 32])));
             let refund = SettledHtlc { id, amount: Msat(amount_msat), expiry: Tick(0), opening };
-            self.adopt_outgoing_htlcs(scid, Vec::new(), &[refund.to_htlc()], |_| None);
-            self.settle_outgoing(HtlcKey { scid, id }, opening);
-            self.detach_outgoing(HtlcKey { scid, id });
+            self.add_late_settle(scid, refund);
         }
     }
 }

@@ -100,6 +100,8 @@ impl Switch {
             (Some(_), PeerMessage::ExcessFailures { failures, .. }) => {
                 self.state.links.get_mut(scid).receive_excess_failures(failures)
             }
+            (Some(_), PeerMessage::QueryDetachmentTags { ids, .. }) => self.send_detachment_tags(scid, ids),
+            (Some(_), PeerMessage::DetachmentTags { htlcs, .. }) => self.pay_lost_detachments(scid, htlcs),
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
                 self.handle_fulfill(HtlcKey { scid, id }, opening, timing)
@@ -201,12 +203,20 @@ impl Switch {
     }
 
     fn apply_update(&mut self, scid: Scid, update: Update, onions: Vec<Option<PeeledOnion>>) {
+        let mut detachment_tags = update.tags.iter().skip(update.delta.adds.len());
         for removal in update.delta.removals {
             let key = HtlcKey { scid, id: removal.id };
             if let Some(opening) = removal.kind.opening() {
                 self.credit_incoming(key, opening);
             }
-            if removal.kind == RemovalKind::Detached { self.detach_incoming(key) } else { self.delete_incoming(key) }
+            if removal.kind == RemovalKind::Detached {
+                if let Some(&tag) = detachment_tags.next() {
+                    self.state.circuits.update_incoming(key, |incoming| incoming.tag = tag);
+                }
+                self.detach_incoming(key)
+            } else {
+                self.delete_incoming(key)
+            }
         }
         let mut tags = update.tags.into_iter();
         for ((add, routing), onion) in update.delta.adds.into_iter().zip(update.routing).zip(onions) {

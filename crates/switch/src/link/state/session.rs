@@ -291,7 +291,13 @@ impl Link {
 
     pub(super) fn send_update(&self, context: &mut Context, circuits: &CircuitMap, update: &Update) {
         let keys = update.delta.adds.iter().map(|add| HtlcKey { scid: self.scid(), id: add.htlc.id });
-        let tags = keys.map(|key| circuits.get_tag(HtlcRef::Outgoing(key))).collect();
+        let detachments = update.delta.removals.iter().filter(|removal| removal.kind == RemovalKind::Detached);
+        let detachment_tags = detachments.map(|removal| {
+            circuits.get_outgoing(HtlcKey { scid: self.scid(), id: removal.id }).map_or(CircuitTag::EMPTY, |outgoing| {
+                context.tag_keys.compute_detachment_tag(outgoing.tag, self.scid(), &outgoing.htlc)
+            })
+        });
+        let tags = keys.map(|key| circuits.get_tag(HtlcRef::Outgoing(key))).chain(detachment_tags).collect();
         self.send_message(context, PeerMessage::Update(Box::new(Update { tags, ..update.clone() })));
     }
 

@@ -1,0 +1,51 @@
+//! Passes a settle on to an HTLC that a lost period has detached, and that therefore only its payee knows.
+
+use sablewire_proto::{
+    CircuitTag, HtlcId, MAX_PROOF_HTLC_COUNT, Scid,
+    proof::{Htlc, SettledHtlc},
+    wire::PeerMessage,
+};
+
+use super::Switch;
+use crate::{
+    circuit::{HtlcKey, Placement},
+    outbox::Output,
+};
+
+impl Switch {
+    pub(super) fn query_detachment_tags(&mut self, scid: Scid, ids: Vec<HtlcId>) {
+        if !ids.is_empty() && !self.state.recovery.orphan_settles().is_empty() {
+            let (peer, message) = (self.state.links.get(scid).peer(), PeerMessage::QueryDetachmentTags { scid, ids });
+            self.context.outbox.push_immediate(Output::Message { peer, message });
+        }
+    }
+
+    pub(super) fn send_detachment_tags(&mut self, scid: Scid, mut ids: Vec<HtlcId>) {
+        ids.truncate(MAX_PROOF_HTLC_COUNT);
+        ids.sort_unstable();
+        ids.dedup();
+        let htlcs = ids
+            .into_iter()
+            .filter_map(|id| self.state.circuits.get_incoming(HtlcKey { scid, id }))
+            .filter(|incoming| incoming.placement == Placement::Detached)
+            .map(|incoming| (incoming.htlc, incoming.tag))
+            .collect();
+        let (peer, message) = (self.state.links.get(scid).peer(), PeerMessage::DetachmentTags { scid, htlcs });
+        self.context.outbox.push_durable(Output::Message { peer, message });
+    }
+
+    /// Pays each of `htlcs` whose tag names a paid incoming HTLC. The ledger ignores a late settle that it has applied before.
+    pub(super) fn pay_lost_detachments(&mut self, scid: Scid, htlcs: Vec<(Htlc, CircuitTag)>) {
+        if !self.has_all_outgoing_records(scid) {
+            return;
+        }
+        for (htlc, tag) in htlcs.into_iter().take(MAX_PROOF_HTLC_COUNT) {
+            let source = self.context.tag_keys.read_detachment_source(tag, scid, &htlc);
+            if self.state.circuits.get_outgoing(HtlcKey { scid, id: htlc.id }).is_none()
+                && let Some(opening) = self.state.recovery.take_orphan_settle(source, &htlc)
+            {
+                self.add_late_settle(scid, SettledHtlc::new(&htlc, opening));
+            }
+        }
+    }
+}
