@@ -117,6 +117,27 @@ pub struct RouteTiming {
     pub queue: RouteQueue,
 }
 
+/// Shows its author, and nobody else, after which of its rebuilds of a channel it has sent a signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EpochTag {
+    pub epoch: u64,
+    pub mac: u128,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EpochTags {
+    pub proof: Option<EpochTag>,
+    pub release: Option<EpochTag>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EpochTagMessage {
+    /// For the sender's signatures.
+    pub issued: EpochTags,
+    /// For the receiver's signatures in a `Reestablish`.
+    pub returned: EpochTags,
+}
+
 /// The first message for each channel on a new connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Reestablish {
@@ -191,6 +212,11 @@ pub enum PeerMessage {
         scid: Scid,
         htlcs: Vec<(Htlc, CircuitTag)>,
     },
+    /// Precedes each `Reestablish`, `Update` and `Release` with a signature of a node that has rebuilt the channel.
+    EpochTags {
+        scid: Scid,
+        tags: Box<EpochTagMessage>,
+    },
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
     Superseded(Box<Signed<NodeGrant>>),
     /// The failures that exceed the size limit of the following `Reestablish` or `Release`.
@@ -236,6 +262,7 @@ impl PeerMessage {
             Self::Superseded(_) => Scid::default(),
             Self::ExcessFailures { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,
+            Self::EpochTags { scid, .. } => *scid,
             Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,
             Self::Fulfill { scid, .. } | Self::Ping { scid } | Self::Ack { scid, .. } | Self::Shutdown { scid } => {
                 *scid

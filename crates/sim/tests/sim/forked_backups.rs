@@ -1,8 +1,8 @@
 //! A node that loses its disk twice, so that a backup holds statements which it has since replaced with others.
 
 use sablewire_api::{
-    HoldAction::{Settle, Wait},
-    PaymentStatus,
+    HoldAction::{Fail, Settle, Wait},
+    InvoiceStatus, PaymentStatus,
 };
 use sablewire_proto::{
     HtlcId, Msat, Tick,
@@ -11,7 +11,7 @@ use sablewire_proto::{
     proof::ProofHeader,
     wire::PeerMessage,
 };
-use sablewire_scenario::FaultAction::{EmptyDisk, Pause, StaleDisk};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill, Pause, StaleDisk};
 use sablewire_sim::{Envelope, LEDGER, Payload, World, campaign::cheater::submit_force_close};
 use sablewire_store::{Segment, Storage};
 
@@ -78,6 +78,7 @@ fn reestablish_may_show_a_forked_proof_in_the_cycle_of_its_rebuild() {
     let payloads = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, A));
     world.inject_fault(A, StaleDisk, 0);
     world.run_for(1000);
+    payloads.borrow_mut().retain(|payload| matches!(payload, Payload::Peer(PeerMessage::Reestablish(_))));
     let Payload::Peer(reestablish) = payloads.borrow()[0].clone() else { panic!("expected a peer message") };
     let (messages, peer) = (record_messages(&mut world, A, B), world.plan.node_ids[B as usize]);
     let grant = world.get_ledger_state().get_grant(&peer).unwrap().clone();
@@ -312,5 +313,49 @@ fn undelivered_adds_are_dropped_if_the_peer_has_agreed_to_close() {
         let status = world.get_ledger_state().get_channel(AB).unwrap().status;
         assert!(matches!(status, ChannelStatus::Closed { reason: CloseReason::Cooperative, .. }), "{status:?}");
         assert_gain(&world, A, 0);
+    }
+}
+
+/// B withholds A's proofs or releases from A's rebuild, and shows them later, one at a time.
+#[test]
+fn signature_from_before_a_rebuild_shows_no_new_loss() {
+    for ((path, action), is_restarted) in combine_cases([([A, B], Settle), ([B, A], Fail)], [false, true]) {
+        let mut world = start_network(&[[A, B]], |config| config.is_checked = false);
+        world.back_up_disk(B);
+        let backup_indices = [(); 5].map(|()| {
+            send_payment(&mut world, &path, action, 0);
+            world.run_for(1000);
+            world.back_up_disk(B)
+        });
+        world.inject_fault(A, EmptyDisk, 0);
+        world.restore_backup(B, 0, 0);
+        for index in backup_indices {
+            world.run_for(3000);
+            let invoice = create_invoice(&mut world, A, build_request(Settle, 0));
+            if is_restarted {
+                world.inject_fault(A, Kill, 0);
+            }
+            world.restore_backup(B, index, 0);
+            world.run_for(3000);
+            assert_eq!(get_invoice_status(&world, A, &invoice), InvoiceStatus::Open);
+        }
+        assert_route_is_usable(&mut world, &[A, B]);
+    }
+}
+
+#[test]
+fn signature_from_after_a_rebuild_shows_a_rollback() {
+    for (path, action) in [([A, B], Settle), ([B, A], Fail)] {
+        let mut world = start_line();
+        assert_route_is_usable(&mut world, &[A, B]);
+        erase_disk_of_a(&mut world);
+        let invoice = create_invoice(&mut world, A, build_request(Settle, 0));
+        world.back_up_disk(A);
+        send_payment(&mut world, &path, action, 0);
+        world.run_for(1000);
+        world.inject_fault(B, Kill, 0);
+        restore_disk(&mut world, A, Restore::HiddenRollback, 0);
+        assert_promises(&mut world);
+        assert_eq!(get_invoice_status(&world, A, &invoice), InvoiceStatus::OutcomeUnknown);
     }
 }

@@ -129,7 +129,8 @@ fn ping_does_not_precede_a_retransmission() {
         let messages = record_messages(&mut world, B, C);
         world.run_for(4000);
         // A ping before the `Reestablish` only asks the peer to repeat its own.
-        let messages = messages.take();
+        let mut messages = messages.take();
+        messages.retain(|message| !matches!(message, PeerMessage::EpochTags { .. }));
         let start_index = messages.iter().rposition(|message| matches!(message, PeerMessage::Reestablish(_))).unwrap();
         assert!(matches!(messages[start_index + 1], PeerMessage::Update(_)), "{messages:?}");
         assert_route_is_usable(&mut world, &[B, C]);

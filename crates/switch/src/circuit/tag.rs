@@ -3,7 +3,8 @@
 //! A tag is the fingerprint of the incoming HTLC, masked with that of the outgoing one. The payee can neither read it nor
 //! make it name another incoming HTLC. A detachment has a tag with another mask, which shows that the HTLC left unpaid.
 
-use sablewire_proto::{CircuitTag, Scid, proof::Htlc};
+use borsh::BorshSerialize;
+use sablewire_proto::{CircuitTag, Scid, encode, proof::Htlc, wire::EpochTag};
 
 /// A keyed hash of an HTLC and its channel.
 pub(crate) type Fingerprint = u128;
@@ -16,19 +17,28 @@ pub(crate) struct TagKeys {
     incoming: [u8; 32],
     outgoing: [u8; 32],
     detached: [u8; 32],
+    epoch: [u8; 32],
 }
 
 fn compute_fingerprint(key: &[u8; 32], scid: Scid, htlc: &Htlc) -> Fingerprint {
     let mut bytes = [0; size_of::<Scid>() + size_of::<Htlc>()];
     borsh::to_writer(&mut bytes[..], &(scid, htlc)).expect("the buffer has the encoded length");
-    Fingerprint::from_le_bytes(*blake3::keyed_hash(key, &bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    compute_mac(key, &bytes)
+}
+
+fn compute_mac(key: &[u8; 32], bytes: &[u8]) -> u128 {
+    u128::from_le_bytes(*blake3::keyed_hash(key, bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl TagKeys {
     pub fn new(circuit_key: &[u8; 32]) -> Self {
-        let [incoming, outgoing, detached] =
-            [b"incoming", b"outgoing", b"detached"].map(|name| blake3::keyed_hash(circuit_key, name).into());
-        Self { incoming, outgoing, detached }
+        let [incoming, outgoing, detached, epoch] = [b"incoming", b"outgoing", b"detached", b"epochtag"]
+            .map(|name| blake3::keyed_hash(circuit_key, name).into());
+        Self { incoming, outgoing, detached, epoch }
+    }
+
+    pub fn compute_epoch_tag(&self, epoch: u64, statement: &impl BorshSerialize) -> EpochTag {
+        EpochTag { epoch, mac: compute_mac(&self.epoch, &encode(&(epoch, statement))) }
     }
 
     pub fn identify_incoming(&self, scid: Scid, incoming: &Htlc) -> Fingerprint {

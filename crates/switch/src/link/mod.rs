@@ -8,7 +8,7 @@ mod table;
 
 pub(crate) use info::{CloseWait, LinkInfo, LinkPhase};
 pub(crate) use settle_log::SettleLog;
-pub(crate) use state::{Link, LinkEvent, Session, StagedRemoval};
+pub(crate) use state::{Link, LinkEvent, Session, StagedRemoval, Statement};
 pub(crate) use table::LinkTable;
 
 /// How long after a takeover HTLCs wait for the sessions of the new process, at both ends of its channels.

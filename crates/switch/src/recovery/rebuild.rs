@@ -13,13 +13,15 @@ use super::Recovery;
 use crate::{
     circuit::{CircuitMap, Placement},
     context::Context,
-    link::Link,
+    link::{Link, Statement},
 };
 
 pub(crate) struct Rebuild {
     pub channel: Channel,
     /// The peer has shown this node's signature on something that the disk lacks.
     pub is_loss_proven: bool,
+    /// That signature is from before the last rebuild of the channel.
+    pub is_loss_known: bool,
     /// The incoming HTLCs that the skipped updates have paid.
     pub settles: Vec<SettledHtlc>,
 }
@@ -84,15 +86,22 @@ pub(crate) fn plan_rebuild(
     if channel.validate_outgoing_release(&outgoing.release.body) == Ok(Ordering::Next) {
         channel.apply_outgoing_release(outgoing.release.clone());
     }
-    Ok(Some(Rebuild { channel, is_loss_proven, settles }))
+    let is_loss_known = is_loss_proven && !shows_new_loss(context, link, message);
+    Ok(Some(Rebuild { channel, is_loss_proven, is_loss_known, settles }))
 }
 
-/// Returns whether `message` shows this node's signature on something that `link` lacks.
+/// Returns whether `message` shows this node's signature, from after its last rebuild, on something that `link` lacks.
 pub(crate) fn is_loss_proven_by_peer(context: &Context, link: &Link, message: &Reestablish) -> bool {
-    let side = link.info().side;
-    (is_proof_forgotten(link.channel(), &message.evidence[side.index()])
-        || is_release_forgotten(link.channel(), &message.evidence[side.opposite().index()]))
-        && has_valid_evidence(context, link, message)
+    shows_new_loss(context, link, message) && has_valid_evidence(context, link, message)
+}
+
+fn shows_new_loss(context: &Context, link: &Link, message: &Reestablish) -> bool {
+    let (current, side) = (link.channel(), link.info().side);
+    let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
+    (is_proof_forgotten(current, outgoing)
+        && !link.precedes_epoch(context, Statement::Proof(&outgoing.proof.header.body)))
+        || (is_release_forgotten(current, incoming)
+            && !link.precedes_epoch(context, Statement::Release(&incoming.release.body)))
 }
 
 fn has_valid_evidence(context: &Context, link: &Link, message: &Reestablish) -> bool {

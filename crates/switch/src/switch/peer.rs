@@ -102,6 +102,7 @@ impl Switch {
             }
             (Some(_), PeerMessage::QueryDetachmentTags { ids, .. }) => self.send_detachment_tags(scid, ids),
             (Some(_), PeerMessage::DetachmentTags { htlcs, .. }) => self.pay_lost_detachments(scid, htlcs),
+            (Some(_), PeerMessage::EpochTags { tags, .. }) => self.state.links.get_mut(scid).receive_epoch_tags(*tags),
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
                 self.handle_fulfill(HtlcKey { scid, id }, opening, timing)

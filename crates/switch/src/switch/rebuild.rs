@@ -135,6 +135,11 @@ impl Switch {
         if !self.state.recovery.is_loss_known(scid) {
             self.report_stale_disk(format!("channel {scid} has a newer signature of this node"));
         }
+        self.record_known_loss(scid);
+    }
+
+    /// Handles such a signature that the stored lost period explains.
+    fn record_known_loss(&mut self, scid: Scid) {
         self.state.recovery.record_data_loss();
         self.state.recovery.clear_first_new_htlc_id(scid);
         self.state.links.get_mut(scid).mark_rebuilt();
@@ -170,8 +175,11 @@ impl Switch {
                 message.tags[payer.index()].get(index.ok()?).copied()
             }
         });
-        if let Some(Rebuild { channel, is_loss_proven, settles }) = rebuild {
-            if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
+        let is_loss_proven = rebuild.as_ref().is_some_and(|rebuild| rebuild.is_loss_proven);
+        if let Some(Rebuild { channel, is_loss_known, settles, .. }) = rebuild {
+            if is_loss_known && !self.state.recovery.is_channel_stale(scid) {
+                self.record_known_loss(scid);
+            } else if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
                 self.record_data_loss(scid);
             } else {
                 self.record_unproven_loss(scid);
@@ -205,6 +213,9 @@ impl Switch {
                     release.contains(htlc.id),
                 );
             }
+        }
+        if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
+            self.state.links.get_mut(scid).start_epoch(self.state.ownership.get_disk_incarnation());
         }
         // The payer has computed the tags that an earlier storage format lacked.
         let untagged =

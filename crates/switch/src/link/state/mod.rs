@@ -1,6 +1,7 @@
 //! The state of a link. Its submodules hold the session, the updates and the close.
 
 mod close;
+mod epochs;
 mod session;
 mod updates;
 
@@ -11,6 +12,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use epochs::Statement;
 use sablewire_proto::{
     CircuitTag, HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid,
     channel::Channel,
@@ -18,7 +20,7 @@ use sablewire_proto::{
     ledger::{ChannelRecord, ChannelStatus},
     onion::FailurePacket,
     proof::{ExpiryStatement, Release, SettledHtlc, Signed},
-    wire::{Add, AddRouting, MAX_RECEIVED_SETTLE_COUNT, ProofDelta, RemovalKind, Update},
+    wire::{Add, AddRouting, EpochTags, MAX_RECEIVED_SETTLE_COUNT, ProofDelta, RemovalKind, Update},
 };
 
 use super::{
@@ -52,6 +54,8 @@ pub(crate) enum LinkEvent {
     PlainSettleReceived(SettledHtlc, CircuitTag),
     PeerIncarnationObserved(u64),
     PayoutUndone,
+    EpochStarted(u64),
+    EpochTagsReceived(EpochTags),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +117,7 @@ pub(crate) struct Link {
     peer_incarnation: u64,
     /// The ledger has lost a payout that this node had booked.
     was_payout_undone: bool,
+    epochs: epochs::EpochState,
     session: Session,
     liveness: Liveness,
     /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
@@ -150,6 +155,7 @@ impl Link {
             received_settles: VecDeque::new(),
             peer_incarnation: 0,
             was_payout_undone: false,
+            epochs: Default::default(),
             session: Session::Inactive,
             liveness: Liveness::Idle,
             add_deadlines: VecDeque::new(),
@@ -293,6 +299,10 @@ impl Link {
             // The adopted proof may supersede the unacknowledged ones.
             settle_log.truncate_after(self.channel.acknowledged_sequence());
         }
+        self.store_epoch_tags(
+            channel.incoming.proof != self.channel.incoming.proof,
+            channel.outgoing.release != self.channel.outgoing.release,
+        );
         self.log_event(LinkEvent::Replaced(Box::new(channel), settle_log));
     }
 
@@ -301,6 +311,8 @@ impl Link {
         let settles = self.received_settles.iter().map(|&(settle, tag)| LinkEvent::PlainSettleReceived(settle, tag));
         settles.chain(self.was_payout_undone.then_some(LinkEvent::PayoutUndone)).chain([
             LinkEvent::PeerIncarnationObserved(self.peer_incarnation),
+            LinkEvent::EpochStarted(self.epochs.epoch),
+            LinkEvent::EpochTagsReceived(self.epochs.peer_tags),
             LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone()),
         ])
     }
@@ -340,6 +352,8 @@ impl Link {
             }
             LinkEvent::PeerIncarnationObserved(incarnation) => self.peer_incarnation = *incarnation,
             LinkEvent::PayoutUndone => self.was_payout_undone = true,
+            LinkEvent::EpochStarted(epoch) => self.epochs.epoch = *epoch,
+            LinkEvent::EpochTagsReceived(tags) => self.epochs.peer_tags = *tags,
             LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),
             LinkEvent::ReleaseReceived(release) => channel.apply_outgoing_release(release.clone()),
             LinkEvent::Replaced(replacement, settle_log) => {

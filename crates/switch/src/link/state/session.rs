@@ -132,6 +132,8 @@ impl Link {
             received_settles: settles.copied().collect(),
             receiver_incarnation: self.peer_incarnation,
         }));
+        let channel = &self.channel;
+        self.send_epoch_tags(context, Some(&channel.outgoing.proof.header.body), Some(&channel.incoming.release.body));
         context.outbox.push_durable(Output::Message { peer: self.peer(), message });
     }
 
@@ -298,6 +300,7 @@ impl Link {
             })
         });
         let tags = keys.map(|key| circuits.get_tag(HtlcRef::Outgoing(key))).chain(detachment_tags).collect();
+        self.send_epoch_tags(context, Some(&update.delta.header.body), None);
         self.send_message(context, PeerMessage::Update(Box::new(Update { tags, ..update.clone() })));
     }
 

@@ -104,6 +104,7 @@ impl Link {
         if !failed_ids.is_empty() {
             let failures = self.send_excess_failures(context, circuits, &failed_ids, MAX_RELEASE_FAILURE_COUNT);
             self.log_event(LinkEvent::ReleaseSent(failed_ids));
+            self.send_epoch_tags(context, None, Some(&self.channel.incoming.release.body));
             self.send_message(
                 context,
                 PeerMessage::Release { release: self.channel.incoming.release.clone(), failures },
@@ -119,6 +120,7 @@ impl Link {
                 return Err(Violation::UpdateAfterAgreement(update.delta.header.body.sequence));
             }
             self.log_event(LinkEvent::UpdateReceived(update.delta.clone()));
+            self.store_epoch_tags(true, false);
         }
         Ok(ordering)
     }
@@ -136,6 +138,7 @@ impl Link {
         released_ids.retain(|id| !self.channel.outgoing.release.body.contains(*id));
         self.acknowledge_sequence(context, release.body.sequence);
         self.log_event(LinkEvent::ReleaseReceived(release));
+        self.store_epoch_tags(false, true);
         Ok(released_ids)
     }
 }
