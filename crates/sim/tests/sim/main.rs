@@ -29,6 +29,7 @@ mod reports;
 mod restarts;
 mod restored_forwards;
 mod restored_results;
+mod restored_swaps;
 mod results;
 mod routing;
 mod scenario;

@@ -7,7 +7,8 @@ use sablewire_admission::{UnsettledCounts, UnsettledHtlcs};
 use sablewire_proto::{CircuitTag, HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
 
 use super::htlc::{
-    HtlcKey, HtlcRef, IncomingHtlc, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source, Successor,
+    HtlcKey, HtlcRef, IncomingHtlc, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, ReleaseDelay, Source,
+    Successor,
 };
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -42,10 +43,17 @@ struct ChannelHtlcs {
 type OrphanIndex = BTreeSet<(HashLock, HtlcKey)>;
 
 #[derive(Default)]
+struct IncomingIndices {
+    orphans: OrphanIndex,
+    /// The HTLCs with `ReleaseDelay::SwapLeg`, including those that were rejected because their invoice was lost.
+    swap_legs: OrphanIndex,
+}
+
+#[derive(Default)]
 pub(crate) struct CircuitMap {
     channels: foldhash::HashMap<Scid, ChannelHtlcs>,
     /// A peer can create any number of these with one lock, so no event of one of them may visit the others.
-    incoming_orphans: OrphanIndex,
+    incoming_indices: IncomingIndices,
     outgoing_orphans: OrphanIndex,
     changed: Vec<HtlcRef>,
 }
@@ -82,12 +90,21 @@ impl Change {
         };
     }
 
-    fn count_incoming(self, counters: &mut Counters, orphans: &mut OrphanIndex, key: HtlcKey, incoming: &IncomingHtlc) {
+    fn count_incoming(
+        self,
+        counters: &mut Counters,
+        indices: &mut IncomingIndices,
+        key: HtlcKey,
+        incoming: &IncomingHtlc,
+    ) {
         if incoming.placement == Placement::Detached {
             return self.apply_to_count(&mut counters.detached_incoming_count);
         }
         if let Successor::Unknown { .. } = incoming.successor {
-            self.apply_to_index(orphans, (incoming.htlc.lock, key));
+            self.apply_to_index(&mut indices.orphans, (incoming.htlc.lock, key));
+        }
+        if incoming.release_delay == ReleaseDelay::SwapLeg {
+            self.apply_to_index(&mut indices.swap_legs, (incoming.htlc.lock, key));
         }
         self.apply_to_count(&mut counters.pending_count);
         if incoming.is_unanswered() {
@@ -193,12 +210,16 @@ impl CircuitMap {
     }
 
     pub fn list_orphans(&self) -> impl Iterator<Item = HtlcRef> {
-        let incoming = self.incoming_orphans.iter().map(|(_, key)| HtlcRef::Incoming(*key));
+        let incoming = self.incoming_indices.orphans.iter().map(|(_, key)| HtlcRef::Incoming(*key));
         incoming.chain(self.outgoing_orphans.iter().map(|(_, key)| HtlcRef::Outgoing(*key)))
     }
 
     pub fn find_incoming_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
-        find_in_index(&self.incoming_orphans, hash)
+        find_in_index(&self.incoming_indices.orphans, hash)
+    }
+
+    pub fn find_swap_legs(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
+        find_in_index(&self.incoming_indices.swap_legs, hash)
     }
 
     pub fn find_outgoing_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
@@ -217,10 +238,10 @@ impl CircuitMap {
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.incoming.remove(&key.id);
         if let Some(previous) = &previous {
-            Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, previous);
+            Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, previous);
         }
         if let Some(incoming) = incoming {
-            Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, &incoming);
+            Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, &incoming);
             channel.incoming.insert(key.id, Box::new(incoming));
         }
         previous
@@ -256,9 +277,9 @@ impl CircuitMap {
         let channel = self.channels.get_mut(&key.scid)?;
         let incoming = channel.incoming.get_mut(&key.id)?;
         record_change(&mut self.changed, HtlcRef::Incoming(key));
-        Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, incoming);
+        Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, incoming);
         let result = update(incoming);
-        Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_orphans, key, incoming);
+        Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, incoming);
         Some(result)
     }
 

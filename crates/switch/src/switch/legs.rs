@@ -2,7 +2,7 @@
 //! only if that lock is registered in time. The same registration makes the incoming leg owed.
 
 use sablewire_proto::{
-    PaymentHash, Preimage, Tick,
+    LockHash, PaymentHash, Preimage, Tick,
     ledger::Claim,
     lock::{LockKind, Opening},
     onion::FailureCode,
@@ -151,16 +151,18 @@ impl Switch {
     /// Returns the incoming leg of the payment `active` if a lost period may have created and accepted its invoice.
     fn find_leg_of_lost_invoice(&self, active: &ActivePayment) -> Option<IncomingLeg> {
         let Self { state, .. } = self;
-        if active.lock_kind != LockKind::Plain || state.recovery.lost_period() == LostPeriod::default() {
+        if state.recovery.lost_period() == LostPeriod::default() {
             return None;
         }
-        let mut htlcs = state.links.iter().flat_map(|link| state.circuits.list_incoming(link.scid()));
-        let orphan = htlcs.find(|(key, incoming)| {
-            incoming.htlc.lock.hash.0 == active.invoice.payment_hash.0 && self.may_be_swap_leg(*key, incoming)
-        });
+        let orphan =
+            state.circuits.find_swap_legs(LockHash::new(active.invoice.payment_hash, None)).find(|(_, key)| {
+                state.circuits.get_incoming(*key).is_some_and(|incoming| self.may_be_swap_leg(*key, incoming))
+            });
         match orphan {
-            Some((key, incoming)) => Some(IncomingLeg::Held { key, expiry: incoming.htlc.lock.expiry }),
-            None => (!state.recovery.is_complete()).then_some(IncomingLeg::Expected),
+            Some((expiry, key)) => Some(IncomingLeg::Held { key, expiry }),
+            None => {
+                (active.lock_kind == LockKind::Plain && !state.recovery.is_complete()).then_some(IncomingLeg::Expected)
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use sablewire_api::{InvoiceView, OUTCOME_UNKNOWN};
 use sablewire_proto::{
     CircuitTag, LockHash, MAX_EXPIRY_TICKS, PaymentHash, Preimage, Scid, Tick,
     ledger::{Claim, MAX_CLAIM_COUNT, Operation},
-    lock::{LockKind, Opening},
+    lock::Opening,
     proof::{Htlc, SettledHtlc},
     wire::MAX_RECEIVED_SETTLE_COUNT,
 };
@@ -135,17 +135,10 @@ impl Switch {
         }
     }
 
-    /// Wakes the possible incoming legs of a swap with the lock `hash`. The orphan index lacks one that was rejected
-    /// because its invoice was lost.
-    pub(super) fn wake_swap_legs(&mut self, hash: LockHash) {
-        let Self { context, state, .. } = self;
-        if hash.kind() != LockKind::Plain || state.recovery.lost_period() == LostPeriod::default() {
-            return;
-        }
-        for (key, incoming) in state.links.iter().flat_map(|link| state.circuits.list_incoming(link.scid())) {
-            if incoming.release_delay == ReleaseDelay::SwapLeg && incoming.htlc.lock.hash == hash {
-                context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
-            }
+    /// Wakes the possible incoming legs of a swap with `payment_hash`.
+    pub(super) fn wake_swap_legs(&mut self, payment_hash: PaymentHash) {
+        for (_, key) in self.state.circuits.find_swap_legs(LockHash::new(payment_hash, None)) {
+            self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
         }
     }
 

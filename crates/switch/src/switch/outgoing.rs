@@ -145,7 +145,7 @@ impl Switch {
                 let payment_hash = state.payments.history().get(index).map(|record| record.payment_hash);
                 self.start_own_settle(key, index, opening);
                 self.wake_orphans(htlc.lock.hash);
-                self.wake_swap_legs(htlc.lock.hash);
+                payment_hash.into_iter().for_each(|hash| self.wake_swap_legs(hash));
                 payment_hash.into_iter().for_each(|hash| self.fulfill_incoming_leg(hash, opening.preimage));
             }
             Some((Source::Unknown, htlc)) => self.wake_orphans(htlc.lock.hash),
