@@ -1,6 +1,11 @@
-# K46: a restored copy reports `cancelled` for an invoice that another payer has paid
+# K46: a restored copy reported `cancelled` for an invoice that another payer had paid
 
-**Found** by a model reviewer, in seed 510652138 of `2e94297`. It is open.
+**Found by** a model reviewer, in seed 510652138 of `2e94297`.
 
-Directed tests with an unsynced acceptance, a second payer and a restore did not show it, with either lock kind, with a running or an
-ended hold. The invoice became `outcome_unknown`. In the seed, the accepted HTLC expires one tick before the restored node starts.
+**Cause.** The copy's unsynced record held both the acceptance and the failure of a hold. The original lacked it, so its invoice was open and was paid.
+After the missed grant, the copy withdrew only the holds that could still be paid. It kept this one, and cancelled the invoice at the HTLC's removal.
+Earlier directed tests missed it, because their holds had not failed.
+
+**Fix.** A missed grant withdraws every unpaid hold with an attempt lock. [K27](K27.md) extends that to plain locks.
+
+**Test.** `invoice_whose_unsynced_hold_has_failed_is_not_cancelled`, in the simulator. It was not run without the fix.

@@ -36,5 +36,6 @@ mod scenario;
 mod stalled_connections;
 mod support;
 mod swaps;
+mod unsynced_acceptances;
 mod wal;
 mod withheld_settles;

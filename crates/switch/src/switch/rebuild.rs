@@ -100,11 +100,7 @@ impl Switch {
         for scid in state.recovery.record().stale_scids.clone() {
             let accepted = state.circuits.list_incoming(scid).filter_map(|(key, incoming)| {
                 let Successor::Invoice { index, attempt_secret: Some(_) } = incoming.successor else { return None };
-                let is_payable = incoming.placement == Placement::InChannel
-                    && matches!(
-                        incoming.state,
-                        IncomingState::Pending | IncomingState::Fulfilled(_) | IncomingState::Lapsed(_)
-                    );
+                let is_payable = incoming.placement == Placement::InChannel && !incoming.is_paid();
                 (is_payable && state.invoices.is_accepted_for(index, key)).then_some((key, index))
             });
             for (key, index) in accepted.collect::<Vec<_>>() {

@@ -1,0 +1,32 @@
+//! A restored copy holds the acceptance of an HTLC, which a power loss has dropped from the original.
+
+use sablewire_api::{HoldAction::Fail, InvoiceStatus};
+use sablewire_proto::invoice::Invoice;
+use sablewire_sim::World;
+
+use crate::support::*;
+
+const PARTITION_MS: u64 = 10_000;
+
+/// A pays B's `invoice`, and is then cut off from B, which restarts without the acceptance.
+fn copy_unsynced_acceptance(world: &mut World, invoice: &Invoice) {
+    world.run_for(1000);
+    world.back_up_unsynced_write(B);
+    pay_invoice(world, &[A, B], invoice, Some(EXPIRY));
+    wait_until(world, |world| world.count_backups(B) == 1);
+    world.partition_hosts(A, B, PARTITION_MS);
+    world.run_for(1000);
+    assert_eq!(get_invoice_status(world, B, invoice), InvoiceStatus::Open);
+}
+
+/// The original has had the open invoice, which any other payer could pay.
+#[test]
+fn invoice_whose_unsynced_hold_has_failed_is_not_cancelled() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Fail, 0));
+    copy_unsynced_acceptance(&mut world, &invoice);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(PARTITION_MS);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
+}
