@@ -142,25 +142,6 @@ fn repeated_request_is_not_failed_if_the_receivers_clock_is_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn cancelled_invoice_with_a_plain_lock_is_not_paid() {
-    let mut world = start_line();
-    let invoice = create_swap_invoice(&mut world, B, Wait);
-    world.back_up_unsynced_write(B);
-    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
-    wait_until(&mut world, |world| world.count_backups(B) == 1);
-    world.partition_hosts(A, B, 10_000);
-    world.run_for(8000);
-    cancel_invoice(&mut world, B, invoice.payment_hash);
-    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
-    restore_disk(&mut world, B, Restore::Backup, 0);
-    world.run_for(3000);
-    _ = world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE))).unwrap();
-    world.run_for(1000);
-    assert!(!has_paid_amount(&world, A), "K27: the cancelled invoice is paid");
-}
-
-#[test]
 #[should_panic(expected = "K31:")]
 fn close_with_an_old_release_costs_the_absent_peer_nothing() {
     let mut world = start_line_with_registrant(|_| {});

@@ -86,6 +86,8 @@ fn registration_of_a_released_htlc_settles_no_invoice_and_closes_no_channel() {
         pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
         let lock = get_lock(&world, A, AB);
         world.run_for(20);
+        // A later record shows that the acceptance was durable.
+        create_invoice(&mut world, B, build_request(Wait, 0));
         world.back_up_disk(B);
         capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(PeerMessage::Update(_))));
         cancel_invoice(&mut world, B, invoice.payment_hash);

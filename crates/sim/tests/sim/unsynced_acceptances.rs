@@ -1,6 +1,9 @@
 //! A restored copy holds the acceptance of an HTLC, which a power loss has dropped from the original.
 
-use sablewire_api::{HoldAction::Fail, InvoiceStatus};
+use sablewire_api::{
+    HoldAction::{Fail, Wait},
+    InvoiceStatus,
+};
 use sablewire_proto::invoice::Invoice;
 use sablewire_sim::World;
 
@@ -29,4 +32,19 @@ fn invoice_whose_unsynced_hold_has_failed_is_not_cancelled() {
     world.run_for(PARTITION_MS);
     assert_promises(&mut world);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
+}
+
+#[test]
+fn cancelled_invoice_with_a_plain_lock_is_not_paid() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    copy_unsynced_acceptance(&mut world, &invoice);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(PARTITION_MS);
+    let result = world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
+    assert!(result.unwrap().is_err());
+    assert_promises(&mut world);
+    assert_gain(&world, B, 0);
 }

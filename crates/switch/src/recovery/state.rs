@@ -12,7 +12,10 @@ use sablewire_proto::{
     proof::{Htlc, SettledHtlc},
 };
 
-use crate::{circuit::Fingerprint, resolver::SyncState};
+use crate::{
+    circuit::{Fingerprint, HtlcKey},
+    resolver::SyncState,
+};
 
 /// The orphan settles that one channel may add in one run. A peer can present any number of adds as retransmitted.
 const MAX_ORPHAN_SETTLE_COUNT: usize = 2 * MAX_PROOF_HTLC_COUNT;
@@ -71,10 +74,12 @@ pub(crate) struct RecoveryRecord {
     pub last_results: Vec<ResultIndex>,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ResultIndex {
     CancelledInvoice(u64),
     Payment(u64),
+    /// An incoming HTLC that was accepted for an invoice, or answered.
+    Hold(HtlcKey),
 }
 
 #[derive(Default)]

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     accounting::{Accounting, Counter},
     admission_control::AdmissionControl,
-    circuit::{CircuitMap, HtlcRef},
+    circuit::{CircuitMap, HtlcRef, Successor},
     clock::NodeTime,
     context::Context,
     invoices::{InvoiceRegistry, InvoiceState},
@@ -97,6 +97,9 @@ impl State {
                 Entry::Progress(time, _) => stored_time = Some(*time),
                 Entry::Invoice(record) if record.state == InvoiceState::Cancelled => {
                     last_results.borrow_mut().push(ResultIndex::CancelledInvoice(record.index))
+                }
+                Entry::Incoming(key, Some(incoming)) if matches!(incoming.successor, Successor::Invoice { .. }) => {
+                    last_results.borrow_mut().push(ResultIndex::Hold(*key))
                 }
                 Entry::Payment(record) if record.active().is_none() => {
                     last_results.borrow_mut().push(ResultIndex::Payment(record.index))

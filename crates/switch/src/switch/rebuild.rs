@@ -90,22 +90,32 @@ impl Switch {
                 state.invoices.set_state(context, index, InvoiceState::OutcomeUnknown)
             }
             ResultIndex::Payment(index) => state.payments.mark_outcome_unknown(context, index),
+            // Only a missed grant shows that another process has run without it.
+            ResultIndex::Hold(_) => state.recovery.add_last_result(result),
         }
     }
 
     /// Rejects the unpaid HTLCs of accepted invoices, which the process of a missed grant may have cancelled. A settle or
-    /// a registration still pays them. An HTLC with a plain lock is kept, because it may be the leg of a swap.
+    /// a registration still pays them. An HTLC with a plain lock is kept, because it may be the leg of a swap, unless that
+    /// process may have lacked its last change.
     pub(super) fn withdraw_acceptances(&mut self) {
         let Self { context, state, .. } = self;
         for scid in state.recovery.record().stale_scids.clone() {
             let accepted = state.circuits.list_incoming(scid).filter_map(|(key, incoming)| {
-                let Successor::Invoice { index, attempt_secret: Some(_) } = incoming.successor else { return None };
+                let Successor::Invoice { index, attempt_secret } = incoming.successor else { return None };
+                if attempt_secret.is_none() && !state.recovery.record().last_results.contains(&ResultIndex::Hold(key)) {
+                    return None;
+                }
                 let is_payable = incoming.placement == Placement::InChannel && !incoming.is_paid();
                 (is_payable && state.invoices.is_accepted_for(index, key)).then_some((key, index))
             });
             for (key, index) in accepted.collect::<Vec<_>>() {
                 state.circuits.update_incoming(key, |incoming| {
                     incoming.state = IncomingState::Rejected(FailureCode::InvoiceOutcomeUnknown);
+                    // A release would void the registration of an outgoing leg.
+                    if incoming.htlc.lock.hash.kind() == LockKind::Plain {
+                        incoming.release_delay = ReleaseDelay::Until(incoming.htlc.lock.expiry);
+                    }
                 });
                 state.invoices.set_state(context, index, InvoiceState::OutcomeUnknown);
             }
