@@ -313,6 +313,7 @@ impl LedgerService {
         for grant in &block.grants {
             // The new process compares its configuration with the published values once.
             NodeSetting::ALL.into_iter().for_each(|setting| self.drop_queued_setting(grant.body.node_id, setting));
+            self.drop_queued_force_closes(grant.body.node_id);
             self.ownership.apply_grant(grant, &mut self.events);
             // The peers then refuse the previous process even if the new one cannot reach them.
             if grant.body.incarnation > 1 {
@@ -430,6 +431,20 @@ impl LedgerService {
     fn drop_queued_setting(&mut self, author: NodeId, setting: NodeSetting) {
         if let Some(transaction) = self.mempool.remove_setting(author, setting) {
             let reason = format!("a newer transaction or process of author {author} has replaced this one");
+            self.deliver_receipt(author, transaction.nonce, Receipt::Rejected(reason));
+        }
+    }
+
+    /// The new process of `author` may lack these closes, and submits those that its disk has. Responses in a dispute stay.
+    fn drop_queued_force_closes(&mut self, author: NodeId) {
+        if self.submitters.range((author, 0)..=(author, u64::MAX)).next().is_none() {
+            return;
+        }
+        let is_close = |pending: &Transaction| {
+            pending.author == author && matches!(pending.operation, Operation::ForceClose { .. })
+        };
+        for transaction in self.mempool.extract_general(is_close) {
+            let reason = format!("a newer process of author {author} has superseded the submitter");
             self.deliver_receipt(author, transaction.nonce, Receipt::Rejected(reason));
         }
     }

@@ -1,5 +1,6 @@
 //! The ledger ends with a node's newest policy and channel rules, whichever older transactions were pending.
 
+use sablewire_api::{HoldAction, InvoiceStatus};
 use sablewire_proto::{
     Msat,
     graph::ChannelPolicy,
@@ -120,5 +121,21 @@ fn alias_follows_a_pending_announcement() {
         let state = world.get_ledger_state();
         assert!(state.build_graph_snapshot().nodes.iter().any(|node| node.alias == expected_alias));
         assert_eq!(state.transaction_counts().announce_node, 2);
+    }
+}
+
+#[test]
+fn queued_force_close_takes_effect_only_if_the_next_process_has_it() {
+    for (action, is_expected_open) in [(FaultAction::Kill, false), (FaultAction::StaleDisk, true)] {
+        let mut world = start_pair();
+        world.back_up_disk(A);
+        world.close_channel(A, AB, true);
+        world.run_for(5);
+        world.inject_fault(A, action, 100);
+        world.run_for(1000);
+        let invoice = create_invoice(&mut world, A, build_request(HoldAction::Settle, 0));
+        world.run_for(5 * LONG_TICK_MS);
+        assert_eq!(get_invoice_status(&world, A, &invoice), InvoiceStatus::Open);
+        assert_eq!(is_open(&world, AB), is_expected_open);
     }
 }
