@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AttemptSecret, CircuitTag, HtlcId, Msat, Preimage, Scid,
+    AttemptSecret, CircuitTag, HtlcId, Msat, Preimage, Scid, Timestamp,
     ledger::NodeGrant,
     lock::Opening,
     onion::{FailurePacket, OnionPacket},
@@ -157,6 +157,8 @@ pub struct Reestablish {
     pub received_settles: Vec<(SettledHtlc, CircuitTag)>,
     /// The receiver's last incarnation that has used the channel, or 0. It dates the signatures in `evidence`.
     pub receiver_incarnation: u64,
+    /// The latest of the receiver's [`PeerMessage::InvoiceTime`]s.
+    pub max_invoice_time: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -217,6 +219,11 @@ pub enum PeerMessage {
         scid: Scid,
         tags: Box<EpochTagMessage>,
     },
+    /// Precedes the add of the sender's own payment, with the creation time of its invoice.
+    InvoiceTime {
+        scid: Scid,
+        created_at: Timestamp,
+    },
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
     Superseded(Box<Signed<NodeGrant>>),
     /// The failures that exceed the size limit of the following `Reestablish` or `Release`.
@@ -262,7 +269,7 @@ impl PeerMessage {
             Self::Superseded(_) => Scid::default(),
             Self::ExcessFailures { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,
-            Self::EpochTags { scid, .. } => *scid,
+            Self::EpochTags { scid, .. } | Self::InvoiceTime { scid, .. } => *scid,
             Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,
             Self::Fulfill { scid, .. } | Self::Ping { scid } | Self::Ack { scid, .. } | Self::Shutdown { scid } => {
                 *scid

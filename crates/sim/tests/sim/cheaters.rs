@@ -186,6 +186,7 @@ fn copied_onion_is_forwarded_once_instead_of_the_original() {
         let messages = drop_messages(&mut world, B, A);
         send_payment(&mut world, &[A, B, C], Settle, 0);
         world.run_for(1000);
+        messages.borrow_mut().retain(|message| matches!(message, PeerMessage::Update(_)));
         let PeerMessage::Update(original) = messages.borrow()[0].clone() else { panic!("expected the add") };
         let mut channel = get_channel(&world, A, copy_scid);
         for _ in 0..2 {

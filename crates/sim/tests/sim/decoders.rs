@@ -103,6 +103,7 @@ fn wire_messages_round_trip_and_survive_mutation() {
     for message in [
         PeerMessage::Reestablish(Box::new(Reestablish {
             receiver_incarnation: 0,
+            max_invoice_time: Default::default(),
             has_agreed_to_close: false,
             scid,
             evidence,

@@ -124,24 +124,6 @@ fn paid_invoice_is_not_cancelled_after_a_hidden_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "K26:")]
-fn repeated_request_is_not_failed_if_the_receivers_clock_is_ahead() {
-    let mut world = start_line();
-    world.step_wall_clock(C, 4000);
-    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
-    world.back_up_disk(A);
-    pay_with_retries(&mut world, A, &invoice).unwrap();
-    world.run_for(1000);
-    assert_gain(&world, C, 1);
-    world.inject_fault(C, Kill, 20_000);
-    restore_disk(&mut world, A, Restore::Backup, 0);
-    world.run_for(6000);
-    _ = pay_with_retries(&mut world, A, &invoice);
-    world.run_for(15_000);
-    assert_eq!(count_results(&world, PaymentStatus::Failed), 0, "K26: the status is false");
-}
-
-#[test]
 #[should_panic(expected = "K31:")]
 fn close_with_an_old_release_costs_the_absent_peer_nothing() {
     let mut world = start_line_with_registrant(|_| {});

@@ -103,6 +103,7 @@ impl Peers {
                 let acknowledged_sequence = channel.outgoing.proof.header.body.sequence;
                 PeerMessage::Reestablish(Box::new(Reestablish {
                     receiver_incarnation: 0,
+                    max_invoice_time: Default::default(),
                     has_agreed_to_close: false,
                     scid,
                     evidence,

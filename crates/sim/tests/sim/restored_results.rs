@@ -194,3 +194,26 @@ fn late_evidence_of_a_known_loss_keeps_the_invoices_from_before_a_restart() {
         assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
     }
 }
+
+#[test]
+fn repeated_request_is_not_failed_because_of_a_clock_error() {
+    for (receiver_step_ms, sender_step_ms) in [(4000, 0), (0, -4000)] {
+        let mut world = start_line();
+        world.back_up_disk(A);
+        world.run_for(5000);
+        world.step_wall_clock(C, receiver_step_ms);
+        let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.run_for(1000);
+        assert_gain(&world, C, 1);
+        world.inject_fault(C, Kill, 20_000);
+        world.step_wall_clock(A, sender_step_ms);
+        restore_disk(&mut world, A, Restore::Backup, 0);
+        world.run_for(3000);
+        world.inject_fault(A, Kill, 0);
+        world.run_for(3000);
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.run_for(15_000);
+        assert_result(&world, A, invoice.payment_hash, PaymentStatus::Pending, "outcome_unknown");
+    }
+}

@@ -45,7 +45,7 @@ const MAX_DELAY_MS: u64 = 10_000;
 /// Exceeds the interval at which other nodes redial the ledger.
 const RECONNECTION_DELAY_MS: u64 = 500;
 /// The most that a receiver's clock is assumed to be ahead of this node's.
-const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
+pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
 
 /// The expiry time and the hash of a paid invoice.
 pub(crate) type PaidInvoice = (Timestamp, PaymentHash);
@@ -477,6 +477,7 @@ impl OutboundPayments {
                 // An invoice from the future shows that the receiver's clock is ahead.
                 let created_at = active.invoice.created_at_ms;
                 let may_be_paid = created_at < lost_period.end
+                    || Some(created_at) <= lost_period.max_invoice_time
                     || (created_at > requested_at && may_predate_with_skew(&active.invoice, lost_period));
                 let state = if may_be_paid || index < lost_period.first_new_payment_index {
                     PaymentState::OutcomeUnknown

@@ -48,6 +48,10 @@ pub(crate) struct LostPeriod {
     /// Invoices and payments with a lower index are *restored*: the lost period may have changed them.
     pub first_new_invoice_index: u64,
     pub first_new_payment_index: u64,
+    /// The creation time, by its receiver's clock, of the newest invoice that a rebuilt channel has carried an attempt for.
+    /// It is stored in an entry of its own.
+    #[borsh(skip)]
+    pub max_invoice_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -258,6 +262,12 @@ impl Recovery {
     pub fn extend_lost_period(&mut self, time: Timestamp) {
         if self.is_stale() && !self.record.may_be_new_node && self.record.lost_period.end < time {
             self.record_mut().lost_period.end = time;
+        }
+    }
+
+    pub fn raise_max_invoice_time(&mut self, time: Timestamp) {
+        if time > self.record.lost_period.max_invoice_time.unwrap_or_default() {
+            self.record_mut().lost_period.max_invoice_time = Some(time);
         }
     }
 

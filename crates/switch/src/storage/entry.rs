@@ -99,4 +99,5 @@ pub(crate) enum Entry<'a> {
         final_expiry: Option<Tick>,
         preimage: Option<Preimage>,
     },
+    MaxLostInvoiceTime(Timestamp),
 }

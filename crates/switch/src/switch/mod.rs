@@ -10,6 +10,7 @@ mod commands;
 mod commit;
 mod forward;
 mod incoming;
+mod invoice_times;
 mod late_settles;
 mod ledger;
 mod ledger_loss;

@@ -103,6 +103,9 @@ impl Switch {
             (Some(_), PeerMessage::QueryDetachmentTags { ids, .. }) => self.send_detachment_tags(scid, ids),
             (Some(_), PeerMessage::DetachmentTags { htlcs, .. }) => self.pay_lost_detachments(scid, htlcs),
             (Some(_), PeerMessage::EpochTags { tags, .. }) => self.state.links.get_mut(scid).receive_epoch_tags(*tags),
+            (Some(_), PeerMessage::InvoiceTime { created_at, .. }) => {
+                self.state.links.get_mut(scid).record_invoice_time(created_at)
+            }
             // An opening authenticates itself, and is worth learning in any state.
             (Some(_), PeerMessage::Fulfill { id, opening, timing, .. }) => {
                 self.handle_fulfill(HtlcKey { scid, id }, opening, timing)
@@ -167,6 +170,7 @@ impl Switch {
                 return self.disconnect_peer(scid, reason);
             }
         }
+        self.repeat_invoice_times(scid);
         let link = self.state.links.get_mut(scid);
         // The peer would wait for the updates that this node has shown and now withdrawn.
         if link.channel().outgoing.sequence() < shown_sequence {

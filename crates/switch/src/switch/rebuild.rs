@@ -18,7 +18,7 @@ use crate::{
     invoices::InvoiceState,
     link::LinkPhase,
     outbox::Alert,
-    payments::PaymentState,
+    payments::{MAX_CLOCK_SKEW_MS, PaymentState},
     recovery::{DiskState, LostPeriod, Rebuild, ResultIndex},
 };
 
@@ -223,6 +223,10 @@ impl Switch {
         if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
             self.state.links.get_mut(scid).start_epoch(self.state.ownership.get_disk_incarnation());
         }
+        if self.state.recovery.is_channel_stale(scid) {
+            let limit = self.context.clock.wall_time().add_ms(MAX_CLOCK_SKEW_MS);
+            self.state.recovery.raise_max_invoice_time(message.max_invoice_time.min(limit));
+        }
         // The payer has computed the tags that an earlier storage format lacked.
         let untagged =
             self.state.circuits.list_incoming(scid).filter(|(_, incoming)| incoming.tag == CircuitTag::EMPTY);
@@ -287,6 +291,7 @@ impl Switch {
                 .map_or(context.clock.compute_start_time(), |deadline| context.clock.to_wall_time(deadline)),
             first_new_invoice_index: state.invoices.history().first_new_index(),
             first_new_payment_index: state.payments.history().first_new_index(),
+            ..state.recovery.lost_period()
         };
         state.recovery.mark_stale(lost_period, may_be_new_node);
         state.recovery.set_first_new_incarnation(state.ownership.get_min_incarnation());

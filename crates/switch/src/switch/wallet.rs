@@ -169,6 +169,7 @@ impl Switch {
         let (scid, upfront_fee) = (offer.scid, offer.upfront_fee);
         match self.offer_htlc(Source::Payment { index }, offer) {
             Ok(_) => {
+                self.send_invoice_time(scid, index);
                 self.state.accounting.book_attempt(upfront_fee);
                 self.state.payments.start_attempt(index, attempt, upfront_fee);
             }

@@ -118,6 +118,7 @@ impl Peer<'_> {
                 let evidence = self.channel.sign_evidence(&*self.keyring, &load.network_id);
                 let message = Reestablish {
                     receiver_incarnation: 0,
+                    max_invoice_time: Default::default(),
                     has_agreed_to_close: false,
                     scid,
                     evidence,

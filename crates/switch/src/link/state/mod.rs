@@ -14,7 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use epochs::Statement;
 use sablewire_proto::{
-    CircuitTag, HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid,
+    CircuitTag, HtlcId, MAX_SLOT_COUNT, Msat, NodeId, Scid, Timestamp,
     channel::Channel,
     graph::ChannelPolicy,
     ledger::{ChannelRecord, ChannelStatus},
@@ -56,6 +56,7 @@ pub(crate) enum LinkEvent {
     PayoutUndone,
     EpochStarted(u64),
     EpochTagsReceived(EpochTags),
+    InvoiceTimeReceived(Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +119,8 @@ pub(crate) struct Link {
     /// The ledger has lost a payout that this node had booked.
     was_payout_undone: bool,
     epochs: epochs::EpochState,
+    /// The creation time of the newest invoice that the peer has tried to pay on this channel.
+    peer_invoice_time: Timestamp,
     session: Session,
     liveness: Liveness,
     /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
@@ -156,6 +159,7 @@ impl Link {
             peer_incarnation: 0,
             was_payout_undone: false,
             epochs: Default::default(),
+            peer_invoice_time: Timestamp::default(),
             session: Session::Inactive,
             liveness: Liveness::Idle,
             add_deadlines: VecDeque::new(),
@@ -311,6 +315,7 @@ impl Link {
         let settles = self.received_settles.iter().map(|&(settle, tag)| LinkEvent::PlainSettleReceived(settle, tag));
         settles.chain(self.was_payout_undone.then_some(LinkEvent::PayoutUndone)).chain([
             LinkEvent::PeerIncarnationObserved(self.peer_incarnation),
+            LinkEvent::InvoiceTimeReceived(self.peer_invoice_time),
             LinkEvent::EpochStarted(self.epochs.epoch),
             LinkEvent::EpochTagsReceived(self.epochs.peer_tags),
             LinkEvent::Replaced(Box::new(self.channel.clone()), self.settle_log.clone()),
@@ -325,6 +330,12 @@ impl Link {
     pub fn record_peer_incarnation(&mut self, incarnation: u64) {
         if self.peer_incarnation != incarnation {
             self.log_event(LinkEvent::PeerIncarnationObserved(incarnation));
+        }
+    }
+
+    pub fn record_invoice_time(&mut self, created_at: Timestamp) {
+        if created_at > self.peer_invoice_time {
+            self.log_event(LinkEvent::InvoiceTimeReceived(created_at));
         }
     }
 
@@ -352,6 +363,7 @@ impl Link {
             }
             LinkEvent::PeerIncarnationObserved(incarnation) => self.peer_incarnation = *incarnation,
             LinkEvent::PayoutUndone => self.was_payout_undone = true,
+            LinkEvent::InvoiceTimeReceived(time) => self.peer_invoice_time = *time,
             LinkEvent::EpochStarted(epoch) => self.epochs.epoch = *epoch,
             LinkEvent::EpochTagsReceived(tags) => self.epochs.peer_tags = *tags,
             LinkEvent::ReleaseSent(failed_ids) => channel.release_incoming(failed_ids),

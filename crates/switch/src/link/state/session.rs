@@ -131,6 +131,7 @@ impl Link {
             tags: Side::BOTH.map(|payer| self.list_tags(circuits, payer)),
             received_settles: settles.copied().collect(),
             receiver_incarnation: self.peer_incarnation,
+            max_invoice_time: self.peer_invoice_time,
         }));
         let channel = &self.channel;
         self.send_epoch_tags(context, Some(&channel.outgoing.proof.header.body), Some(&channel.incoming.release.body));

@@ -71,6 +71,7 @@ impl Migration {
         (self.next_forward_index, self.unmatched_settles) = (snapshot.next_forward_index, snapshot.unmatched_settles);
         self.recovery.has_lost_data = snapshot.has_lost_data;
         self.recovery.lost_period = LostPeriod {
+            max_invoice_time: None,
             end: snapshot.lost_period_end,
             first_new_invoice_index: if snapshot.has_lost_data { self.next_invoice_index } else { 0 },
             first_new_payment_index: snapshot.first_intact_payment_index,
@@ -140,7 +141,8 @@ impl Migration {
             old::Event::ChannelRebuilt { channel, lost_period_end: end } => {
                 let (first_new_invoice_index, first_new_payment_index) =
                     (self.next_invoice_index, self.next_payment_index);
-                self.recovery.lost_period = LostPeriod { end, first_new_invoice_index, first_new_payment_index };
+                self.recovery.lost_period =
+                    LostPeriod { end, first_new_invoice_index, first_new_payment_index, max_invoice_time: None };
                 self.recovery.has_lost_data = true;
                 convert_channel(channel)
             }
