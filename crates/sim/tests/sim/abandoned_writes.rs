@@ -135,3 +135,22 @@ fn cancellation_that_was_lost_in_a_power_loss_is_withdrawn() {
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
     assert_promises(&mut world);
 }
+
+/// B forwards an add, and returns to a snapshot from before it while C is down. A retransmits the add.
+#[test]
+fn add_that_was_forwarded_after_a_memory_snapshot_is_not_refused() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.snapshot_nodes = vec![B]);
+    world.inject_fault(C, Kill, 1000);
+    world.run_for(900);
+    let index = world.back_up_disk(B);
+    world.run_for(2000);
+    send_held_payment(&mut world, &[A, B, C], 3000);
+    assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs.len(), 1);
+    world.inject_fault(C, Kill, 5000);
+    world.resume_from_backup(B, index, 0);
+    assert_eq!(world.coverage.get_count(Situation::MemorySnapshot), 1);
+    world.run_for(10_000);
+    assert_promises(&mut world);
+    assert_gain(&world, C, 1);
+    assert!(compute_gain(&world, B) > 0);
+}

@@ -43,6 +43,9 @@ impl Switch {
         }
         if self.ledger.handle_clock_step(&mut self.context, step_ms) {
             self.state.circuits.mark_fulfills_unknown();
+            for scid in self.state.links.list_scids() {
+                self.state.links.get_mut(scid).record_clock_step();
+            }
         }
         self.review_clock_step();
         self.context.rng.start_cycle();

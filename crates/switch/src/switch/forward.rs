@@ -62,6 +62,9 @@ impl Switch {
         };
         let routing = AddRouting { onion: onion.next_packet, ..routing };
         let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
+        if is_new && self.may_have_forwarded_before_rollback(key, &offer) {
+            return self.hold_retransmitted_add(key, offer);
+        }
         if is_new && !self.defer_takeover_forward(key, &offer) {
             self.forward_htlc(key, offer)
         } else {

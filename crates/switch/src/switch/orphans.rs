@@ -16,6 +16,7 @@ use crate::{
         Placement, ReleaseDelay, Source, Successor,
     },
     ledger::Purpose,
+    link::Link,
     recovery::LostPeriod,
     waits::Task,
 };
@@ -86,8 +87,33 @@ impl Switch {
     pub(super) fn forward_deferred_offer(&mut self, key: HtlcKey) {
         self.forward_stored_offer(key, |switch, offer| {
             let recovery = &switch.state.recovery;
-            recovery.is_verified(offer.scid) || (recovery.is_witnessed(offer.scid) && switch.is_channel_full(offer))
+            ![key.scid, offer.scid]
+                .into_iter()
+                .filter_map(|scid| switch.state.links.find(scid))
+                .any(Link::may_be_rolled_back)
+                && (recovery.is_verified(offer.scid)
+                    || (recovery.is_witnessed(offer.scid) && switch.is_channel_full(offer)))
         });
+    }
+
+    /// Returns whether the process may have returned to a memory snapshot after forwarding the add `key` as `offer`.
+    pub(super) fn may_have_forwarded_before_rollback(&self, key: HtlcKey, offer: &Offer) -> bool {
+        let links = &self.state.links;
+        links.get(key.scid).is_last_update_retransmitted()
+            && links.find(offer.scid).is_some_and(Link::may_be_rolled_back)
+    }
+
+    /// Keeps the add `key` until the peer of `offer` answers, or nobody can claim `offer` any more.
+    pub(super) fn hold_retransmitted_add(&mut self, key: HtlcKey, offer: Offer) {
+        // No connection from a memory snapshot gets an answer.
+        self.state.links.get_mut(offer.scid).request_acknowledgement(&mut self.context);
+        let delay = ReleaseDelay::Until(offer.lock.expiry);
+        self.state.circuits.update_incoming(key, |incoming| {
+            if offer.lock.expiry < incoming.htlc.lock.expiry {
+                incoming.release_delay = delay;
+            }
+        });
+        self.orphan_incoming(key, Some(offer));
     }
 
     /// Forwards or refuses the offer that the pending HTLC `key` of a verified channel holds, if it `is_ready`.

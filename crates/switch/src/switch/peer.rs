@@ -14,7 +14,7 @@ use super::{ConnectError, Switch};
 use crate::{
     circuit::HtlcKey,
     codec::VerifiedMessage,
-    link::Session,
+    link::{Link, Session},
     outbox::{Alert, Output},
     recovery::{is_loss_proven_by_peer, plan_rebuild},
 };
@@ -52,9 +52,13 @@ impl Switch {
         let get_acknowledged_sequence =
             |switch: &Self| switch.state.links.find(scid).map(|link| link.channel().acknowledged_sequence());
         let previous_sequence = get_acknowledged_sequence(self);
+        let was_in_doubt = self.state.links.find(scid).is_some_and(Link::may_be_rolled_back);
         if let Err(violation) = self.dispatch_message(verified) {
             self.context.raise_alert(Alert::ProtocolViolation { scid, description: violation.to_string() });
             self.freeze_link(scid, CloseReason::ProtocolViolation);
+        }
+        if was_in_doubt && !self.state.links.get(scid).may_be_rolled_back() {
+            self.wake_all_orphans();
         }
         if get_acknowledged_sequence(self) != previous_sequence {
             self.wake_own_settles(scid);

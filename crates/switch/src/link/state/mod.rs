@@ -123,6 +123,8 @@ pub(crate) struct Link {
     peer_invoice_time: Timestamp,
     session: Session,
     liveness: Liveness,
+    /// The peer has not answered since a step of the wall clock, which can indicate a return to a memory snapshot.
+    may_be_rolled_back: bool,
     /// The sequence of each unacknowledged update with adds of this session, and when it is overdue. Oldest first.
     add_deadlines: VecDeque<(u64, NodeTime)>,
     /// The end of the peer's last disconnection or timeout.
@@ -162,6 +164,7 @@ impl Link {
             peer_invoice_time: Timestamp::default(),
             session: Session::Inactive,
             liveness: Liveness::Idle,
+            may_be_rolled_back: false,
             add_deadlines: VecDeque::new(),
             responsive_since: NodeTime(0),
             connecting_until: None,

@@ -12,6 +12,7 @@ use crate::{
     circuit::{CircuitMap, HtlcKey, HtlcRef, IncomingState},
     clock::NodeTime,
     context::Context,
+    link::LinkPhase,
     outbox::Output,
     waits::Task,
 };
@@ -168,6 +169,7 @@ impl Link {
         self.session = Session::Active { retransmitted_sequence, has_peer_shut_down: message.has_agreed_to_close };
         (self.responsive_since, self.takeover_deadline) = (context.now(), NodeTime(0));
         self.add_deadlines.clear();
+        self.may_be_rolled_back = false;
         // A peer that is behind adopts the proof that it was just shown.
         if !self.is_peer_behind(message) {
             self.channel.acknowledge_sequence(message.evidence[side.index()].sequence());
@@ -230,6 +232,20 @@ impl Link {
         self.start_peer_timeout(context);
     }
 
+    pub fn record_clock_step(&mut self) {
+        self.may_be_rolled_back = true;
+    }
+
+    pub fn may_be_rolled_back(&self) -> bool {
+        self.may_be_rolled_back && self.info.phase != LinkPhase::PaidOut
+    }
+
+    /// Returns whether the peer has signed its newest stored update before this connection.
+    pub fn is_last_update_retransmitted(&self) -> bool {
+        matches!(self.session, Session::Active { retransmitted_sequence, .. }
+            if self.channel.incoming.sequence() <= retransmitted_sequence)
+    }
+
     /// Ends a keepalive interval. It finds a hung peer before an HTLC does.
     pub fn ping_idle_peer(&mut self, context: &mut Context) {
         self.silent_interval_count = self.silent_interval_count.saturating_add(1);
@@ -248,6 +264,7 @@ impl Link {
 
     pub fn receive_ack(&mut self, context: &mut Context, sequence: u64) {
         self.round_trip.record_ack(context.now());
+        self.may_be_rolled_back = false;
         self.acknowledge_sequence(context, sequence);
     }
 
