@@ -62,6 +62,7 @@ impl Switch {
                 }
             }
         }
+        self.finish_removed_settles(scid, false);
         self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
         self.verify_if_caught_up(scid);
     }
