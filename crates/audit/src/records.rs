@@ -59,6 +59,17 @@ pub struct RunInfo {
     /// The channels that the run force-closed in the role of an operator.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub requested_closes: Vec<Scid>,
+    /// Empty for a simulation, whose faults follow their schedule exactly.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stale_periods: Vec<StalePeriod>,
+}
+
+/// The measured time from the replacement of a node's disk until that node had rebuilt all its channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StalePeriod {
+    pub node: NodeIndex,
+    pub start_ms: u64,
+    pub end_ms: u64,
 }
 
 /// What a row's sender reported.

@@ -172,6 +172,7 @@ impl Player<'_> {
             core_count: 1,
             disk_bytes: None,
             requested_closes: Vec::new(),
+            stale_periods: Vec::new(),
         };
         RunRecords { run, results: results.collect(), invoices: invoices.collect(), channels, nodes, ledger, samples }
     }

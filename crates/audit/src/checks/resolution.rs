@@ -75,16 +75,25 @@ fn check_rows(context: &Context, violations: &mut Violations) {
 /// Returns whether the sender lost its disk after the invoice was created, so that it cannot rule out an earlier payment.
 fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
     let (payment, result) = (row.payment, row.result);
-    result.status == PaymentStatus::Pending
-        && result.failure_reason.as_deref() == Some(OUTCOME_UNKNOWN)
-        && row.invoice != Some(InvoiceStatus::Settled)
-        && context.scenario.faults.iter().any(|fault| {
-            fault.target == FaultTarget::Node(payment.sender)
-                && fault.action.loses_history()
-                && payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS)
-                    <= compute_lost_period_end_ms(context, payment.sender, fault)
-                && fault.time_ms <= payment.time_ms.saturating_add(result.latency_ms)
-        })
+    if result.status != PaymentStatus::Pending
+        || result.failure_reason.as_deref() != Some(OUTCOME_UNKNOWN)
+        || row.invoice == Some(InvoiceStatus::Settled)
+    {
+        return false;
+    }
+    let overlaps_row = |start_ms, end_ms| {
+        payment.time_ms.saturating_sub(MAX_INVOICE_LEAD_MS) <= end_ms
+            && start_ms <= payment.time_ms.saturating_add(result.latency_ms)
+    };
+    let periods: Vec<_> =
+        context.records.run.stale_periods.iter().filter(|period| period.node == payment.sender).collect();
+    let mut losses = (context.scenario.faults.iter())
+        .filter(|fault| fault.target == FaultTarget::Node(payment.sender) && fault.action.loses_history());
+    if periods.is_empty() {
+        losses.any(|loss| overlaps_row(loss.time_ms, compute_lost_period_end_ms(context, payment.sender, loss)))
+    } else {
+        losses.count() >= periods.len() && periods.iter().any(|period| overlaps_row(period.start_ms, period.end_ms))
+    }
 }
 
 /// The lost period of `loss` lasts until `node` has met each of its peers while the ledger was up.

@@ -68,6 +68,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
             core_count: 2,
             disk_bytes: None,
             requested_closes: Vec::new(),
+            stale_periods: Vec::new(),
         },
         results: vec![settled.clone(), PaymentResult { latency_ms: 530, ..settled }, expired],
         invoices: [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Cancelled].map(Some).to_vec(),

@@ -295,6 +295,28 @@ fn an_absent_peer_extends_the_period_of_unknown_outcomes() {
 }
 
 #[test]
+fn a_measured_stale_period_replaces_the_scheduled_one() {
+    // The row's invoice is from 5,000 ms or later.
+    for (action, fault_ms, node, start_ms, end_ms, expected) in [
+        (FaultAction::EmptyDisk, 2000, 0, 2000, 5000, Verdict::Held),
+        (FaultAction::EmptyDisk, 2000, 1, 2000, 5000, Verdict::Violated),
+        (FaultAction::Kill, 2000, 0, 2000, 5000, Verdict::Violated),
+        (FaultAction::EmptyDisk, 4500, 0, 4500, 4999, Verdict::Violated),
+        (FaultAction::EmptyDisk, 9000, 0, 20_000, 21_000, Verdict::Violated),
+    ] {
+        let period = sablewire_audit::StalePeriod { node, start_ms, end_ms };
+        let audit = audit_edited_run(|scenario, records| {
+            scenario.faults.push(Fault { time_ms: fault_ms, action, target: FaultTarget::Node(0), duration_ms: 5 });
+            scenario.payments[0].time_ms = 10_000;
+            records.run.stale_periods.push(period);
+            records.results[0].status = PaymentStatus::Pending;
+            (records.results[0].failure_reason, records.invoices[0]) = (Some("outcome_unknown".into()), None);
+        });
+        assert_eq!(audit.promises[1].verdict, expected, "{action:?} at {fault_ms}, {period:?}:\n{audit}");
+    }
+}
+
+#[test]
 fn records_survive_their_files_and_aliases_stay_text() {
     let (directory, (mut scenario, records)) = (tempfile::tempdir().unwrap(), build_run());
     scenario.topology.aliases[1] = "=1+1".into();

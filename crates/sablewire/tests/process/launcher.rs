@@ -105,6 +105,11 @@ fn count_failures(records: &RunRecords, reason: &str) -> usize {
 fn every_fault_of_a_forwarder_keeps_exact_balances() {
     let records = run_scenario(&build_scenario(&FaultAction::ALL.map(|action| (action, FaultTarget::Node(1)))));
     assert!(records.nodes[1].has_lost_data);
+    let periods = &records.run.stale_periods;
+    assert!(
+        !periods.is_empty() && periods.iter().all(|period| period.node == 1 && period.start_ms < period.end_ms),
+        "{periods:?}"
+    );
     assert!(!records.results.iter().any(|result| result.is_unknown()));
 }
 

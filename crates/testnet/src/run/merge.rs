@@ -109,6 +109,7 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
         undrained_node_count: hosts.iter().map(|host| host.run.undrained_node_count).sum(),
         core_count: hosts.iter().map(|host| host.run.core_count).sum(),
         disk_bytes: hosts.iter().map(|host| host.run.disk_bytes).sum(),
+        stale_periods: hosts.iter().flat_map(|host| &host.run.stale_periods).copied().collect(),
         ..first_host.run.clone()
     };
     let ledger = hosts[0].ledger.take().context("the first host's records omit the ledger")?;

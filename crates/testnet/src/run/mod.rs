@@ -9,6 +9,7 @@ pub mod merge;
 mod records;
 pub(crate) mod restarts;
 mod sampling;
+mod stale_periods;
 mod standby_faults;
 
 use std::{io::Write, path::PathBuf, sync::Arc, time::Duration};
@@ -32,6 +33,7 @@ use self::{
     records::{read_ledger, read_nodes, watch_invoices},
     restarts::{PlannedRestart, restart_nodes},
     sampling::Sampler,
+    stale_periods::StalePeriodRecorder,
 };
 use crate::{
     Deployment, HostRecords, NetworkOptions, RunOutput, TestnetError,
@@ -139,6 +141,10 @@ impl Run {
         for node in network.list_local_nodes().filter(|node| node.drops_invoices) {
             background_tasks.spawn(watch_invoices(Arc::clone(node)));
         }
+        let stale_periods = StalePeriodRecorder::default();
+        for node in network.list_local_nodes() {
+            background_tasks.spawn(stale_periods.clone().watch_node(Arc::clone(network), Arc::clone(node), clock));
+        }
         let drain_timeout = self.drain_timeout.unwrap_or_else(|| compute_drain_timeout(scenario, network));
         let last_event_ms = scenario.faults.iter().map(Fault::compute_end_ms).fold(duration_ms, u64::max);
         let deadline = clock.to_instant(last_event_ms) + drain_timeout;
@@ -175,6 +181,7 @@ impl Run {
                 undrained_node_count,
                 core_count: count_cores(),
                 requested_closes: self.force_closes.iter().map(|close| close.scid).collect(),
+                stale_periods: stale_periods.list_periods(end_ms),
                 disk_bytes: Some(measure_disk_bytes(&network.directory.path)),
             },
         };
