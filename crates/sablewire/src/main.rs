@@ -1,5 +1,7 @@
 //! The `sablewire` command line.
 
+#[cfg(target_env = "gnu")]
+mod allocator;
 mod commands;
 mod deadline;
 mod failure;
