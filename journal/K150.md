@@ -26,7 +26,8 @@ those periods excuse `outcome_unknown`. On an idle machine they are shorter than
 experiment's figures still show a slow recovery. Simulations and older records keep the estimate. K20, K24, K32 and K271 still fail the audit, as they should.
 
 **Tests.** `a_measured_stale_period_replaces_the_scheduled_one`, and an assertion in `every_fault_of_a_forwarder_keeps_exact_balances`. They
-need the new field, so they were not run without the fix.
+need the new field, so they were not run without the fix. Two overloaded runs of a debug build had 20 and 16 rows that the estimate
+rejects. The audit reported none of them, and still failed for 3 and 4 invoices that stayed `accepted`.
 
 **New and open.**
 
