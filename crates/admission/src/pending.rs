@@ -64,9 +64,8 @@ impl PendingHtlcs {
     }
 
     /// Honest swaps are slow and unendorsed, so only endorsed HTLCs stall an endorsed one.
-    pub fn compute_stall(&self, is_endorsed: bool, mean_hold_ms: f64, usual_count: f64, now_ms: u64) -> f64 {
-        let progress = if is_endorsed { &self.endorsed_progress } else { &self.all_progress };
-        progress.compute_stall(mean_hold_ms, usual_count, now_ms)
+    pub fn get_progress(&self, is_endorsed: bool) -> &Progress {
+        if is_endorsed { &self.endorsed_progress } else { &self.all_progress }
     }
 }
 

@@ -4,9 +4,11 @@ use crate::usage::Change;
 
 /// Added to the mean hold before a wait counts as a stall.
 const STALL_TOLERANCE_MS: f64 = 10.0;
+/// The pending HTLCs beyond the usual ones that add 1 to the backlog factor.
+const BACKLOG_STEP_COUNT: f64 = 8.0;
 
 /// Counts a set of pending HTLCs of one pair.
-pub(super) struct Progress {
+pub(crate) struct Progress {
     pending_count: u32,
     /// The HTLCs that were added after the pair's last fulfill, and after the last restart or reload.
     unanswered_count: u32,
@@ -32,6 +34,11 @@ impl Progress {
 
     pub fn record_fulfill(&mut self) {
         self.unanswered_count = 0;
+    }
+
+    /// Returns a factor that grows with the pending HTLCs beyond `usual_count`. Unlike a stall, no fulfill resets it.
+    pub fn compute_backlog_factor(&self, usual_count: f64) -> f64 {
+        (f64::from(self.pending_count) - usual_count) / BACKLOG_STEP_COUNT
     }
 
     /// Returns a factor from 1 that grows with the wait for a fulfill beyond `mean_hold_ms`, and with the unanswered

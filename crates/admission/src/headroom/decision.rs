@@ -42,6 +42,8 @@ struct PairRecords<'a> {
     fees_msat: f64,
     exposure: Exposure,
     stall: f64,
+    /// At least `stall`. It also grows with the pair's backlog, which a settled payment does not reset.
+    collateral_stall: f64,
 }
 
 pub(crate) fn evaluate_forward(
@@ -65,12 +67,15 @@ pub(crate) fn evaluate_forward(
 
     let pending = context.occupancy.get_pending_htlcs(pair);
     let usual_count = pricing::ROUTINE_DEVIATION_COUNT * channel.concurrency.sqrt();
-    let stall = pending.compute_stall(is_endorsed, outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
+    let progress = pending.get_progress(is_endorsed);
+    let stall = progress.compute_stall(outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
+    let collateral_stall = stall.max(progress.compute_backlog_factor(channel.concurrency + usual_count));
     let (pair_rank, rank_classes) = pending.find_rank(request, stall.min(MAX_RANK_STALL));
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(1.0 / sender_share);
 
-    let records = PairRecords { incoming: &incoming, outgoing: &outgoing, fees_msat, exposure, stall };
+    let records =
+        PairRecords { incoming: &incoming, outgoing: &outgoing, fees_msat, exposure, stall, collateral_stall };
     let (charge, passed_price) = cover_price(context, request, &records, is_endorsed, decay)?;
     let (bucket, own_price, reserve_msat) =
         channel.price_forward(is_endorsed, rank, pending.sum_usage_through(rank_classes))?;
@@ -143,7 +148,8 @@ fn cover_price(
 
     // Anyone can stall a pair of honest forwarders, and only a fulfill ends the stall, so low prices must pass it.
     let is_small = is_endorsed && compute_collateral_msat(1.0) <= SMALL_COLLATERAL_SHARE * reputation_msat;
-    let stall = if is_small || (is_endorsed && base_cost <= NEWCOMER_ALLOWANCE) { 1.0 } else { records.stall };
+    let stall =
+        if is_small || (is_endorsed && base_cost <= NEWCOMER_ALLOWANCE) { 1.0 } else { records.collateral_stall };
     let (collateral_msat, passed_price) = (compute_collateral_msat(stall), compute_passed_price(stall));
     // The allowances of enough identities add up to any reputation.
     if !is_small {

@@ -37,14 +37,13 @@ const CONGESTION_SHARE: f64 = 0.5;
 const NEARLY_FULL_SHARE: f64 = 0.15;
 
 /// The allowance that a slot costs, and the smallest amount, when half of that reserve is in use.
-const ALLOWANCE_PER_SLOT: f64 = 2.5;
-const ALLOWANCE_PER_AMOUNT: f64 = 5.0;
-/// The further allowance that the whole liquidity reserve would cost at that level.
+const ALLOWANCE_PER_SLOT: f64 = 1.0;
+const ALLOWANCE_PER_AMOUNT: f64 = 2.5;
+/// The further allowance that the whole reserve of slots, and that of liquidity, would cost at that level.
+const ALLOWANCE_PER_SLOT_RESERVE: f64 = 27.0;
 const ALLOWANCE_PER_RESERVE: f64 = 128.0;
 /// Slots cost less collateral than liquidity, where one HTLC can spend all of a reputation before its pair stalls.
 const SLOT_COLLATERAL_FACTOR: f64 = 0.5;
-/// An unendorsed HTLC forfeits its collateral only if it fails, so it locks more.
-const UNENDORSED_COLLATERAL_FACTOR: f64 = 4.0;
 /// The discount for a sender within its fair share of what is free. It ends at this multiple of that share.
 const MAX_RANK_DISCOUNT: f64 = 4.0;
 
@@ -111,8 +110,8 @@ impl Capacity {
         if !self.is_routine(rank) {
             return price;
         }
-        // A routine load can reach the channel's limit, so new receivers get only half of the deviations.
-        let is_nominal = self.used + self.required <= self.usual.midpoint(self.routine_limit);
+        // A routine load can reach the channel's limit, so new receivers get only a quarter of the deviations.
+        let is_nominal = self.used + self.required <= self.usual + (self.routine_limit - self.usual) / 4.0;
         Price {
             allowance: if is_nominal { price.allowance.min(NOMINAL_ALLOWANCE) } else { price.allowance },
             collateral: price.collateral.min(ROUTINE_COLLATERAL * self.required / self.usual),
@@ -165,7 +164,7 @@ impl Channel<'_> {
             usual,
             routine_limit: usual + trust * ROUTINE_DEVIATION_COUNT * usual.sqrt(),
             allowance_per_htlc: ALLOWANCE_PER_SLOT,
-            allowance_per_reserve: 0.0,
+            allowance_per_reserve: ALLOWANCE_PER_SLOT_RESERVE,
             collateral_factor: SLOT_COLLATERAL_FACTOR,
         }
     }
@@ -233,9 +232,8 @@ impl Channel<'_> {
             .max(compute_share(limit_msat, config.general_liquidity_percent, usage.amount_msat, request.amount_msat))
     }
 
-    fn scale_price(&self, price: Price, is_endorsed: bool) -> Price {
-        let risk_factor =
-            compute_expiry_factor(self.request) * if is_endorsed { 1.0 } else { UNENDORSED_COLLATERAL_FACTOR };
+    fn scale_price(&self, price: Price) -> Price {
+        let risk_factor = compute_expiry_factor(self.request);
         Price {
             allowance: price.allowance * f64::from(self.config.allowance_price_percent.max(1)) / 100.0,
             collateral: price.collateral * risk_factor * f64::from(self.config.collateral_price_percent.max(1)) / 100.0,
@@ -246,7 +244,7 @@ impl Channel<'_> {
     pub fn price_own_payment(&self) -> (Bucket, Price) {
         let (slots, is_endorsed) = (self.describe_slots(), self.request.is_endorsed);
         let bucket = if slots.is_scarce() { select_reserve_bucket(is_endorsed) } else { Bucket::General };
-        (bucket, self.scale_price(slots.compute_price(MAX_ROUTINE_RANK * slots.limit), is_endorsed))
+        (bucket, self.scale_price(slots.compute_price(MAX_ROUTINE_RANK * slots.limit)))
     }
 
     /// Also returns the part of the amount that lies in the reserve.
@@ -263,8 +261,7 @@ impl Channel<'_> {
             return Ok((Bucket::General, Price::default(), 0));
         }
         self.check_hold(hold_limit_msat)?;
-        let price =
-            self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)), is_endorsed);
+        let price = self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)));
         let (slot_limits, limits_msat) =
             (slots.compute_hard_limits(rank.slots), liquidity.compute_hard_limits(rank.liquidity));
         let [congestion_limit, pair_limit] =

@@ -330,3 +330,18 @@ fn large_holds_do_not_use_up_the_standing_of_a_forwarder() {
     let htlc = network.add_htlc(network.get_customer_route(), &build_request()).unwrap();
     assert!(htlc.iter().all(|(_, grant)| grant.is_endorsed));
 }
+
+#[test]
+fn prepaid_pair_that_settles_beside_each_hold_leaves_slots_for_a_small_receiver() {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+    let small_route = Route { receiver_id: 300, ..network.get_customer_route() };
+    network.settle_payments(route, CUSTOMER_PAYMENT_COUNT);
+    network.settle_payments(small_route, 1);
+    let mut held_count = 0;
+    while held_count < 483 && network.add_htlc(route, &build_request()).is_ok() {
+        held_count += 1;
+        _ = network.settle_payment(route);
+    }
+    assert_eq!(network.settle_payment(small_route), Ok(()), "held_count {held_count}");
+}
