@@ -11,7 +11,7 @@ it: unsettled HTLCs count in their pair's slot rank, and an HTLC needs as many f
 the HTLC, so a later hop also tells a hub's customers from its withholders.
 
 **Tests.** `crates/sim/tests/sim/withheld_settles.rs`, `settles_that_a_sender_withholds_cost_no_forwarder_its_standing`, and the suite's
-`ignored-fulfills`. They were not run without the fix.
+`ignored-fulfills`. Only the second was run without the fix, and failed.
 
 **Cost.** A sender with a high rank is refused from 2,048 HTLCs in a proof, not 3,072.
 

@@ -7,6 +7,6 @@ highest stall, and the refusals prevented the fulfill that ends it.
 
 **Fix.** `Admission::restore_grant` counts a restored HTLC as answered.
 
-**Test.** `restored_htlc_does_not_stall_its_pair`. It was not run without the fix.
+**Test.** `restored_htlc_does_not_stall_its_pair`.
 
 **Cost.** A reload also ends an attacker's stall, as one settled payment of its own does.

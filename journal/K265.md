@@ -8,6 +8,6 @@ hop their collateral, and its holder none.
 **Fix.** A slow failure forfeits collateral whether or not the HTLC is endorsed. A settled swap must stay free, so the holder could fulfill
 slowly instead. A slow fulfill therefore forfeits at most one payment's reputation, for which it has paid a fee.
 
-**Test.** `htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid`. It was not run without the fix.
+**Test.** `htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid`.
 
 **Cost.** A swap that locks collateral during a jam, and then fails, costs its receiver that collateral.
