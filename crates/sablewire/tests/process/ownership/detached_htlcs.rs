@@ -53,7 +53,7 @@ impl Route {
         assert_eq!(self.testbed.get_account(&self.forwarder)["balance_msat"], 0);
     }
 
-    /// Kills every node as the sender reports `payment_count` payments as settled. The sender returns last, once the
+    /// Kills every node as the sender decides to pay `payment_count` payments. The sender returns last, once the
     /// receiver's HTLCs are detached.
     fn settle_late(&mut self, payment_count: usize) -> Vec<TestInvoice> {
         let Self { sender, forwarder, receiver, testbed, .. } = self;
@@ -76,7 +76,7 @@ impl Route {
         receiver.kill_process();
         forwarder.pause_process();
         sender.resume_process();
-        invoices.iter().for_each(|invoice| assert_status(&sender.wait_for_payment(invoice), "settled"));
+        wait_until("the sender has signed every settle", || sender.get("/v1/getinfo")["pending_htlc_count"] == 0);
         sender.kill_process();
         forwarder.kill_process();
 
@@ -88,6 +88,7 @@ impl Route {
         wait_until("the HTLCs are detached", || receiver.get("/v1/getinfo")["pending_htlc_count"] == 0);
         assert_status(&receiver.get_invoice(&invoices[0]), "accepted");
         sender.restart();
+        invoices.iter().for_each(|invoice| assert_status(&sender.wait_for_payment(invoice), "settled"));
         invoices
     }
 
