@@ -10,6 +10,7 @@ late settle if it names a paid incoming HTLC. The tag of an add names none, and 
 
 **Tests.** `settle_reaches_an_htlc_that_a_lost_period_has_detached` and `payee_cannot_present_a_settled_htlc_as_detached`, in the simulator. They were not run without the fix.
 The checker's exception now also needs a data loss of the payee. Since [K20](K20.md), the script's schedule creates no late settle.
+A settle that arrives after the payee's query repeats the request at once: in seed 701029528 of `e02685c` the network looked drained before the next query.
 
 **Cost.** 16 bytes for each detachment, and two kinds of message in wire version 4.
 

@@ -13,9 +13,25 @@ use crate::{
 };
 
 impl Switch {
-    pub(super) fn query_detachment_tags(&mut self, scid: Scid, ids: Vec<HtlcId>) {
-        if !ids.is_empty() && !self.state.recovery.orphan_settles().is_empty() {
-            let (peer, message) = (self.state.links.get(scid).peer(), PeerMessage::QueryDetachmentTags { scid, ids });
+    /// Handles the payee's query for `ids`, which a lost period may have detached.
+    pub(super) fn handle_lost_detachments(&mut self, scid: Scid, ids: Vec<HtlcId>) {
+        if !ids.is_empty() {
+            self.lost_detachments.insert(scid, ids.clone());
+            self.query_detachment_tags(scid, ids);
+        }
+    }
+
+    /// Spares a new orphan settle the wait for the payees' next queries.
+    pub(super) fn repeat_detachment_queries(&mut self) {
+        for (scid, ids) in std::mem::take(&mut self.lost_detachments) {
+            self.query_detachment_tags(scid, ids);
+        }
+    }
+
+    fn query_detachment_tags(&mut self, scid: Scid, ids: Vec<HtlcId>) {
+        let peer = self.state.links.get(scid).peer();
+        if self.state.links.find_connection_mut(&peer).is_some() && !self.state.recovery.orphan_settles().is_empty() {
+            let message = PeerMessage::QueryDetachmentTags { scid, ids };
             self.context.outbox.push_immediate(Output::Message { peer, message });
         }
     }

@@ -37,7 +37,7 @@ pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;
 use sablewire_archive::Directory;
-use sablewire_proto::{InstanceId, NodeId, Scid, crypto::Keyring};
+use sablewire_proto::{HtlcId, InstanceId, NodeId, Scid, crypto::Keyring};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
@@ -86,6 +86,8 @@ pub struct Switch {
     own_registrations: ledger::Registrations,
     /// When the payer of each detached incoming HTLC said that it will not pay.
     notice_times: BTreeMap<HtlcKey, NodeTime>,
+    /// The HTLCs from a lost period in the last query of each payee.
+    lost_detachments: BTreeMap<Scid, Vec<HtlcId>>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
@@ -155,6 +157,7 @@ impl Switch {
             carriers: CarrierTable::default(),
             own_registrations: Default::default(),
             notice_times: BTreeMap::new(),
+            lost_detachments: BTreeMap::new(),
             predecessor_deadline: None,
             takeover_forwards: None,
             connection_stalls: BTreeMap::new(),

@@ -51,7 +51,7 @@ impl Switch {
         ids.truncate(MAX_PROOF_HTLC_COUNT);
         ids.retain(|&id| is_complete && self.state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
         let (lost_ids, ids): (Vec<_>, _) = ids.into_iter().partition(|id| *id < first_id);
-        self.query_detachment_tags(scid, lost_ids);
+        self.handle_lost_detachments(scid, lost_ids);
         let (context, link) = (&mut self.context, self.state.links.get(scid));
         if !ids.is_empty() {
             context

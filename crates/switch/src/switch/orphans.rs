@@ -44,6 +44,7 @@ impl Switch {
         state.recovery.add_orphan_settle(scid, context.tag_keys.identify_incoming(scid, &settle.to_htlc()), settle);
         context.schedule_after(Task::FinishRecovery, 0);
         self.wake_outgoing_orphans(settle.opening.compute_lock_hash());
+        self.repeat_detachment_queries();
     }
 
     /// Stores the decision to pay the forward `key`, which a rebuild is about to delete, as an orphan settle. The lost period
