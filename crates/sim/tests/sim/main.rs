@@ -12,6 +12,7 @@ mod hidden_data_loss;
 mod invoices;
 mod jamming;
 mod known_issues;
+mod known_recovery_issues;
 mod late_settles;
 mod ledger_commands;
 mod ledger_data_loss;
