@@ -6,6 +6,8 @@ lists them for users. Most arguments below have one form: two histories look the
 They assume the product's ground rules. A node has one disk and no trusted third party, a payment needs no ledger transaction,
 and a forwarder must not lose funds. Where only a rule of that kind prevents a fix, the entry says so.
 
+This is the state of 0.3.0. [K1](K1.md), [K27](K27.md) and [K28](K28.md) have since narrowed or removed rows 1, 8 and 9.
+
 Most rows are not impossibilities. A **trade-off** has a known remedy whose cost we declined. An **unfixed defect** gives a wrong
 result or misplaces funds, and has no argument that it must. The rows are in the order of the protocol's table.
 

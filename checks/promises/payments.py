@@ -50,6 +50,7 @@ class Payment:
             amount_msat=self.invoice_fields["amount_msat"],
             payment_hash=self.invoice_fields["payment_hash"],
             expiry_tick=self.request["expiry_tick"],
+            has_plain_lock=payment_class == "swap" or self.invoice_fields["lock_kind"] == "plain",
         )
 
     def start_payment(self) -> None:

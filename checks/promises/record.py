@@ -41,8 +41,15 @@ class Checkpoint:
         return self.payments.get(intent["key"], [absent_payment])[0]
 
     def count_attempts(self, intent: JsonObject) -> int:
-        repeat = self.repeats.get(intent["key"], {})
-        return int(self.get_payment(intent)["attempt_count"] + repeat.get("attempt_count", 0))
+        """Count the first hops. The single attempt with a plain lock has a reservation, and then at most one more."""
+        views = [self.get_payment(intent), *filter(None, [self.repeats.get(intent["key"])])]
+        attempt_count: int = sum(view["attempt_count"] for view in views)
+        if not intent["has_plain_lock"]:
+            return attempt_count
+        fee_msat = compute_hops(intent["route"], intent["amount_msat"])[0].upfront_msat
+        return attempt_count + sum(
+            1 for view in views if view["status"] == "settled" or view["upfront_fee_msat"] > fee_msat
+        )
 
     def is_settled(self, intent: JsonObject) -> bool:
         return bool(self.get_payment(intent)["status"] == "settled")

@@ -2,11 +2,12 @@
 //!
 //! An *attempt lock* commits to the payment hash and to a secret that only the sender and the receiver know, so no other
 //! payment can open it. A *plain lock* is the payment hash itself, which lets one registration pay both legs of a swap.
+//! It would also pay a second payer's HTLC, so a sender uses it only under a [`Reservation`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptSecret, LockHash, PaymentHash, Preimage};
+use crate::{AttemptSecret, LockHash, PayerId, PaymentHash, Preimage, Tick};
 
 /// Starts every attempt lock. Without it, a receiver could present an attempt lock as the hash of a swap, and be paid
 /// without revealing a SHA-256 preimage of that hash.
@@ -19,6 +20,13 @@ pub enum LockKind {
     #[default]
     Plain,
     Attempt,
+}
+
+/// One payer's exclusive right to pay an invoice with a plain lock, by HTLCs that expire no later than `expiry`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reservation {
+    pub payer_id: PayerId,
+    pub expiry: Tick,
 }
 
 /// What a fulfill, a settle or a registration shows.

@@ -127,6 +127,10 @@ define_bytes!(
     AttemptSecret, 16
 );
 define_bytes!(
+    /// Distinguishes the payers of one invoice, and identifies none of them.
+    PayerId, 16
+);
+define_bytes!(
     /// Shows the receiver that the sender has read the invoice, so that forwarders cannot probe for the receiver.
     PaymentSecret, 16
 );

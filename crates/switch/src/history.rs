@@ -372,7 +372,7 @@ mod tests {
                 description: String::new(),
                 lock_kind: LockKind::Plain,
             },
-            lock_kind: LockKind::Plain,
+            lock_terms: LockKind::Plain.into(),
             preimage: None,
             hold_action: HoldAction::Wait,
             state,

@@ -31,6 +31,8 @@ impl Downtime {
 
 pub(crate) struct TickClock {
     pub tick_ms: u64,
+    /// Of the ledger's last answer. Unlike the estimates, it never overtakes a paused ledger.
+    pub confirmed_tick: Tick,
     /// The ledger's time, in ms since tick 0, at `reference_time`.
     ledger_ms: u64,
     reference_time: NodeTime,
@@ -48,6 +50,7 @@ impl TickClock {
     pub fn new() -> Self {
         Self {
             tick_ms: 1,
+            confirmed_tick: Tick(0),
             ledger_ms: 0,
             reference_time: NodeTime(0),
             is_running: false,
@@ -139,6 +142,7 @@ impl TickClock {
 
     /// Corrects the estimate with an answer that the ledger gave at `tick`, between `requested_at` and `now`.
     pub fn observe_tick(&mut self, tick: Tick, requested_at: NodeTime, now: NodeTime) {
+        self.confirmed_tick = tick;
         let earliest_ms = self.to_ms(tick.0);
         // Half a tick, so that a query that came too early is repeated no sooner than half a tick later.
         let latest_ms = earliest_ms.saturating_add(now.ms_since(requested_at) + self.tick_ms / 2);

@@ -39,12 +39,15 @@ pub enum FailureCode {
     InvoiceAlreadyPaid,
     /// The receiver has lost data, and another HTLC may have paid the invoice.
     InvoiceOutcomeUnknown,
-    /// The receiver has accepted another HTLC for the invoice, whose result is still open.
+    /// The receiver has accepted another HTLC for the invoice, whose result is still open, or has reserved it for
+    /// another payer.
     InvoicePaymentPending,
     /// The forwarder's incoming channel or peer is at a limit.
     IncomingChannelCongested,
     /// The forwarder is closing its incoming channel.
     IncomingChannelClosing,
+    /// The receiver has granted the reservation that the HTLC requested. For any other HTLC it is a rejection.
+    InvoiceReserved,
 }
 
 impl FailureCode {
@@ -61,7 +64,7 @@ impl FailureCode {
             Self::ExpiryOutOfRange => "expiry_out_of_range",
             Self::OnionReplayed => "onion_replayed",
             Self::Expired => "expired",
-            Self::PaymentRejected => "payment_rejected",
+            Self::PaymentRejected | Self::InvoiceReserved => "payment_rejected",
             Self::InvoiceAlreadyPaid => "invoice_already_paid",
             Self::InvoiceOutcomeUnknown => "invoice_outcome_unknown",
             Self::InvoicePaymentPending => "invoice_payment_pending",

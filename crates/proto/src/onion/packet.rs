@@ -9,6 +9,7 @@ use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
 use crate::{
     AttemptSecret, LockHash, Msat, OnionKey, PaymentHash, PaymentSecret, Scid, Tick,
     crypto::{Keyring, SharedSecret},
+    lock::Reservation,
 };
 
 const KEY_BYTES: usize = 32;
@@ -34,6 +35,8 @@ pub enum HopPayload {
         /// Meaningless for a plain lock.
         attempt_secret: AttemptSecret,
     },
+    /// Requests `reservation`. The HTLC has an attempt lock whose secret nobody receives, so it always fails.
+    Reserve { payment_secret: PaymentSecret, payment_hash: PaymentHash, reservation: Reservation },
 }
 
 /// An ephemeral key, a MAC of the body, and the encrypted body.
@@ -44,7 +47,7 @@ pub struct OnionPacket(pub Arc<[u8; PACKET_BYTES]>);
 pub struct PeeledOnion {
     pub secret: HopSecret,
     pub payload: HopPayload,
-    /// Meaningless if `payload` is [`HopPayload::Receive`].
+    /// Meaningless unless `payload` is [`HopPayload::Forward`].
     pub next_packet: OnionPacket,
 }
 

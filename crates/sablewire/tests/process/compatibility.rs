@@ -89,7 +89,9 @@ fn assert_stored_htlcs_resolve(format_version: u32) {
     network.wait_until_drained();
 
     let received_msat = 3 * AMOUNT_MSAT;
-    let fee_msat = 3 * SUCCESS_FEE_MSAT + 2 * UPFRONT_FEE_MSAT + 2 * HELD_UPFRONT_FEE_MSAT;
+    // The open invoice of format 1 has a plain lock.
+    let reservation_count = u64::from(format_version == 1);
+    let fee_msat = 3 * SUCCESS_FEE_MSAT + (2 + reservation_count) * UPFRONT_FEE_MSAT + 2 * HELD_UPFRONT_FEE_MSAT;
     let total = &bob.get("/v1/fees")["total"];
     assert_eq!(get_integer(total, "/success_fee_msat") + get_integer(total, "/upfront_fee_msat"), fee_msat);
     for scid in &network.scids {

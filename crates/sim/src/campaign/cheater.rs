@@ -3,14 +3,13 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use rand::{Rng, seq::IndexedRandom};
-use sablewire_api::PaymentOptions;
+use sablewire_api::{InvoiceRequest, PaymentOptions};
 use sablewire_proto::{
-    HtlcId, LockHash, MAX_AMOUNT, Msat, PaymentHash, PaymentSecret, Preimage, Scid, Side, Tick, Timestamp,
+    HtlcId, LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Side, Tick,
     channel::Channel,
     crypto::Signable,
-    invoice::Invoice,
     ledger::{Claim, CloseReason, LedgerEvent, LedgerRequest, Operation, RecentUpdates, Transaction},
-    lock::{LockKind, Opening},
+    lock::Opening,
     onion::OnionPacket,
     proof::{ChannelEvidence, DirectionEvidence, Htlc, SettledHtlc, Signed},
     wire::{PeerMessage, Removal, RemovalKind, Update},
@@ -305,22 +304,21 @@ impl Cheater {
 /// Makes `node` send `peer` an add with the hash of `htlc`, and an amount, an expiry and an upfront fee that cover it.
 fn send_payment_for_replay(world: &mut World, node: NodeIndex, peer: NodeIndex, htlc: Htlc) {
     let [peer_id, node_id] = [peer, node].map(|index| world.plan.node_ids[index as usize]);
-    let invoice = Invoice {
-        receiver: node_id,
-        payment_hash: PaymentHash(htlc.lock.hash.0),
-        payment_secret: PaymentSecret([0; 16]),
-        amount_msat: htlc.amount + Msat(1),
-        created_at_ms: Timestamp(0),
-        expires_at_ms: Timestamp(u64::MAX),
-        hold_ms: 0,
-        description: String::new(),
-        lock_kind: LockKind::Plain,
-    };
+    let payment_hash = PaymentHash(htlc.lock.hash.0);
     let options = PaymentOptions {
         fee_limit_msat: Some(MAX_AMOUNT),
         expiry_tick: Some(htlc.lock.expiry),
         route: Some([peer_id, node_id].repeat(3)),
         ..PaymentOptions::default()
     };
-    world.execute_command(node, |switch| switch.send_payment(invoice, options));
+    world.execute_command(node, |switch| {
+        // The invoice grants the reservation without which the node sends no plain lock.
+        let request = InvoiceRequest {
+            amount_msat: htlc.amount + Msat(1),
+            payment_hash: Some(payment_hash),
+            ..InvoiceRequest::default()
+        };
+        let invoice = switch.create_invoice(request)?.invoice;
+        switch.send_payment(invoice, options)
+    });
 }

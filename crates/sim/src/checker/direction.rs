@@ -37,16 +37,17 @@ fn peel_next_scid(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPa
     world.get_ledger_state().get_channel(scid).map(|channel| channel.scid)
 }
 
-fn peel_next_expiry(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<Tick> {
-    let payload = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?.payload;
-    if let HopPayload::Forward { expiry, .. } = payload { Some(expiry) } else { None }
-}
-
-/// Returns the hash of the invoice at the end of the route in `packet`.
-fn peel_payment_hash(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPacket) -> Option<PaymentHash> {
+/// Returns the hash of the invoice at the end of the route in `packet`, and whether it only requests a reservation.
+fn peel_payment_hash(
+    world: &World,
+    payee: NodeIndex,
+    htlc: &Htlc,
+    packet: &OnionPacket,
+) -> Option<(PaymentHash, bool)> {
     let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
     match peeled.payload {
-        HopPayload::Receive { payment_hash, .. } => Some(payment_hash),
+        HopPayload::Receive { payment_hash, .. } => Some((payment_hash, false)),
+        HopPayload::Reserve { payment_hash, .. } => Some((payment_hash, true)),
         HopPayload::Forward { scid, .. } => {
             let ends = world.get_ledger_state().get_channel(scid)?.nodes;
             let next_payee = world
@@ -62,12 +63,12 @@ pub struct HtlcRecord {
     pub htlc: Htlc,
     /// `None` if the onion is invalid.
     pub payment_hash: Option<PaymentHash>,
+    pub is_reservation: bool,
     pub upfront_fee: Msat,
     pub onion_id: OnionId,
     /// `None` at the last hop.
     pub next_onion_id: Option<OnionId>,
     pub next_scid: Option<Scid>,
-    pub next_expiry: Option<Tick>,
     /// The onion of the last transmission before the payee stored the add.
     pub sent_onion_id: OnionId,
     pub added_at_ms: u64,
@@ -317,16 +318,17 @@ impl Direction {
         }
         for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
             self.pending_indices.insert(self.htlcs.len());
+            let request = peel_payment_hash(world, self.payee, &add.htlc, &routing.onion);
             self.htlcs.push(HtlcRecord {
                 is_acknowledgement_lost: false,
                 follows_lost_adoption: false,
                 htlc: add.htlc,
-                payment_hash: peel_payment_hash(world, self.payee, &add.htlc, &routing.onion),
+                payment_hash: request.map(|(payment_hash, _)| payment_hash),
+                is_reservation: matches!(request, Some((_, true))),
                 upfront_fee: add.upfront_fee,
                 onion_id: get_onion_id(&routing.onion),
                 next_onion_id: peel_next_onion_id(world, self.payee, &add.htlc, &routing.onion),
                 next_scid: peel_next_scid(world, self.payee, &add.htlc, &routing.onion),
-                next_expiry: peel_next_expiry(world, self.payee, &add.htlc, &routing.onion),
                 sent_onion_id: get_onion_id(&routing.onion),
                 added_at_ms: world.now_ms(),
                 add_sequence: header.sequence,

@@ -1,7 +1,5 @@
-//! Every exception to promises 7 and 8, one for each row of the limits in docs/protocol.md. Apart from a shared plain lock,
-//! each needs a lost disk or a cheater. journal/remaining-exceptions.md says why each remains.
-
-use std::collections::BTreeSet;
+//! Every exception to promises 7 and 8, from the limits in docs/protocol.md.
+//! Each needs a lost disk or a cheater. journal/remaining-exceptions.md says why each remains.
 
 use sablewire_proto::{
     PaymentHash,
@@ -11,7 +9,7 @@ use sablewire_proto::{
 use sablewire_scenario::NodeIndex;
 
 use super::{Checker, Direction, HtlcRecord, RECONNECT_MARGIN_MS};
-use crate::{LEDGER, World};
+use crate::World;
 
 pub(super) type Hop<'a> = (&'a Direction, &'a HtlcRecord);
 
@@ -44,46 +42,12 @@ impl Checker {
             && self.list_route(hop).iter().any(|(direction, _)| !self.is_honest(direction.payee))
     }
 
-    /// Returns whether `hop` can have been paid because a cheater, or another payment, registered its plain lock. Without
-    /// a cheater, an outage, a force-close or a lost disk on its route must have delayed the release.
+    /// Returns whether `hop` can have been paid because a cheater registered its plain lock.
     pub(super) fn may_have_foreign_registration(&self, world: &World, hop @ (_, record): Hop) -> bool {
-        let (hash, route) = (record.htlc.lock.hash, self.list_route(hop));
-        // A sender that has lost its disk can be its own second payer.
-        let count_payers = || {
-            let records = self.list_htlcs().map(|(_, record)| record).filter(|record| record.htlc.lock.hash == hash);
-            let payments = records.filter_map(|record| self.payments_by_onion.get(&record.onion_id));
-            payments.map(|id| (id.sender, self.has_lost_data(id.sender).then_some(id))).collect::<BTreeSet<_>>().len()
-        };
-        let pending_ms = route[0].1.added_at_ms..=route[0].1.removed_at_ms.unwrap_or(u64::MAX);
-        let expiries = route.iter().flat_map(|(_, record)| [Some(record.htlc.lock.expiry), record.next_expiry]);
-        let expiry_times_ms = expiries.filter_map(|expiry| self.tick_times_ms.get(&expiry?));
-        let has_outage = |(direction, record): &Hop| {
-            let is_last_hop = self.find_htlcs(record.next_onion_id).next().is_none();
-            let is_held = is_last_hop
-                && record.released_at_tick.is_none_or(|tick| tick.saturating_add(2) >= record.htlc.lock.expiry);
-            // After a restart, a retransmitted add waits until a session or the payout has verified its next channel.
-            let awaited_direction = self.directions.values().find(|next| {
-                is_last_hop
-                    && (Some(next.scid), next.payer) == (record.next_scid, direction.payee)
-                    && self.outages.iter().any(|(node, _)| *node == direction.payee)
-            });
-            let covers_expiry = self.outages.iter().any(|(node, period_ms)| {
-                let start_ms = period_ms.start().saturating_sub(RECONNECT_MARGIN_MS);
-                let period_ms = start_ms..=period_ms.end() + world.config.lease_ms + RECONNECT_MARGIN_MS;
-                ([direction.payer, direction.payee, LEDGER].contains(node)
-                    || awaited_direction.is_some_and(|next| next.payee == *node))
-                    && expiry_times_ms.clone().any(|time_ms| period_ms.contains(time_ms))
-            });
-            covers_expiry
-                || awaited_direction.is_some_and(|next| is_held && !next.submitted_evidence.is_empty())
-                // A rebuild also adopts the adds from after the loss, without their onions, and holds them until the expiry.
-                || (is_held && self.has_lost_writes(direction.payee, 0..=*pending_ms.end()))
-                || direction.submitted_evidence.iter().any(|copy| copy.proof.htlcs.contains(&record.htlc))
-                || [direction.payer, direction.payee].iter().any(|node| self.has_lost_writes(*node, pending_ms.clone()))
-        };
+        let hash = record.htlc.lock.hash;
         hash.kind() == LockKind::Plain
-            && route[0].1.is_registered_in_time(world)
-            && (self.cheater_locks.contains(&hash) || (count_payers() > 1 && route.iter().any(has_outage)))
+            && self.cheater_locks.contains(&hash)
+            && self.list_route(hop)[0].1.is_registered_in_time(world)
     }
 
     /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.

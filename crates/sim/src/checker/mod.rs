@@ -146,8 +146,6 @@ pub(crate) struct Checker {
     used_carrier_locks: BTreeSet<LockHash>,
     /// The nodes that pay one leg of a swap because they have accepted the other.
     swaps: Vec<(NodeIndex, PaymentHash)>,
-    /// The faults of each node and of the ledger.
-    outages: Vec<(NodeIndex, RangeInclusive<u64>)>,
     tick_times_ms: BTreeMap<Tick, u64>,
     has_long_outage: bool,
 }
@@ -262,10 +260,6 @@ impl Checker {
 
     pub fn record_restored_write(&mut self, node: NodeIndex, time_ms: u64) {
         self.nodes[node as usize].restored_write_times_ms.push(time_ms);
-    }
-
-    pub fn record_outage(&mut self, node: NodeIndex, period_ms: RangeInclusive<u64>) {
-        self.outages.push((node, period_ms));
     }
 
     fn is_honest(&self, node: NodeIndex) -> bool {

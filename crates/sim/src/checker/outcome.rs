@@ -6,6 +6,7 @@ use sablewire_api::{ChannelState, ForwardStatus, InvoiceStatus, PaymentStatus};
 use sablewire_proto::{
     Msat, PaymentHash, Scid, Side,
     ledger::{ChannelRecord, ChannelStatus},
+    lock::LockKind,
 };
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
@@ -217,7 +218,8 @@ impl Checker {
         for (direction, record) in self.list_htlcs() {
             if let Some(payment_hash) = record.payment_hash.filter(|_| !forwarded_onions.contains(&record.onion_id)) {
                 let sums = sent.entry((direction.payer, payment_hash)).or_default();
-                sums.attempt_count += 1;
+                // A plain lock continues the attempt of its reservation.
+                sums.attempt_count += u32::from(record.htlc.lock.hash.kind() == LockKind::Attempt);
                 sums.upfront_fee += record.upfront_fee;
                 if record.is_paid {
                     sums.paid_amount += record.htlc.amount;

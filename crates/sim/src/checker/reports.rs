@@ -178,8 +178,13 @@ impl Checker {
                     || (self.nodes[node as usize].is_loss_hidden
                         && self.has_repeated_unknowingly(node, view.payment_hash)))
                     && own_attempts.clone().any(|hop| hop.1.is_released && hop.1.is_registered_in_time(world));
-                let is_unrecorded =
-                    self.may_contradict_itself(node) && own_attempts.clone().count() < view.attempt_count as usize;
+                let is_unrecorded = self.may_contradict_itself(node)
+                    && (own_attempts.clone().filter(|hop| hop.1.htlc.lock.hash.kind() == LockKind::Attempt).count()
+                        < view.attempt_count as usize
+                        || own_attempts
+                            .clone()
+                            .max_by_key(|hop| hop.1.added_at_ms)
+                            .is_some_and(|hop| hop.1.is_reservation));
                 ensure!(
                     paid_count > 0 || is_unrecorded || is_release_hidden || own_attempts.any(is_excused),
                     "settled payment is paid",

@@ -1,5 +1,6 @@
 //! The check that a swap has both legs or neither.
 
+use sablewire_proto::lock::LockKind;
 use sablewire_scenario::NodeIndex;
 
 use super::{CheckResult, Checker, exceptions::Hop};
@@ -42,6 +43,7 @@ impl Checker {
             // A sender that has lost data can add its leg repeatedly. The accepted HTLC precedes `outgoing`, and outlasts
             // the refused ones.
             let incoming = list_hops()
+                .filter(|(_, record)| record.htlc.lock.hash.kind() == LockKind::Plain)
                 .filter(|(direction, record)| direction.payee == node && record.next_onion_id.is_none())
                 .max_by_key(|(_, record)| {
                     let is_earlier = outgoing.is_some_and(|(_, outgoing)| record.added_at_ms <= outgoing.added_at_ms);

@@ -26,7 +26,7 @@ impl World {
     /// Like [`Self::inject_fault`], but replaces no disk.
     pub fn inject_host_fault(&mut self, host: HostId, action: FaultAction, duration_ms: u64) {
         self.trace_event(format_args!("{action:?} of {host} for {duration_ms} ms"));
-        self.record_fault(host.node, duration_ms);
+        self.fault_count += 1;
         *self.get_host_mut(host).get_fault_count_mut(action) += 1;
         match action {
             FaultAction::Pause => {}
@@ -39,12 +39,6 @@ impl World {
             *world.get_host_mut(host).get_fault_count_mut(action) -= 1;
             world.start_host(host);
         });
-    }
-
-    pub(super) fn record_fault(&mut self, node: NodeIndex, duration_ms: u64) {
-        let now_ms = self.now_ms();
-        self.fault_count += 1;
-        self.checker.iter_mut().for_each(|checker| checker.record_outage(node, now_ms..=now_ms + duration_ms));
     }
 
     pub(super) fn kill_host(&mut self, host: HostId, action: FaultAction) {

@@ -82,11 +82,7 @@ impl World {
     /// Like [`Self::partition_hosts`], for either machine of a node.
     pub fn partition_machines(&mut self, first: HostId, second: HostId, duration_ms: u64) {
         self.trace_event(format_args!("partition of {first} and {second} for {duration_ms} ms"));
-        self.record_fault(first.node.min(second.node), duration_ms);
-        let (other_node, now_ms) = (first.node.max(second.node), self.now_ms());
-        if let Some(checker) = self.checker.as_mut().filter(|_| other_node != LEDGER) {
-            checker.record_outage(other_node, now_ms..=now_ms + duration_ms);
-        }
+        self.fault_count += 1;
         self.get_connection_mut(first, second).partition_count += 1;
         self.break_connection(first, second);
         self.schedule_action(duration_ms, move |world| {

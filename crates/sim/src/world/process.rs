@@ -147,7 +147,7 @@ impl World {
     /// Steps the wall clock of a node, which keeps the step across restarts.
     pub fn step_wall_clock(&mut self, node: NodeIndex, step_ms: i64) {
         self.trace_event(format_args!("wall clock step of {node} by {step_ms} ms"));
-        self.record_fault(node, 0);
+        self.fault_count += 1;
         self.nodes[node as usize].machines.iter_mut().for_each(|machine| machine.wall_offset_ms += step_ms);
         self.checker.iter_mut().for_each(|checker| checker.record_clock_step(node, step_ms));
     }
@@ -155,7 +155,7 @@ impl World {
     /// Moves both clocks of a running node forward, as a suspend does.
     pub fn advance_clock(&mut self, node: NodeIndex, step_ms: u64) {
         self.trace_event(format_args!("clock step of {node} by {step_ms} ms"));
-        self.record_fault(node, step_ms);
+        self.fault_count += 1;
         if let Some(process) = &mut self.get_machine_mut(self.get_primary(node)).process {
             process.clock.origin_ms += step_ms;
         }

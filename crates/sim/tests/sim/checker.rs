@@ -1,38 +1,11 @@
 //! The checker must report what its exceptions do not cover. A message that is dropped without a fault acts as a bug.
 
-use sablewire_api::{
-    HoldAction::{Settle, Wait},
-    PaymentStatus,
-};
-use sablewire_proto::{Tick, ledger::LedgerRequest, wire::PeerMessage};
+use sablewire_api::HoldAction::Settle;
+use sablewire_proto::ledger::LedgerRequest;
 use sablewire_scenario::FaultAction::{EmptyDisk, StaleDisk};
 use sablewire_sim::Payload;
 
 use crate::support::*;
-
-#[test]
-fn second_payer_may_be_charged_only_in_an_outage() {
-    for (has_outage, expected) in [(true, None), (false, Some("atomicity"))] {
-        let mut world = start_network(&[[A, B], [B, C], [D, C]], |_| {});
-        let invoice = create_swap_invoice(&mut world, C, Wait);
-        capture_messages(&mut world, |envelope| {
-            matches!(
-                (envelope.target, &envelope.payload),
-                (A, Payload::Peer(PeerMessage::Release { .. })) | (D, Payload::Peer(PeerMessage::Fulfill { .. }))
-            )
-        });
-        for path in [&[D, C][..], &[A, B, C]] {
-            pay_invoice(&mut world, path, &invoice, Some(Tick(200)));
-            world.run_for(1000);
-        }
-        if has_outage {
-            world.partition_hosts(A, B, 300 * TICK_MS);
-        }
-        settle_swap_invoice(&mut world, C);
-        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Settled);
-        assert_eq!(world.drain_and_verify(60_000).err().map(|violation| violation.property), expected);
-    }
-}
 
 /// Only a loss after the add keeps a payer from sending its notice.
 #[test]

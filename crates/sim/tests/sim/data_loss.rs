@@ -59,7 +59,7 @@ fn orphans_of_one_plain_lock_cost_the_forwarder_nothing() {
     let mut world = start_network(&[[A, B], [B, C], [E, B], [B, D]], |_| {});
     for (path, scid, expiry) in [([A, B, C], AB, EXPIRY), ([E, B, D], Scid(3), EXPIRY.saturating_add(5))] {
         let invoice = create_swap_invoice(&mut world, path[2], Wait);
-        pay_invoice(&mut world, &path, &invoice, Some(expiry));
+        stage_plain_lock(&mut world, &path, &invoice, Some(expiry));
         wait_for_acknowledgement(&mut world, path[0], scid);
     }
     let list_htlcs = |world: &World| -> Vec<_> {
@@ -99,13 +99,14 @@ fn restored_forward_under_an_earlier_fee_is_paid_through_the_registry() {
 #[test]
 fn rebuild_adopts_the_release_in_the_reestablish() {
     let mut world = start_line();
-    world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
     let invoice = create_swap_invoice(&mut world, B, Fail);
-    pay_invoice(&mut world, &[A, B], &invoice, None);
+    stage_plain_lock(&mut world, &[A, B], &invoice, None);
+    world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
     world.run_for(100);
     let lock = get_lock(&world, A, AB);
-    assert_eq!(get_channel(&world, B, AB).incoming.release.body.htlc_ids.len(), 1);
-    assert_eq!(get_channel(&world, A, AB).outgoing.release.body.htlc_ids, []);
+    let id = get_channel(&world, A, AB).outgoing.proof.htlcs[0].id;
+    assert!(get_channel(&world, B, AB).incoming.release.body.contains(id));
+    assert!(!get_channel(&world, A, AB).outgoing.release.body.contains(id));
     register_preimages(&mut world, C, [SWAP_PREIMAGE]);
     world.inject_fault(A, EmptyDisk, 0);
     assert_promises(&mut world);
@@ -117,8 +118,8 @@ fn rebuild_adopts_the_release_in_the_reestablish() {
 fn unmatched_settle_survives_a_restart() {
     let mut world = start_network(&[[A, B], [B, C], [C, D]], |_| {});
     let invoice = create_swap_invoice(&mut world, C, Wait);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, None);
     drop_messages(&mut world, A, B);
-    pay_invoice(&mut world, &[A, B, C], &invoice, None);
     // B defers the retransmitted add, because its channel to C is unconfirmed.
     world.inject_fault(C, Kill, 30_000);
     world.inject_fault(B, Kill, 0);
@@ -127,7 +128,7 @@ fn unmatched_settle_survives_a_restart() {
     register_preimages(&mut world, D, [SWAP_PREIMAGE]);
     world.run_for(1000);
     let totals = get_totals(&world, B);
-    assert_eq!([totals.incoming_add_count, totals.outgoing_add_count, totals.refused_forward_count], [1, 0, 0]);
+    assert_eq!([totals.incoming_add_count, totals.outgoing_add_count, totals.refused_forward_count], [2, 1, 0]);
     world.run_for(24_000);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
     assert_eq!(get_totals(&world, B).success_fee_earned_msat, Msat::ZERO);

@@ -123,23 +123,34 @@ fn registry_answer_is_ignored_for_a_reused_htlc_id() {
     assert_one_payment(world);
 }
 
+/// D and E pay equal invoices through A. Each is paused while its reservation returns.
 #[test]
 fn another_attempt_may_have_the_header_of_a_lost_update() {
-    let mut world = start_line();
-    let invoice = create_swap_invoice(&mut world, B, Wait);
+    let (hub, receiver) = (E + 1, E + 2);
+    let mut world = start_network(&[[A, B], [B, C], [B, receiver], [hub, A], [D, hub], [E, hub]], |_| {});
+    for (sender, receiver, pause_ms) in [(D, C, 1000), (E, receiver, 2500)] {
+        let invoice = create_swap_invoice(&mut world, receiver, Wait);
+        pay_invoice(&mut world, &[sender, hub, A, B, receiver], &invoice, Some(Tick(100)));
+        let add_count = get_totals(&world, hub).incoming_add_count;
+        wait_until(&mut world, |world| get_totals(world, hub).incoming_add_count > add_count);
+        world.inject_fault(sender, sablewire_scenario::FaultAction::Pause, pause_ms);
+    }
+    world.run_for(900);
     drop_messages(&mut world, A, B);
-    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
-    let lost_update = get_channel(&world, A, AB).unacknowledged_updates()[0].clone();
+    let wait_for_update = |world: &mut World| {
+        wait_until(world, |world| !get_channel(world, A, AB).outgoing.proof.htlcs.is_empty());
+        get_channel(world, A, AB).unacknowledged_updates().iter().next_back().unwrap().clone()
+    };
+    let lost_update = wait_for_update(&mut world);
     erase_disk_of_a(&mut world);
-    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
-    let update = get_channel(&world, A, AB).unacknowledged_updates()[0].clone();
+    let update = wait_for_update(&mut world);
     assert_eq!(update.delta.header, lost_update.delta.header);
     assert_ne!(update.routing, lost_update.routing);
     world.run_for(20);
-    settle_swap_invoice(&mut world, B);
+    settle_swap_invoice(&mut world, receiver);
     assert_promises(&mut world);
-    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
-    assert_gain(&world, B, 1);
+    assert_eq!(get_status(&world, E, SWAP_PREIMAGE.compute_hash()), PaymentStatus::Settled);
+    assert_gain(&world, receiver, 1);
 }
 
 /// A forwarder must answer before the expiry, but a receiver may hold until then.

@@ -274,7 +274,7 @@ fn payment_that_failed_in_the_lost_period_is_not_settled_by_a_registration() {
     for restore in list_restores() {
         let mut world = start_line();
         let invoice = create_swap_invoice(&mut world, B, Fail);
-        pay_invoice(&mut world, &[A, B], &invoice, None);
+        stage_plain_lock(&mut world, &[A, B], &invoice, None);
         world.back_up_disk(A);
         world.run_for(1000);
         register_preimages(&mut world, C, [SWAP_PREIMAGE]);

@@ -5,24 +5,11 @@ use sablewire_api::{
     HoldAction::{Settle, Wait},
     InvoiceStatus, PaymentOptions, PaymentStatus,
 };
-use sablewire_proto::{Tick, invoice::Invoice, wire::PeerMessage};
+use sablewire_proto::Tick;
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill, Pause};
-use sablewire_sim::{LEDGER, Payload, World};
+use sablewire_sim::{LEDGER, World};
 
 use crate::support::*;
-
-/// D pays C's invoice, and C registers its plain lock.
-fn pay_and_register_plain_lock() -> (World, Invoice) {
-    let mut world = start_network(&[[A, B], [B, C], [D, C]], |_| {});
-    let invoice = create_swap_invoice(&mut world, C, Wait);
-    pay_invoice(&mut world, &[D, C], &invoice, None);
-    world.run_for(50);
-    world.partition_hosts(D, C, 8000);
-    settle_swap_invoice(&mut world, C);
-    world.run_for(10_000);
-    assert_gain(&world, C, 1);
-    (world, invoice)
-}
 
 fn has_paid_amount(world: &World, node: u32) -> bool {
     compute_gain(world, node) < -AMOUNT.0.cast_signed() / 2
@@ -30,28 +17,18 @@ fn has_paid_amount(world: &World, node: u32) -> bool {
 
 #[test]
 #[should_panic(expected = "K1:")]
-fn second_payer_is_not_charged_after_an_outage() {
-    let (mut world, invoice) = pay_and_register_plain_lock();
+fn payer_is_not_charged_by_another_invoice_with_its_hash() {
+    let mut world = start_network(&[[A, B], [B, C], [D, E]], |_| {});
+    let [invoice, other_invoice] = [C, E].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
+    pay_invoice(&mut world, &[D, E], &other_invoice, None);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, None);
     world.inject_fault(C, Pause, 30_000);
-    pay_invoice(&mut world, &[A, B, C], &invoice, None);
     world.run_for(1000);
     world.inject_fault(B, Kill, 30_000);
+    world.partition_hosts(D, E, 8000);
+    settle_swap_invoice(&mut world, E);
     world.run_for(40_000);
-    assert!(!has_paid_amount(&world, A), "K1: both payers are charged");
-}
-
-#[test]
-#[should_panic(expected = "K30:")]
-fn second_payer_is_not_charged_after_a_lost_disk() {
-    let (mut world, invoice) = pay_and_register_plain_lock();
-    capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
-    pay_invoice(&mut world, &[A, B, C], &invoice, None);
-    world.run_for(20);
-    wait_for_acknowledgement(&mut world, B, BC);
-    world.inject_fault(C, EmptyDisk, 0);
-    reconnect_hosts(&mut world, B, C);
-    world.run_for(40_000);
-    assert!(!has_paid_amount(&world, A), "K30: both payers are charged");
+    assert_eq!(world.drain_and_verify(60_000), Ok(()), "K1: a forwarder keeps the amount");
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod random_peers;
 mod registrations;
 mod regressions;
 mod reports;
+mod reservations;
 mod restarts;
 mod restored_forwards;
 mod restored_results;

@@ -50,9 +50,9 @@ fn add_and_its_settle_in_one_batch_are_both_forwarded() {
     let mut world = start_line();
     let invoice = create_swap_invoice(&mut world, C);
     world.mark_cheater(A);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, None);
     world.inject_fault(B, Pause, 100);
-    pay_invoice(&mut world, &[A, B, C], &invoice, None);
-    let removal = Removal { id: HtlcId(0), kind: RemovalKind::SettledPlain(PREIMAGE) };
+    let removal = Removal { id: HtlcId(1), kind: RemovalKind::SettledPlain(PREIMAGE) };
     let delta = get_channel(&world, A, AB).build_delta(vec![removal], Vec::new());
     let mut settle =
         PeerMessage::Update(Box::new(Update { delta, routing: Vec::new(), statements: Vec::new(), tags: Vec::new() }));
@@ -61,7 +61,7 @@ fn add_and_its_settle_in_one_batch_are_both_forwarded() {
     world.inject_payload(A, B, Payload::Peer(settle));
     world.run_for(300);
     assert_eq!(get_balance(&world, C, BC), DEPOSIT + AMOUNT);
-    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + Msat(1111));
+    assert_eq!(get_balance(&world, B, AB), DEPOSIT + AMOUNT + Msat(1122));
     world.inject_fault(A, Kill, 100);
     assert_promises(&mut world);
 }
@@ -107,7 +107,7 @@ fn repeated_fulfills_on_a_closing_channel_cause_at_most_one_claim() {
             world.run_for(1000);
         }
         world.close_channel(B, AB, true);
-        let fulfill = PeerMessage::Fulfill { scid: AB, id: HtlcId(0), opening: Opening::plain(PREIMAGE), timing: None };
+        let fulfill = PeerMessage::Fulfill { scid: AB, id: HtlcId(1), opening: Opening::plain(PREIMAGE), timing: None };
         let count_claims = |operation| match operation {
             Operation::RegisterPreimages(claims) => claims.len(),
             _ => panic!("expected a registration, got {operation:?}"),

@@ -32,8 +32,8 @@ fn release_that_is_announced_and_withheld_fails_the_payment() {
     let mut world = start_line();
     world.mark_cheater(B);
     let invoice = create_swap_invoice(&mut world, B, Fail);
+    stage_plain_lock(&mut world, &[A, B], &invoice, None);
     world.set_interceptor(|_, envelope| !matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
-    pay_invoice(&mut world, &[A, B], &invoice, None);
     world.run_for(500);
     register_preimages(&mut world, B, [SWAP_PREIMAGE]);
     world.inject_fault(A, Kill, 0);
@@ -45,10 +45,10 @@ fn release_that_is_announced_and_withheld_fails_the_payment() {
 fn settle_of_a_refused_htlc_is_booked_as_surplus() {
     let mut world = start_line_with_registrant(|_| {});
     let invoice = create_swap_invoice(&mut world, C, Wait);
-    world.inject_fault(C, Kill, 1000);
     register_swap_preimage(&mut world);
+    stage_plain_lock(&mut world, &[D, A, B, C], &invoice, None);
+    world.inject_fault(C, Kill, 1000);
     drop_messages(&mut world, B, A);
-    pay_invoice(&mut world, &[D, A, B, C], &invoice, None);
     world.run_for(20);
     assert_eq!(world.refusals, [(B, ForwardError::PeerUnavailable)]);
     let amount = get_channel(&world, A, AB).in_flight();
@@ -63,13 +63,15 @@ fn settle_of_a_refused_htlc_is_booked_as_surplus() {
 fn registration_settles_no_undelivered_payment() {
     let mut world = start_line_with_registrant(|_| {});
     let invoice = create_swap_invoice(&mut world, B, Wait);
-    drop_messages(&mut world, A, B);
     pay_invoice(&mut world, &[A, B], &invoice, None);
+    wait_until(&mut world, |world| get_totals(world, B).incoming_add_count == 1);
+    drop_messages(&mut world, A, B);
+    world.run_for(20);
     register_swap_preimage(&mut world);
     let lock = get_lock(&world, A, AB);
     wait_for_tick(&mut world, lock.expiry.saturating_add(100));
     assert!(world.get_ledger_state().is_registered_in_time(&lock));
-    assert_eq!(get_channel(&world, B, AB).incoming.sequence(), 0);
+    assert_eq!(get_totals(&world, B).incoming_add_count, 1, "only the reservation has arrived");
     world.inject_fault(A, EmptyDisk, 0);
     reconnect_hosts(&mut world, A, B);
     assert_promises(&mut world);
@@ -83,7 +85,7 @@ fn registration_does_not_pay_an_attempt_whose_release_is_announced() {
     for restore in list_restores() {
         let mut world = start_line_with_registrant(|_| {});
         let invoice = create_swap_invoice(&mut world, B, Wait);
-        pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
+        stage_plain_lock(&mut world, &[A, B], &invoice, Some(Tick(100)));
         wait_for_acknowledgement(&mut world, A, AB);
         // The next update stores that acknowledgement.
         send_payment(&mut world, &[A, B], Wait, 0);

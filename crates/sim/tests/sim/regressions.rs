@@ -172,6 +172,10 @@ fn repeated_fulfill_has_no_effect() {
     assert!(is_open(&world, AB) && is_open(&world, BC));
 }
 
+fn has_plain_lock(add: &sablewire_proto::wire::Add) -> bool {
+    add.htlc.lock.hash.kind() == sablewire_proto::lock::LockKind::Plain
+}
+
 #[test]
 fn replayed_onion_is_refused_after_a_restart_and_its_record_expires() {
     let mut world = start_line();
@@ -179,21 +183,23 @@ fn replayed_onion_is_refused_after_a_restart_and_its_record_expires() {
     world.mark_cheater(A);
     world.set_interceptor(move |_, envelope| {
         if let (A, Payload::Peer(PeerMessage::Update(update))) = (envelope.source, &mut envelope.payload) {
-            for routing in &mut update.routing {
+            for (_, routing) in update.delta.adds.iter().zip(&mut update.routing).filter(|(add, _)| has_plain_lock(add))
+            {
                 routing.onion = first_onion.get_or_insert(routing.onion.clone()).clone();
             }
         }
         true
     });
-    let invoice = create_swap_invoice(&mut world, C, Fail);
-    for _ in 0..2 {
-        pay_invoice(&mut world, &[A, B, C], &invoice, Some(Tick(200)));
+    for receiver in [C, A] {
+        let invoice = create_swap_invoice(&mut world, receiver, Fail);
+        pay_invoice(&mut world, &[A, B, receiver], &invoice, Some(Tick(200)));
         world.run_for(1000);
         world.inject_fault(B, PowerLoss, 0);
         world.run_for(1000);
     }
     assert_eq!(world.refusals.last(), Some(&(B, ForwardError::OnionReplayed)));
-    assert_eq!(get_totals(&world, B).outgoing_add_count, 1);
+    // Two reservations and the first payment.
+    assert_eq!(get_totals(&world, B).outgoing_add_count, 3);
     let size_before_expiry = measure_snapshot(&mut world);
     world.run_for(300 * TICK_MS);
     assert!(measure_snapshot(&mut world) < size_before_expiry);
@@ -203,16 +209,16 @@ fn replayed_onion_is_refused_after_a_restart_and_its_record_expires() {
 #[test]
 fn replay_relayed_by_an_honest_node_fails_only_that_payment() {
     const SENDER: u32 = 3;
-    let mut world = start_network(&[[A, B], [B, C], [SENDER, A]], |_| {});
+    let mut world = start_network(&[[A, B], [B, C], [SENDER, A], [B, E]], |_| {});
     let mut first_layer = None;
     // The sender reuses its keys and B's instruction, and changes the other layers.
     world.set_interceptor(move |world, envelope| {
         let (SENDER, Payload::Peer(PeerMessage::Update(update))) = (envelope.source, &mut envelope.payload) else {
             return true;
         };
-        for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
+        for (add, routing) in update.delta.adds.iter().zip(&mut update.routing).filter(|(add, _)| has_plain_lock(add)) {
             let lock_hash = &add.htlc.lock.hash;
-            let mut layers = [A, B, C].map(|node| {
+            let mut layers = [A, B, if first_layer.is_none() { C } else { E }].map(|node| {
                 let peeled = routing.onion.peel(&world.get_keyring(node), lock_hash).unwrap();
                 routing.onion = peeled.next_packet;
                 (world.get_keyring(node).onion_key(), peeled.payload)
@@ -222,13 +228,13 @@ fn replay_relayed_by_an_honest_node_fails_only_that_payment() {
         }
         true
     });
-    let invoice = create_swap_invoice(&mut world, C, Fail);
-    for expiry in [Tick(100), Tick(101)] {
-        pay_invoice(&mut world, &[SENDER, A, B, C], &invoice, Some(expiry));
+    for (receiver, expiry) in [(C, Tick(100)), (E, Tick(101))] {
+        let invoice = create_swap_invoice(&mut world, receiver, Fail);
+        pay_invoice(&mut world, &[SENDER, A, B, receiver], &invoice, Some(expiry));
         world.run_for(1000);
     }
     assert_eq!(world.refusals, [(B, ForwardError::OnionReplayed)]);
-    assert_eq!(get_status(&world, SENDER, invoice.payment_hash), Failed);
+    assert_eq!(get_status(&world, SENDER, SWAP_PREIMAGE.compute_hash()), Failed);
     let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 0);
     assert_promises(&mut world);
     assert_eq!(get_status(&world, A, payment_hash), Settled);

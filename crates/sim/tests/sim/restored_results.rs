@@ -83,7 +83,7 @@ fn registration_of_a_released_htlc_settles_no_invoice_and_closes_no_channel() {
     for restore in list_revealed_restores() {
         let mut world = start_line_with_registrant(|config| config.switch.max_stall_ticks = Some(200));
         let invoice = create_swap_invoice(&mut world, B, Wait);
-        pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
+        stage_plain_lock(&mut world, &[A, B], &invoice, Some(Tick(100)));
         let lock = get_lock(&world, A, AB);
         world.run_for(20);
         // A later record shows that the acceptance was durable.

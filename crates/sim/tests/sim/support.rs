@@ -132,6 +132,15 @@ pub fn pay_invoice(world: &mut World, path: &[NodeIndex], invoice: &Invoice, exp
     world.execute_command(path[0], |switch| switch.send_payment(invoice.clone(), options).unwrap());
 }
 
+/// Pays `invoice`, and runs until the sender has its reservation and has staged the HTLC with the plain lock.
+pub fn stage_plain_lock(world: &mut World, path: &[NodeIndex], invoice: &Invoice, expiry_tick: Option<Tick>) {
+    pay_invoice(world, path, invoice, expiry_tick);
+    let lock_hash = LockHash::new(invoice.payment_hash, None);
+    wait_until(world, |world| {
+        world.find_switch(path[0]).unwrap().list_htlcs().any(|view| !view.is_incoming && view.lock_hash == lock_hash)
+    });
+}
+
 /// Pays `invoice` on routes that the sender chooses.
 pub fn pay_with_retries(world: &mut World, sender: NodeIndex, invoice: &Invoice) -> Result<PaymentView, CommandError> {
     world.execute_command(sender, |switch| switch.send_payment(invoice.clone(), PaymentOptions::default())).unwrap()

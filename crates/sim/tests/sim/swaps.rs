@@ -186,6 +186,30 @@ fn cancellation_waits_for_the_outgoing_leg() {
 }
 
 #[test]
+fn cancellation_waits_for_the_outgoing_leg_of_a_lost_period() {
+    for (has_reservation, payee_outage_ms) in combine_cases([false, true], [0, 3000]) {
+        let (mut world, incoming) = accept_incoming_leg();
+        let outgoing = create_swap_invoice(&mut world, D, Wait);
+        if has_reservation {
+            pay_invoice(&mut world, &[B, C, D], &outgoing, Some(OUTGOING_EXPIRY));
+            wait_until(&mut world, |world| get_totals(world, C).incoming_add_count == 1);
+        }
+        world.back_up_disk(B);
+        pay_invoice(&mut world, &[B, C, D], &outgoing, Some(OUTGOING_EXPIRY));
+        wait_for_invoice_status(&mut world, D, &outgoing, InvoiceStatus::Accepted);
+        world.partition_hosts(B, C, payee_outage_ms);
+        restore_disk(&mut world, B, Restore::Backup, 0);
+        world.run_for(1000);
+        cancel_invoice(&mut world, B, incoming.payment_hash);
+        world.run_for(1000);
+        settle_swap_invoice(&mut world, D);
+        assert_promises(&mut world);
+        assert_gain(&world, D, 1);
+        assert_gain(&world, A, -1);
+    }
+}
+
+#[test]
 fn initiator_cancels_without_waiting_for_its_own_leg() {
     let (mut world, incoming) = accept_incoming_leg();
     send_outgoing_leg(&mut world, &[B, A], None);

@@ -5,13 +5,14 @@ mod record;
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::Rng;
+use record::LockTerms;
 pub(crate) use record::{InvoiceRecord, InvoiceState};
 use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
 use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, MAX_HOLD_TICKS, Msat, PaymentHash, PaymentSecret, Preimage,
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
-    lock::LockKind,
+    lock::{LockKind, Reservation},
     onion::FailureCode,
     proof::Htlc,
 };
@@ -91,7 +92,7 @@ impl InvoiceRegistry {
         Ok(requests.into_iter().map(|request| self.insert_invoice(context, request)).collect())
     }
 
-    /// Returns the invoice that `htlc` pays in full, with the lock that it asks for or a plain one.
+    /// Returns the invoice that `htlc` pays in full.
     pub fn match_htlc(
         &self,
         htlc: &Htlc,
@@ -99,10 +100,28 @@ impl InvoiceRegistry {
         payment_secret: PaymentSecret,
     ) -> Option<InvoiceRecord> {
         self.history.find_by_hash(payment_hash).filter(|record| {
-            record.invoice.payment_secret == payment_secret
-                && htlc.amount >= record.invoice.amount_msat
-                && [LockKind::Plain, record.lock_kind].contains(&htlc.lock.hash.kind())
+            record.invoice.payment_secret == payment_secret && htlc.amount >= record.invoice.amount_msat
         })
+    }
+
+    /// Grants `reservation` for the invoice `record`, unless an HTLC of another payer can still become owed.
+    pub fn reserve_invoice(
+        &mut self,
+        context: &Context,
+        record: &InvoiceRecord,
+        htlc: &Htlc,
+        mut reservation: Reservation,
+    ) -> Result<(), FailureCode> {
+        check_payable(context, record, htlc)?;
+        if let LockTerms::Reserved { reservation: previous, .. } = record.lock_terms {
+            if previous.payer_id != reservation.payer_id && context.ticks.confirmed_tick < previous.expiry {
+                return Err(FailureCode::InvoicePaymentPending);
+            }
+            reservation.expiry = reservation.expiry.max(previous.expiry);
+        }
+        self.history.get_mut(record.index).expect("an open invoice is in memory").lock_terms =
+            LockTerms::Reserved { requested_kind: record.lock_terms.get_requested_kind(), reservation };
+        Ok(())
     }
 
     /// Starts the hold of the invoice `record` for the matching HTLC `key`.
@@ -113,15 +132,8 @@ impl InvoiceRegistry {
         key: HtlcKey,
         htlc: &Htlc,
     ) -> Result<(), FailureCode> {
-        let (now, remaining_ticks) = (context.clock.wall_time(), htlc.lock.expiry.ticks_since(context.tick()));
-        let index = record.index;
-        match record.state {
-            InvoiceState::Open if now < record.invoice.expires_at_ms && remaining_ticks >= MIN_EXPIRY_TICKS => {}
-            InvoiceState::Open | InvoiceState::Cancelled => return Err(FailureCode::PaymentRejected),
-            InvoiceState::Accepted(_) => return Err(FailureCode::InvoicePaymentPending),
-            InvoiceState::Settled => return Err(FailureCode::InvoiceAlreadyPaid),
-            InvoiceState::OutcomeUnknown => return Err(FailureCode::InvoiceOutcomeUnknown),
-        }
+        check_payable(context, record, htlc)?;
+        let (now, index) = (context.clock.wall_time(), record.index);
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
         let hold_ticks = htlc.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(MIN_EXPIRY_TICKS);
@@ -273,7 +285,7 @@ impl InvoiceRegistry {
                 description,
                 lock_kind,
             },
-            lock_kind,
+            lock_terms: lock_kind.into(),
             preimage,
             hold_action: hold.action,
             state: InvoiceState::Open,
@@ -287,6 +299,17 @@ impl InvoiceRegistry {
         self.open_count += 1;
         self.history.insert(record);
         view
+    }
+}
+
+fn check_payable(context: &Context, record: &InvoiceRecord, htlc: &Htlc) -> Result<(), FailureCode> {
+    let (now, remaining_ticks) = (context.clock.wall_time(), htlc.lock.expiry.ticks_since(context.tick()));
+    match record.state {
+        InvoiceState::Open if now < record.invoice.expires_at_ms && remaining_ticks >= MIN_EXPIRY_TICKS => Ok(()),
+        InvoiceState::Open | InvoiceState::Cancelled => Err(FailureCode::PaymentRejected),
+        InvoiceState::Accepted(_) => Err(FailureCode::InvoicePaymentPending),
+        InvoiceState::Settled => Err(FailureCode::InvoiceAlreadyPaid),
+        InvoiceState::OutcomeUnknown => Err(FailureCode::InvoiceOutcomeUnknown),
     }
 }
 

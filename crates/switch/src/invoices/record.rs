@@ -3,7 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
 use sablewire_archive::TimeBounds;
-use sablewire_proto::{PaymentHash, Preimage, Tick, Timestamp, invoice::Invoice, lock::LockKind};
+use sablewire_proto::{
+    PaymentHash, Preimage, Tick, Timestamp,
+    invoice::Invoice,
+    lock::{LockKind, Reservation},
+};
 
 use crate::{
     circuit::HtlcKey,
@@ -25,12 +29,39 @@ impl InvoiceState {
     }
 }
 
+/// The first two variants have the encoding of the `LockKind` of storage formats 2 and 3.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum LockTerms {
+    Plain,
+    Attempt,
+    Reserved { requested_kind: LockKind, reservation: Reservation },
+}
+
+impl LockTerms {
+    pub fn get_requested_kind(self) -> LockKind {
+        match self {
+            Self::Plain => LockKind::Plain,
+            Self::Attempt => LockKind::Attempt,
+            Self::Reserved { requested_kind, .. } => requested_kind,
+        }
+    }
+}
+
+impl From<LockKind> for LockTerms {
+    fn from(kind: LockKind) -> Self {
+        match kind {
+            LockKind::Plain => Self::Plain,
+            LockKind::Attempt => Self::Attempt,
+        }
+    }
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InvoiceRecord {
     pub index: u64,
     /// Its encoding omits its `lock_kind`.
     pub invoice: Invoice,
-    pub lock_kind: LockKind,
+    pub lock_terms: LockTerms,
     pub preimage: Option<Preimage>,
     pub hold_action: HoldAction,
     pub state: InvoiceState,
@@ -46,7 +77,7 @@ impl InvoiceRecord {
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,
-            invoice: Invoice { lock_kind: self.lock_kind, ..self.invoice.clone() },
+            invoice: Invoice { lock_kind: self.lock_terms.get_requested_kind(), ..self.invoice.clone() },
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
                 InvoiceState::Accepted(_) => InvoiceStatus::Accepted,

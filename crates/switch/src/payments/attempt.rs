@@ -4,8 +4,9 @@ use rand::Rng;
 use sablewire_api::ForwardError;
 use sablewire_proto::{
     AttemptSecret, LockHash, Msat, Scid, Tick,
-    lock::LockKind,
-    onion::{Failure, FailureCode, OnionPacket},
+    invoice::Invoice,
+    lock::{LockKind, Reservation},
+    onion::{Failure, FailureCode, HopPayload, OnionPacket},
     proof::HashLock,
     wire::AddRouting,
 };
@@ -82,15 +83,20 @@ impl ActivePayment {
         })
     }
 
-    /// Returns the first hop of an attempt on `route`.
+    /// Returns the first hop of an attempt on `route`, or of the request for its `reservation`.
     pub(super) fn build_attempt(
         &mut self,
         context: &mut Context,
         route: PricedRoute,
+        reservation: Option<Reservation>,
     ) -> Result<(Offer, Attempt), Step> {
-        let PricedRoute { hops, payloads, amount, expiry, upfront_fee, attempt_secret } = route;
-        let hash =
-            LockHash::new(self.invoice.payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret));
+        let PricedRoute { hops, mut payloads, amount, expiry, upfront_fee, attempt_secret } = route;
+        let Invoice { payment_hash, payment_secret, .. } = self.invoice;
+        if let Some(reservation) = reservation {
+            payloads[hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
+        }
+        let is_plain = self.lock_kind == LockKind::Plain && reservation.is_none();
+        let hash = LockHash::new(payment_hash, (!is_plain).then_some(attempt_secret));
         let (onion, secrets) = OnionPacket::build(&*context.keyring, &context.rng.random(), &hash, &payloads)
             .map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };

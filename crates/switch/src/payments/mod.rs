@@ -2,6 +2,7 @@
 
 mod attempt;
 mod record;
+mod reservation;
 mod route;
 mod send_window;
 
@@ -17,13 +18,16 @@ use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
     invoice::Invoice,
+    lock::LockKind,
     onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
+    proof::HashLock,
     wire::RouteQueue,
 };
 use sablewire_routing::{AttemptOutcome, Router};
 
 use self::{
     attempt::{MAX_ATTEMPT_COUNT, Step, UNAVAILABLE_RETRY_DELAY_MS},
+    reservation::compute_reservation_expiry,
     send_window::SendWindow,
 };
 use crate::{
@@ -223,10 +227,11 @@ impl OutboundPayments {
         let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
         context.waits.cancel(Task::Payment { index });
         let (is_windowed, is_endorsed) = (attempt_count == 0 && active.is_windowed(), active.terms.is_endorsed);
+        let has_used_attempts = active.has_used_attempts(attempt_count);
         // The lost period may have reported a restored payment as failed.
         let result = if index < lost_period.first_new_payment_index {
             Err(Step::Fail(sablewire_api::OUTCOME_UNKNOWN))
-        } else if active.has_used_attempts(attempt_count) {
+        } else if has_used_attempts && active.reservation_expiry.is_none() {
             // The node stopped while the failure waited for the lease.
             Err(Step::Fail("no_route"))
         } else {
@@ -243,18 +248,25 @@ impl OutboundPayments {
                 let active = self.get_active_mut(index).expect("the route was just planned");
                 return Err(active.exclude_channel(route.hops[hop_index].scid, reason));
             }
-            self.get_active_mut(index).expect("the route was just planned").build_attempt(context, route)
+            let active = self.get_active_mut(index).expect("the route was just planned");
+            match active.find_missing_reservation(context, lost_period, route.expiry) {
+                // The grant was delayed for longer than its margin.
+                Some(_) if has_used_attempts => Err(Step::Fail(FailureCode::Expired.as_str())),
+                reservation => active.build_attempt(context, route, reservation),
+            }
         });
         result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
     }
 
-    pub fn start_attempt(&mut self, index: u64, attempt: Attempt, upfront_fee: Msat) {
+    /// Records an admitted first hop. One with a plain lock continues the attempt that its reservation has started.
+    pub fn start_attempt(&mut self, index: u64, attempt: Attempt, upfront_fee: Msat, lock_kind: LockKind) {
         let record = self.history.get_mut(index).expect("an active payment is retained");
-        record.attempt_count += 1;
+        record.attempt_count += u32::from(lock_kind == LockKind::Attempt);
         record.hop_count = attempt.hops.len() as u32;
         record.upfront_fee += upfront_fee;
         self.delay_deadlines.remove(&index);
-        self.get_active_mut(index).expect("the attempt was just planned").attempt = Some(attempt);
+        let active = self.get_active_mut(index).expect("the attempt was just planned");
+        (active.attempt, active.reservation_expiry) = (Some(attempt), None);
     }
 
     /// Handles this node's own refusal of a payment without an attempt. `scid` is the refused channel, if it matters.
@@ -275,14 +287,15 @@ impl OutboundPayments {
         }
     }
 
-    /// Handles the release of the current attempt, or its expiry if `packet` is `None`. A retry shares its WAL record
-    /// with that failure.
+    /// Handles the release of the current first hop, which has `lock`, or its expiry if `packet` is `None`. A retry
+    /// shares its WAL record with that failure.
     pub fn fail_attempt(
         &mut self,
         context: &mut Context,
         lost_period: LostPeriod,
         index: u64,
         router: &mut Router,
+        lock: HashLock,
         packet: Option<FailurePacket>,
     ) {
         let attempt_count = self.history.get(index).map_or(0, |record| record.attempt_count);
@@ -290,6 +303,12 @@ impl OutboundPayments {
         let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
         let (is_released, expiry) = (packet.is_some(), Failure { hop_index: 0, code: Some(FailureCode::Expired) });
         let failure = packet.map_or(expiry, |packet| packet.decrypt(&attempt.secrets));
+        if failure == (Failure { hop_index: attempt.hops.len() - 1, code: Some(FailureCode::InvoiceReserved) })
+            && (active.lock_kind, lock.hash.kind()) == (LockKind::Plain, LockKind::Attempt)
+        {
+            active.reservation_expiry = Some(compute_reservation_expiry(lock.expiry));
+            return self.take_step(context, lost_period, index, Step::Attempt);
+        }
         // The other payment may be this node's own, under a forgotten idempotency key.
         if matches!(failure.code, Some(FailureCode::InvoiceAlreadyPaid | FailureCode::InvoicePaymentPending))
             && failure.hop_index + 1 == attempt.hops.len()

@@ -60,6 +60,9 @@ pub(crate) struct ActivePayment {
     pub has_refreshed_graph: bool,
     pub last_failure: Option<String>,
     pub attempt: Option<Attempt>,
+    /// Of the reservation that the receiver has granted for the next HTLC.
+    #[borsh(skip)]
+    pub reservation_expiry: Option<Tick>,
 }
 
 /// The request's options, with their defaults applied.
@@ -136,6 +139,7 @@ impl ActivePayment {
             has_refreshed_graph: false,
             last_failure: None,
             attempt: None,
+            reservation_expiry: None,
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);

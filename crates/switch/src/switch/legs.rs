@@ -6,6 +6,7 @@ use sablewire_proto::{
     ledger::Claim,
     lock::{LockKind, Opening},
     onion::FailureCode,
+    proof::HashLock,
 };
 
 use super::Switch;
@@ -108,18 +109,25 @@ impl Switch {
         }
     }
 
-    /// Returns the expiry of the pending outgoing leg that `incoming` pays for. An own payment with a later expiry is the
-    /// first leg of the swap, and this node's application has its preimage.
+    /// Returns the last expiry of a pending outgoing leg that `incoming` may pay for.
     pub(super) fn find_outgoing_leg_expiry(&self, key: HtlcKey, incoming: &IncomingHtlc) -> Option<Tick> {
-        let lock = incoming.htlc.lock;
         let Successor::Invoice { index, attempt_secret: None } = incoming.successor else { return None };
+        // A lost period may have sent the leg, even if the disk has only its reservation.
+        let orphan_expiry = self.is_invoice_restored(index).then(|| self.find_last_claim_tick(&incoming.htlc, None));
+        let expiry = self.find_stored_leg_expiry(incoming.htlc.lock).max(orphan_expiry);
+        expiry.filter(|_| self.state.invoices.is_accepted_for(index, key))
+    }
+
+    /// An own payment that expires after the incoming `lock` is the first leg of the swap, and this node's application has
+    /// its preimage.
+    fn find_stored_leg_expiry(&self, lock: HashLock) -> Option<Tick> {
         let payment = self.state.payments.history().find_by_hash(&PaymentHash(lock.hash.0))?;
         let (scid, _) = payment.active()?.attempt.as_ref()?.hops[0];
         let source = Source::Payment { index: payment.index };
         let (_, outgoing) = self.state.circuits.list_outgoing(scid).find(|(_, outgoing)| outgoing.source == source)?;
         let expiry = outgoing.htlc.lock.expiry;
         let is_second_leg = expiry < lock.expiry || outgoing.awaits_registration();
-        (is_second_leg && self.state.invoices.is_accepted_for(index, key)).then_some(expiry.min(lock.expiry))
+        is_second_leg.then_some(expiry.min(lock.expiry))
     }
 
     /// Returns `None` if the payment `active` is no swap, or if this node has already claimed the incoming leg.

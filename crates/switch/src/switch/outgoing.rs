@@ -2,7 +2,6 @@
 
 use sablewire_admission::Resolution;
 use sablewire_proto::{
-    PaymentHash,
     lock::{LockKind, Opening},
     onion::FailurePacket,
     wire::RemovalKind,
@@ -95,7 +94,7 @@ impl Switch {
     pub(super) fn fail_outgoing(&mut self, key: HtlcKey, mut packet: Option<FailurePacket>) {
         let Some(outgoing) = self.state.circuits.get_outgoing(key) else { return };
         if outgoing.is_undecided() && !(packet.is_some() && outgoing.awaits_registration()) {
-            let (mut source, hash) = (outgoing.source, outgoing.htlc.lock.hash);
+            let (mut source, lock) = (outgoing.source, outgoing.htlc.lock);
             if outgoing.holds_slot() && outgoing.registry.to_answer() == Some(Answer::Expired) {
                 self.state.accounting.increment(Counter::Expiry);
             }
@@ -103,20 +102,24 @@ impl Switch {
             match source {
                 Source::Forward(incoming_key) => self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(incoming_key))),
                 Source::Payment { index } => {
+                    // The removal frees the balance for the payment's next HTLC, and so must precede it.
+                    self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+                    let active =
+                        self.state.payments.get_active(index).filter(|active| active.lock_kind == LockKind::Plain);
+                    let plain_hash = active.map(|active| active.invoice.payment_hash);
                     let lost_period = self.state.recovery.lost_period();
                     self.state.payments.fail_attempt(
                         &mut self.context,
                         lost_period,
                         index,
                         &mut self.router,
+                        lock,
                         packet.take(),
                     );
                     source = Source::None;
-                    if hash.kind() == LockKind::Plain {
-                        self.wake_incoming_leg(PaymentHash(hash.0));
-                    }
+                    plain_hash.into_iter().for_each(|hash| self.wake_incoming_leg(hash));
                 }
-                Source::Unknown => self.wake_orphans(hash),
+                Source::Unknown => self.wake_orphans(lock.hash),
                 Source::None => {}
             }
             self.state.circuits.update_outgoing(key, |outgoing| {

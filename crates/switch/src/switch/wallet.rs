@@ -166,12 +166,12 @@ impl Switch {
         else {
             return;
         };
-        let (scid, upfront_fee) = (offer.scid, offer.upfront_fee);
+        let (scid, upfront_fee, lock_kind) = (offer.scid, offer.upfront_fee, offer.lock.hash.kind());
         match self.offer_htlc(Source::Payment { index }, offer) {
             Ok(_) => {
                 self.send_invoice_time(scid, index);
                 self.state.accounting.book_attempt(upfront_fee);
-                self.state.payments.start_attempt(index, attempt, upfront_fee);
+                self.state.payments.start_attempt(index, attempt, upfront_fee, lock_kind);
             }
             Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),
         }
@@ -179,18 +179,19 @@ impl Switch {
 
     /// Matches the last hop's HTLC to an invoice.
     pub(super) fn receive_htlc(&mut self, key: HtlcKey, htlc: Htlc, payload: HopPayload) {
-        let HopPayload::Receive { amount, expiry, payment_secret, payment_hash, attempt_secret } = payload else {
+        let (HopPayload::Receive { payment_secret, payment_hash, .. }
+        | HopPayload::Reserve { payment_secret, payment_hash, .. }) = payload
+        else {
             return;
         };
-        let attempt_secret = (htlc.lock.hash.kind() == LockKind::Attempt).then_some(attempt_secret);
-        let is_intact = htlc.amount >= amount
-            && htlc.lock.expiry >= expiry
-            && htlc.lock.hash == LockHash::new(payment_hash, attempt_secret);
         let limit_check = self.state.admission_control.check_incoming_limits(self.build_admission_input(), key.scid);
+        let limit_check = limit_check.map_err(|error| error.failure_code());
         let Self { context, state, .. } = self;
         // The lost period may have claimed a retransmitted add, for an invoice that is now missing or unknown.
         let is_retransmitted = !state.recovery.is_verified(key.scid);
-        let Some(record) = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret).filter(|_| is_intact) else {
+        let record = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret);
+        let Some(record) = record.filter(|record| is_intact(&htlc, payload, record.lock_terms.get_requested_kind()))
+        else {
             let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
             let may_be_lost = is_missing
                 && (state.recovery.lost_period() != LostPeriod::default()
@@ -198,13 +199,22 @@ impl Switch {
             let code = if may_be_lost { FailureCode::InvoiceOutcomeUnknown } else { FailureCode::PaymentRejected };
             return self.reject_incoming(key, code, is_retransmitted && is_missing);
         };
+        let attempt_secret = match payload {
+            HopPayload::Reserve { reservation, .. } => {
+                let result =
+                    limit_check.and_then(|()| state.invoices.reserve_invoice(context, &record, &htlc, reservation));
+                return self.fail_incoming_with_code(key, result.err().unwrap_or(FailureCode::InvoiceReserved));
+            }
+            HopPayload::Receive { attempt_secret, .. } if htlc.lock.hash.kind() == LockKind::Attempt => {
+                Some(attempt_secret)
+            }
+            _ => None,
+        };
         let index = record.index;
         let may_be_claimed = is_retransmitted
             && (matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown)
                 || state.invoices.is_provisionally_cancelled(index));
-        let result = limit_check
-            .map_err(|error| error.failure_code())
-            .and_then(|()| state.invoices.accept_htlc(context, &record, key, &htlc));
+        let result = limit_check.and_then(|()| state.invoices.accept_htlc(context, &record, key, &htlc));
         if result.is_ok() || may_be_claimed {
             state
                 .circuits
@@ -348,4 +358,14 @@ impl Switch {
             self.fail_incoming_with_code(key, code);
         }
     }
+}
+
+/// Returns whether `htlc` has the terms that its sender has put in `payload`, and a plain lock or one of `requested_kind`.
+fn is_intact(htlc: &Htlc, payload: HopPayload, requested_kind: LockKind) -> bool {
+    let HopPayload::Receive { amount, expiry, payment_hash, attempt_secret, .. } = payload else { return true };
+    let kind = htlc.lock.hash.kind();
+    htlc.amount >= amount
+        && htlc.lock.expiry >= expiry
+        && htlc.lock.hash == LockHash::new(payment_hash, (kind == LockKind::Attempt).then_some(attempt_secret))
+        && [LockKind::Plain, requested_kind].contains(&kind)
 }

@@ -204,11 +204,11 @@ impl Migration {
             }
             _ => InvoiceState::OutcomeUnknown,
         };
-        let (lock_kind, deadline) = (LockKind::Plain, None);
+        let (lock_terms, deadline) = (LockKind::Plain.into(), None);
         Entry::Invoice(Owned(InvoiceRecord {
             index,
             invoice,
-            lock_kind,
+            lock_terms,
             preimage,
             hold_action,
             state,
@@ -330,6 +330,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
     ActivePayment {
         excluded_channels: active.excluded_channels,
         has_refreshed_graph: active.has_refreshed_graph,
+        reservation_expiry: None,
         last_failure: active.last_failure,
         attempt: active.attempt.map(|old::Attempt { hops, secrets, success_fee }| Attempt {
             final_expiry: None,

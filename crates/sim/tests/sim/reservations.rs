@@ -1,0 +1,152 @@
+//! Only one payer at a time has an HTLC with the plain lock of an invoice. A and D both pay C.
+
+use sablewire_api::{HoldAction::Wait, InvoiceRequest, InvoiceStatus, PaymentStatus};
+use sablewire_proto::{Msat, Tick, invoice::Invoice, lock::LockKind, wire::PeerMessage};
+use sablewire_scenario::{
+    FaultAction::{EmptyDisk, Kill, Pause},
+    NodeIndex,
+};
+use sablewire_sim::{Payload, World};
+
+use crate::support::*;
+
+fn create_shared_invoice() -> (World, Invoice) {
+    let mut world = start_network(&[[A, B], [B, C], [D, C]], |_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    (world, invoice)
+}
+
+fn wait_for_acceptance(world: &mut World, invoice: &Invoice) {
+    wait_until(world, |world| get_invoice_status(world, C, invoice) == InvoiceStatus::Accepted);
+}
+
+/// D pays, and C registers the lock.
+fn pay_and_register(world: &mut World, invoice: &Invoice) {
+    pay_invoice(world, &[D, C], invoice, None);
+    wait_for_acceptance(world, invoice);
+    world.partition_hosts(D, C, 8000);
+    settle_swap_invoice(world, C);
+    world.run_for(10_000);
+    assert_gain(world, C, 1);
+}
+
+/// A obtains the reservation, and the HTLC with the plain lock is lost between B and C.
+fn send_undelivered_plain_lock(world: &mut World, invoice: &Invoice, expiry_tick: Option<Tick>) {
+    let updates = capture_messages(world, |envelope| {
+        matches!(&envelope.payload, Payload::Peer(PeerMessage::Update(update))
+            if envelope.source == B && update.delta.adds.iter().any(|add| add.htlc.lock.hash.kind() == LockKind::Plain))
+    });
+    pay_invoice(world, &[A, B, C], invoice, expiry_tick);
+    wait_until(world, |_| !updates.borrow().is_empty());
+    world.set_interceptor(|_, _| true);
+    world.partition_hosts(B, C, 10_000);
+}
+
+#[track_caller]
+fn assert_not_charged(world: &mut World, payer: NodeIndex, invoice: &Invoice) {
+    assert_promises(world);
+    assert_eq!(get_status(world, payer, invoice.payment_hash), PaymentStatus::Failed);
+    assert!(compute_gain(world, payer) > -AMOUNT.0.cast_signed() / 2);
+}
+
+#[test]
+fn second_payer_is_not_charged_after_an_outage() {
+    let (mut world, invoice) = create_shared_invoice();
+    pay_and_register(&mut world, &invoice);
+    world.inject_fault(C, Pause, 30_000);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.run_for(1000);
+    world.inject_fault(B, Kill, 30_000);
+    world.run_for(40_000);
+    assert_not_charged(&mut world, A, &invoice);
+}
+
+#[test]
+fn second_payer_is_not_charged_after_a_lost_disk() {
+    let (mut world, invoice) = create_shared_invoice();
+    pay_and_register(&mut world, &invoice);
+    capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(PeerMessage::Release { .. })));
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.run_for(20);
+    wait_for_acknowledgement(&mut world, B, BC);
+    world.inject_fault(C, EmptyDisk, 0);
+    reconnect_hosts(&mut world, B, C);
+    world.run_for(40_000);
+    assert_not_charged(&mut world, A, &invoice);
+}
+
+#[test]
+fn overtaken_payer_is_not_charged() {
+    for is_closed in [false, true] {
+        let (mut world, invoice) = create_shared_invoice();
+        drop_messages(&mut world, B, C);
+        pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+        world.run_for(20);
+        world.set_interceptor(|_, _| true);
+        world.partition_hosts(B, C, 60_000);
+        if is_closed {
+            world.close_channel(B, BC, true);
+        }
+        pay_and_register(&mut world, &invoice);
+        world.run_for(60_000);
+        assert_not_charged(&mut world, A, &invoice);
+    }
+}
+
+#[test]
+fn reservation_excludes_other_payers_across_a_restart_until_its_expiry() {
+    let (mut world, invoice) = create_shared_invoice();
+    send_undelivered_plain_lock(&mut world, &invoice, Some(EXPIRY));
+    world.partition_hosts(B, C, 100_000);
+    world.inject_fault(C, Kill, 0);
+    let first_hop_expiry = get_lock(&world, A, AB).expiry;
+    wait_for_tick(&mut world, Tick(first_hop_expiry.0 - 1));
+    pay_invoice(&mut world, &[D, C], &invoice, None);
+    world.run_for(1000);
+    assert_result(&world, D, invoice.payment_hash, PaymentStatus::Failed, "invoice_payment_pending");
+    wait_for_tick(&mut world, first_hop_expiry.saturating_add(512));
+    world.run_for(world.config.switch.heartbeat_interval_ms);
+    pay_and_register(&mut world, &invoice);
+    assert_not_charged(&mut world, A, &invoice);
+}
+
+#[test]
+fn holder_of_the_reservation_can_pay_again_at_once() {
+    let (mut world, invoice) = create_shared_invoice();
+    send_undelivered_plain_lock(&mut world, &invoice, None);
+    world.run_for(11_000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    wait_for_acceptance(&mut world, &invoice);
+}
+
+#[test]
+fn reservation_leaves_the_balance_and_the_attempt_for_the_payment() {
+    let mut world = start_line();
+    let request = InvoiceRequest {
+        amount_msat: Msat(DEPOSIT.0 / 10 * 6),
+        payment_hash: Some(SWAP_PREIMAGE.compute_hash()),
+        ..InvoiceRequest::default()
+    };
+    let invoice = create_invoice(&mut world, C, request);
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    wait_for_acceptance(&mut world, &invoice);
+    settle_swap_invoice(&mut world, C);
+    assert_promises(&mut world);
+    let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+    assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 1));
+}
+
+#[test]
+fn delayed_grant_is_used_only_if_it_covers_the_expiry() {
+    for (outage_ms, expected_add_count) in [(1000, 2), (40_000, 1)] {
+        let (mut world, invoice) = create_shared_invoice();
+        world.inject_fault(C, Pause, 100);
+        pay_invoice(&mut world, &[A, B, C], &invoice, None);
+        world.run_for(50);
+        world.inject_fault(A, Kill, outage_ms);
+        world.run_for(outage_ms);
+        assert_promises(&mut world);
+        assert_eq!(get_totals(&world, A).outgoing_add_count, expected_add_count);
+    }
+}
