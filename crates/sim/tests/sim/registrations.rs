@@ -1,6 +1,6 @@
 //! Registered preimages of HTLCs that their payee has failed or never received.
 
-use sablewire_api::{ForwardError, HoldAction::*, HtlcState, PaymentStatus};
+use sablewire_api::{ForwardError, HoldAction::*, HtlcState, InvoiceStatus, PaymentStatus};
 use sablewire_proto::{LockHash, Msat, Tick, wire::PeerMessage};
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::{LEDGER, Payload, campaign::cheater::register_preimages};
@@ -57,6 +57,27 @@ fn settle_of_a_refused_htlc_is_booked_as_surplus() {
     assert_promises(&mut world);
     let totals = get_totals(&world, B);
     assert_eq!((totals.surplus_msat, totals.success_fee_earned_msat), (amount, Msat::ZERO));
+}
+
+/// The cheater's registration is timely for the first hop alone, and B passes A's settle on.
+#[test]
+fn cancelled_invoice_stays_cancelled_if_it_is_paid_after_a_restart() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, Some(Tick(100)));
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.partition_hosts(A, B, 200 * TICK_MS);
+    world.partition_hosts(B, C, 250 * TICK_MS);
+    world.inject_fault(B, Kill, 0);
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Cancelled);
+    register_swap_preimage(&mut world);
+    world.inject_fault(C, Kill, 0);
+    wait_for_tick(&mut world, Tick(300));
+    assert_promises(&mut world);
+    assert_gain(&world, C, 1);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Cancelled);
+    assert_eq!(get_totals(&world, C).surplus_msat, AMOUNT);
 }
 
 #[test]

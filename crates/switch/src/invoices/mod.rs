@@ -22,6 +22,7 @@ use crate::{
     context::Context,
     history::{History, ResultClass},
     outbox::Output,
+    recovery::LostPeriod,
     waits::Task,
 };
 
@@ -144,15 +145,20 @@ impl InvoiceRegistry {
     }
 
     /// Records a payment of the invoice `index`. Returns false if the invoice cannot take it.
-    pub fn settle_invoice(&mut self, context: &mut Context, index: u64) -> bool {
+    pub fn settle_invoice(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64) -> bool {
         self.history.load_entry(index);
-        let state = self.history.get(index).map(|record| record.state);
-        let is_payable = match state {
-            None | Some(InvoiceState::Settled) => false,
-            // Only a rollback of the disk can have hidden the fulfill.
-            Some(InvoiceState::Cancelled) => index < self.history.first_new_index(),
-            Some(_) => true,
-        };
+        let is_payable = self.history.get(index).is_some_and(|record| match record.state {
+            InvoiceState::Settled => false,
+            // Only a rollback of the disk can have hidden the fulfill. An own preimage proves one, but others can know
+            // that of a given hash.
+            InvoiceState::Cancelled => {
+                index < self.history.first_new_index()
+                    && (record.preimage.is_some()
+                        || record.is_provisional
+                        || index < lost_period.first_new_invoice_index)
+            }
+            _ => true,
+        });
         if is_payable {
             self.set_state(context, index, InvoiceState::Settled);
         }

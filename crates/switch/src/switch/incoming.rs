@@ -122,10 +122,11 @@ impl Switch {
     /// Books an incoming HTLC as paid, whatever its state, and pays its successor.
     pub(super) fn credit_incoming(&mut self, key: HtlcKey, opening: Opening) {
         let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
+        let lost_period = self.state.recovery.lost_period();
         if incoming.is_paid() {
             // The settle confirms a result that a revealed rollback may have withdrawn.
             if let Successor::Invoice { index, .. } = incoming.successor {
-                self.state.invoices.settle_invoice(&mut self.context, index);
+                self.state.invoices.settle_invoice(&mut self.context, lost_period, index);
             }
             return;
         }
@@ -142,7 +143,9 @@ impl Switch {
                 self.observe_settlement(key, outgoing_key, true);
             }
             (Successor::Prepaid { .. }, _) => self.book_forward(key, ForwardStatus::Settled, |_| {}),
-            (Successor::Invoice { index, .. }, _) if self.state.invoices.settle_invoice(&mut self.context, index) => {
+            (Successor::Invoice { index, .. }, _)
+                if self.state.invoices.settle_invoice(&mut self.context, lost_period, index) =>
+            {
                 self.state.accounting.book_receipt(htlc.amount);
             }
             (Successor::Carrier, _) => {}
