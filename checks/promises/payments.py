@@ -99,7 +99,8 @@ def prepare_payment(
     elif "payment_hash" in invoice_options:
         # An earlier request created the invoice, and its response was lost.
         view = client.fetch_json(receiver, f"/v1/invoices/{invoice_options['payment_hash']}")
-        state_names = ("index", "status", "accepted_at_ms", "resolved_at_ms", "htlc_expiry_tick", "hold_deadline_ms")
+        time_names = ("accepted_at_ms", "resolved_at_ms", "detached_at_ms", "htlc_expiry_tick", "hold_deadline_ms")
+        state_names = ("index", "status", *time_names)
         invoice = fields = {name: value for name, value in view.items() if name not in state_names}
     else:
         raise RuntimeError(f"{receiver} rejected the invoice request {invoice_request}: {response}")

@@ -62,4 +62,6 @@ pub struct InvoiceView {
     pub htlc_expiry_tick: Option<Tick>,
     /// An estimate of the last time at which the accepted HTLC can be settled.
     pub hold_deadline_ms: Option<Timestamp>,
+    /// When the accepted HTLC left its channel unpaid. Only a late settle can still pay it.
+    pub detached_at_ms: Option<Timestamp>,
 }

@@ -132,3 +132,25 @@ fn swap_leg_that_is_owed_is_never_released() {
         assert_gain(&world, B, 1);
     }
 }
+
+#[test]
+fn accepted_invoice_shows_when_its_htlc_was_detached() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_stall_ticks = Some(100));
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 1000));
+    let get_view =
+        |world: &sablewire_sim::World| world.find_switch(C).unwrap().find_invoice(&invoice.payment_hash).unwrap();
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    world.run_for(900);
+    assert_eq!(get_view(&world).detached_at_ms, None);
+    world.inject_fault(A, Kill, 60_000);
+    [B, C].into_iter().for_each(|node| world.partition_hosts(node, LEDGER, 20_000));
+    world.run_for(40_000);
+    let view = get_view(&world);
+    assert_eq!((view.status, view.resolved_at_ms), (InvoiceStatus::Accepted, None));
+    assert!(view.detached_at_ms > view.hold_deadline_ms);
+    world.inject_fault(C, Kill, 0);
+    world.run_for(1000);
+    assert_eq!(get_view(&world), view);
+    world.run_for(40_000);
+    assert_eq!((get_view(&world).status, get_view(&world).detached_at_ms), (InvoiceStatus::Open, None));
+}

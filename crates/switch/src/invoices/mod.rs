@@ -188,6 +188,14 @@ impl InvoiceRegistry {
         self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
     }
 
+    /// Records the detachment of the HTLC `key`, if the invoice `index` has accepted it.
+    pub fn record_detachment(&mut self, context: &Context, index: u64, key: HtlcKey) {
+        if self.is_accepted_for(index, key) {
+            self.history.get_mut(index).expect("an accepted invoice is in memory").resolved_at =
+                Some(context.clock.wall_time());
+        }
+    }
+
     /// Records that a registration has settled the invoice `index`, which a release of a lost period would void.
     pub fn mark_provisional(&mut self, index: u64) {
         self.history.load_entry(index);

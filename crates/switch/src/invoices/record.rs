@@ -68,6 +68,7 @@ pub(crate) struct InvoiceRecord {
     /// The final state is wrong if the disk was rolled back, which a channel can still reveal.
     pub is_provisional: bool,
     pub accepted_at: Option<Timestamp>,
+    /// When the state became final, or when the HTLC of an accepted invoice was detached.
     pub resolved_at: Option<Timestamp>,
     /// The accepted HTLC's expiry, and an estimate of the last time at which it can be settled.
     pub deadline: Option<(Tick, Timestamp)>,
@@ -86,7 +87,8 @@ impl InvoiceRecord {
                 InvoiceState::OutcomeUnknown => InvoiceStatus::OutcomeUnknown,
             },
             accepted_at_ms: self.accepted_at,
-            resolved_at_ms: self.resolved_at,
+            resolved_at_ms: self.resolved_at.filter(|_| self.state.is_final()),
+            detached_at_ms: self.resolved_at.filter(|_| !self.state.is_final()),
             htlc_expiry_tick: self.deadline.map(|(expiry, _)| expiry),
             hold_deadline_ms: self.deadline.map(|(_, time)| time),
         }

@@ -178,6 +178,8 @@ impl Switch {
         };
         if let Successor::Forward(outgoing_key) = incoming.successor {
             self.context.waits.wake(Task::Htlc(HtlcRef::Outgoing(outgoing_key)));
+        } else if let Successor::Invoice { index, .. } = incoming.successor {
+            self.state.invoices.record_detachment(&self.context, index, key);
         }
         self.wake_outgoing_orphans(incoming.htlc.lock.hash);
         self.book_upfront_fee(key);

@@ -1,0 +1,25 @@
+# K24: an unpaid invoice stays `accepted` for good
+
+**Found by** the simulator's campaign. A model reviewer listed its exception as a bug.
+
+**Symptom.** A receiver had revealed its preimage, and its HTLC was detached. A node on the route then lost its disk, and the invoice never left `accepted`.
+
+**Why no status is right.** Let R be the receiver, and F its payer, which has lost its disk. R has fulfilled, and nobody has registered in time.
+
+1. The sender read the fulfill and decided to pay. It then went down before its settle left.
+2. The sender never read the fulfill, and went down at the same time.
+
+Until the sender returns, which no bound limits, R, F and the ledger see the same messages. In 1 the amount belongs to R, so `cancelled` would be false and `open`
+would admit a second payer. In 2 `settled` would be false. `accepted` is true in both. A cheating F that never answers gives the same two histories with intact disks.
+
+If the sender has returned, an intact F tells R. One that has lost its disk no longer knows which incoming HTLC to ask about, and the same holds for these histories:
+
+1. Its lost period received the settle, and stored its decision to pay. The operator will later restore a backup that holds it, and R is paid.
+2. Its lost period received the removal.
+
+**Not impossible, and not built.** A ledger transaction by which R voids its own late settle would make `open` true in every history. In each history 1 it
+would leave the amount of a `settled` payment with F, so it replaces a true status by lost funds.
+
+**What changed.** Such an invoice shows `detached_at_ms`, so that an application can apply a timeout of its own.
+
+**Tests.** `accepted_invoice_shows_when_its_htlc_was_detached`, and the expected failure `unpaid_invoice_does_not_stay_accepted`.
