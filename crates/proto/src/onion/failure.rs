@@ -48,6 +48,8 @@ pub enum FailureCode {
     IncomingChannelClosing,
     /// The receiver has granted the reservation that the HTLC requested. For any other HTLC it is a rejection.
     InvoiceReserved,
+    /// As `Expired`, and its payee had not acknowledged the add.
+    ExpiredUnacknowledged,
 }
 
 impl FailureCode {
@@ -63,7 +65,7 @@ impl FailureCode {
             Self::FeeInsufficient => "fee_insufficient",
             Self::ExpiryOutOfRange => "expiry_out_of_range",
             Self::OnionReplayed => "onion_replayed",
-            Self::Expired => "expired",
+            Self::Expired | Self::ExpiredUnacknowledged => "expired",
             Self::PaymentRejected | Self::InvoiceReserved => "payment_rejected",
             Self::InvoiceAlreadyPaid => "invoice_already_paid",
             Self::InvoiceOutcomeUnknown => "invoice_outcome_unknown",

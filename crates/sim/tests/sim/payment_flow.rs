@@ -225,13 +225,43 @@ fn attempt_that_expires_at_a_hung_forwarder_is_retried() {
 }
 
 #[test]
-fn swap_that_expires_at_a_hung_forwarder_is_not_retried() {
-    let mut world = start_network_with_two_routes();
-    world.inject_fault(C, Pause, 400_000);
-    let invoice = create_swap_invoice(&mut world, D, HoldAction::Wait);
-    pay_with_retries(&mut world, A, &invoice).unwrap();
-    let view = collect_failures(&mut world, 1).remove(0);
-    assert_eq!((view.failure_reason.as_deref(), view.attempt_count), (Some("expired"), 1));
+fn plain_lock_that_expires_at_a_hung_forwarder_is_retried_within_its_expiry() {
+    let bound = Some(sablewire_proto::Tick(150));
+    for (expiry_tick, max_expiry_tick, expected) in
+        [(None, None, (None, 2)), (bound, None, (Some("expired"), 1)), (None, bound, (Some("expired"), 1))]
+    {
+        let mut world = start_network(&[[A, B], [B, D], [A, C], [C, E], [E, D]], |_| {});
+        let invoice = create_swap_invoice(&mut world, D, HoldAction::Wait);
+        let options = PaymentOptions { expiry_tick, max_expiry_tick, ..Default::default() };
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+        wait_until(&mut world, |world| get_totals(world, A).outgoing_add_count == 2);
+        world.inject_fault(B, Pause, 40_000);
+        if world
+            .run_until(30_000, |world| get_invoice_status(world, D, &invoice) == sablewire_api::InvoiceStatus::Accepted)
+        {
+            settle_swap_invoice(&mut world, D);
+        }
+        assert_promises(&mut world);
+        let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+        assert_eq!((view.failure_reason.as_deref(), view.attempt_count), expected);
+    }
+}
+
+#[test]
+fn attempt_that_expires_on_the_last_hop_is_retried_unless_the_receiver_held_it() {
+    for (sender, is_stalled) in combine_cases([A, B], [true, false]) {
+        let mut world = start_network(&[[A, B], [B, D], [A, C], [C, E], [E, D]], |_| {});
+        if is_stalled {
+            drop_messages(&mut world, B, D);
+        }
+        let action = if is_stalled { HoldAction::Settle } else { HoldAction::Wait };
+        let invoice = create_invoice(&mut world, D, build_request(action, 0));
+        pay_with_retries(&mut world, sender, &invoice).unwrap();
+        wait_until(&mut world, |world| !world.resolved_payments.is_empty());
+        let (_, _, view) = &world.resolved_payments[0];
+        let expected = if is_stalled { (None, 2) } else { (Some("expired"), 1) };
+        assert_eq!((view.failure_reason.as_deref(), view.attempt_count), expected);
+    }
 }
 
 #[test]

@@ -142,7 +142,9 @@ impl ActivePayment {
         router.record_attempt(now, &attempt.hops, self.invoice.amount_msat, outcome);
         let (incoming_scid, reporter) = attempt.hops[failure.hop_index];
         match (failure.code, attempt.hops.get(failure.hop_index + 1)) {
-            (Some(Expired), _) => self.interpret_expiry(context, router, attempt, hop_count),
+            (Some(code @ (Expired | ExpiredUnacknowledged)), _) => {
+                self.interpret_expiry(context, router, attempt, hop_count, code)
+            }
             // A retry after an overload would add to it.
             (Some(NodeOverloaded), _)
             | (Some(PaymentRejected | InvoiceAlreadyPaid | InvoiceOutcomeUnknown | InvoicePaymentPending), None) => {
@@ -174,20 +176,32 @@ impl ActivePayment {
         }
     }
 
-    /// Handles an HTLC that the payee of hop `hop_index` left to expire. A forwarder that does so can be avoided.
+    /// Handles an HTLC that the payee of hop `hop_index` left to expire. A forwarder that does so can be avoided, and so
+    /// can a last channel that has not delivered the add.
     pub(super) fn interpret_expiry(
         &mut self,
         context: &Context,
         router: &mut Router,
         attempt: &Attempt,
         hop_index: usize,
+        code: FailureCode,
     ) -> Step {
-        let reason = FailureCode::Expired.as_str();
+        let reason = code.as_str();
         self.last_failure = Some(reason.into());
-        let Some([(scid, payee), _, ..]) = attempt.hops.get(hop_index..) else { return Step::Fail(reason) };
-        router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
-        // A later expiry could outlast the other leg of a swap.
-        if self.lock_kind == LockKind::Plain { Step::Fail(reason) } else { self.exclude_channel(*scid, reason) }
+        let scid = match attempt.hops.get(hop_index..) {
+            Some([(scid, payee), _, ..]) => {
+                router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
+                *scid
+            }
+            Some([(scid, _)]) if code == FailureCode::ExpiredUnacknowledged => *scid,
+            _ => return Step::Fail(reason),
+        };
+        // A given `expiry_tick` has passed.
+        if self.terms.expiry.get_final_expiry().is_some() {
+            Step::Fail(reason)
+        } else {
+            self.exclude_channel(scid, reason)
+        }
     }
 
     pub(super) fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {

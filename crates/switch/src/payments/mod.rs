@@ -287,7 +287,7 @@ impl OutboundPayments {
         }
     }
 
-    /// Handles the release of the current first hop, which has `lock`, or its expiry if `packet` is `None`. A retry
+    /// Handles the release of the current first hop, which has `lock`, or its expiry if `packet` is a code. A retry
     /// shares its WAL record with that failure.
     pub fn fail_attempt(
         &mut self,
@@ -296,13 +296,14 @@ impl OutboundPayments {
         index: u64,
         router: &mut Router,
         lock: HashLock,
-        packet: Option<FailurePacket>,
+        packet: Result<FailurePacket, FailureCode>,
     ) {
         let attempt_count = self.history.get(index).map_or(0, |record| record.attempt_count);
         let Some(active) = self.get_active_mut(index) else { return };
         let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
-        let (is_released, expiry) = (packet.is_some(), Failure { hop_index: 0, code: Some(FailureCode::Expired) });
-        let failure = packet.map_or(expiry, |packet| packet.decrypt(&attempt.secrets));
+        let expiry_code = packet.as_ref().err().copied();
+        let failure =
+            packet.map_or(Failure { hop_index: 0, code: expiry_code }, |packet| packet.decrypt(&attempt.secrets));
         if failure == (Failure { hop_index: attempt.hops.len() - 1, code: Some(FailureCode::InvoiceReserved) })
             && (active.lock_kind, lock.hash.kind()) == (LockKind::Plain, LockKind::Attempt)
         {
@@ -316,10 +317,9 @@ impl OutboundPayments {
         {
             return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
         }
-        let step = if is_released {
-            active.interpret_failure(context, router, &attempt, failure)
-        } else {
-            active.interpret_expiry(context, router, &attempt, 0)
+        let step = match expiry_code {
+            Some(code) => active.interpret_expiry(context, router, &attempt, 0, code),
+            None => active.interpret_failure(context, router, &attempt, failure),
         };
         let is_last = active.has_used_attempts(attempt_count);
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });

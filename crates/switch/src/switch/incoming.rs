@@ -306,6 +306,7 @@ impl Switch {
             }
             (&IncomingState::Rejected(code), _) => code,
             (IncomingState::Pending, Successor::Unknown { offer: None }) => FailureCode::NodeUnavailable,
+            (IncomingState::Pending, &Successor::Forward(outgoing_key)) => self.classify_expiry(outgoing_key),
             (IncomingState::Pending, _) => FailureCode::Expired,
             _ => return,
         };

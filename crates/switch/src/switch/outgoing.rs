@@ -3,7 +3,7 @@
 use sablewire_admission::Resolution;
 use sablewire_proto::{
     lock::{LockKind, Opening},
-    onion::FailurePacket,
+    onion::{FailureCode, FailurePacket},
     wire::RemovalKind,
 };
 
@@ -107,6 +107,7 @@ impl Switch {
                     let active =
                         self.state.payments.get_active(index).filter(|active| active.lock_kind == LockKind::Plain);
                     let plain_hash = active.map(|active| active.invoice.payment_hash);
+                    let expiry_code = self.classify_expiry(key);
                     let lost_period = self.state.recovery.lost_period();
                     self.state.payments.fail_attempt(
                         &mut self.context,
@@ -114,7 +115,7 @@ impl Switch {
                         index,
                         &mut self.router,
                         lock,
-                        packet.take(),
+                        packet.take().ok_or(expiry_code),
                     );
                     source = Source::None;
                     plain_hash.into_iter().for_each(|hash| self.wake_incoming_leg(hash));
@@ -184,6 +185,11 @@ impl Switch {
         self.state.circuits.update_outgoing(key, |outgoing| {
             (outgoing.state, outgoing.fulfilled_at) = (OutgoingState::Answered, is_fulfilled.then_some(now));
         });
+    }
+
+    pub(super) fn classify_expiry(&self, key: HtlcKey) -> FailureCode {
+        let is_acknowledged = self.state.links.find(key.scid).is_none_or(|link| link.is_add_acknowledged(key.id));
+        if is_acknowledged { FailureCode::Expired } else { FailureCode::ExpiredUnacknowledged }
     }
 
     fn has_stalled(&self, outgoing: &OutgoingHtlc) -> bool {
