@@ -215,6 +215,22 @@ fn idle_peer_that_hangs_is_avoided_until_it_answers() {
 }
 
 #[test]
+fn attempt_that_arrives_nearly_expired_is_retried() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+    let payloads = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, C));
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    world.run_for(20);
+    let expiry = get_lock(&world, B, BC).expiry;
+    wait_for_tick(&mut world, sablewire_proto::Tick(expiry.0 - 1));
+    world.set_interceptor(|_, _| true);
+    payloads.take().into_iter().for_each(|payload| world.inject_payload(B, C, payload));
+    assert_promises(&mut world);
+    let (_, _, view) = &world.resolved_payments[0];
+    assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 2));
+}
+
+#[test]
 fn attempt_that_expires_at_a_hung_forwarder_is_retried() {
     let mut world = start_network_with_two_routes();
     world.inject_fault(C, Pause, 400_000);

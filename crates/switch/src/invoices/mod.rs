@@ -319,7 +319,13 @@ impl InvoiceRegistry {
 fn check_payable(context: &Context, record: &InvoiceRecord, htlc: &Htlc) -> Result<(), FailureCode> {
     let (now, remaining_ticks) = (context.clock.wall_time(), htlc.lock.expiry.ticks_since(context.tick()));
     match record.state {
-        InvoiceState::Open if now < record.invoice.expires_at_ms && remaining_ticks >= MIN_EXPIRY_TICKS => Ok(()),
+        InvoiceState::Open if now < record.invoice.expires_at_ms => {
+            if remaining_ticks >= MIN_EXPIRY_TICKS {
+                Ok(())
+            } else {
+                Err(FailureCode::ExpiryOutOfRange)
+            }
+        }
         InvoiceState::Open | InvoiceState::Cancelled => Err(FailureCode::PaymentRejected),
         InvoiceState::Accepted(_) => Err(FailureCode::InvoicePaymentPending),
         InvoiceState::Settled => Err(FailureCode::InvoiceAlreadyPaid),

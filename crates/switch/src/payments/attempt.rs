@@ -145,6 +145,9 @@ impl ActivePayment {
             (Some(code @ (Expired | ExpiredUnacknowledged)), _) => {
                 self.interpret_expiry(context, router, attempt, hop_count, code)
             }
+            // The HTLC has reached the receiver nearly expired, and a new attempt has a later expiry.
+            (Some(ExpiryOutOfRange), None) if self.terms.expiry.get_final_expiry().is_none() => Step::Attempt,
+            (Some(ExpiryOutOfRange), None) => Step::Fail(reason),
             // A retry after an overload would add to it.
             (Some(NodeOverloaded), _)
             | (Some(PaymentRejected | InvoiceAlreadyPaid | InvoiceOutcomeUnknown | InvoicePaymentPending), None) => {
