@@ -10,5 +10,14 @@ so the registration of a swap's other leg still pays it.
 
 **Test.** `cancelled_invoice_with_a_plain_lock_is_not_paid`, which was an expected failure.
 
-**Remains.** An application that cancels an open invoice, restores a backup and then calls `settleinvoice` for it, while a payer's HTLC is an orphan, is paid.
-The disk and the peer are the same as if the lost period had accepted that HTLC and the application had paid the other leg elsewhere, where a refusal would lose the amount.
+**A second form.** An application cancelled an open invoice while an HTLC was on its way, restored a backup and called `settleinvoice`. The restored node cannot refuse:
+it sees the same as if its lost period had accepted that HTLC, and the application had paid the other leg elsewhere.
+
+The [reservation](K1.md) now tells a receiver when such an HTLC can exist. Until it arrives or the reservation ends, the open invoice does not become `cancelled`.
+The test is `invoice_is_not_cancelled_while_a_restored_disk_could_settle_it`, and the checker has lost its exception.
+
+**Cost.** `cancel` waits for the HTLC, normally one round trip. If that is lost, `cancel` gives 503 and an expired invoice stays `open` until the reservation
+ends: up to 512 ticks after the payer's expiry, or 7,500 ticks after a hostile payer's last request.
+
+**Remains.** A cancellation during a hidden rollback is K25. An invoice that settles by itself does not wait, or any payer could keep it payable. It has a plain lock
+only as the outgoing leg of a swap.

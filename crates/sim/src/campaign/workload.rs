@@ -170,7 +170,6 @@ fn start_payment(
         let expiry_ms = duration_ms + world.config.switch.final_expiry_ticks * super::TICK_MS;
         let delay_ms = expiry_ms - world.rng.random_range(0..500);
         world.schedule_action(delay_ms, move |world| {
-            world.checker.iter_mut().for_each(|checker| checker.record_settle_command(receiver, payment_hash));
             send_command(world, receiver, move |switch| {
                 switch.settle_invoice(&payment_hash, is_swap.then_some(swap_preimage))
             });

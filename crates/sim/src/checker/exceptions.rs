@@ -151,11 +151,6 @@ impl Checker {
         self.nodes[node as usize].unwithdrawn_hashes.contains(&payment_hash)
     }
 
-    /// Returns whether the application asked `node`, after a data loss, to settle the cancelled invoice of `payment_hash`.
-    pub(super) fn is_cancellation_overridden(&self, node: NodeIndex, payment_hash: PaymentHash) -> bool {
-        self.nodes[node as usize].overridden_cancellations.contains(&payment_hash)
-    }
-
     /// Returns whether a clock error makes an invoice, which `sender` paid at `paid_ms`, look newer than a later data loss.
     pub(super) fn is_invoice_postdated(&self, sender: NodeIndex, payment_hash: PaymentHash, paid_ms: u64) -> bool {
         let mut invoices = self.nodes.iter().flat_map(|node| &node.invoice_updates).map(|view| &view.invoice);

@@ -75,8 +75,6 @@ struct NodeRecord {
     has_unreported_grant: bool,
     /// The number of injected data losses and grants to a copy. One of them can add several `lost_periods_ms`.
     loss_count: u32,
-    /// The length of `invoice_updates` at the last injected data loss, plus the updates while that loss was hidden.
-    update_count_at_loss: usize,
     /// The times of the unsynced writes that it has lost, and has then got back from a copy.
     restored_write_times_ms: Vec<u64>,
     /// The most that it has lost by missing the dispute window of a stale peer.
@@ -105,8 +103,6 @@ struct NodeRecord {
     repeated_hashes: BTreeSet<PaymentHash>,
     /// Those of them that it handled from a memory snapshot or before restoring an abandoned fork. Their results are final.
     unwithdrawn_hashes: BTreeSet<PaymentHash>,
-    /// The invoices with a plain lock that the application asked to settle after their cancellation and a data loss.
-    overridden_cancellations: BTreeSet<PaymentHash>,
     /// The locks that it sent to the ledger while a loss was hidden.
     unknowingly_claimed_locks: BTreeSet<LockHash>,
     /// By the time of each loss, the least value that the wall clock can give for a start after it.
@@ -180,11 +176,7 @@ impl Checker {
     }
 
     pub fn record_invoice_update(&mut self, node: NodeIndex, view: &InvoiceView) {
-        let record = &mut self.nodes[node as usize];
-        record.invoice_updates.push(view.clone());
-        if record.is_loss_hidden {
-            record.update_count_at_loss = record.invoice_updates.len();
-        }
+        self.nodes[node as usize].invoice_updates.push(view.clone());
         self.record_action(node, view.invoice.payment_hash);
     }
 
@@ -237,7 +229,6 @@ impl Checker {
         let record = &mut self.nodes[node as usize];
         record.lost_periods_ms.push(period_ms);
         record.loss_count += 1;
-        record.update_count_at_loss = record.invoice_updates.len();
         record.is_memory_lost = false;
         (record.is_loss_hidden, record.rolled_back_hashes) = (is_hidden, record.handled_hashes.clone());
         self.directions.values_mut().for_each(|direction| direction.record_disk_change(node));

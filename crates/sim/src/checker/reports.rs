@@ -195,21 +195,6 @@ impl Checker {
         Ok(())
     }
 
-    /// Records that the application asks `node` to settle the invoice of `payment_hash`.
-    pub fn record_settle_command(&mut self, node: NodeIndex, payment_hash: PaymentHash) {
-        let record = &self.nodes[node as usize];
-        // The loss must follow the cancellation. A superseded process can report one after the takeover too.
-        let update_count = if record.was_copy_granted { usize::MAX } else { record.update_count_at_loss };
-        let is_cancelled = record.invoice_updates.iter().take(update_count).any(|view| {
-            view.invoice.payment_hash == payment_hash
-                && view.invoice.lock_kind == LockKind::Plain
-                && matches!(view.status, InvoiceStatus::Cancelled)
-        });
-        if is_cancelled && self.has_lost_data(node) {
-            self.nodes[node as usize].overridden_cancellations.insert(payment_hash);
-        }
-    }
-
     /// Checks every status that a receiver has ever reported, and its final invoice history.
     pub(super) fn check_invoice_statuses(&self, world: &World) -> CheckResult {
         let mut last_hops = BTreeMap::<_, Vec<Hop>>::new();
@@ -250,9 +235,6 @@ impl Checker {
                         1 => true,
                         _ => is_unknowing || is_shared() || paid_count <= 1 + count_abandoned_adds(),
                     },
-                    InvoiceStatus::Cancelled if !is_final && self.is_cancellation_overridden(node, payment_hash) => {
-                        true
-                    }
                     InvoiceStatus::Open | InvoiceStatus::Cancelled => {
                         paid_count == 0
                             || (is_unknowing

@@ -6,7 +6,7 @@ use sablewire_scenario::{
     FaultAction::{EmptyDisk, Kill, Pause},
     NodeIndex,
 };
-use sablewire_sim::{Payload, World};
+use sablewire_sim::{LEDGER, Payload, World};
 
 use crate::support::*;
 
@@ -149,4 +149,55 @@ fn delayed_grant_is_used_only_if_it_covers_the_expiry() {
         assert_promises(&mut world);
         assert_eq!(get_totals(&world, A).outgoing_add_count, expected_add_count);
     }
+}
+
+#[test]
+fn invoice_is_not_cancelled_while_a_restored_disk_could_settle_it() {
+    for expiry_ms in [None, Some(500)] {
+        let (mut world, payment_hash) = (start_line(), SWAP_PREIMAGE.compute_hash());
+        let request = InvoiceRequest { payment_hash: Some(payment_hash), expiry_ms, ..build_request(Wait, 0) };
+        let invoice = create_invoice(&mut world, C, request);
+        world.back_up_disk(C);
+        send_undelivered_plain_lock(&mut world, &invoice, Some(EXPIRY));
+        // The first request may only renew the lease.
+        for delay_ms in [1000, 5] {
+            world.run_for(delay_ms);
+            _ = world.execute_command(C, |switch| switch.cancel_invoice(&payment_hash));
+        }
+        let status = get_invoice_status(&world, C, &invoice);
+        restore_disk(&mut world, C, Restore::Backup, 0);
+        world.run_for(12_000);
+        settle_swap_invoice(&mut world, C);
+        world.run_for(1000);
+        assert_gain(&world, C, 1);
+        assert_eq!(status, InvoiceStatus::Open);
+        assert_promises(&mut world);
+    }
+}
+
+#[test]
+fn unused_reservation_delays_an_invoices_expiry_only_until_its_own() {
+    let mut world = start_line();
+    let (payment_hash, expiry_ms) = (Some(SWAP_PREIMAGE.compute_hash()), Some(500));
+    let invoice = create_invoice(&mut world, C, InvoiceRequest { payment_hash, expiry_ms, ..build_request(Wait, 0) });
+    send_undelivered_plain_lock(&mut world, &invoice, None);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Cancelled);
+    assert_not_charged(&mut world, A, &invoice);
+}
+
+#[test]
+fn unsynced_settle_command_does_not_pay_a_cancelled_invoice() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
+    world.run_for(2000);
+    world.partition_hosts(A, LEDGER, 12_000);
+    world.partition_hosts(A, B, 9000);
+    world.back_up_unsynced_write(B);
+    _ = world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
+    world.run_for(7000);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(10_000);
+    assert_gain(&world, A, 0);
 }

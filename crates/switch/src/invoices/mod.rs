@@ -10,7 +10,7 @@ pub(crate) use record::{InvoiceRecord, InvoiceState};
 use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    LockHash, MAX_AMOUNT, MAX_HOLD_TICKS, Msat, PaymentHash, PaymentSecret, Preimage,
+    LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PaymentHash, PaymentSecret, Preimage,
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
     lock::{LockKind, Reservation},
     onion::FailureCode,
@@ -114,6 +114,8 @@ impl InvoiceRegistry {
         mut reservation: Reservation,
     ) -> Result<(), FailureCode> {
         check_payable(context, record, htlc)?;
+        // No honest sender needs more. The bound keeps others from blocking a cancellation for good.
+        reservation.expiry = reservation.expiry.min(htlc.lock.expiry.saturating_add(2 * MAX_EXPIRY_TICKS));
         if let LockTerms::Reserved { reservation: previous, .. } = record.lock_terms {
             if previous.payer_id != reservation.payer_id && context.ticks.confirmed_tick < previous.expiry {
                 return Err(FailureCode::InvoicePaymentPending);
@@ -121,7 +123,7 @@ impl InvoiceRegistry {
             reservation.expiry = reservation.expiry.max(previous.expiry);
         }
         self.history.get_mut(record.index).expect("an open invoice is in memory").lock_terms =
-            LockTerms::Reserved { requested_kind: record.lock_terms.get_requested_kind(), reservation };
+            LockTerms::Reserved { requested_kind: record.lock_terms.get_requested_kind(), reservation, is_used: false };
         Ok(())
     }
 
@@ -137,6 +139,9 @@ impl InvoiceRegistry {
         let (now, index) = (context.clock.wall_time(), record.index);
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
+        if let LockTerms::Reserved { is_used, .. } = &mut record.lock_terms {
+            *is_used = true;
+        }
         let hold_ticks = htlc.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(MIN_EXPIRY_TICKS);
         record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(hold_ticks))));
         context.schedule_after(Task::Invoice { index }, record.invoice.hold_ms);
@@ -171,6 +176,8 @@ impl InvoiceRegistry {
         let record = self.history.get(index).expect("an open invoice is in memory");
         if record.invoice.expires_at_ms > context.clock.wall_time() {
             schedule_expiry(context, record);
+        } else if record.awaits_plain_lock(context.ticks.confirmed_tick) {
+            self.expired_indices.insert(index);
         } else if context.has_lease() {
             self.set_state(context, index, InvoiceState::Cancelled);
         } else {

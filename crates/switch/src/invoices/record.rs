@@ -34,7 +34,12 @@ impl InvoiceState {
 pub(crate) enum LockTerms {
     Plain,
     Attempt,
-    Reserved { requested_kind: LockKind, reservation: Reservation },
+    Reserved {
+        requested_kind: LockKind,
+        reservation: Reservation,
+        /// The invoice has accepted an HTLC since the last grant.
+        is_used: bool,
+    },
 }
 
 impl LockTerms {
@@ -75,6 +80,13 @@ pub(crate) struct InvoiceRecord {
 }
 
 impl InvoiceRecord {
+    /// Returns whether an HTLC with a plain lock can be on its way at `tick`, for an application to decide. A node that
+    /// lost a cancellation of the open invoice would take that HTLC for the accepted leg of a swap.
+    pub fn awaits_plain_lock(&self, tick: Tick) -> bool {
+        self.hold_action != HoldAction::Settle
+            && matches!(self.lock_terms, LockTerms::Reserved { reservation, is_used: false, .. } if tick < reservation.expiry)
+    }
+
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,

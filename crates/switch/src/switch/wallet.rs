@@ -81,6 +81,11 @@ impl Switch {
                     "the ledger has not confirmed that only this process runs the node".into(),
                 ));
             }
+            InvoiceState::Open if record.awaits_plain_lock(self.context.ticks.confirmed_tick) => {
+                return Err(CommandError::Unavailable(format!(
+                    "invoice {payment_hash} is reserved for a payment in flight"
+                )));
+            }
             InvoiceState::Open => {
                 self.state.invoices.set_state(&mut self.context, record.index, InvoiceState::Cancelled)
             }
