@@ -303,12 +303,14 @@ impl Cheater {
 
 /// Makes `node` send `peer` an add with the hash of `htlc`, and an amount, an expiry and an upfront fee that cover it.
 fn send_payment_for_replay(world: &mut World, node: NodeIndex, peer: NodeIndex, htlc: Htlc) {
-    let [peer_id, node_id] = [peer, node].map(|index| world.plan.node_ids[index as usize]);
+    let neighbor = world.list_neighbors(peer).iter().find(|host| ![node, LEDGER].contains(host));
+    let detour = neighbor.into_iter().flat_map(|neighbor| [peer, *neighbor].repeat(2));
+    let route = detour.chain([peer, node]).map(|index| world.plan.node_ids[index as usize]).collect();
     let payment_hash = PaymentHash(htlc.lock.hash.0);
     let options = PaymentOptions {
         fee_limit_msat: Some(MAX_AMOUNT),
         expiry_tick: Some(htlc.lock.expiry),
-        route: Some([peer_id, node_id].repeat(3)),
+        route: Some(route),
         ..PaymentOptions::default()
     };
     world.execute_command(node, |switch| {

@@ -81,8 +81,6 @@ pub struct HtlcRecord {
     pub removed_at_ms: Option<u64>,
     /// A restored disk of the payer holds the removal unacknowledged, so the rebuild drops it from the settle log.
     pub is_acknowledgement_lost: bool,
-    /// The receiver has fulfilled this hop or an earlier one as an orphan, and has lost data more than once.
-    pub follows_lost_adoption: bool,
     /// It funds a late settle.
     pub is_carrier: bool,
     /// The channel was paid out by a proof from before the add, so not even its upfront fee was paid.
@@ -321,7 +319,6 @@ impl Direction {
             let request = peel_payment_hash(world, self.payee, &add.htlc, &routing.onion);
             self.htlcs.push(HtlcRecord {
                 is_acknowledgement_lost: false,
-                follows_lost_adoption: false,
                 htlc: add.htlc,
                 payment_hash: request.map(|(payment_hash, _)| payment_hash),
                 is_reservation: matches!(request, Some((_, true))),

@@ -25,7 +25,6 @@ impl Checker {
         // An owed HTLC is never exempt.
         successor.is_none_or(|(_, successor)| needs_settle(world, successor))
             && (self.may_have_foreign_registration(world, hop)
-                || record.follows_lost_adoption
                 || self.is_abandoned_add_owed_by_retry(world, record)
                 || self.is_route_misled(world, hop)
                 || self.is_registered_unknowingly(world, hop)

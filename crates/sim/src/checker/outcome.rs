@@ -68,7 +68,6 @@ impl Checker {
             }
         }
         self.record_late_settles(world)?;
-        self.record_shortened_routes(world);
         self.check_circuits(world)?;
         self.check_swaps(world)?;
         self.check_payment_sums(world)?;

@@ -41,58 +41,6 @@ impl PaymentId {
 }
 
 impl Checker {
-    /// Marks as a last hop each forward that the payment's own receiver has settled as an orphan. That needs a plain lock,
-    /// a data loss, and a route that visits the receiver twice. After another loss, the receiver can pass that settle on.
-    pub(super) fn record_shortened_routes(&mut self, world: &World) {
-        let (mut onion_ids, mut downstream_onion_ids) = (Vec::new(), Vec::new());
-        for hop @ (direction, record) in self.list_htlcs() {
-            if !record.is_paid
-                || record.next_onion_id.is_none()
-                || record.htlc.lock.hash.kind() != LockKind::Plain
-                || !self.has_lost_data(direction.payee)
-            {
-                continue;
-            }
-            let payment_id = self.payments_by_onion.get(&self.list_route(hop)[0].1.onion_id).copied();
-            let is_receiver = payment_id.is_some_and(|id| {
-                let is_match = |view: &PaymentView| {
-                    PaymentId::new(id.sender, view) == id
-                        && view.receiver == Some(world.plan.node_ids[direction.payee as usize])
-                };
-                // A sender that crashes between storing and reporting a result is missing from `resolved_payments`.
-                world.resolved_payments.iter().any(|(_, sender, view)| *sender == id.sender && is_match(view))
-                    || get_switch(world, id.sender).list_payments(0).any(|view| is_match(&view))
-            });
-            let is_settled = self.nodes[direction.payee as usize].invoice_updates.iter().any(|view| {
-                view.status == InvoiceStatus::Settled && Some(view.invoice.payment_hash) == record.payment_hash
-            });
-            let has_paid_last_hop = self.list_htlcs().any(|(other, last)| {
-                (other.payee, last.payment_hash) == (direction.payee, record.payment_hash)
-                    && last.next_onion_id.is_none()
-                    && last.is_paid
-            });
-            let is_adoption_lost = is_receiver
-                && self.nodes[direction.payee as usize].loss_count > 1
-                && record.is_fulfilled
-                && self.find_htlcs(record.next_onion_id).all(|(_, successor)| !successor.is_fulfilled);
-            if is_adoption_lost {
-                let route = self.list_route(hop);
-                let downstream = route.iter().filter(|(_, other)| other.htlc.lock.expiry <= record.htlc.lock.expiry);
-                downstream_onion_ids.extend(downstream.map(|(_, other)| other.onion_id));
-            }
-            let has_paid_successor = self.find_htlcs(record.next_onion_id).any(|(_, successor)| successor.is_paid);
-            if is_receiver && is_settled && !has_paid_last_hop && (is_adoption_lost || !has_paid_successor) {
-                onion_ids.push(record.onion_id);
-            }
-        }
-        for record in self.directions.values_mut().flat_map(|direction| direction.htlcs.iter_mut()) {
-            record.follows_lost_adoption |= downstream_onion_ids.contains(&record.onion_id);
-            if onion_ids.contains(&record.onion_id) {
-                (record.next_onion_id, record.next_scid) = (None, None);
-            }
-        }
-    }
-
     /// Records the results in the newly started `switch` that the previous process of `node` stored and did not report.
     pub(super) fn record_unreported_results(&mut self, world: &World, node: NodeIndex, switch: &Switch) {
         for view in switch.list_payments(0).filter(|view| view.status != PaymentStatus::Pending) {

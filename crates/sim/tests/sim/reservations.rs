@@ -111,6 +111,15 @@ fn reservation_excludes_other_payers_across_a_restart_until_its_expiry() {
 }
 
 #[test]
+fn plain_lock_is_not_sent_on_a_route_that_visits_its_receiver_twice() {
+    let (mut world, invoice) = create_shared_invoice();
+    pay_invoice(&mut world, &[B, C, D, C], &invoice, None);
+    assert_promises(&mut world);
+    assert_result(&world, B, invoice.payment_hash, PaymentStatus::Failed, "no_route");
+    assert_eq!(get_totals(&world, B).outgoing_add_count, 0);
+}
+
+#[test]
 fn holder_of_the_reservation_can_pay_again_at_once() {
     let (mut world, invoice) = create_shared_invoice();
     send_undelivered_plain_lock(&mut world, &invoice, None);

@@ -51,6 +51,11 @@ impl ActivePayment {
         if self.invoice.expires_at_ms <= context.clock.wall_time() {
             return Err(Step::Fail("invoice_expired"));
         }
+        // A receiver that loses its disk would take the earlier of its two HTLCs for the leg of a swap.
+        let visit_count = self.terms.route.iter().flatten().filter(|node| **node == self.invoice.receiver).count();
+        if self.lock_kind == LockKind::Plain && visit_count > 1 {
+            return Err(Step::Fail("no_route"));
+        }
         let attempt_secret = AttemptSecret(context.rng.random());
         let now = context.now();
         let mut find_route = |includes_connecting_links| {
