@@ -13,4 +13,8 @@ Trusting the registration was rejected: the payee's evidence can hold a release 
 **Test.** `payment_with_a_plain_lock_settles_during_the_dispute_window` in `crates/sim/tests/sim/registrations.rs`, and the process test
 `sender_learns_the_preimage_during_a_force_close`.
 
-**Cost.** If the payee is unreachable or has a stale disk, the sender still waits for the payout.
+**An unreachable payee.** The sender then still waited. The registry's answer now lists the owed plain locks that the payee's evidence claims, which the payout will pay,
+and the sender takes that as the fulfill. The test is `evidence_of_an_unreachable_payee_decides_a_plain_lock_during_the_dispute_window`.
+
+**Remainder.** If the payee is unreachable and has submitted no evidence by the expiry, the sender waits for the payout. A payee that will submit a release and one
+that will submit none look the same until then, and the payment fails in one history and is paid in the other.

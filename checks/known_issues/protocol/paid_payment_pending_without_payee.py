@@ -1,13 +1,12 @@
 """A paid payment with a plain lock stays `pending` through the dispute window if its channel's payee is unreachable.
 
-alice - hub - bob. bob accepts the payment, and alice is killed. hub force-closes their channel, bob settles, and hub
-is killed. alice starts again. Expected: her payment is `settled` 100 ticks after its expiry at the latest.
+alice - hub - bob. bob accepts the payment, and hub is killed, so it submits no evidence. alice force-closes their
+channel, and bob settles. Expected: her payment is `settled` 100 ticks after its expiry at the latest.
 --control keeps hub running.
 """
 
 import hashlib
 import os
-import time
 
 from network import Network, run_scenario, wait_until
 
@@ -23,14 +22,11 @@ def run_close(is_control):
         network.call_api("alice", "payments?wait=false", {"invoice": text, "idempotency_key": "key"})
         wait_until(lambda: network.get_invoice("bob", payment_hash)["status"] == "accepted", 15, "bob accepts")
         expiry_tick = network.get_invoice("bob", payment_hash)["htlc_expiry_tick"] + 40  # The expiry delta of hub.
-        network.kill_process("alice")
-        assert network.call_api("hub", f"channels/{scid}/close", {"force": True})
-        network.call_api("bob", f"invoices/{payment_hash}/settle", {"preimage": preimage.hex()})
-        wait_until(lambda: network.get_invoice("bob", payment_hash)["status"] == "settled", 60, "bob is paid")
-        time.sleep(1)
         if not is_control:
             network.kill_process("hub")
-        network.start_nodes("alice")
+        assert network.call_api("alice", f"channels/{scid}/close", {"force": True})
+        network.call_api("bob", f"invoices/{payment_hash}/settle", {"preimage": preimage.hex()})
+        wait_until(lambda: network.get_invoice("bob", payment_hash)["status"] == "settled", 60, "bob is paid")
         wait_until(
             lambda: (
                 network.call_api("alice", "payments/key")["status"] != "pending"

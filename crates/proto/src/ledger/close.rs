@@ -9,7 +9,8 @@ use super::{
 use crate::{
     CircuitTag, LockHash, MAX_EXPIRY_TICKS, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side, Tick,
     graph::GraphUpdate,
-    proof::{ChannelEvidence, DirectionEvidence, Proof},
+    lock::LockKind,
+    proof::{ChannelEvidence, DirectionEvidence, HashLock, Htlc, Proof},
 };
 
 /// How often a channel whose dispute window has ended is checked for newly registered HTLCs.
@@ -85,6 +86,22 @@ impl LedgerState {
             outgoing_tags: self.circuit_tags.get(&(scid, side)).cloned().unwrap_or_default(),
             registrations: lock_hashes.iter().filter_map(|lock_hash| self.get_registration(lock_hash)).collect(),
         })
+    }
+
+    /// Returns the owed HTLCs of `payer` with one of the plain `locks` that the evidence of their payee claims.
+    pub(super) fn list_claimed_htlcs(&self, payer: &NodeId, locks: &[HashLock]) -> Vec<(Scid, Htlc)> {
+        let is_owed = |lock: &&HashLock| lock.hash.kind() == LockKind::Plain && self.is_registered_in_time(lock);
+        let locks: BTreeSet<_> = locks.iter().filter(is_owed).map(|lock| (lock.hash, lock.expiry)).collect();
+        let mut claimed_htlcs = Vec::new();
+        for (&scid, submissions) in self.disputes.iter().take_while(|_| !locks.is_empty()) {
+            if let Some(side) = self.channels[&scid].find_side(payer) {
+                let htlcs = find_claimable_htlcs(submissions, &submissions[side.opposite().index()], side);
+                let queried = htlcs.filter(|htlc| locks.contains(&(htlc.lock.hash, htlc.lock.expiry)));
+                claimed_htlcs.extend(queried.map(|htlc| (scid, *htlc)));
+            }
+        }
+        claimed_htlcs.truncate(MAX_PROOF_HTLC_COUNT);
+        claimed_htlcs
     }
 
     /// Pays out a closing channel and returns its scid, or schedules another attempt while an HTLC is unresolved.

@@ -301,6 +301,8 @@ pub struct RegistryAnswer {
     /// A registration of the querying node from another connection is still queued. A restored node may have
     /// forgotten it.
     pub has_foreign_submission: bool,
+    /// The querying node's owed HTLCs with a queried plain lock that the payee's evidence in a force-close claims.
+    pub claimed_htlcs: Vec<(Scid, Htlc)>,
 }
 
 /// The proof by which a force-close paid one direction.

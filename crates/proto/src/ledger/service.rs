@@ -483,13 +483,21 @@ impl LedgerService {
         let tick = self.state.tick;
         locks.truncate(MAX_STATEMENT_LOCK_COUNT);
         let registrations = locks.iter().filter_map(|lock| self.state.get_registration(&lock.hash)).collect();
+        let author = self.connections[&connection_id].node_id;
+        let claimed_htlcs = self.state.list_claimed_htlcs(&author, &locks);
         locks.retain(|lock| lock.expiry <= tick && !self.state.is_registered_in_time(lock));
         let statement = (!locks.is_empty())
             .then(|| Signed::new(ExpiryStatement { locks }, &*self.keyring, &self.keyring.node_id()));
-        let author = self.connections[&connection_id].node_id;
         let mut pending = self.pending_registrations.range((author, 0)..=(author, u64::MAX));
         let has_foreign_submission = pending.any(|key| !self.submitters[key].contains(&connection_id));
-        LedgerEvent::Registry(RegistryAnswer { request_id, tick, registrations, statement, has_foreign_submission })
+        LedgerEvent::Registry(RegistryAnswer {
+            request_id,
+            tick,
+            registrations,
+            statement,
+            has_foreign_submission,
+            claimed_htlcs,
+        })
     }
 }
 

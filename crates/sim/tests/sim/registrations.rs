@@ -172,3 +172,31 @@ fn payment_with_a_plain_lock_settles_during_the_dispute_window() {
         assert_gain(&world, C, 1);
     }
 }
+
+#[test]
+fn evidence_of_an_unreachable_payee_decides_a_plain_lock_during_the_dispute_window() {
+    for is_released in [false, true] {
+        let mut world = start_line_with_registrant(|_| {});
+        let invoice = create_swap_invoice(&mut world, C, Wait);
+        stage_plain_lock(&mut world, &[A, B, C], &invoice, Some(Tick(200)));
+        wait_for_acknowledgement(&mut world, A, AB);
+        drop_messages(&mut world, B, A);
+        if is_released {
+            cancel_invoice(&mut world, C, invoice.payment_hash);
+        } else {
+            settle_swap_invoice(&mut world, C);
+        }
+        world.run_for(100);
+        world.inject_fault(A, Kill, 9000);
+        world.set_interceptor(|_, _| true);
+        world.close_channel(B, AB, true);
+        register_swap_preimage(&mut world);
+        world.run_for(1000);
+        world.inject_fault(B, Kill, 30_000);
+        wait_for_tick(&mut world, Tick(250));
+        assert!(!is_open(&world, AB) && !is_closed(&world, AB));
+        assert_eq!(get_status(&world, A, invoice.payment_hash) == PaymentStatus::Settled, !is_released);
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, invoice.payment_hash) == PaymentStatus::Settled, !is_released);
+    }
+}

@@ -262,6 +262,14 @@ impl Switch {
                 continue;
             }
             self.apply_registration(htlc, &registrations);
+            // The payee's evidence replaces its fulfill, because the payout will follow it.
+            if let HtlcRef::Outgoing(key) = htlc
+                && let Some(outgoing) = self.state.circuits.get_outgoing(key)
+                && let (Source::Payment { .. }, Some(opening)) = (outgoing.source, outgoing.registry.opening())
+                && answer.claimed_htlcs.contains(&(key.scid, outgoing.htlc))
+            {
+                self.fulfill_outgoing(key, opening);
+            }
             // A rebuild during the request can assign the key to another HTLC.
             let Some((lock, progress)) =
                 self.state.circuits.get_progress_mut(htlc).filter(|(lock, _)| *lock == queried_lock)
