@@ -1,0 +1,30 @@
+# K32, K42: a channel returns to an older state
+
+**Found by** the simulator's campaign, in seed 120083511 of 0.3.0. A model reviewer listed its exception as a bug. Both are open.
+
+**Symptom.** One end of a channel loses its disk, and the other loses its own (K32) or cheats (K42). A payment is undone, or an onion is forwarded and paid twice.
+
+**Assumptions.** A payment is final without a ledger transaction, and a node without a standby stores its channels only on its disk and at their peers. A standby
+or a ledger write for each payment removes the proof by adding a third copy.
+
+**The balance.** A and B have backups of state n, which is also the last that the ledger has heard of.
+
+1. Nothing more happens. Both lose their disks, and are restored.
+2. A pays B, which gives state n + 1, and both report `settled`. Both lose their disks, and are restored. No heartbeat falls in between.
+
+The two disks, the ledger and every other node are equal bit for bit. Any rule gives both histories the same balances, but the right ones differ by the amount. Waiting
+does not help, because no further information exists. For K42, A keeps its disk in 2 and sends exactly what it sent in 1. A heartbeat with a summary of the channels
+would shorten the exposed time to one interval, or one ledger outage, and would not remove it.
+
+**The onion.** B is a forwarder, and is restored as above. A then sends it an add with a valid onion for C.
+
+1. B has never seen that onion.
+2. B's lost period has forwarded it, and has paid C.
+
+B's disk and A's messages are equal. An intact C has the onion's tag and refuses it in 2, so B loses nothing more. If C has lost its disk too, or cheats, its messages are equal
+as well. Forwarding is right in 1, and pays twice in 2.
+
+This half has a remedy that was not built: B could refuse every forward until each onion of its lost period has expired. That takes 2,500 ticks after every restore, and it would
+not restore the balance.
+
+**Tests.** The expected failures `payment_survives_the_loss_of_both_disks` and `cheater_cannot_undo_a_payment_to_a_lost_disk`.
