@@ -9,3 +9,5 @@
 **Fix.** It answers `expiry_out_of_range`, and the sender makes a new attempt, unless its `expiry_tick` was given.
 
 **Test.** `attempt_that_arrives_nearly_expired_is_retried` in `crates/sim/tests/sim/payment_flow.rs`.
+
+The new directed tests were not run without the change.

@@ -14,3 +14,5 @@ hops can no longer become owed. No attempt follows once a given `expiry_tick` ha
 `plain_lock_that_expires_at_a_hung_forwarder_is_retried_within_its_expiry` in `crates/sim/tests/sim/payment_flow.rs`.
 
 **Cost.** A payment to a hung receiver can wait for one expiry on each of its channels that still looks usable.
+
+The new directed tests were not run without the change.

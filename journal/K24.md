@@ -23,3 +23,5 @@ would leave the amount of a `settled` payment with F, so it replaces a true stat
 **What changed.** Such an invoice shows `detached_at_ms`, so that an application can apply a timeout of its own.
 
 **Tests.** `accepted_invoice_shows_when_its_htlc_was_detached`, and the expected failure `unpaid_invoice_does_not_stay_accepted`.
+
+The new directed tests were not run without the change.

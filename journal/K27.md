@@ -21,3 +21,5 @@ ends: up to 512 ticks after the payer's expiry, or 7,500 ticks after a hostile p
 
 **Remains.** A cancellation during a hidden rollback is K25. An invoice that settles by itself does not wait, or any payer could keep it payable. It has a plain lock
 only as the outgoing leg of a swap.
+
+The test of the second form was not run without its fix.

@@ -14,3 +14,5 @@ the first visit pays the same invoice. The receiver could instead wait until all
 longer rewrites such routes.
 
 **Remainder.** A modified sender, or an HTLC from before the upgrade, can still have such a route.
+
+The new directed tests were not run without the change.

@@ -19,3 +19,5 @@ restarted since, its invoice changed from `cancelled` to `settled`, although its
 P and the ledger see the same proofs and the same registration. Its author does not help: a swap's other leg is registered by a node that P does not know, and the
 receiver need not be online. In 1 the HTLC must be paid, or the honest Q loses the amount. It is therefore paid in 2. Afterwards the amount cannot be returned
 to the sender for certain, because the cheater can be a node in between. Any lock that a swap's other leg can open has these two histories, since the cheater can be that leg's payee.
+
+The new directed tests were not run without the change.

@@ -18,3 +18,5 @@ and the sender takes that as the fulfill. The test is `evidence_of_an_unreachabl
 
 **Remainder.** If the payee is unreachable and has submitted no evidence by the expiry, the sender waits for the payout. A payee that will submit a release and one
 that will submit none look the same until then, and the payment fails in one history and is paid in the other.
+
+The test of an unreachable payee was not run without its fix.
