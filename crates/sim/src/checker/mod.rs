@@ -142,7 +142,6 @@ pub(crate) struct Checker {
     used_carrier_locks: BTreeSet<LockHash>,
     /// The nodes that pay one leg of a swap because they have accepted the other.
     swaps: Vec<(NodeIndex, PaymentHash)>,
-    tick_times_ms: BTreeMap<Tick, u64>,
     has_long_outage: bool,
 }
 

@@ -461,7 +461,6 @@ impl Checker {
     /// Checks that a forwarder that suffered no fault has answered each HTLC that expires now.
     pub fn check_deadlines(&mut self, world: &World) -> CheckResult {
         self.record_missed_grants(world);
-        self.tick_times_ms.insert(world.get_ledger_state().tick(), world.now_ms());
         while let Some(&(expiry, direction_id, id)) = self.deadlines.first()
             && expiry <= world.get_ledger_state().tick()
         {
