@@ -22,9 +22,11 @@ every eight of its rank. On seeds 1101 to 1103 of three topologies:
 | Its runs under 90%, of 9 | 1 | 9 |
 | Misses of `peacetime-30-slots` and `peacetime-small-cap`, of 18 | 2 | 11 |
 
-**Why both promises cannot hold for endorsed HTLCs.** A forwarder can remove a fulfilled HTLC only by paying it, with the payee's release, or after its
+**Why the promises conflict where fees do not cover a registration.** A forwarder can remove a fulfilled HTLC only by paying it, with the payee's release, or after its
 expiry. It may pay only once it is paid or the lock is registered, or else an outage costs it the amount. A registration takes a tick and a fee, and an
-attacker's receiver neither releases nor registers. Now let 483 identities each repeat the history of a customer with one payment. Each is in good standing,
-and its next HTLC is the same input as that customer's, so a node that keeps promise 5 admits it while a slot is free. All withhold their settles. The
-customer's next payment is then either refused or the channel's 484th. Unlike in a slow jam, the receiver's reputation does not help, because the
+honest receiver registers only after its timeout. Now let 483 identities each repeat the history of a customer with one payment. Each is in good standing,
+and its next HTLC is the same input as that customer's, so a node that keeps promise 5 admits it while a slot is free. All withhold their settles. They
+repeat that whenever a slot is freed, so each of the customer's payments is either refused or the channel's 484th. Unlike in a slow jam, the receiver's reputation does not help, because the
 identities can pay the customer's own shop, which fulfills at once.
+
+**Untried.** With default fees, a nearly full channel could register its fulfilled HTLCs at once. The argument above does not rule that out.
