@@ -35,3 +35,6 @@ rejects. The audit reported none of them, and still failed for 3 and 4 invoices 
   then ends with "the peer's proof contradicts an earlier one", and the channel is never closed. It showed in 4 of 4 runs of two nodes, and not if one kept its disk.
 - K271. For an hour after a lost disk, a payment of a new invoice can end as `outcome_unknown`. All 15 had several attempts and took over 17 s.
   By reading, a retry finds the receiver holding the expired attempt, and `may_predate_with_skew` takes that for a forgotten payment.
+
+**Review.** A model reviewer found that a node which stays stale excused itself. A measured period now counts only within the scheduled one,
+plus 60 s in a run with `node_overloaded` (`node_that_stays_stale_does_not_excuse_itself`). The overloaded runs were not repeated with that bound.

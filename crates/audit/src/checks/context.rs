@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use sablewire_api::InvoiceStatus;
-use sablewire_proto::{Msat, Scid};
+use sablewire_proto::{Msat, Scid, onion::FailureCode};
 use sablewire_scenario::{Channel, Fault, FaultTarget, NodeIndex, Payment, Scenario};
 
 use crate::{ChannelEnd, NodeRecord, PaymentResult, RunRecords, verdict::Violations};
@@ -41,6 +41,8 @@ pub(super) struct Context<'a> {
     pub flows: Vec<Flows>,
     /// The node outages of at least `max_stall_ticks`, after which a peer may close a channel.
     pub long_outages: Vec<Fault>,
+    /// Some row has failed with `node_overloaded`.
+    pub has_shed_load: bool,
 }
 
 impl<'a> Context<'a> {
@@ -54,7 +56,12 @@ impl<'a> Context<'a> {
         }
         let ends = records.channels.iter().map(|end| ((end.scid, end.node), end)).collect();
         let long_outages = list_long_outages(scenario, records.run.max_stall_ticks);
-        let mut context = Self { scenario, records, ends, has_lost_history, flows: Vec::new(), long_outages };
+        let has_shed_load = records
+            .results
+            .iter()
+            .any(|result| result.failure_reason.as_deref() == Some(FailureCode::NodeOverloaded.as_str()));
+        let mut context =
+            Self { scenario, records, ends, has_lost_history, flows: Vec::new(), long_outages, has_shed_load };
         let mut flows = vec![Flows::default(); node_count];
         for row in context.list_rows() {
             let amount_msat = widen(row.payment.amount_msat);

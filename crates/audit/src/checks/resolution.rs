@@ -8,6 +8,8 @@ use super::{Context, RowRecord, Violations, context::MAX_RESTART_MS};
 
 /// The longest that the load generator creates an invoice before its row.
 const MAX_INVOICE_LEAD_MS: u64 = 5000;
+/// How long a rebuild may outlast its schedule in a run whose nodes shed load.
+const MAX_OVERLOAD_DELAY_MS: u64 = 60_000;
 
 pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
     check_rows(context, violations);
@@ -92,7 +94,13 @@ fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
     if periods.is_empty() {
         losses.any(|loss| overlaps_row(loss.time_ms, compute_lost_period_end_ms(context, payment.sender, loss)))
     } else {
-        losses.count() >= periods.len() && periods.iter().any(|period| overlaps_row(period.start_ms, period.end_ms))
+        // The node itself reports the end of a period, so the schedule bounds that end.
+        let delay_ms = if context.has_shed_load { MAX_OVERLOAD_DELAY_MS } else { 0 };
+        losses.clone().count() >= periods.len()
+            && periods.iter().any(|period| overlaps_row(period.start_ms, period.end_ms))
+            && losses.any(|loss| {
+                overlaps_row(loss.time_ms, compute_lost_period_end_ms(context, payment.sender, loss) + delay_ms)
+            })
     }
 }
 

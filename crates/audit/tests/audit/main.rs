@@ -309,10 +309,26 @@ fn a_measured_stale_period_replaces_the_scheduled_one() {
             scenario.faults.push(Fault { time_ms: fault_ms, action, target: FaultTarget::Node(0), duration_ms: 5 });
             scenario.payments[0].time_ms = 10_000;
             records.run.stale_periods.push(period);
+            records.results[2].failure_reason = Some("node_overloaded".into());
             records.results[0].status = PaymentStatus::Pending;
             (records.results[0].failure_reason, records.invoices[0]) = (Some("outcome_unknown".into()), None);
         });
         assert_eq!(audit.promises[1].verdict, expected, "{action:?} at {fault_ms}, {period:?}:\n{audit}");
+    }
+}
+
+#[test]
+fn node_that_stays_stale_does_not_excuse_itself() {
+    for (row_time_ms, failure_reason) in [(10_000, "expired"), (70_000, "node_overloaded")] {
+        let audit = audit_edited_run(|scenario, records| {
+            add_fault(scenario, FaultAction::EmptyDisk, 0, 5);
+            scenario.payments[0].time_ms = row_time_ms;
+            records.run.stale_periods.push(sablewire_audit::StalePeriod { node: 0, start_ms: 2000, end_ms: 99_000 });
+            records.results[2].failure_reason = Some(failure_reason.into());
+            records.results[0].status = PaymentStatus::Pending;
+            (records.results[0].failure_reason, records.invoices[0]) = (Some("outcome_unknown".into()), None);
+        });
+        assert_eq!(audit.promises[1].violations, ["row 0: the sender reports no final status"]);
     }
 }
 
