@@ -26,12 +26,14 @@ fn fault_schedules_violate_no_promise() {
         .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");
     // Any change of the timing changes the schedules, and 300 of them can lack the rarest situation.
+    let mut extended_coverage = coverage;
     for first_seed in (300..900).step_by(20) {
-        if Situation::ALL.iter().any(|situation| coverage.get_count(*situation) == 0) {
-            check_schedules(first_seed..first_seed + 20, &mut coverage);
+        if extended_coverage.get_count(Situation::SupersededUpdate) == 0 {
+            check_schedules(first_seed..first_seed + 20, &mut extended_coverage);
         }
     }
     for situation in Situation::ALL {
+        let coverage = if matches!(situation, Situation::SupersededUpdate) { &extended_coverage } else { &coverage };
         assert!(coverage.get_count(*situation) > 0, "no schedule has {}", situation.description());
     }
 }
