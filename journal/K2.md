@@ -13,3 +13,5 @@ forwarder when the forward ends, so the sums differ by the fees of the pending r
 | `86c93d4`, `--standby`, the default drain timeout, and holds of a twentieth | No violation. Both sums are 941,299 msat |
 
 **Fix.** The reports now say that the drain timed out ([K53](K53.md)).
+
+The cause is inferred for the original 123 msat, whose records are gone. No run has drained the full-length holds.

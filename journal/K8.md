@@ -15,4 +15,4 @@ and a pause or an isolation that ends before the ledger returns causes no takeov
 | Seen to finish after a ledger outage | 170 | 183 |
 | Their longest time from the ledger's return | 1,956 ms | 1,070 ms |
 
-Both audits were clean. Nothing was changed: a ledger with three replicas has no such outages.
+Both audits were clean, and nothing was changed. The 11 of `2e94297` are not explained, and the run was not repeated with three replicas.
