@@ -12,12 +12,11 @@
 Until the sender returns, which no bound limits, R, F and the ledger see the same messages. In 1 the amount belongs to R, so `cancelled` would be false and `open`
 would admit a second payer. In 2 `settled` would be false. `accepted` is true in both. A cheating F that never answers gives the same two histories with intact disks.
 
-If the sender has returned, an intact F tells R. One that has lost its disk no longer knows which incoming HTLC to ask about, and the same holds for these histories:
+That proof covers only a sender that stays away, or a cheater. If the sender has returned, an intact F tells R. One that has lost its disk says nothing today, and that is not
+unavoidable: it could read the incoming HTLC from R's detachment tag, ask its own payer, and relay the notice. A model reviewer found this, and it was not attempted. There is
+no proof for a sender's own loss either.
 
-1. Its lost period received the settle, and stored its decision to pay. The operator will later restore a backup that holds it, and R is paid.
-2. Its lost period received the removal.
-
-**Not impossible, and not built.** A ledger transaction by which R voids its own late settle would make `open` true in every history. In each history 1 it
+**Not impossible, and not built.** A ledger transaction by which R voids its own late settle would make `open` true in every history. In history 1 it
 would leave the amount of a `settled` payment with F, so it replaces a true status by lost funds.
 
 **What changed.** Such an invoice shows `detached_at_ms`, so that an application can apply a timeout of its own.

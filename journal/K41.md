@@ -11,13 +11,17 @@ restarted since, its invoice changed from `cancelled` to `settled`, although its
 
 **Test.** `cancelled_invoice_stays_cancelled_if_it_is_paid_after_a_restart` in `crates/sim/tests/sim/registrations.rs`.
 
-**Remainder, and why it has no fix.** The sender is still charged. Take a payer P whose payee Q has acknowledged an HTLC and is then silent beyond the dispute window.
+**Remainder.** The sender is still charged: `cheaters_registration_does_not_charge_a_cancelled_payment`. That has no fix while a cancellation needs no ledger transaction.
+Take a payer P whose payee Q has acknowledged an HTLC and is then silent beyond the dispute window.
 
 1. The receiver has accepted the payment, and the other leg of its swap has registered the lock in time. Q has paid its own payee.
 2. The receiver has cancelled, Q has signed a release that did not arrive, and the cheater has registered the lock at the same tick.
 
 P and the ledger see the same proofs and the same registration. Its author does not help: a swap's other leg is registered by a node that P does not know, and the
 receiver need not be online. In 1 the HTLC must be paid, or the honest Q loses the amount. It is therefore paid in 2. Afterwards the amount cannot be returned
-to the sender for certain, because the cheater can be a node in between. Any lock that a swap's other leg can open has these two histories, since the cheater can be that leg's payee.
+to the sender for certain, because the cheater can be a node in between.
+
+A model reviewer has shown that it is not impossible without that assumption. The lock could commit to a cancellation key, and `cancelled` could wait until the ledger has
+ordered the cancellation against any registration. This was not attempted.
 
 The new directed tests were not run without the change.

@@ -47,8 +47,10 @@ class Checkpoint:
         if not intent["has_plain_lock"]:
             return attempt_count
         fee_msat = compute_hops(intent["route"], intent["amount_msat"])[0].upfront_msat
+        refusals = ("invoice_payment_pending", "invoice_already_paid")
+        granted = (view for view in views if view.get("failure_reason") not in refusals)
         return attempt_count + sum(
-            1 for view in views if view["status"] == "settled" or view["upfront_fee_msat"] > fee_msat
+            1 for view in granted if view["status"] == "settled" or view["upfront_fee_msat"] > fee_msat
         )
 
     def is_settled(self, intent: JsonObject) -> bool:

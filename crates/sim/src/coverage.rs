@@ -31,6 +31,7 @@ define_situations! {
     SwapLeg => "swaps whose second leg was requested",
     CompletedSwap => "swaps with both legs paid",
     ForwardedSwap => "of those, with a forwarded second leg",
+    ReplayedOnion => "refused replays of an onion",
     SwapOutage => "long outages of a swap's responder",
     SharedLock => "HTLC pairs with one lock and close expiries",
     ChangedDelta => "changed expiry deltas",

@@ -1,6 +1,6 @@
 //! Counts the situations that only the final state of a run shows.
 
-use sablewire_api::PaymentStatus;
+use sablewire_api::{ForwardError, PaymentStatus};
 use sablewire_proto::{ledger::ChannelStatus, lock::LockKind};
 
 use crate::{Coverage, Situation, World};
@@ -46,6 +46,10 @@ impl World {
             (
                 Situation::SecondPayer,
                 reasons.filter(|reason| ["invoice_already_paid", "invoice_payment_pending"].contains(reason)).count(),
+            ),
+            (
+                Situation::ReplayedOnion,
+                self.refusals.iter().filter(|(_, error)| *error == ForwardError::OnionReplayed).count(),
             ),
             (Situation::SharedLock, shared_locks.count()),
             (Situation::LateSettle, late_settles.clone().count()),

@@ -213,12 +213,15 @@ impl Checker {
     /// Compares the attempts, fees and amounts that intact senders report with the HTLCs of their first hops.
     fn check_payment_sums(&self, world: &World) -> CheckResult {
         let forwarded_onions: BTreeSet<_> = self.list_htlcs().filter_map(|(_, record)| record.next_onion_id).collect();
+        let mut unused_reservation_counts = BTreeMap::<(NodeIndex, PaymentHash), i32>::new();
         let mut sent = foldhash::HashMap::<(NodeIndex, PaymentHash), PaymentSums>::default();
         for (direction, record) in self.list_htlcs() {
             if let Some(payment_hash) = record.payment_hash.filter(|_| !forwarded_onions.contains(&record.onion_id)) {
                 let sums = sent.entry((direction.payer, payment_hash)).or_default();
                 // A plain lock continues the attempt of its reservation.
                 sums.attempt_count += u32::from(record.htlc.lock.hash.kind() == LockKind::Attempt);
+                *unused_reservation_counts.entry((direction.payer, payment_hash)).or_default() +=
+                    i32::from(record.is_reservation) - i32::from(record.htlc.lock.hash.kind() == LockKind::Plain);
                 sums.upfront_fee += record.upfront_fee;
                 if record.is_paid {
                     sums.paid_amount += record.htlc.amount;
@@ -240,6 +243,12 @@ impl Checker {
             }
             for (payment_hash, actual) in reported {
                 let expected = sent.remove(&(node, payment_hash)).unwrap_or_default();
+                let unused_count = unused_reservation_counts.get(&(node, payment_hash)).copied().unwrap_or_default();
+                ensure!(
+                    unused_count >= 0,
+                    "sender's report",
+                    "node {node} sent more plain locks than reservations for {payment_hash:?}"
+                );
                 ensure!(
                     actual == expected,
                     "sender's report",

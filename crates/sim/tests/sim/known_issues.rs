@@ -6,7 +6,7 @@ use sablewire_api::{
     InvoiceStatus, PaymentOptions, PaymentStatus,
 };
 use sablewire_proto::Tick;
-use sablewire_scenario::FaultAction::{EmptyDisk, Kill, Pause};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::{LEDGER, World};
 
 use crate::support::*;
@@ -22,13 +22,51 @@ fn payer_is_not_charged_by_another_invoice_with_its_hash() {
     let [invoice, other_invoice] = [C, E].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
     pay_invoice(&mut world, &[D, E], &other_invoice, None);
     stage_plain_lock(&mut world, &[A, B, C], &invoice, None);
-    world.inject_fault(C, Pause, 30_000);
-    world.run_for(1000);
-    world.inject_fault(B, Kill, 30_000);
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.partition_hosts(A, B, 30_000);
+    cancel_invoice(&mut world, C, invoice.payment_hash);
     world.partition_hosts(D, E, 8000);
     settle_swap_invoice(&mut world, E);
     world.run_for(40_000);
-    assert_eq!(world.drain_and_verify(60_000), Ok(()), "K1: a forwarder keeps the amount");
+    let property = world.drain_and_verify(60_000).err().map(|violation| violation.property);
+    assert!(matches!(property, None | Some("atomicity")), "{property:?}");
+    assert_eq!(property, None, "K1: a forwarder keeps the amount");
+}
+
+#[test]
+#[should_panic(expected = "K27:")]
+fn cancelled_invoice_that_settles_by_itself_is_not_paid_by_a_swap_leg() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let payment_hash = invoice.payment_hash;
+    world.back_up_disk(B);
+    let options = PaymentOptions { max_expiry_tick: Some(EXPIRY), ..PaymentOptions::default() };
+    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+    wait_until(&mut world, |world| get_totals(world, B).incoming_add_count == 1);
+    drop_messages(&mut world, A, B);
+    world.run_for(20);
+    cancel_invoice(&mut world, B, payment_hash);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    reconnect_hosts(&mut world, A, B);
+    world.run_for(2000);
+    _ = world.execute_command(B, |switch| switch.settle_invoice(&payment_hash, None));
+    world.run_for(2000);
+    assert!(!has_paid_amount(&world, A), "K27: the cancelled invoice is paid");
+}
+
+#[test]
+#[should_panic(expected = "K41:")]
+fn cheaters_registration_does_not_charge_a_cancelled_payment() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    stage_plain_lock(&mut world, &[A, B], &invoice, Some(Tick(100)));
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.partition_hosts(A, B, 200 * TICK_MS);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    register_swap_preimage(&mut world);
+    wait_for_tick(&mut world, Tick(300));
+    assert!(!has_paid_amount(&world, A), "K41: the sender is charged");
 }
 
 #[test]

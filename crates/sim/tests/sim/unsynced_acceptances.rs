@@ -38,7 +38,7 @@ fn invoice_whose_unsynced_hold_has_failed_is_not_cancelled() {
 }
 
 #[test]
-fn cancelled_invoice_with_a_plain_lock_is_not_paid() {
+fn unsynced_acceptance_of_a_plain_lock_is_neither_cancelled_nor_settled() {
     let mut world = start_line();
     let invoice = create_swap_invoice(&mut world, B, Wait);
     copy_unsynced_acceptance(&mut world, &invoice);
