@@ -1,6 +1,6 @@
 //! Only one payer at a time has an HTLC with the plain lock of an invoice. A and D both pay C.
 
-use sablewire_api::{HoldAction::Wait, InvoiceRequest, InvoiceStatus, PaymentStatus};
+use sablewire_api::{HoldAction::Wait, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus};
 use sablewire_proto::{Msat, Tick, invoice::Invoice, lock::LockKind, wire::PeerMessage};
 use sablewire_scenario::{
     FaultAction::{EmptyDisk, Kill, Pause},
@@ -209,4 +209,33 @@ fn unsynced_settle_command_does_not_pay_a_cancelled_invoice() {
     restore_disk(&mut world, B, Restore::Backup, 0);
     world.run_for(10_000);
     assert_gain(&world, A, 0);
+}
+
+/// Runs until the draining A has received the grant for its only attempt.
+fn receive_grant_during_drain(world: &mut World, invoice: &Invoice) {
+    let options = PaymentOptions { max_attempt_count: Some(1), ..PaymentOptions::default() };
+    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+    wait_until(world, |world| get_totals(world, A).outgoing_add_count == 1);
+    world.execute_command(A, |switch| switch.set_draining(true));
+    world.run_for(1000);
+    assert_eq!(world.find_switch(A).unwrap().list_htlcs().count(), 0);
+    assert_eq!(get_status(world, A, invoice.payment_hash), PaymentStatus::Pending);
+}
+
+#[test]
+fn last_attempt_continues_after_a_restart_that_follows_its_grant() {
+    // Without D, A cannot verify its disk, and requests the reservation again.
+    for (partition_ms, expected_attempt_count, expected_add_count) in [(0, 1, 2), (60_000, 2, 3)] {
+        let mut world = start_network(&[[A, B], [B, C], [D, A]], |_| {});
+        let invoice = create_swap_invoice(&mut world, C, Wait);
+        receive_grant_during_drain(&mut world, &invoice);
+        world.partition_hosts(A, D, partition_ms);
+        world.inject_fault(A, Kill, 0);
+        wait_for_acceptance(&mut world, &invoice);
+        settle_swap_invoice(&mut world, C);
+        assert_promises(&mut world);
+        let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+        assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, expected_attempt_count));
+        assert_eq!(get_totals(&world, A).outgoing_add_count, expected_add_count);
+    }
 }

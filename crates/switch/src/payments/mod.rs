@@ -251,7 +251,9 @@ impl OutboundPayments {
             let active = self.get_active_mut(index).expect("the route was just planned");
             match active.find_missing_reservation(context, lost_period, route.expiry) {
                 // The grant was delayed for longer than its margin.
-                Some(_) if has_used_attempts => Err(Step::Fail(FailureCode::Expired.as_str())),
+                Some(_) if has_used_attempts && !active.is_reservation_restored => {
+                    Err(Step::Fail(FailureCode::Expired.as_str()))
+                }
                 reservation => active.build_attempt(context, route, reservation),
             }
         });
@@ -266,7 +268,7 @@ impl OutboundPayments {
         record.upfront_fee += upfront_fee;
         self.delay_deadlines.remove(&index);
         let active = self.get_active_mut(index).expect("the attempt was just planned");
-        (active.attempt, active.reservation_expiry) = (Some(attempt), None);
+        (active.attempt, active.reservation_expiry, active.is_reservation_restored) = (Some(attempt), None, false);
     }
 
     /// Handles this node's own refusal of a payment without an attempt. `scid` is the refused channel, if it matters.
@@ -436,6 +438,12 @@ impl OutboundPayments {
 
     pub fn restore_payment(&mut self, record: PaymentRecord) {
         self.history.insert(record);
+    }
+
+    pub fn restore_reservation(&mut self, index: u64, expiry: Tick) {
+        if let Some(active) = self.get_active_mut(index) {
+            (active.reservation_expiry, active.is_reservation_restored) = (Some(expiry), true);
+        }
     }
 
     pub fn restore_paid_invoice(&mut self, invoice: PaidInvoice) {

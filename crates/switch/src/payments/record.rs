@@ -60,9 +60,12 @@ pub(crate) struct ActivePayment {
     pub has_refreshed_graph: bool,
     pub last_failure: Option<String>,
     pub attempt: Option<Attempt>,
-    /// Of the reservation that the receiver has granted for the next HTLC.
+    /// Of the reservation that the receiver has granted for the next HTLC. It is stored in an entry of its own.
     #[borsh(skip)]
     pub reservation_expiry: Option<Tick>,
+    /// `reservation_expiry` was read from the disk. The payment may request it again, even after its last attempt.
+    #[borsh(skip)]
+    pub is_reservation_restored: bool,
 }
 
 /// The request's options, with their defaults applied.
@@ -140,6 +143,7 @@ impl ActivePayment {
             last_failure: None,
             attempt: None,
             reservation_expiry: None,
+            is_reservation_restored: false,
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);

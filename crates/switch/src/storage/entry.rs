@@ -100,4 +100,9 @@ pub(crate) enum Entry<'a> {
         preimage: Option<Preimage>,
     },
     MaxLostInvoiceTime(Timestamp),
+    /// Follows each `Payment` that has a `reservation_expiry`.
+    GrantedReservation {
+        payment_index: u64,
+        expiry: Tick,
+    },
 }

@@ -359,6 +359,9 @@ impl State {
                     (attempt.final_expiry, attempt.preimage) = (final_expiry, preimage);
                 }
             }
+            Entry::GrantedReservation { payment_index, expiry } => {
+                self.payments.restore_reservation(payment_index, expiry)
+            }
             Entry::OwnSettle(key, Some(settle)) => self.own_settles.insert(key, settle.into_owned()),
             Entry::OwnSettle(key, None) => _ = self.own_settles.remove(key),
             Entry::ArchivedInvoices(manifest) => self.invoices.history_mut().load_manifest(*manifest),
@@ -414,7 +417,9 @@ fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_
         final_expiry,
         preimage,
     });
-    std::iter::once(Entry::Payment(Borrowed(record))).chain(details)
+    let expiry = record.active().and_then(|active| active.reservation_expiry);
+    let reservation = expiry.map(|expiry| Entry::GrantedReservation { payment_index: record.index, expiry });
+    std::iter::once(Entry::Payment(Borrowed(record))).chain(details).chain(reservation)
 }
 
 fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {
