@@ -239,3 +239,28 @@ fn last_attempt_continues_after_a_restart_that_follows_its_grant() {
         assert_eq!(get_totals(&world, A).outgoing_add_count, expected_add_count);
     }
 }
+
+#[test]
+fn invoice_is_reserved_only_if_the_fee_limit_covers_both_upfront_fees() {
+    for has_route in [false, true] {
+        let pay_with_fee_limit = |fee_limit_msat| {
+            let (mut world, invoice) = create_shared_invoice();
+            let route = build_options(&world, &[A, B, C], None).route.filter(|_| has_route);
+            let options = PaymentOptions { route, fee_limit_msat, ..PaymentOptions::default() };
+            world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+            world.run_for(2000);
+            if get_invoice_status(&world, C, &invoice) == InvoiceStatus::Accepted {
+                settle_swap_invoice(&mut world, C);
+            } else {
+                cancel_invoice(&mut world, C, invoice.payment_hash);
+            }
+            assert_promises(&mut world);
+            let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+            (view.status, view.failure_reason, view.success_fee_msat + view.upfront_fee_msat)
+        };
+        let (.., total_fee) = pay_with_fee_limit(None);
+        assert_eq!(pay_with_fee_limit(Some(total_fee)), (PaymentStatus::Settled, None, total_fee));
+        let expected = (PaymentStatus::Failed, Some("fee_limit_exceeded".into()), Msat::ZERO);
+        assert_eq!(pay_with_fee_limit(Some(total_fee - Msat(1))), expected);
+    }
+}
