@@ -113,7 +113,12 @@ fn assert_matches_schema(value: &Value, schema: &Value, document: &Value, path: 
             assert_matches_schema(value, &schema["oneOf"][0], document, path)
         }
         Value::Object(fields) if schema["properties"].is_object() => {
-            assert!(fields.keys().eq(schema["properties"].as_object().unwrap().keys()), "{path}: {value}");
+            // This is the only field that is omitted, and not null, if it has no value.
+            let is_expected = |name: &&String| *name != "superseded_index" || fields.contains_key(*name);
+            assert!(
+                fields.keys().eq(schema["properties"].as_object().unwrap().keys().filter(is_expected)),
+                "{path}: {value}"
+            );
             for (name, field) in fields {
                 assert_matches_schema(field, &schema["properties"][name], document, &format!("{path}.{name}"));
             }
