@@ -3,6 +3,15 @@ use sablewire_sim::{
     campaign::{run_schedule, run_schedules},
 };
 
+/// Each occurs 0.7 to 5 times in 300 schedules on average, so any change of the timing can remove it from those.
+const RARE_SITUATIONS: [Situation; 5] = [
+    Situation::SupersededUpdate,
+    Situation::UnfundedLateSettle,
+    Situation::StalePayout,
+    Situation::Refund,
+    Situation::ReplayedOnion,
+];
+
 fn check_schedules(seeds: std::ops::Range<u64>, coverage: &mut Coverage) {
     run_schedules(seeds, false, |report| {
         assert_eq!(report.violation, None, "replay with `sablewire campaign --seed {} --trace`", report.seed);
@@ -25,15 +34,14 @@ fn fault_schedules_violate_no_promise() {
     let rare_counts = [Situation::LateSettle, Situation::SecondPayer, Situation::RefusedProcess]
         .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");
-    // Any change of the timing changes the schedules, and 300 of them can lack the rarest situation.
     let mut extended_coverage = coverage;
-    for first_seed in (300..900).step_by(20) {
-        if extended_coverage.get_count(Situation::SupersededUpdate) == 0 {
+    for first_seed in (300..2000).step_by(20) {
+        if RARE_SITUATIONS.iter().any(|situation| extended_coverage.get_count(*situation) == 0) {
             check_schedules(first_seed..first_seed + 20, &mut extended_coverage);
         }
     }
     for situation in Situation::ALL {
-        let coverage = if matches!(situation, Situation::SupersededUpdate) { &extended_coverage } else { &coverage };
+        let coverage = if RARE_SITUATIONS.contains(situation) { &extended_coverage } else { &coverage };
         assert!(coverage.get_count(*situation) > 0, "no schedule has {}", situation.description());
     }
 }
