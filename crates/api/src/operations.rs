@@ -109,7 +109,7 @@ pub struct ForwardView {
 pub enum AlertKind {
     /// Many HTLCs were refused for congestion, or failed downstream while the general bucket was full.
     Congestion,
-    /// Many HTLCs, and at least two thirds of those forwarded, failed downstream.
+    /// Many HTLCs, and at least half of those forwarded, failed downstream.
     FailureFlood,
     /// Slow HTLCs hold most of the slots that the channel offers without a price.
     SlotsHeld,
