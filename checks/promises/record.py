@@ -34,6 +34,8 @@ class Checkpoint:
     invoices: dict[str, JsonObject] = field(default_factory=dict)  # By payment hash.
     forwards: dict[tuple[str, int, int], list[JsonObject]] = field(default_factory=dict)  # By node, scid and amount.
     histories: dict[str, list[JsonObject]] = field(default_factory=dict)  # The same forwards, by node.
+    # The idempotency keys of the `payments` whose attempt came from a binary that sends no reservations.
+    unreserved_keys: set[str] = field(default_factory=set)
 
     def get_payment(self, intent: JsonObject) -> JsonObject:
         """Return the sender's view of `intent`, with the status `absent` if the sender does not list it."""
@@ -48,7 +50,8 @@ class Checkpoint:
             return attempt_count
         fee_msat = compute_hops(intent["route"], intent["amount_msat"])[0].upfront_msat
         refusals = ("invoice_payment_pending", "invoice_already_paid")
-        granted = (view for view in views if view.get("failure_reason") not in refusals)
+        reserving_views = views[1:] if intent["key"] in self.unreserved_keys else views
+        granted = (view for view in reserving_views if view.get("failure_reason") not in refusals)
         return attempt_count + sum(
             1 for view in granted if view["status"] == "settled" or view["upfront_fee_msat"] > fee_msat
         )

@@ -7,9 +7,8 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 
-from record import Record
 from runner import parse_binary, parse_output_directory, record_run
-from upgrade_checks import UPGRADE_SUITE, OldFieldFilter
+from upgrade_checks import UPGRADE_SUITE, load_upgrade_record
 from upgrade_phases import SCENARIOS, run_upgrade_phases
 
 
@@ -32,7 +31,7 @@ def main() -> int:
             seed=arguments.seed,
             replica_count=arguments.ledger_replicas,
         )
-        exit_status |= UPGRADE_SUITE.check_record(Record(record_file, OldFieldFilter().filter_object))
+        exit_status |= UPGRADE_SUITE.check_record(load_upgrade_record(record_file))
     return exit_status
 
 

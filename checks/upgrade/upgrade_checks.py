@@ -1,6 +1,7 @@
 """The promise checks that apply to an upgrade, and those that only an upgrade needs."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 from accounting_checks import compare_values
 from check import FAULT_CHECKS
@@ -29,6 +30,27 @@ class OldFieldFilter:
                 names = self._old_field_names.setdefault(type_field, set(value))
                 return {name: field for name, field in value.items() if name in names}
         return value
+
+
+def has_old_attempt(record: Record, payment: JsonObject) -> bool:
+    """Return whether the old binary created `payment`, and did not delay its first attempt until after the upgrade."""
+    for replacement in record.entries["binary_replacement"]:
+        requests = record.payment_requests[payment["idempotency_key"]]
+        old_views = [request["response"] for request in requests if request["time"] < replacement["time"]]
+        is_delayed = bool(old_views) and not any(view["attempt_count"] for view in old_views)
+        if is_delayed or payment["created_at_ms"] > replacement["wall_time_ms"]:
+            return False
+    return True
+
+
+def load_upgrade_record(record_file: Path) -> Record:
+    """Parse `record_file`. An attempt of the old binary with a plain lock has one first hop, and no reservation."""
+    record = Record(record_file, OldFieldFilter().filter_object)
+    for checkpoint in record.checkpoints.values():
+        checkpoint.unreserved_keys = {
+            key for key, views in checkpoint.payments.items() if has_old_attempt(record, views[0])
+        }
+    return record
 
 
 def check_migrated_state(record: Record) -> Iterator[str]:

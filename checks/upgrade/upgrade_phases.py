@@ -61,6 +61,7 @@ def replace_binary(client: Client, generator: random.Random, new_binary: Path, s
     for name in (*generator.sample(NODES, len(NODES)), *network.replicas):
         start_fault(client, Fault(stop_action, name))
     network.binary = new_binary
+    client.recorder.write_entry("binary_replacement", wall_time_ms=time.time() * 1000)
     for name in network.replicas:
         end_fault(client, Fault(stop_action, name))
     client.fetch_ledger_status()
