@@ -16,6 +16,7 @@ from outage_checks import check_delivery, check_final_results, check_funds, chec
 from ownership_checks import (
     check_intact_nodes,
     check_phase_funds,
+    check_reservations,
     check_resolution,
     check_swaps,
     check_true_results,
@@ -63,6 +64,7 @@ OWNERSHIP_CHECKS: dict[str, Check] = {
     "true_results": check_true_results,
     "resolution": check_resolution,
     "swaps": check_swaps,
+    "reservations": check_reservations,
     "funds": check_phase_funds,
     "intact_nodes": check_intact_nodes,
     "channel_states": check_channel_states,

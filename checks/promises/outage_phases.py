@@ -12,7 +12,7 @@ from load import MIXED_CLASSES, generate_load
 from observer import is_network_idle, record_checkpoint, record_exports
 from payments import MANUAL_HOLD, hold_payments, prepare_payment, start_accepted_hold
 from phases import is_route_usable, open_channels
-from topology import HONEST_PAIRS, HUBS, LEDGER, LONG_EXPIRY_TICKS, NODES
+from topology import HONEST_PAIRS, HUBS, LEDGER, LONG_EXPIRY_TICKS, NODES, ROUTE_DELTA_TICKS
 
 SHORT_DISPUTE_WINDOW_TICKS = 100
 PAYMENTS_PER_SECOND = 8
@@ -109,15 +109,25 @@ def run_departed_peer_phase(client: Client, generator: random.Random) -> None:
     start_close(client, "hub1", DEPARTED_NODE, force=True)
 
 
-def interrupt_settles(client: Client, sender: str, receivers: tuple[str, ...]) -> int:
-    """Kill the hubs and `receivers` between a fulfill and its settle. Return the tick at which the last hops expire."""
-    payments = [prepare_payment(client, "late", sender, node, MANUAL_HOLD, expiry_ticks=100) for node in receivers * 2]
+def interrupt_settles(client: Client, killed_sender: str, running_sender: str, receivers: tuple[str, ...]) -> int:
+    """Kill the hubs and `receivers` between a fulfill and its settle. Return the tick at which the last hops expire.
+
+    `running_sender` registers its openings and reports `settled`. `killed_sender` is killed after its decision to pay
+    and before its registration timeout, so its HTLCs expire without a registration.
+    """
+    senders = (killed_sender, running_sender)
+    payments = [
+        prepare_payment(client, "late", sender, receiver, MANUAL_HOLD, expiry_ticks=100)
+        for sender in senders
+        for receiver in receivers * 2
+    ]
     for payment in payments:
         payment.start_payment()
     for payment in payments:
         payment.wait_for_acceptance()
         payment.expect_status("settled")
-    start_fault(client, Fault("pause", sender))
+    for sender in senders:
+        start_fault(client, Fault("pause", sender))
     for payment in payments:
         payment.settle_invoice()
     amounts_msat = {payment.compute_hops()[0].amount_msat for payment in payments}
@@ -126,14 +136,22 @@ def interrupt_settles(client: Client, sender: str, receivers: tuple[str, ...]) -
         htlcs = client.fetch_json("hub1", "/v1/htlcs")
         return amounts_msat <= {htlc["amount_msat"] for htlc in htlcs if htlc["state"] == "fulfilled"}
 
+    def has_killed_sender_decided() -> bool:
+        keys = (payment.request["idempotency_key"] for payment in payments if payment.sender == killed_sender)
+        return all(client.fetch_json(killed_sender, f"/v1/payments/{key}")["preimage"] for key in keys)
+
     client.wait_until(have_fulfills_arrived, "the fulfills at hub1")
-    # A kill of hub1 could reset its connection before `sender` has read the fulfills.
+    # A kill of hub1 could reset its connection before a sender has read the fulfills.
     start_fault(client, Fault("pause", "hub1"))
     for node in (*receivers, "hub3", "hub2"):
         start_fault(client, Fault("kill", node))
-    end_fault(client, Fault("pause", sender))
+    for sender in senders:
+        end_fault(client, Fault("pause", sender))
+    client.wait_until(has_killed_sender_decided, f"the preimages at {killed_sender}")
+    start_fault(client, Fault("kill", killed_sender))
     for payment in payments:
-        payment.complete_payment()
+        if payment.sender == running_sender:
+            payment.complete_payment()
     start_fault(client, Fault("kill", "hub1"))
     return max(int(payment.request["expiry_tick"]) for payment in payments)
 
@@ -152,11 +170,13 @@ def run_long_outage_phase(client: Client, generator: random.Random) -> None:
     pairs = (("bob", "carol"), ("bob", "dave"), ("carol", "bob"), ("sink", "carol"))
     with generate_load(client, generator.random(), PAYMENTS_PER_SECOND, MIXED_CLASSES, pairs):
         time.sleep(2)
-        expiry_tick = interrupt_settles(client, "bob", receivers)
+        expiry_tick = interrupt_settles(client, "bob", "alice", receivers)
         client.wait_until(lambda: client.ledger_tick > expiry_tick, f"tick {expiry_tick}")
         for node in receivers:
             end_fault(client, Fault("kill", node))
-        # hub2 returns only when a registration would be late for every hop.
+        # bob and hub2 return only when a registration would be late for every hop.
+        client.wait_for_tick(expiry_tick + ROUTE_DELTA_TICKS)
+        end_fault(client, Fault("kill", "bob"))
         force_close_channels(client, [("carol", "hub3"), *generator.choice(([], [("bob", "hub1")]))])
         end_fault(client, Fault("kill", "hub2"))
         peers = generator.sample(("hub1", "hub3"), 2)

@@ -6,10 +6,14 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from accounting_checks import compare_values
+from client import Response
 from fencing_checks import list_fenced_samples
 from ownership_history import History
+from payments import is_reservation_error
 from record import UNREVEALED_CLASSES, Record
-from topology import HUBS, LEDGER, NODES
+from recorder import JsonObject
+from swap_phases import HEARTBEAT_SECONDS
+from topology import HUBS, LEDGER, MAX_RESERVATION_MARGIN_TICKS, NODES, ROUTE_DELTA_TICKS, TICK_MS
 
 MAX_ATTEMPT_COUNT = 8
 
@@ -70,6 +74,25 @@ def check_swaps(record: Record) -> Iterator[str]:
                 yield f"{phase.name}: only one leg of {swap['keys']} is paid: {paid_keys[0]}"
 
 
+def list_blocked_cancellations(record: Record) -> list[JsonObject]:
+    requests = (request for request in record.entries["request"] if request["path"].endswith("/cancel"))
+    return [request for request in requests if is_reservation_error(Response(request["status"], request["response"]))]
+
+
+def check_reservations(record: Record) -> Iterator[str]:
+    """Require that only the reservation of a plain lock blocks `cancel`, and only until the heartbeat after its end."""
+    intents = {(intent["route"][-1], intent["payment_hash"]): intent for intent in record.intents}
+    margin_ticks = ROUTE_DELTA_TICKS + MAX_RESERVATION_MARGIN_TICKS + int(HEARTBEAT_SECONDS * 1000 / TICK_MS)
+    for request in list_blocked_cancellations(record):
+        intent = intents[request["node"], request["path"].split("/")[3]]
+        prefix = f"{request['machine']} reported the invoice of {intent['key']} as reserved"
+        tick, deadline_tick = record.get_tick_bounds(request["start_time"])[0], intent["expiry_tick"] + margin_ticks
+        if not intent["has_plain_lock"]:
+            yield f"{prefix}, but its payment has no plain lock"
+        elif tick > deadline_tick:
+            yield f"{prefix} at tick {tick} or later, after the deadline {deadline_tick}"
+
+
 def check_phase_funds(record: Record) -> Iterator[str]:
     """Compute each node's gain in each phase from the payments.
 
@@ -124,6 +147,14 @@ def count_ownership_events(record: Record) -> dict[str, int]:
     if "link_cuts" in record.checkpoints:
         counts["ledger link cuts"] = sum(LEDGER in cut["ends"] for cut in record.entries["cut"])
         counts["peer link cuts"] = sum(LEDGER not in cut["ends"] for cut in record.entries["cut"])
+    if "lost_reservation" in record.checkpoints:
+        blocked_requests = record.filter_by_interval("lost_reservation", list_blocked_cancellations(record))
+        blocked_targets = {(request["node"], request["path"]) for request in blocked_requests}
+        counts["invoices cancelled after a reservation"] = sum(
+            request["response"]["status"] == "cancelled"
+            for request in record.successful_requests
+            if (request["node"], request["path"]) in blocked_targets
+        )
     if checkpoint := record.checkpoints.get("late_settles"):
         counts["late settles"] = sum(
             item["totals"]["received_late_settle_count"] for item in checkpoint.node_info.values()

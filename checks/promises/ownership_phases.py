@@ -17,7 +17,7 @@ from ownership_faults import copy_running_node, cut_link, record_lists, run_seco
 from payments import MANUAL_HOLD, prepare_payment
 from phases import is_route_usable, open_channels
 from swap_phases import run_swap_outage_phase
-from topology import CHANNELS, EXPIRY_DELTA_TICKS, HUBS, LEDGER, NODES
+from topology import CHANNELS, HUBS, LEDGER, NODES, ROUTE_DELTA_TICKS
 
 MAX_STALL_TICKS = 100
 PAYMENTS_PER_SECOND = 6
@@ -26,7 +26,6 @@ TRANSACTION_FEE_MSAT = 1000
 FUNDED_NODE = "sink"
 CLASSES = ("ordinary", "held", "cancelled", "timeout") + ("contested",) * 2 + ("mirrored", "swap") * 4
 PAIRS = (("alice", "carol"), ("alice", "carol"), ("carol", "alice"), ("bob", "dave"))
-ROUTE_DELTA_TICKS = EXPIRY_DELTA_TICKS * len(HUBS)
 # The time that an idle network gets for late settles, refunds and the final statuses of invoices.
 RESOLUTION_TIMEOUT_SECONDS = 10
 
@@ -125,11 +124,28 @@ def run_disk_phase(node: str, client: Client, generator: random.Random, _duratio
         time.sleep(2)
 
 
+def run_lost_reservation_phase(client: Client, generator: random.Random, _duration_seconds: float) -> None:
+    """Kill a sender before it receives the grant of its reservation. It stays down until the receiver has cancelled."""
+    sender, receiver = "bob", "dave"
+    client.wait_until(partial(is_route_usable, client, sender, receiver), f"a route to {receiver}")
+    options = MANUAL_HOLD | {"payment_hash": generator.randbytes(32).hex()}
+    payment = prepare_payment(client, "reserved", sender, receiver, options, expiry_ticks=100)
+    payment.expect_status("failed")
+    with cut_link(client, "hub3", receiver, "stall"):
+        payment.start_payment()
+        client.wait_until(partial(client.fetch_json, "hub3", "/v1/htlcs"), "the reservation request at hub3")
+        start_fault(client, Fault("kill", sender))
+    wait_for_info(client, "hub3", "pending_htlc_count", 0)
+    with generate_swap_load(client, generator, (("alice", receiver), (receiver, "alice"))):
+        payment.cancel_invoice()
+        end_fault(client, Fault("kill", sender))
+        payment.complete_payment()
+
+
 def run_late_settle_phase(client: Client, generator: random.Random, _duration_seconds: float) -> None:
-    """The route dies as its sender reports `settled`, and the sender returns once every HTLC is detached."""
+    """A sender and its route are killed after its decision to pay, and it returns once every HTLC is detached."""
     sender, receivers = "bob", ("carol", "dave")
-    expiry_tick = interrupt_settles(client, sender, receivers)
-    start_fault(client, Fault("kill", sender))
+    expiry_tick = interrupt_settles(client, sender, "alice", receivers)
     client.wait_for_tick(expiry_tick + ROUTE_DELTA_TICKS)
     for node in generator.sample((*HUBS, *receivers), len(HUBS) + len(receivers)):
         end_fault(client, Fault("kill", node))
@@ -195,6 +211,7 @@ OWNERSHIP_PHASES: dict[str, Callable[[Client, random.Random, float], None]] = {
     "sender_takeover": partial(run_takeover_phase, "alice"),
     "forwarder_disks": partial(run_disk_phase, "hub2"),
     "endpoint_disks": partial(run_disk_phase, "dave"),
+    "lost_reservation": run_lost_reservation_phase,
     "late_settles": run_late_settle_phase,
     "stale_close": run_stale_close_phase,
     "force_closes": run_force_close_phase,

@@ -11,7 +11,16 @@ from dataclasses import dataclass, replace
 
 from client import Client, Response
 from recorder import JsonObject
-from topology import HUBS, LONG_EXPIRY_TICKS, NODES, Hop, compute_hops, find_route
+from topology import (
+    HUBS,
+    LONG_EXPIRY_TICKS,
+    MAX_RESERVATION_MARGIN_TICKS,
+    NODES,
+    ROUTE_DELTA_TICKS,
+    Hop,
+    compute_hops,
+    find_route,
+)
 
 MANUAL_HOLD: JsonObject = {"hold": {"duration_ms": 60_000, "action": "wait"}}
 # A forward has no payment hash, so a distinct amount identifies its payment. The step exceeds a route's fees.
@@ -23,6 +32,10 @@ SHARED_EXPIRY_TICKS = 40
 def is_pending(response: Response) -> bool:
     is_known = response.status == 200 and response.body["failure_reason"] != "outcome_unknown"
     return is_known and response.body["status"] == "pending"
+
+
+def is_reservation_error(response: Response) -> bool:
+    return response.status == 503 and "is reserved" in str(response.body)
 
 
 @dataclass(frozen=True)
@@ -63,7 +76,15 @@ class Payment:
         self.client.retry_request(self.receiver, f"{self.invoice_path}/settle", {})
 
     def cancel_invoice(self) -> None:
-        self.client.retry_request(self.receiver, f"{self.invoice_path}/cancel", {})
+        """Repeat `cancel`. Its timeout starts once the invoice is not reserved, or the reservation must have ended."""
+        client, path = self.client, f"{self.invoice_path}/cancel"
+        end_tick = self.request["expiry_tick"] + ROUTE_DELTA_TICKS + MAX_RESERVATION_MARGIN_TICKS
+        response = client.send_request(self.receiver, path, {})
+        while is_reservation_error(response) and client.ledger_tick < end_tick:
+            client.wait_for_tick(client.ledger_tick + 1)
+            response = client.send_request(self.receiver, path, {})
+        if not 0 < response.status < 500:
+            client.retry_request(self.receiver, path, {})
 
     def expect_status(self, status: str) -> None:
         """Record the only final status that the documentation allows for this payment."""

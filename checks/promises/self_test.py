@@ -15,7 +15,7 @@ from ownership_history import History
 from record import Record
 from recorder import JsonObject
 from standby_checks import list_outdated_responses
-from topology import MAX_IN_FLIGHT_MSAT, SLOT_COUNT
+from topology import MAX_IN_FLIGHT_MSAT, MAX_RESERVATION_MARGIN_TICKS, SLOT_COUNT
 
 
 @dataclass(frozen=True)
@@ -250,6 +250,11 @@ def generate_ownership_mutations(record: Record) -> Iterator[Mutation]:
     yield Mutation("resolution", "still accepted", [phase.get_invoice(lapsed_intent)], "status", "accepted")
     yield Mutation("resolution", "expected failed", [phase.get_payment(lapsed_intent)], "status", "settled")
     yield Mutation("true_results", "reported settled", [phase.get_invoice(lapsed_intent)], "status", "settled")
+
+    reserved_intent = next(intent for intent in record.intents if intent["payment_class"] == "reserved")
+    yield Mutation("reservations", "no plain lock", [reserved_intent], "has_plain_lock", False)
+    earlier_tick = reserved_intent["expiry_tick"] - MAX_RESERVATION_MARGIN_TICKS
+    yield Mutation("reservations", "after the deadline", [reserved_intent], "expiry_tick", earlier_tick)
 
     phase = phases["sender_takeover"]
     superseded = record.filter_by_interval(phase.name, record.entries["second_process"])[0]["superseded"]

@@ -29,9 +29,12 @@ SLOT_COUNT = 483
 FEE_RATE_PPM = 10
 TICK_MS = 100
 EXPIRY_DELTA_TICKS = 20
+ROUTE_DELTA_TICKS = EXPIRY_DELTA_TICKS * len(HUBS)
 DISPUTE_WINDOW_TICKS = 300
 # A whole route expires within 300 ticks, where the upfront fee does not depend on the current tick.
 LONG_EXPIRY_TICKS = 200
+# A reservation ends at most this long after the expiry of its first hop.
+MAX_RESERVATION_MARGIN_TICKS = 512
 
 
 @dataclass(frozen=True)
