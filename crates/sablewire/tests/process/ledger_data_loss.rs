@@ -104,7 +104,8 @@ fn undone_channel_is_closed_and_its_payment_fails() {
     nodes[0].restart();
     nodes[0].wait_for_channels(1);
     let invoices = [0, 1].map(|sender_index| {
-        let invoice = nodes[2].create_hold_invoice(30_000);
+        // The forwarded payment fails at its expiry, which follows the hold.
+        let invoice = nodes[2].create_hold_invoice(5000);
         nodes[sender_index].start_payment(&invoice, json!({}));
         nodes[2].wait_for_invoice_status(&invoice, "accepted");
         invoice

@@ -7,7 +7,10 @@ use sablewire_proto::{
 };
 
 use super::Switch;
-use crate::{circuit::HtlcRef, link::LinkPhase};
+use crate::{
+    circuit::{HtlcKey, HtlcRef, Source},
+    link::LinkPhase,
+};
 
 impl Switch {
     pub fn get_ledger_checkpoint(&self) -> Option<&Signed<CheckpointStatement>> {
@@ -56,6 +59,7 @@ impl Switch {
         for htlc in Vec::from_iter(self.state.circuits.list_htlcs(scid)) {
             match htlc {
                 HtlcRef::Incoming(key) => self.delete_incoming(key),
+                HtlcRef::Outgoing(key) if self.may_be_pending_downstream(key) => self.forget_outgoing(key),
                 HtlcRef::Outgoing(key) => {
                     self.fail_outgoing(key, None);
                     self.delete_outgoing(key);
@@ -65,5 +69,18 @@ impl Switch {
         self.finish_removed_settles(scid, false);
         self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
         self.verify_if_caught_up(scid);
+    }
+
+    /// Returns whether the outgoing HTLC `key` is undecided and its payee may be a forwarder, which can still pay the receiver.
+    fn may_be_pending_downstream(&self, key: HtlcKey) -> bool {
+        let outgoing = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.is_undecided());
+        outgoing.is_some_and(|outgoing| match outgoing.source {
+            Source::Payment { index } => {
+                let attempt = self.state.payments.get_active(index).and_then(|active| active.attempt.as_ref());
+                attempt.is_some_and(|attempt| attempt.hops.len() > 1)
+            }
+            Source::Forward(_) => true,
+            Source::Unknown | Source::None => false,
+        })
     }
 }

@@ -367,7 +367,7 @@ impl Switch {
         }
     }
 
-    fn forget_outgoing(&mut self, key: HtlcKey) {
+    pub(super) fn forget_outgoing(&mut self, key: HtlcKey) {
         self.retain_settle_decision(key);
         self.free_slot(key, false);
         match self
