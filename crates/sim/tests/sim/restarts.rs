@@ -208,6 +208,23 @@ fn starts_without_the_ledger_do_not_forget_an_unreceived_grant() {
 }
 
 #[test]
+fn backup_from_before_the_first_ledger_connection_keeps_its_accepted_hold() {
+    let mut world = start_line();
+    let invoice = send_held_payment(&mut world, &[A, B], 10_000);
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.partition_hosts(B, LEDGER, 1000);
+    world.inject_fault(B, Kill, 0);
+    world.run_for(500);
+    world.back_up_disk(B);
+    wait_until(&mut world, |world| is_synced(world, B));
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(2000);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Accepted);
+    wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Settled);
+    assert_promises(&mut world);
+}
+
+#[test]
 fn unanswered_acquisitions_do_not_displace_an_unreceived_grant() {
     let mut world = start_line();
     let invoice = create_invoice(&mut world, B, build_request(Settle, 0));

@@ -9,7 +9,7 @@ use sablewire_proto::{
     proof::Signed,
 };
 
-/// Stands for the last processes of a disk while none of them has asked for a grant.
+/// Stands for the last processes of a disk with a long list, while none of them has asked for a grant.
 const UNLISTED_INSTANCE: (InstanceId, bool) = (InstanceId(0), false);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -47,6 +47,11 @@ impl NodeOwnership {
             instances.push(UNLISTED_INSTANCE);
         }
         (self.instance_id, self.ended_instance_id, self.is_changed) = (instance_id, ended_instance_id, true);
+        // A backup from before the first ledger connection needs `instance_id`. The half that `prune_instances` keeps is
+        // reserved for processes that have had a connection.
+        if self.record.instances.len() <= MAX_PREDECESSOR_COUNT / 2 {
+            self.record_instance();
+        }
     }
 
     /// Returns whether the disk has had more processes since its last grant than an acquisition can list.
