@@ -7,6 +7,7 @@ use sablewire_scenario::{
     NodeIndex,
 };
 use sablewire_sim::{LEDGER, World};
+use sablewire_store::Wal;
 
 use crate::support::*;
 
@@ -49,6 +50,32 @@ fn registration_settles_a_payment_whose_peer_is_down() {
         world.run_for(OUTAGE_MS);
         assert_promises(&mut world);
         assert_gain(&world, C, 1);
+    }
+}
+
+#[test]
+fn registration_settles_an_attempt_that_was_stored_without_its_final_expiry() {
+    for (path, expiry_tick) in [(&[A, B][..], None), (&[A, B, C], Some(EXPIRY))] {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, path[path.len() - 1], build_request(Settle, 3000));
+        pay_invoice(&mut world, path, &invoice, expiry_tick);
+        world.run_for(100);
+        let final_expiry = expiry_tick.unwrap_or(get_lock(&world, A, AB).expiry);
+        let payment = world.execute_command(A, |switch| switch.find_payment_by_hash(&invoice.payment_hash));
+        // The fields of the `AttemptDetails` entry. Storage formats 1 to 3 load with a `final_expiry` of `None`.
+        let details =
+            [&payment.flatten().unwrap().index.to_le_bytes()[..], &[1], &final_expiry.0.to_le_bytes(), &[0]].concat();
+        let mut snapshot = world.find_switch(A).unwrap().encode_snapshot();
+        let offset = snapshot.windows(details.len()).rposition(|bytes| bytes == details).unwrap();
+        snapshot.splice(offset + 8..offset + 17, [0]);
+        world.inject_fault(A, Kill, 100);
+        let (mut wal, _) = Wal::open_storage(world.get_disk(A).clone(), world.config.wal, 0).unwrap();
+        wal.write_snapshot(&snapshot).unwrap();
+        wait_for_decision(&mut world, A, invoice.payment_hash);
+        path[1..].iter().for_each(|node| world.inject_fault(*node, Kill, 2 * OUTAGE_MS));
+        world.run_for(OUTAGE_MS);
+        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled, "path {path:?}");
+        assert_promises(&mut world);
     }
 }
 
