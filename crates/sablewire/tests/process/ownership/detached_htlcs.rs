@@ -58,9 +58,9 @@ impl Route {
     fn settle_late(&mut self, payment_count: usize) -> Vec<TestInvoice> {
         let Self { sender, forwarder, receiver, testbed, .. } = self;
         let invoices: Vec<_> = (0..payment_count).map(|_| receiver.create_hold_invoice(1000)).collect();
-        // Without the ledger, no tick passes and nobody registers, however long these steps take.
+        // Without the ledger nobody registers. The receiver still reveals no preimage once the expiry may have passed.
         kill_ledger(testbed);
-        let expiry_tick = get_integer(&sender.get("/v1/getinfo"), "/tick") + 60;
+        let expiry_tick = get_integer(&sender.get("/v1/getinfo"), "/tick") + 90 + 3 * payment_count as u64;
         for invoice in &invoices {
             sender.start_payment(invoice, json!({"expiry_tick": expiry_tick}));
         }

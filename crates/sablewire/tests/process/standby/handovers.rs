@@ -173,6 +173,8 @@ fn members_warn_while_no_takeover_is_possible() {
 #[test]
 fn pair_serves_after_a_stall_of_its_link_during_a_ledger_outage() {
     let mut chain = start_chain();
+    // The sender learns the route.
+    chain.assert_forwards();
     kill_ledger(&mut chain.testbed);
     chain.standby.pause_process();
     chain.primary.wait_for_role("candidate", "disconnected");
@@ -257,6 +259,8 @@ fn wait_for_warning(member: &Node, expected_text: &str) {
 #[test]
 fn pair_serves_after_a_restart_of_the_host_daemon_during_a_ledger_outage() {
     let (mut chain, host) = start_chain_with_hosted_primary();
+    // The sender learns the route.
+    chain.assert_forwards();
     kill_ledger(&mut chain.testbed);
     drop(host);
     wait_for_warning(&chain.primary, "has stalled");
@@ -270,6 +274,8 @@ fn pair_serves_after_its_connection_closes_during_a_ledger_outage() {
     let proxy = LinkProxy::start(chain.standby.config.listen_address);
     chain.standby.set_config_value("announced_address", proxy.address.to_string());
     chain.start_standby();
+    // The sender learns the route.
+    chain.assert_forwards();
     kill_ledger(&mut chain.testbed);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let pipeline = runtime.block_on(chain.primary.create_client().open_pipeline()).unwrap();
