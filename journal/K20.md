@@ -18,3 +18,10 @@ Directed tests that stalled a settle after the report now stall it after the dec
 **Cost.** Two more writes at the sender, one at its peer, and a round trip to that peer, for each payment. The ping tells the peer that its payer is the sender.
 A silent peer costs the sender a registration. If that is too late, the payment is `pending` until the peer returns or the channel is closed.
 Storage format 4 has two more kinds of entry.
+
+**Measured.** `benchmark hub --hub-cores 0-5 --peer-cores 8-31`, three alternating runs on one 32-core machine. It covers every fix up to `497bc56`, not this one alone.
+
+| median and range | `2e94297` | `497bc56` |
+| --- | --- | --- |
+| Forwards per second | 88,446 (82,684 to 92,077) | 65,837 (63,287 to 71,543) |
+| Hub CPU per forward | 54.2 µs (54.0 to 57.2) | 62.3 µs (59.0 to 64.0) |
