@@ -106,7 +106,7 @@ async function main() {
     const sendJam = () => sendPayment(mallory, merchant, 2e6, { duration_ms: 90_000, action: "fail" });
     await Promise.all([sleep(300), ...payments, ...Array.from({ length: jamCount }, sendJam)]);
   }
-  await page.locator("#alerts", { hasText: /Possible jam on channel \d+ to merchant.*From mallory/ }).waitFor();
+  await page.locator("#alerts", { hasText: /Possible slow jam on channel \d+ to merchant.*From mallory/ }).waitFor();
   assert.equal(await page.locator("#refusals tr", { hasText: "mallory" }).count(), 5);
   assert.equal(await page.locator("#peers bdi").count(), 4);
   // A refresh replaces these elements, so each is selected and measured in one call.
