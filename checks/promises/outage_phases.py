@@ -112,8 +112,8 @@ def run_departed_peer_phase(client: Client, generator: random.Random) -> None:
 def interrupt_settles(client: Client, killed_sender: str, running_sender: str, receivers: tuple[str, ...]) -> int:
     """Kill the hubs and `receivers` between a fulfill and its settle. Return the tick at which the last hops expire.
 
-    `running_sender` registers its openings and reports `settled`. `killed_sender` is killed after its decision to pay
-    and before its registration timeout, so its HTLCs expire without a registration.
+    `running_sender` runs until it has registered its openings and reported `settled`. `killed_sender` is killed after
+    its decision to pay and before its registration timeout, so its HTLCs expire without a registration.
     """
     senders = (killed_sender, running_sender)
     payments = [
@@ -152,7 +152,8 @@ def interrupt_settles(client: Client, killed_sender: str, running_sender: str, r
     for payment in payments:
         if payment.sender == running_sender:
             payment.complete_payment()
-    start_fault(client, Fault("kill", "hub1"))
+    for node in (running_sender, "hub1"):
+        start_fault(client, Fault("kill", node))
     return max(int(payment.request["expiry_tick"]) for payment in payments)
 
 
@@ -174,9 +175,10 @@ def run_long_outage_phase(client: Client, generator: random.Random) -> None:
         client.wait_until(lambda: client.ledger_tick > expiry_tick, f"tick {expiry_tick}")
         for node in receivers:
             end_fault(client, Fault("kill", node))
-        # bob and hub2 return only when a registration would be late for every hop.
+        # The senders and hub2 return only when a registration would be late for every hop.
         client.wait_for_tick(expiry_tick + ROUTE_DELTA_TICKS)
-        end_fault(client, Fault("kill", "bob"))
+        for node in ("alice", "bob"):
+            end_fault(client, Fault("kill", node))
         force_close_channels(client, [("carol", "hub3"), *generator.choice(([], [("bob", "hub1")]))])
         end_fault(client, Fault("kill", "hub2"))
         peers = generator.sample(("hub1", "hub3"), 2)

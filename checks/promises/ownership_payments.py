@@ -89,8 +89,8 @@ def run_swap(client: Client, _payment_class: str, initiator: str, responder: str
         return
     swap.send_second_leg()
     if not all(map(is_accepted, (second, first))):
-        second.cancel_invoice()
-        first.cancel_invoice()
+        second.cancel_reserved_invoice()
+        first.cancel_reserved_invoice()
         return
     swap.reveal_preimage()
     path = f"/v1/payments/{second.request['idempotency_key']}"

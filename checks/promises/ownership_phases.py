@@ -137,7 +137,7 @@ def run_lost_reservation_phase(client: Client, generator: random.Random, _durati
         start_fault(client, Fault("kill", sender))
     wait_for_info(client, "hub3", "pending_htlc_count", 0)
     with generate_swap_load(client, generator, (("alice", receiver), (receiver, "alice"))):
-        payment.cancel_invoice()
+        payment.cancel_reserved_invoice()
         end_fault(client, Fault("kill", sender))
         payment.complete_payment()
 
@@ -147,7 +147,7 @@ def run_late_settle_phase(client: Client, generator: random.Random, _duration_se
     sender, receivers = "bob", ("carol", "dave")
     expiry_tick = interrupt_settles(client, sender, "alice", receivers)
     client.wait_for_tick(expiry_tick + ROUTE_DELTA_TICKS)
-    for node in generator.sample((*HUBS, *receivers), len(HUBS) + len(receivers)):
+    for node in generator.sample((*HUBS, *receivers, "alice"), len(HUBS) + len(receivers) + 1):
         end_fault(client, Fault("kill", node))
     with generate_swap_load(client, generator, (("alice", "carol"), ("carol", "alice"), ("alice", "dave"))):
         client.wait_for_tick(expiry_tick + ROUTE_DELTA_TICKS + MAX_STALL_TICKS)

@@ -76,6 +76,9 @@ class Payment:
         self.client.retry_request(self.receiver, f"{self.invoice_path}/settle", {})
 
     def cancel_invoice(self) -> None:
+        self.client.retry_request(self.receiver, f"{self.invoice_path}/cancel", {})
+
+    def cancel_reserved_invoice(self) -> None:
         """Repeat `cancel`. Its timeout starts once the invoice is not reserved, or the reservation must have ended."""
         client, path = self.client, f"{self.invoice_path}/cancel"
         end_tick = self.request["expiry_tick"] + ROUTE_DELTA_TICKS + MAX_RESERVATION_MARGIN_TICKS
@@ -84,7 +87,7 @@ class Payment:
             client.wait_for_tick(client.ledger_tick + 1)
             response = client.send_request(self.receiver, path, {})
         if not 0 < response.status < 500:
-            client.retry_request(self.receiver, path, {})
+            self.cancel_invoice()
 
     def expect_status(self, status: str) -> None:
         """Record the only final status that the documentation allows for this payment."""

@@ -43,18 +43,24 @@ class Checkpoint:
         return self.payments.get(intent["key"], [absent_payment])[0]
 
     def count_attempts(self, intent: JsonObject) -> int:
-        """Count the first hops. The single attempt with a plain lock has a reservation, and then at most one more."""
-        views = [self.get_payment(intent), *filter(None, [self.repeats.get(intent["key"])])]
+        """Count the first hops. The single attempt with a plain lock has a reservation, and then at most one more.
+
+        If the results do not show whether a plain lock has followed, the first forwarder's history decides.
+        """
+        payment = self.get_payment(intent)
+        views = [payment, *filter(None, [self.repeats.get(intent["key"])])]
         attempt_count: int = sum(view["attempt_count"] for view in views)
         if not intent["has_plain_lock"]:
             return attempt_count
-        fee_msat = compute_hops(intent["route"], intent["amount_msat"])[0].upfront_msat
         refusals = ("invoice_payment_pending", "invoice_already_paid")
         reserving_views = views[1:] if intent["key"] in self.unreserved_keys else views
-        granted = (view for view in reserving_views if view.get("failure_reason") not in refusals)
-        return attempt_count + sum(
-            1 for view in granted if view["status"] == "settled" or view["upfront_fee_msat"] > fee_msat
-        )
+        unrefused_views = [
+            view for view in reserving_views if view["attempt_count"] and view["failure_reason"] not in refusals
+        ]
+        was_accepted = bool(self.invoices.get(intent["payment_hash"], {}).get("accepted_at_ms"))
+        min_count = sum(view["status"] == "settled" or (view is payment and was_accepted) for view in unrefused_views)
+        forward_count = len(self.get_forwards(compute_hops(intent["route"], intent["amount_msat"])[0]))
+        return attempt_count + max(min_count, min(forward_count - attempt_count, len(unrefused_views)))
 
     def is_settled(self, intent: JsonObject) -> bool:
         return bool(self.get_payment(intent)["status"] == "settled")

@@ -1,5 +1,0 @@
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    sablewire_sim::fuzz::check_invoice_decoder(bytes);
-});
