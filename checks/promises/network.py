@@ -104,7 +104,7 @@ class Network:
     def run_node_command(self, node: str, *arguments: str) -> str:
         return self.run_command(*arguments, "-c", str(self.get_directory(node) / "node.toml"))
 
-    def _add_machine(self, node: str, directory: Path) -> Machine:
+    def add_machine(self, node: str, directory: Path) -> Machine:
         machine = Machine(node, next(self._machine_indexes), directory)
         self.machines[machine.name] = machine
         peer_port, relay_port = FIRST_PEER_PORT + machine.index, FIRST_PEER_RELAY_PORT + machine.index
@@ -125,14 +125,14 @@ class Network:
         """Copy the directory of `node`, which must not be writing."""
         directory = self.directory / f"{node}-copy-{len(set(self.machines.values()))}"
         shutil.copytree(self.get_directory(node), directory, ignore=shutil.ignore_patterns("witness"))
-        return self._add_machine(node, directory)
+        return self.add_machine(node, directory)
 
     def add_standby(self, node: str) -> Machine:
         """Create a directory with only the seed of `node`. Both processes then have the names of their machines."""
         original, directory = self.machines[node], self.directory / f"{node}-standby"
         directory.mkdir(mode=0o700)
         shutil.copy(original.directory / "seed", directory)
-        standby = self._add_machine(node, directory)
+        standby = self.add_machine(node, directory)
         self.members[node] = original, standby
         self.processes[original.name] = self.processes.pop(node)
         return standby
@@ -175,7 +175,7 @@ class Network:
                 "testing.enable_fault_injection": True,
                 **node_settings,
             }
-            self.machines[node] = self._add_machine(node, self.directory / node)
+            self.machines[node] = self.add_machine(node, self.directory / node)
         for index, replica in enumerate(self.replicas):
             settings: dict[str, object] = {
                 "listen_address": self.get_replica_addresses()[index],

@@ -32,24 +32,11 @@ class OldFieldFilter:
         return value
 
 
-def has_old_attempt(record: Record, payment: JsonObject) -> bool:
-    """Return whether the old binary created `payment`, and did not delay its first attempt until after the upgrade."""
-    for replacement in record.entries["binary_replacement"]:
-        requests = record.payment_requests[payment["idempotency_key"]]
-        old_views = [request["response"] for request in requests if request["time"] < replacement["time"]]
-        is_delayed = bool(old_views) and not any(view["attempt_count"] for view in old_views)
-        if is_delayed or payment["created_at_ms"] > replacement["wall_time_ms"]:
-            return False
-    return True
-
-
 def load_upgrade_record(record_file: Path) -> Record:
     """Parse `record_file`. An attempt of the old binary with a plain lock has one first hop, and no reservation."""
     record = Record(record_file, OldFieldFilter().filter_object)
     for checkpoint in record.checkpoints.values():
-        checkpoint.unreserved_keys = {
-            key for key, views in checkpoint.payments.items() if has_old_attempt(record, views[0])
-        }
+        checkpoint.unreserved_keys = {key for entry in record.entries["old_attempts"] for key in entry["keys"]}
     return record
 
 

@@ -1,6 +1,9 @@
 """The phases of an upgrade, from opening the channels with the old binary to closing them with the new one."""
 
+import json
 import random
+import shutil
+import subprocess
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -10,6 +13,7 @@ from client import Client
 from close_phases import close_channels, start_close
 from faults import Fault, end_fault, inject_faults, start_fault
 from load import HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, generate_load
+from network import Network
 from observer import is_network_idle, record_checkpoint, record_exports, wait_for_info
 from payments import prepare_payment, start_accepted_hold
 from phases import open_channels
@@ -60,6 +64,8 @@ def replace_binary(client: Client, generator: random.Random, new_binary: Path, s
     record_state(client, "old_state")
     for name in (*generator.sample(NODES, len(NODES)), *network.replicas):
         start_fault(client, Fault(stop_action, name))
+    for node in NODES:
+        shutil.copytree(network.get_directory(node), network.directory / "old" / node)
     network.binary = new_binary
     client.recorder.write_entry("binary_replacement", wall_time_ms=time.time() * 1000)
     for name in network.replicas:
@@ -104,8 +110,36 @@ def run_upgrade_under_load(client: Client, generator: random.Random, new_binary:
         payment.start_payment()
 
 
+def fetch_attempted_keys(network: Network, name: str) -> list[str]:
+    keys: list[str] = []
+    start_index = 0
+    while start_index is not None:
+        arguments = ("listpayments", "--json", "--limit", "1000", "--start-index", str(start_index))
+        page = json.loads(network.run_node_command(name, *arguments))
+        keys += [view["idempotency_key"] for view in page["items"] if view["attempt_count"]]
+        start_index = page["next_index"]
+    return keys
+
+
+def record_old_attempts(client: Client, node: str) -> None:
+    """Ask the old binary, on the files that it left of `node` and without a ledger, which payments it has attempted."""
+    network = client.network
+    name = network.add_machine(node, network.directory / "old" / node).name
+
+    def write_keys() -> bool:
+        try:
+            client.recorder.write_entry("old_attempts", keys=fetch_attempted_keys(network, name))
+        except subprocess.CalledProcessError:
+            return False
+        return True
+
+    network.start_daemon(name)
+    client.wait_until(write_keys, f"the payments of the old binary at {node}")
+    network.kill_daemon(name)
+
+
 def run_upgrade_phases(client: Client, seed: int, new_binary: Path, scenario: Scenario) -> None:
-    generator = random.Random(seed)
+    generator, old_binary = random.Random(seed), client.network.binary
     open_channels(client)
     with client.recorder.record_interval("history"):
         build_history(client, generator)
@@ -122,3 +156,7 @@ def run_upgrade_phases(client: Client, seed: int, new_binary: Path, scenario: Sc
     record_checkpoint(client, "restores")
     record_exports(client)
     close_channels(client)
+    client.network.kill_daemons()
+    client.network.binary = old_binary
+    for node in NODES:
+        record_old_attempts(client, node)
