@@ -16,7 +16,7 @@ it sees the same as if its lost period had accepted that HTLC, and the applicati
 The [reservation](K1.md) now tells a receiver when such an HTLC can exist. Until it arrives or the reservation ends, the open invoice does not become `cancelled`.
 The test is `invoice_is_not_cancelled_while_a_restored_disk_could_settle_it`, and the checker has lost its exception.
 
-**Cost.** `cancel` waits for the HTLC, normally one round trip. If that is lost, `cancel` gives 503 and an expired invoice stays `open` until the reservation
+**Cost.** `cancel` waits for the HTLC, normally one round trip. If that is lost, a cancelled or expired invoice stays `open` until the reservation
 ends: up to 512 ticks after the payer's expiry, or 7,500 ticks after a hostile payer's last request.
 
 **Remains.** A cancellation during a hidden rollback is K25. An invoice that settles by itself does not wait, or any payer could keep it payable. It has a plain lock

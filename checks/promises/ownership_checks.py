@@ -9,7 +9,7 @@ from accounting_checks import compare_values
 from client import Response
 from fencing_checks import list_fenced_samples
 from ownership_history import History
-from payments import is_reservation_error
+from payments import is_cancellation_delayed
 from record import UNREVEALED_CLASSES, Record
 from recorder import JsonObject
 from swap_phases import HEARTBEAT_SECONDS
@@ -76,7 +76,7 @@ def check_swaps(record: Record) -> Iterator[str]:
 
 def list_blocked_cancellations(record: Record) -> list[JsonObject]:
     requests = (request for request in record.entries["request"] if request["path"].endswith("/cancel"))
-    return [request for request in requests if is_reservation_error(Response(request["status"], request["response"]))]
+    return [request for request in requests if is_cancellation_delayed(Response(request["status"], request["response"]))]
 
 
 def check_reservations(record: Record) -> Iterator[str]:

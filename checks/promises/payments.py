@@ -34,8 +34,8 @@ def is_pending(response: Response) -> bool:
     return is_known and response.body["status"] == "pending"
 
 
-def is_reservation_error(response: Response) -> bool:
-    return response.status == 503 and "is reserved" in str(response.body)
+def is_cancellation_delayed(response: Response) -> bool:
+    return response.status == 200 and response.body["status"] == "open"
 
 
 @dataclass(frozen=True)
@@ -83,7 +83,7 @@ class Payment:
         client, path = self.client, f"{self.invoice_path}/cancel"
         end_tick = self.request["expiry_tick"] + ROUTE_DELTA_TICKS + MAX_RESERVATION_MARGIN_TICKS
         response = client.send_request(self.receiver, path, {})
-        while is_reservation_error(response) and client.ledger_tick < end_tick:
+        while is_cancellation_delayed(response) and client.ledger_tick < end_tick:
             client.wait_for_tick(client.ledger_tick + 1)
             response = client.send_request(self.receiver, path, {})
         if not 0 < response.status < 500:

@@ -104,19 +104,19 @@ impl Api {
         let cancel = move |driver: &mut Driver| {
             driver.switch.cancel_invoice(&payment_hash).map_err(|error| convert_error(driver, error))
         };
-        let mut invoice = loop {
-            match self.driver.call(cancel).await {
+        // Each repeat also fails if the outgoing leg of a swap or a registration has fulfilled the invoice meanwhile.
+        let mut invoice: Option<InvoiceView> = None;
+        loop {
+            let result = match self.driver.call(cancel).await {
+                Ok(view) if view.status != InvoiceStatus::Cancelled => Ok(invoice.insert(view).clone()),
                 // A node that has just started has no lease yet.
-                Err(error) if error.code == ErrorCode::Unavailable && Instant::now() < deadline => {
-                    sleep(CANCELLATION_POLL_INTERVAL).await
-                }
-                result => break result?,
+                Err(error) if error.code == ErrorCode::Unavailable => invoice.clone().ok_or(error),
+                result => return result,
+            };
+            if Instant::now() >= deadline {
+                return result;
             }
-        };
-        while invoice.status == InvoiceStatus::Accepted && Instant::now() < deadline {
             sleep(CANCELLATION_POLL_INTERVAL).await;
-            invoice = self.get_invoice(payment_hash).await?;
         }
-        Ok(invoice)
     }
 }

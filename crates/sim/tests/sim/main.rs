@@ -1,5 +1,6 @@
 mod abandoned_writes;
 mod campaign;
+mod cancellations;
 mod channel_upkeep;
 mod cheaters;
 mod checker;

@@ -42,11 +42,8 @@ fn unsynced_acceptance_of_a_plain_lock_is_neither_cancelled_nor_settled() {
     let mut world = start_line();
     let invoice = create_swap_invoice(&mut world, B, Wait);
     copy_unsynced_acceptance(&mut world, &invoice);
-    // The first request may only renew the lease.
-    for _ in 0..2 {
-        assert!(world.execute_command(B, |switch| switch.cancel_invoice(&invoice.payment_hash)).unwrap().is_err());
-        world.run_for(5);
-    }
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    world.run_for(5);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
     restore_disk(&mut world, B, Restore::Backup, 0);
     world.run_for(PARTITION_MS);

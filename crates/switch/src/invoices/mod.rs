@@ -5,8 +5,8 @@ mod record;
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::Rng;
-use record::LockTerms;
 pub(crate) use record::{InvoiceRecord, InvoiceState};
+use record::{LockTerms, ReservationState};
 use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
 use sablewire_archive::Directory;
 use sablewire_proto::{
@@ -34,7 +34,7 @@ pub(crate) struct InvoiceRegistry {
     history: History<InvoiceRecord>,
     /// The invoices without a final state.
     open_count: usize,
-    /// Those of them that have expired, and wait for the lease to be cancelled.
+    /// Those of them whose cancellation waits for the lease or for the end of a reservation.
     expired_indices: BTreeSet<u64>,
 }
 
@@ -122,12 +122,29 @@ impl InvoiceRegistry {
             }
             reservation.expiry = reservation.expiry.max(previous.expiry);
         }
-        self.history.get_mut(record.index).expect("an open invoice is in memory").lock_terms =
-            LockTerms::Reserved { requested_kind: record.lock_terms.get_requested_kind(), reservation, is_used: false };
+        self.history.get_mut(record.index).expect("an open invoice is in memory").lock_terms = LockTerms::Reserved {
+            requested_kind: record.lock_terms.get_requested_kind(),
+            reservation,
+            state: ReservationState::Unused,
+        };
         Ok(())
     }
 
-    /// Starts the hold of the invoice `record` for the matching HTLC `key`.
+    /// Cancels the open invoice `index`. If a plain lock can still arrive, that HTLC or the reservation must end first.
+    pub fn cancel_open_invoice(&mut self, context: &mut Context, index: u64) {
+        let record = self.history.get_mut(index).expect("an open invoice is in memory");
+        if record.awaits_plain_lock(context.ticks.confirmed_tick)
+            && let LockTerms::Reserved { state, .. } = &mut record.lock_terms
+        {
+            *state = ReservationState::Cancelled;
+            self.expire_invoice(context, index);
+        } else {
+            self.set_state(context, index, InvoiceState::Cancelled);
+        }
+    }
+
+    /// Starts the hold of the invoice `record` for the matching HTLC `key`. The caller rejects the hold of a cancelled
+    /// reservation, whose invoice then ends with the HTLC.
     pub fn accept_htlc(
         &mut self,
         context: &mut Context,
@@ -135,12 +152,15 @@ impl InvoiceRegistry {
         key: HtlcKey,
         htlc: &Htlc,
     ) -> Result<(), FailureCode> {
-        check_payable(context, record, htlc)?;
+        let is_awaited = record.is_reservation_cancelled()
+            && record.state == InvoiceState::Open
+            && htlc.lock.hash.kind() == LockKind::Plain;
+        if is_awaited { check_htlc_expiry(context, htlc) } else { check_payable(context, record, htlc) }?;
         let (now, index) = (context.clock.wall_time(), record.index);
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
-        if let LockTerms::Reserved { is_used, .. } = &mut record.lock_terms {
-            *is_used = true;
+        if let LockTerms::Reserved { state: state @ ReservationState::Unused, .. } = &mut record.lock_terms {
+            *state = ReservationState::Used;
         }
         let hold_ticks = htlc.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(MIN_EXPIRY_TICKS);
         record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(hold_ticks))));
@@ -174,7 +194,7 @@ impl InvoiceRegistry {
     /// of the node may have been paid.
     pub fn expire_invoice(&mut self, context: &mut Context, index: u64) {
         let record = self.history.get(index).expect("an open invoice is in memory");
-        if record.invoice.expires_at_ms > context.clock.wall_time() {
+        if !record.is_cancellation_due(context.clock.wall_time()) {
             schedule_expiry(context, record);
         } else if record.awaits_plain_lock(context.ticks.confirmed_tick) {
             self.expired_indices.insert(index);
@@ -245,10 +265,14 @@ impl InvoiceRegistry {
         let is_final = state.is_final();
         self.expired_indices.remove(&index);
         self.open_count = self.open_count + usize::from(record.state.is_final()) - usize::from(is_final);
+        let is_status_unchanged = record.is_reservation_cancelled() && !is_final;
         (record.state, record.resolved_at) = (state, is_final.then(|| context.clock.wall_time()));
         if state == InvoiceState::Open {
             (record.accepted_at, record.deadline) = (None, None);
             schedule_expiry(context, record);
+        }
+        if is_status_unchanged {
+            return;
         }
         let update = Output::InvoiceUpdated(Box::new(record.to_view()));
         // An application that decides the hold waits for this event.
@@ -324,14 +348,9 @@ impl InvoiceRegistry {
 }
 
 fn check_payable(context: &Context, record: &InvoiceRecord, htlc: &Htlc) -> Result<(), FailureCode> {
-    let (now, remaining_ticks) = (context.clock.wall_time(), htlc.lock.expiry.ticks_since(context.tick()));
     match record.state {
-        InvoiceState::Open if now < record.invoice.expires_at_ms => {
-            if remaining_ticks >= MIN_EXPIRY_TICKS {
-                Ok(())
-            } else {
-                Err(FailureCode::ExpiryOutOfRange)
-            }
+        InvoiceState::Open if !record.is_cancellation_due(context.clock.wall_time()) => {
+            check_htlc_expiry(context, htlc)
         }
         InvoiceState::Open | InvoiceState::Cancelled => Err(FailureCode::PaymentRejected),
         InvoiceState::Accepted(_) => Err(FailureCode::InvoicePaymentPending),
@@ -340,12 +359,17 @@ fn check_payable(context: &Context, record: &InvoiceRecord, htlc: &Htlc) -> Resu
     }
 }
 
+fn check_htlc_expiry(context: &Context, htlc: &Htlc) -> Result<(), FailureCode> {
+    let remaining_ticks = htlc.lock.expiry.ticks_since(context.tick());
+    if remaining_ticks >= MIN_EXPIRY_TICKS { Ok(()) } else { Err(FailureCode::ExpiryOutOfRange) }
+}
+
 /// A forward step of the wall clock does not shorten the wait, and prolongs it by at most the invoice's lifetime.
 fn schedule_expiry(context: &mut Context, record: &InvoiceRecord) {
     let Invoice { created_at_ms, expires_at_ms, .. } = record.invoice;
     let start = context.clock.retention_time().max(created_at_ms).min(context.clock.wall_time());
-    context
-        .schedule_after(Task::Invoice { index: record.index }, expires_at_ms.ms_since(start).min(MAX_EXPIRY_DELAY_MS));
+    let delay_ms = if record.is_reservation_cancelled() { 0 } else { expires_at_ms.ms_since(start) };
+    context.schedule_after(Task::Invoice { index: record.index }, delay_ms.min(MAX_EXPIRY_DELAY_MS));
 }
 
 fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<(), String> {

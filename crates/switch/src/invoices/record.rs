@@ -34,12 +34,16 @@ impl InvoiceState {
 pub(crate) enum LockTerms {
     Plain,
     Attempt,
-    Reserved {
-        requested_kind: LockKind,
-        reservation: Reservation,
-        /// The invoice has accepted an HTLC since the last grant.
-        is_used: bool,
-    },
+    Reserved { requested_kind: LockKind, reservation: Reservation, state: ReservationState },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ReservationState {
+    Unused,
+    /// The invoice has accepted an HTLC since the last grant.
+    Used,
+    /// The application has cancelled the invoice while the reservation was unused.
+    Cancelled,
 }
 
 impl LockTerms {
@@ -84,7 +88,17 @@ impl InvoiceRecord {
     /// lost a cancellation of the open invoice would take that HTLC for the accepted leg of a swap.
     pub fn awaits_plain_lock(&self, tick: Tick) -> bool {
         self.hold_action != HoldAction::Settle
-            && matches!(self.lock_terms, LockTerms::Reserved { reservation, is_used: false, .. } if tick < reservation.expiry)
+            && matches!(self.lock_terms, LockTerms::Reserved { reservation, state, .. }
+                if state != ReservationState::Used && tick < reservation.expiry)
+    }
+
+    pub fn is_reservation_cancelled(&self) -> bool {
+        matches!(self.lock_terms, LockTerms::Reserved { state: ReservationState::Cancelled, .. })
+    }
+
+    /// Returns whether the open invoice has expired at `now`, or the application has cancelled it.
+    pub fn is_cancellation_due(&self, now: Timestamp) -> bool {
+        self.invoice.expires_at_ms <= now || self.is_reservation_cancelled()
     }
 
     pub fn to_view(&self) -> InvoiceView {
@@ -93,6 +107,8 @@ impl InvoiceRecord {
             invoice: Invoice { lock_kind: self.lock_terms.get_requested_kind(), ..self.invoice.clone() },
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
+                // An application pays the other leg of a swap when it sees `Accepted`.
+                InvoiceState::Accepted(_) if self.is_reservation_cancelled() => InvoiceStatus::Open,
                 InvoiceState::Accepted(_) => InvoiceStatus::Accepted,
                 InvoiceState::Settled => InvoiceStatus::Settled,
                 InvoiceState::Cancelled => InvoiceStatus::Cancelled,

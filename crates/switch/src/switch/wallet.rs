@@ -75,20 +75,14 @@ impl Switch {
     pub fn cancel_invoice(&mut self, payment_hash: &PaymentHash) -> Result<InvoiceView, CommandError> {
         let record = self.state.invoices.find_record(payment_hash)?;
         match record.state {
+            InvoiceState::Open if record.is_reservation_cancelled() => {}
             InvoiceState::Open if !self.context.has_lease() => {
                 self.request_heartbeat();
                 return Err(CommandError::Unavailable(
                     "the ledger has not confirmed that only this process runs the node".into(),
                 ));
             }
-            InvoiceState::Open if record.awaits_plain_lock(self.context.ticks.confirmed_tick) => {
-                return Err(CommandError::Unavailable(format!(
-                    "invoice {payment_hash} is reserved for a payment in flight"
-                )));
-            }
-            InvoiceState::Open => {
-                self.state.invoices.set_state(&mut self.context, record.index, InvoiceState::Cancelled)
-            }
+            InvoiceState::Open => self.state.invoices.cancel_open_invoice(&mut self.context, record.index),
             InvoiceState::Accepted(key)
                 if self.state.circuits.get_incoming(key).and_then(IncomingHtlc::opening).is_none() =>
             {
@@ -226,6 +220,7 @@ impl Switch {
                 .update_incoming(key, |incoming| incoming.successor = Successor::Invoice { index, attempt_secret });
         }
         match result {
+            Ok(()) if record.is_reservation_cancelled() => self.reject_hold(key),
             Ok(()) => context.waits.schedule(Task::Htlc(HtlcRef::Incoming(key)), Deadline::Tick(htlc.lock.expiry)),
             Err(code) => self.reject_incoming(key, code, may_be_claimed),
         }

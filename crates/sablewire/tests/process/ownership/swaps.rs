@@ -127,3 +127,23 @@ fn sender_learns_the_preimage_during_a_force_close() {
     reveal_preimage(receiver);
     assert_eq!(sender.wait_for_payment(&invoice)["preimage"], PREIMAGE);
 }
+
+#[test]
+fn cancel_fails_if_the_outgoing_leg_settles_during_its_wait() {
+    let (testbed, [initiator, provider]) = Testbed::create_chain(["initiator", "provider"]);
+    let [initiator_invoice, provider_invoice] = [&initiator, &provider].map(create_swap_invoice);
+    initiator.start_payment(&provider_invoice, json!({"expiry_tick": testbed.get_tick() + EXPIRY_TICKS}));
+    provider.wait_for_invoice_status(&provider_invoice, "accepted");
+    provider.start_payment(&initiator_invoice, json!({}));
+    initiator.wait_for_invoice_status(&initiator_invoice, "accepted");
+    let record_count = provider.get_total("wal_record_count");
+    let response = std::thread::scope(|scope| {
+        let request = scope.spawn(|| try_post(&provider, &format!("/v1/invoices/{PAYMENT_HASH}/cancel"), &json!({})));
+        wait_until("the cancellation is stored", || provider.get_total("wal_record_count") > record_count);
+        reveal_preimage(&initiator);
+        request.join().unwrap()
+    });
+    // A slow machine can reach the end of the wait first.
+    assert!(response["code"] == "conflict" || response["status"] == "accepted", "response {response}");
+    provider.wait_for_invoice_status(&provider_invoice, "settled");
+}
