@@ -6,10 +6,12 @@
 
 **Cause.** The drain received the grant and delayed the plain lock. The attempt count was stored, but the grant was not.
 
-**Fix.** The new entry `GrantedReservation` stores it; no existing encoding changes. A restored grant is used only once the disk is verified, because a rollback
-could hide an HTLC that has used it. Otherwise, or if it no longer covers the expiry, the sender requests it again, even after its last attempt.
+**Fix.** The entry `GrantedReservation` stores it. A rollback could hide an HTLC that has used a restored grant, so the sender uses that only if its witness
+or its peers show that the disk is current. Otherwise it requests the grant again in a new attempt. If it has none left, it waits 10 s for its peers, and then fails.
 
-**Test.** `last_attempt_continues_after_a_restart_that_follows_its_grant`, which failed without the fix. The tester's script was not rerun with this commit.
+**Failed attempts.** The first fix ignored the witness, and repeated the request even after the last attempt, so `attempt_count` exceeded `max_attempt_count`.
+Not counting that request was refused by the checker, since its upfront fee then belongs to no attempt.
 
-**Cost.** A repeated request pays a third upfront fee, within the fee limit. It counts as an attempt, so `attempt_count` can exceed `max_attempt_count`.
-A first version did not count it, which the checker refused.
+**Test.** `last_attempt_continues_after_a_restart_that_follows_its_grant`, which fails with the first fix.
+
+**Cost.** A last attempt fails with `node_unavailable` if its sender crashes and reboots after the grant, and one of its peers stays away.

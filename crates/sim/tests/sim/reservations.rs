@@ -224,19 +224,28 @@ fn receive_grant_during_drain(world: &mut World, invoice: &Invoice) {
 
 #[test]
 fn last_attempt_continues_after_a_restart_that_follows_its_grant() {
-    // Without D, A cannot verify its disk, and requests the reservation again.
-    for (partition_ms, expected_attempt_count, expected_add_count) in [(0, 1, 2), (60_000, 2, 3)] {
+    // After a reboot, only D can show that the disk of A hides no HTLC.
+    for (has_reboot, partition_ms) in combine_cases([false, true], [0, 8000, 60_000]) {
         let mut world = start_network(&[[A, B], [B, C], [D, A]], |_| {});
         let invoice = create_swap_invoice(&mut world, C, Wait);
         receive_grant_during_drain(&mut world, &invoice);
         world.partition_hosts(A, D, partition_ms);
-        world.inject_fault(A, Kill, 0);
-        wait_for_acceptance(&mut world, &invoice);
-        settle_swap_invoice(&mut world, C);
+        if has_reboot {
+            world.back_up_disk(A);
+            restore_disk(&mut world, A, Restore::HiddenRollback, 0);
+        } else {
+            world.inject_fault(A, Kill, 0);
+        }
+        let is_grant_usable = !has_reboot || partition_ms < 10_000;
+        if is_grant_usable {
+            wait_for_acceptance(&mut world, &invoice);
+            settle_swap_invoice(&mut world, C);
+        }
+        world.run_for(20_000);
         assert_promises(&mut world);
         let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
-        assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, expected_attempt_count));
-        assert_eq!(get_totals(&world, A).outgoing_add_count, expected_add_count);
+        let expected = if is_grant_usable { (PaymentStatus::Settled, 1, 2) } else { (PaymentStatus::Failed, 1, 1) };
+        assert_eq!((view.status, view.attempt_count, get_totals(&world, A).outgoing_add_count), expected);
     }
 }
 

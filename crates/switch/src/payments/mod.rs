@@ -251,9 +251,12 @@ impl OutboundPayments {
             let active = self.get_active_mut(index).expect("the route was just planned");
             match active.find_missing_reservation(context, lost_period, route.expiry) {
                 // The grant was delayed for longer than its margin.
-                Some(_) if has_used_attempts && !active.is_reservation_restored => {
+                Some(_) if has_used_attempts && active.reservation_expiry < Some(route.expiry) => {
                     Err(Step::Fail(FailureCode::Expired.as_str()))
                 }
+                // The peers have not verified the disk that holds the grant.
+                Some(_) if has_used_attempts && can_delay => Err(Step::RetryLater),
+                Some(_) if has_used_attempts => Err(Step::Fail(FailureCode::NodeUnavailable.as_str())),
                 reservation => active.build_attempt(context, route, reservation),
             }
         });
@@ -443,6 +446,13 @@ impl OutboundPayments {
     pub fn restore_reservation(&mut self, index: u64, expiry: Tick) {
         if let Some(active) = self.get_active_mut(index) {
             (active.reservation_expiry, active.is_reservation_restored) = (Some(expiry), true);
+        }
+    }
+
+    /// Lets the payment `index` use its restored grant. Call it once the disk is known to have every write.
+    pub fn confirm_reservation(&mut self, index: u64) {
+        if self.get_active(index).is_some_and(|active| active.is_reservation_restored) {
+            self.get_active_mut(index).expect("the payment is active").is_reservation_restored = false;
         }
     }
 

@@ -63,7 +63,7 @@ pub(crate) struct ActivePayment {
     /// Of the reservation that the receiver has granted for the next HTLC. It is stored in an entry of its own.
     #[borsh(skip)]
     pub reservation_expiry: Option<Tick>,
-    /// `reservation_expiry` was read from the disk. The payment may request it again, even after its last attempt.
+    /// `reservation_expiry` was read from a disk whose rollback could hide an HTLC that has used the grant.
     #[borsh(skip)]
     pub is_reservation_restored: bool,
 }

@@ -18,8 +18,8 @@ pub(super) fn compute_reservation_expiry(first_hop_expiry: Tick) -> Tick {
 
 impl ActivePayment {
     /// Returns `reservation_expiry`, unless a rollback of the disk can hide an HTLC that has used the grant.
-    pub(super) fn get_usable_reservation_expiry(&self, context: &Context) -> Option<Tick> {
-        self.reservation_expiry.filter(|_| !self.is_reservation_restored || context.is_disk_verified)
+    pub(super) fn get_usable_reservation_expiry(&self) -> Option<Tick> {
+        self.reservation_expiry.filter(|_| !self.is_reservation_restored)
     }
 
     /// Returns the reservation that the payment must obtain before it sends a first hop with `expiry`.
@@ -29,7 +29,7 @@ impl ActivePayment {
         lost_period: LostPeriod,
         expiry: Tick,
     ) -> Option<Reservation> {
-        (self.lock_kind == LockKind::Plain && self.get_usable_reservation_expiry(context) < Some(expiry)).then(|| {
+        (self.lock_kind == LockKind::Plain && self.get_usable_reservation_expiry() < Some(expiry)).then(|| {
             // After a data loss the node is another payer, because the lost period may have an HTLC in flight.
             let identity =
                 (context.keyring.circuit_key(), self.invoice.receiver, self.invoice.payment_hash, lost_period.end);

@@ -37,9 +37,9 @@ pub(super) struct RoutePlanner<'a> {
 impl RoutePlanner<'_> {
     /// Returns a route whose fees are at most `fee_budget`. Its upfront fee counts twice if the payment lacks a reservation.
     pub fn plan_route(&self, router: &mut Router, fee_budget: Msat) -> Result<PricedRoute, Limit> {
-        let Self { context, payment, .. } = *self;
+        let Self { payment, .. } = *self;
         let needs_reservation =
-            payment.lock_kind == LockKind::Plain && payment.get_usable_reservation_expiry(context).is_none();
+            payment.lock_kind == LockKind::Plain && payment.get_usable_reservation_expiry().is_none();
         let mut route = self.find_priced_route(router, fee_budget)?;
         // The loop repeats only for a route with a higher upfront fee, which lowers `max_fee`.
         while needs_reservation

@@ -160,6 +160,9 @@ impl Switch {
                 &ForwardError::Overloaded,
             );
         }
+        if state.recovery.unwitnessed_scids().is_empty() {
+            state.payments.confirm_reservation(index);
+        }
         let Some((offer, attempt)) =
             state.payments.plan_attempt(context, lost_period, index, &state.links, &mut self.router)
         else {
