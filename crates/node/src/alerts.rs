@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::VecDeque};
 use foldhash::HashMap;
 use sablewire_api::{AlertKind, AlertSource, Bucket, ForwardError, ForwardEvent, ForwardStatus, HtlcState};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, onion::FailureCode};
-use sablewire_switch::Switch;
+use sablewire_switch::{ReservationEvent, Switch};
 
 use crate::{history::get_known_outgoing_scid, limits::MAX_INCIDENT_COUNT};
 
@@ -14,6 +14,8 @@ const MIN_CONGESTED_COUNT: u64 = 20;
 const MIN_FAILED_COUNT: u64 = 100;
 const SLOT_CHECK_INTERVAL_MS: u64 = 2000;
 const MIN_HOLD_MS: u64 = 10_000;
+/// A reservation request counts as a failure if no plain lock follows it within this time.
+const PLAIN_LOCK_TIMEOUT_MS: u64 = 4000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FailureCounts {
@@ -145,6 +147,9 @@ pub struct AttackDetector {
     windows: HashMap<Scid, Window>,
     incidents: VecDeque<Incident>,
     slots_checked_at: Timestamp,
+    last_reservation_event: Option<ReservationEvent>,
+    /// The failed reservation requests that await their plain lock, oldest first, by incoming and outgoing channel.
+    unmatched_requests: HashMap<(Scid, Scid), VecDeque<ForwardEvent>>,
 }
 
 impl FailureCounts {
@@ -160,8 +165,49 @@ impl AttackDetector {
         self.incidents.iter()
     }
 
+    pub fn record_reservation(&mut self, event: ReservationEvent) {
+        self.last_reservation_event = Some(event);
+        if let ReservationEvent::PlainLockForwarded { incoming_scid, outgoing_scid } = event
+            && let Some(requests) = self.unmatched_requests.get_mut(&(incoming_scid, outgoing_scid))
+        {
+            requests.pop_front();
+        }
+    }
+
     /// Returns the incident that `event` starts or reclassifies, if any.
     pub fn record_event(&mut self, event: &ForwardEvent) -> Option<Incident> {
+        match self.last_reservation_event.take() {
+            Some(ReservationEvent::RequestFailed { forward_index }) if forward_index == event.index => {
+                let scids = (event.incoming_scid, get_known_outgoing_scid(event)?);
+                self.unmatched_requests.entry(scids).or_default().push_back(event.clone());
+                None
+            }
+            // It also counts for the request that it has matched.
+            Some(ReservationEvent::PlainLockFailed { forward_index }) if forward_index == event.index => {
+                let first_incident = self.count_event(event);
+                self.count_event(event).or(first_incident)
+            }
+            _ => self.count_event(event),
+        }
+    }
+
+    /// Counts the reservation requests whose plain lock is overdue as failures at `now`.
+    fn count_unmatched_requests(&mut self, now: Timestamp) -> Vec<Incident> {
+        let mut overdue_events = Vec::new();
+        self.unmatched_requests.retain(|_, requests| {
+            let is_overdue = |event: &&ForwardEvent| now.0.abs_diff(event.resolved_at_ms.0) >= PLAIN_LOCK_TIMEOUT_MS;
+            let overdue_count = requests.iter().take_while(is_overdue).count();
+            overdue_events.extend(requests.drain(..overdue_count));
+            !requests.is_empty()
+        });
+        let count_request = |event: ForwardEvent| {
+            let received_at_ms = Timestamp(now.0.saturating_sub(event.resolved_at_ms.ms_since(event.received_at_ms)));
+            self.count_event(&ForwardEvent { received_at_ms, resolved_at_ms: now, ..event })
+        };
+        overdue_events.into_iter().filter_map(count_request).collect()
+    }
+
+    fn count_event(&mut self, event: &ForwardEvent) -> Option<Incident> {
         let (scid, now) = (get_known_outgoing_scid(event)?, event.resolved_at_ms);
         let is_refused = event.refusal.as_ref().is_some_and(|error| {
             error.failure_code() == FailureCode::ChannelCongested || matches!(error, ForwardError::BalanceHeld { .. })
@@ -205,7 +251,7 @@ impl AttackDetector {
         self.merge_incident(Incident { started_at, ..Incident::new(scid, kind, now, counts_by_incoming_scid) })
     }
 
-    /// Returns the incidents that held HTLCs start. On an otherwise idle node, the ledger heartbeat causes the calls.
+    /// Returns the incidents that held HTLCs or reservations start. On an idle node, the ledger heartbeat causes the calls.
     pub fn check_slots(&mut self, switch: &Switch, now: Timestamp) -> Vec<Incident> {
         if now.ms_since(self.slots_checked_at) < SLOT_CHECK_INTERVAL_MS {
             return Vec::new();
@@ -214,12 +260,14 @@ impl AttackDetector {
         for incident in self.incidents.iter_mut().filter(|incident| incident.is_active(now)) {
             incident.record_holdings(&measure_holdings(switch, incident.scid));
         }
+        let mut incidents = self.count_unmatched_requests(now);
         let record_channel = |(scid, kind, incoming_scids): (Scid, AlertKind, Vec<Scid>)| {
             let counts_by_incoming_scid =
                 incoming_scids.into_iter().map(|scid| (scid, FailureCounts::default())).collect();
             self.merge_incident(Incident::new(scid, kind, now, counts_by_incoming_scid))
         };
-        switch.list_held_channels(MIN_HOLD_MS).filter_map(record_channel).collect()
+        incidents.extend(switch.list_held_channels(MIN_HOLD_MS).filter_map(record_channel));
+        incidents
     }
 
     /// Adds `update` to the active incident of its channel. A flood is a separate incident from a jam.
@@ -290,12 +338,39 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "K273:")]
-    fn reservations_of_settled_payments_are_no_flood() {
+    /// Returns the incidents after `request_count` reservations, each followed by a plain lock with `plain_status`, if any.
+    fn record_reservations(request_count: u64, plain_status: Option<ForwardStatus>) -> Vec<AlertKind> {
         let mut detector = AttackDetector::default();
-        for status in [ForwardStatus::Failed, ForwardStatus::Settled].repeat(8) {
-            assert_eq!(record_events(&mut detector, status, 30, 0), [], "K273: the reservations raise an alert");
+        for _ in 0..request_count {
+            detector.record_reservation(ReservationEvent::RequestFailed { forward_index: 0 });
+            record_events(&mut detector, ForwardStatus::Failed, 1, 0);
+        }
+        detector.count_unmatched_requests(Timestamp(1_000_000 + SLOT_CHECK_INTERVAL_MS));
+        for status in (0..request_count).filter_map(|_| plain_status) {
+            detector.record_reservation(ReservationEvent::PlainLockForwarded {
+                incoming_scid: Scid(1),
+                outgoing_scid: Scid(2),
+            });
+            if status == ForwardStatus::Failed {
+                detector.record_reservation(ReservationEvent::PlainLockFailed { forward_index: 0 });
+            }
+            record_events(&mut detector, status, 1, 0);
+        }
+        detector.count_unmatched_requests(Timestamp(1_000_000 + PLAIN_LOCK_TIMEOUT_MS));
+        assert!(detector.unmatched_requests.is_empty());
+        detector.incidents().map(|incident| incident.kind).collect()
+    }
+
+    #[test]
+    fn reservations_of_settled_payments_are_no_flood() {
+        assert_eq!(record_reservations(240, Some(ForwardStatus::Settled)), []);
+    }
+
+    #[test]
+    fn flood_of_reservations_has_the_usual_threshold() {
+        for (request_count, plain_status) in [(100, None), (50, Some(ForwardStatus::Failed))] {
+            assert_eq!(record_reservations(request_count - 1, plain_status), []);
+            assert_eq!(record_reservations(request_count, plain_status), [AlertKind::FailureFlood]);
         }
     }
 

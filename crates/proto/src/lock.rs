@@ -13,6 +13,9 @@ use crate::{AttemptSecret, LockHash, PayerId, PaymentHash, Preimage, Tick};
 /// without revealing a SHA-256 preimage of that hash.
 const ATTEMPT_LOCK_PREFIX: [u8; 8] = *b"swlock\x00\x02";
 
+/// Follows `ATTEMPT_LOCK_PREFIX` in the lock of a reservation request, so that forwarders can expect its failure.
+const RESERVATION_MARKER: [u8; 8] = *b"reserve\x00";
+
 /// The lock that the payer of an invoice must use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,6 +48,17 @@ impl LockHash {
             hasher.update(&ATTEMPT_LOCK_PREFIX).update(&payment_hash.0).update(&attempt_secret.0).finalize().into();
         hash[..ATTEMPT_LOCK_PREFIX.len()].copy_from_slice(&ATTEMPT_LOCK_PREFIX);
         Self(hash)
+    }
+
+    /// Returns the lock of an HTLC that requests a [`Reservation`]. It has no opening.
+    pub fn derive_for_reservation(payment_hash: PaymentHash, attempt_secret: AttemptSecret) -> Self {
+        let mut lock_hash = Self::new(payment_hash, Some(attempt_secret));
+        lock_hash.0[ATTEMPT_LOCK_PREFIX.len()..][..RESERVATION_MARKER.len()].copy_from_slice(&RESERVATION_MARKER);
+        lock_hash
+    }
+
+    pub fn is_reservation(&self) -> bool {
+        self.0.strip_prefix(&ATTEMPT_LOCK_PREFIX).is_some_and(|rest| rest.starts_with(&RESERVATION_MARKER))
     }
 
     /// Refuses a `payment_hash` that would pass for an attempt lock.

@@ -43,7 +43,7 @@ pub use clock::Time;
 pub use codec::{MessageCodec, VerifiedMessage, VerifyError};
 pub use config::validate_policy;
 pub use entropy::Entropy;
-pub use outbox::{Alert, Output, Sequence};
+pub use outbox::{Alert, Output, ReservationEvent, Sequence};
 pub use recovery::DiskState;
 pub use storage::{RecoveryError, STORAGE_VERSION};
 pub use switch::{ArchiveId, Commit, ConnectError, Environment, ExitReason, Snapshot, Switch};

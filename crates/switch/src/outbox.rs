@@ -36,7 +36,25 @@ pub enum Output {
     /// The status of an invoice has changed.
     InvoiceUpdated(Box<InvoiceView>),
     Forward(Box<ForwardEvent>),
+    Reservation(ReservationEvent),
     Alert(Alert),
+}
+
+/// What a forwarder sees of a reservation. Its request always fails, and a plain lock follows only if it was granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReservationEvent {
+    /// Precedes the request's [`Output::Forward`].
+    RequestFailed {
+        forward_index: u64,
+    },
+    PlainLockForwarded {
+        incoming_scid: Scid,
+        outgoing_scid: Scid,
+    },
+    /// Precedes the plain lock's [`Output::Forward`].
+    PlainLockFailed {
+        forward_index: u64,
+    },
 }
 
 /// An event that needs the operator's attention.

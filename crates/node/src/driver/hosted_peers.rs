@@ -181,7 +181,7 @@ impl Driver {
     /// Ends a cycle of a node with a host daemon. It wakes for a write only if someone awaits one of its outputs.
     pub(super) fn request_host_wake(&mut self, timeout_ms: Option<u64>) {
         let is_awaited = |output: &Output| match output {
-            Output::Forward(_) => false,
+            Output::Forward(_) | Output::Reservation(_) => false,
             Output::InvoiceUpdated(_) => self.events.is_enabled(),
             _ => true,
         };

@@ -45,6 +45,7 @@ impl Driver {
                     }
                     self.storage.append_event(*event);
                 }
+                Output::Reservation(event) => self.detector.record_reservation(event),
                 Output::Alert(alert) => {
                     tracing::warn!("{alert}");
                     self.events.publish(|| EventKind::Warning { message: alert.to_string() });

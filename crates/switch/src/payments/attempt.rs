@@ -100,8 +100,10 @@ impl ActivePayment {
         if let Some(reservation) = reservation {
             payloads[hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
         }
-        let is_plain = self.lock_kind == LockKind::Plain && reservation.is_none();
-        let hash = LockHash::new(payment_hash, (!is_plain).then_some(attempt_secret));
+        let hash = match reservation {
+            Some(_) => LockHash::derive_for_reservation(payment_hash, attempt_secret),
+            None => LockHash::new(payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret)),
+        };
         let (onion, secrets) = OnionPacket::build(&*context.keyring, &context.rng.random(), &hash, &payloads)
             .map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };

@@ -4,6 +4,7 @@ use sablewire_admission::Grant;
 use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
     CircuitTag, MAX_EXPIRY_TICKS, Msat, Scid, Tick,
+    lock::LockKind,
     onion::{FailureCode, HopPayload, PeeledOnion},
     proof::HashLock,
     wire::{Add, AddRouting},
@@ -14,6 +15,7 @@ use crate::{
     accounting::Counter,
     admission_control::{AdmissionEvent, AdmissionInput, check_capacity, check_expiry, is_expiry_undecided},
     circuit::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
+    outbox::{Output, ReservationEvent},
     waits::{Deadline, Task},
 };
 
@@ -164,6 +166,15 @@ impl Switch {
             circuits.update_incoming(key, |incoming| incoming.failed_event = None);
             return accounting.supersede_forward(&mut self.context, *failed_event, event);
         }
+        let (hash, forward_index) = (incoming.htlc.lock.hash, accounting.next_forward_index());
+        let notice = match (status, hash.kind()) {
+            (ForwardStatus::Failed, LockKind::Plain) => Some(ReservationEvent::PlainLockFailed { forward_index }),
+            (ForwardStatus::Failed, _) if hash.is_reservation() => {
+                Some(ReservationEvent::RequestFailed { forward_index })
+            }
+            _ => None,
+        };
+        notice.into_iter().for_each(|notice| self.context.outbox.push_notification(Output::Reservation(notice)));
         let event = accounting.book_forward(&mut self.context, event);
         if status == ForwardStatus::Failed {
             circuits.update_incoming(key, |incoming| incoming.failed_event = Some(Box::new(event)));
@@ -200,8 +211,13 @@ impl Switch {
         let incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
         let replay_key =
             self.state.admission_control.check_forward(self.build_admission_input(), key.scid, incoming, &offer)?;
-        let passed_fee = offer.upfront_fee;
+        let (passed_fee, lock_kind) = (offer.upfront_fee, offer.lock.hash.kind());
         let outgoing_key = self.offer_htlc(Source::Forward(key), offer)?;
+        if lock_kind == LockKind::Plain {
+            let notice =
+                ReservationEvent::PlainLockForwarded { incoming_scid: key.scid, outgoing_scid: outgoing_key.scid };
+            self.context.outbox.push_notification(Output::Reservation(notice));
+        }
         self.state.admission_control.log_event(AdmissionEvent::OnionForwarded(replay_key));
         self.state.circuits.update_incoming(key, |incoming| {
             incoming.successor = Successor::Forward(outgoing_key);

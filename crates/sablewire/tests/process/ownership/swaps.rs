@@ -147,3 +147,14 @@ fn cancel_fails_if_the_outgoing_leg_settles_during_its_wait() {
     assert!(response["code"] == "conflict" || response["status"] == "accepted", "response {response}");
     provider.wait_for_invoice_status(&provider_invoice, "settled");
 }
+
+#[test]
+fn burst_of_reservations_raises_no_alert() {
+    let (testbed, [sender, forwarder, receiver]) = Testbed::create_chain(["sender", "forwarder", "receiver"]);
+    let build_request = |index: u8| json!({"amount_msat": 1000, "payment_hash": format!("{index:064x}")});
+    let invoices: Vec<_> = (0..110).map(|index| receiver.create_invoice_with(build_request(index))).collect();
+    let options = json!({"expiry_tick": testbed.get_tick() + 2000, "route": [forwarder.node_id, receiver.node_id]});
+    invoices.iter().for_each(|invoice| _ = sender.start_payment(invoice, options.clone()));
+    invoices.iter().for_each(|invoice| _ = receiver.wait_for_invoice_status(invoice, "accepted"));
+    assert_eq!(try_get(&forwarder, "/v1/alerts"), json!([]));
+}
