@@ -19,7 +19,7 @@ const PACKET_BYTES: usize = compute_mac_offset(MAX_HOP_COUNT, 0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureCode {
-    /// The outgoing channel lacks slots, or the admission policy refused the HTLC.
+    /// The outgoing channel lacks slots or liquidity, whichever peer sends the HTLC.
     ChannelCongested,
     InsufficientBalance,
     PeerUnavailable,
@@ -50,12 +50,14 @@ pub enum FailureCode {
     InvoiceReserved,
     /// As `Expired`, and its payee had not acknowledged the add.
     ExpiredUnacknowledged,
+    /// The admission policy refused the HTLC for the outgoing channel, and may admit it from another incoming peer.
+    PairCongested,
 }
 
 impl FailureCode {
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::ChannelCongested | Self::IncomingChannelCongested => "channel_congested",
+            Self::ChannelCongested | Self::IncomingChannelCongested | Self::PairCongested => "channel_congested",
             Self::InsufficientBalance => "insufficient_balance",
             Self::PeerUnavailable => "peer_unavailable",
             Self::UnknownChannel | Self::IncomingChannelClosing => "unknown_channel",

@@ -201,3 +201,17 @@ fn refusal_for_a_closing_incoming_channel_is_retried_on_a_parallel_one() {
     assert_promises(&mut world);
     assert_settled(&world.resolved_payments[0].2, 2);
 }
+
+#[test]
+fn policy_refusal_for_a_pair_is_retried_through_another_peer() {
+    let mut scenario = build_scenario(&[[A, B], [A, C], [B, D], [C, D], [D, E]]);
+    scenario.topology.channels[3].policies = [build_policy(5000, 40); 2];
+    scenario.topology.channels[4].policies[0].max_htlc_count = 60;
+    let mut world = World::new(&scenario, WorldConfig::new(TICK_MS, AdmissionConfig::default())).unwrap();
+    (0..30).for_each(|_| assert_route_is_usable(&mut world, &[A, C, D, E]));
+    (0..60).for_each(|_| _ = send_payment(&mut world, &[B, D, E], HoldAction::Wait, 0));
+    let refused_count = get_totals(&world, D).refused_forward_count;
+    let view = complete_payment(&mut world, [A, E], AMOUNT, PaymentOptions::default());
+    assert_eq!(get_totals(&world, D).refused_forward_count, refused_count + 1);
+    assert_settled(&view, 2);
+}

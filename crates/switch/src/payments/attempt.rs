@@ -78,6 +78,13 @@ impl ActivePayment {
                 return Err(Step::RetryLater);
             }
         }
+        if route.is_err()
+            && let Some((incoming_scid, outgoing_scid)) = self.refused_pairs.pop()
+        {
+            self.excluded_channels.retain(|scid| *scid != outgoing_scid);
+            self.excluded_channels.push(incoming_scid);
+            return Err(Step::Attempt);
+        }
         route.map_err(|limit| match limit {
             _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
             Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),
@@ -173,6 +180,9 @@ impl ActivePayment {
             (Some(code), Some((outgoing_scid, payee))) => {
                 if code != InsufficientBalance {
                     router.penalize_pair(now, &reporter, payee);
+                }
+                if code == PairCongested {
+                    self.refused_pairs.push((incoming_scid, *outgoing_scid));
                 }
                 if code == PeerUnavailable {
                     router.penalize_node(now, payee);

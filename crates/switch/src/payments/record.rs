@@ -66,6 +66,9 @@ pub(crate) struct ActivePayment {
     /// `reservation_expiry` was read from a disk whose rollback could hide an HTLC that has used the grant.
     #[borsh(skip)]
     pub is_reservation_restored: bool,
+    /// The incoming and the outgoing channel of each `PairCongested` failure, while the outgoing one is excluded.
+    #[borsh(skip)]
+    pub refused_pairs: Vec<(Scid, Scid)>,
 }
 
 /// The request's options, with their defaults applied.
@@ -144,6 +147,7 @@ impl ActivePayment {
             attempt: None,
             reservation_expiry: None,
             is_reservation_restored: false,
+            refused_pairs: Vec::new(),
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);

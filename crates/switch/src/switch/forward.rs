@@ -1,6 +1,6 @@
 //! Takes an add from the peer, and forwards it or refuses it.
 
-use sablewire_admission::Grant;
+use sablewire_admission::{Grant, Rule};
 use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
 use sablewire_proto::{
     CircuitTag, MAX_EXPIRY_TICKS, Msat, Scid, Tick,
@@ -201,6 +201,11 @@ impl Switch {
             || matches!(error, ForwardError::PeerLimitExceeded { limit_name, .. } if limit_name.contains("max_incoming"));
         match error.failure_code() {
             FailureCode::ChannelCongested if is_incoming => FailureCode::IncomingChannelCongested,
+            _ if matches!(error, ForwardError::Admission(refusal)
+                if !matches!(refusal.rule, Rule::AmountLimit | Rule::HoldLimit)) =>
+            {
+                FailureCode::PairCongested
+            }
             FailureCode::UnknownChannel if is_incoming => FailureCode::IncomingChannelClosing,
             _ if is_expiry_undecided(&self.context, error) => FailureCode::NodeUnavailable,
             code => code,

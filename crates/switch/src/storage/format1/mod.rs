@@ -332,6 +332,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         has_refreshed_graph: active.has_refreshed_graph,
         reservation_expiry: None,
         is_reservation_restored: false,
+        refused_pairs: Vec::new(),
         last_failure: active.last_failure,
         attempt: active.attempt.map(|old::Attempt { hops, secrets, success_fee }| Attempt {
             final_expiry: None,
