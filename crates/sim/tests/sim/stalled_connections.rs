@@ -29,3 +29,26 @@ fn stalled_connection_is_replaced() {
         assert!(first_hash.is_none_or(|hash| get_status(&world, A, hash) != PaymentStatus::Pending), "{case:?}");
     }
 }
+
+#[test]
+fn stalled_connection_of_a_closing_channel_is_replaced() {
+    let mut world = start_network(&[[A, B]], |config| config.ledger.dispute_window_ticks = 10_000);
+    let invoice = create_swap_invoice(&mut world, B, HoldAction::Wait);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(sablewire_proto::Tick(2400)));
+    world.run_for(1000);
+    world.close_channel(B, AB, true);
+    world.run_for(1000);
+    // The fulfill is repeated only on a new connection.
+    let mut fulfill_count = 0;
+    world.set_interceptor(move |_, envelope| {
+        let Payload::Peer(message) = &envelope.payload else { return true };
+        fulfill_count += u32::from(matches!(message, PeerMessage::Fulfill { .. }));
+        fulfill_count > 1
+    });
+    settle_swap_invoice(&mut world, B);
+    world.run_for(40_000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    let messages = record_messages(&mut world, B, A);
+    world.run_for(70_000);
+    assert!(!messages.borrow().iter().any(|message| matches!(message, PeerMessage::Fulfill { .. })));
+}

@@ -118,6 +118,7 @@ impl Switch {
                 let connection = self.state.links.find_connection_mut(&peer);
                 connection.into_iter().for_each(|connection| connection.has_dropped_reestablish = true);
             }
+            (Some(Session::Inactive), PeerMessage::Ping { .. }) => self.answer_frozen_ping(scid),
             (None | Some(Session::Inactive), _) => {}
             _ if !self.ledger.has_recent_heartbeat(self.context.now()) => {
                 self.disconnect_peer(scid, "the ledger heartbeat is too old")
