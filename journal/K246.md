@@ -15,3 +15,5 @@ a payment with a given route has none.
 
 **Cost.** One entry in storage format 4. A node that was down during an outage, or whose clock stepped forward meanwhile, raises its limit for 60 s
 after its start. One that starts from an empty disk cannot know the downtime.
+
+The remainder has the expected failure `expiry_limit_of_an_empty_disk_admits_default_payments_after_an_outage`, in the simulator.

@@ -14,3 +14,5 @@ removed. It fails without the fix.
 **Cost.** None.
 
 **Remainder.** Such an attempt with several hops and no `expiry_tick` still waits for its peer or a close, since nothing stored bounds its last expiry.
+
+The remainder has the expected failure `registration_settles_a_stored_attempt_with_several_hops_and_no_given_expiry`, in the simulator.

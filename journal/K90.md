@@ -19,3 +19,5 @@ know its predecessor's submissions, whose clients got no answer, so a 503 still 
 `repeat_of_a_pending_transfer_is_not_refused_at_the_limit`, which was not run without its fix.
 
 **Cost.** One scan of the outbox for each transfer or open.
+
+The remainder has the expected failure `transfer_is_not_executed_after_a_restarted_node_has_refused_its_repeat`, in the simulator.

@@ -31,3 +31,5 @@ HTLC's lifetime, it refuses the forward or withholds the preimage until it recon
 
 The reproduction counted failures only while `is_synced`, so it would now pass vacuously. With
 [reproduction-changes.patch](reproduction-changes.patch) it counts all of them.
+
+The remainder has the expected failure `node_that_stays_cut_off_after_a_ledger_outage_forwards_default_payments`, in the simulator.

@@ -76,7 +76,9 @@ def check_swaps(record: Record) -> Iterator[str]:
 
 def list_blocked_cancellations(record: Record) -> list[JsonObject]:
     requests = (request for request in record.entries["request"] if request["path"].endswith("/cancel"))
-    return [request for request in requests if is_cancellation_delayed(Response(request["status"], request["response"]))]
+    return [
+        request for request in requests if is_cancellation_delayed(Response(request["status"], request["response"]))
+    ]
 
 
 def check_reservations(record: Record) -> Iterator[str]:

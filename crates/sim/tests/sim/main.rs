@@ -13,6 +13,7 @@ mod hidden_data_loss;
 mod invoices;
 mod jamming;
 mod known_issues;
+mod known_payment_issues;
 mod known_recovery_issues;
 mod late_settles;
 mod ledger_commands;

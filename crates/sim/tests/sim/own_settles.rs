@@ -53,30 +53,43 @@ fn registration_settles_a_payment_whose_peer_is_down() {
     }
 }
 
+/// Returns the status of a registered payment on `path`, from an older storage format, while its payees are down.
+fn register_attempt_without_final_expiry(path: &[u32], expiry_tick: Option<sablewire_proto::Tick>) -> PaymentStatus {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, path[path.len() - 1], build_request(Settle, 3000));
+    pay_invoice(&mut world, path, &invoice, expiry_tick);
+    world.run_for(100);
+    let last_lock = get_lock(&world, path[path.len() - 2], [AB, BC][path.len() - 2]);
+    let final_expiry = last_lock.expiry;
+    let payment = world.execute_command(A, |switch| switch.find_payment_by_hash(&invoice.payment_hash));
+    // The fields of the `AttemptDetails` entry. Storage formats 1 to 3 load with a `final_expiry` of `None`.
+    let details =
+        [&payment.flatten().unwrap().index.to_le_bytes()[..], &[1], &final_expiry.0.to_le_bytes(), &[0]].concat();
+    let mut snapshot = world.find_switch(A).unwrap().encode_snapshot();
+    let offset = snapshot.windows(details.len()).rposition(|bytes| bytes == details).unwrap();
+    snapshot.splice(offset + 8..offset + 17, [0]);
+    world.inject_fault(A, Kill, 100);
+    let (mut wal, _) = Wal::open_storage(world.get_disk(A).clone(), world.config.wal, 0).unwrap();
+    wal.write_snapshot(&snapshot).unwrap();
+    wait_for_decision(&mut world, A, invoice.payment_hash);
+    path[1..].iter().for_each(|node| world.inject_fault(*node, Kill, 2 * OUTAGE_MS));
+    world.run_for(OUTAGE_MS);
+    let status = get_status(&world, A, invoice.payment_hash);
+    assert_promises(&mut world);
+    status
+}
+
 #[test]
 fn registration_settles_an_attempt_that_was_stored_without_its_final_expiry() {
     for (path, expiry_tick) in [(&[A, B][..], None), (&[A, B, C], Some(EXPIRY))] {
-        let mut world = start_line();
-        let invoice = create_invoice(&mut world, path[path.len() - 1], build_request(Settle, 3000));
-        pay_invoice(&mut world, path, &invoice, expiry_tick);
-        world.run_for(100);
-        let final_expiry = expiry_tick.unwrap_or(get_lock(&world, A, AB).expiry);
-        let payment = world.execute_command(A, |switch| switch.find_payment_by_hash(&invoice.payment_hash));
-        // The fields of the `AttemptDetails` entry. Storage formats 1 to 3 load with a `final_expiry` of `None`.
-        let details =
-            [&payment.flatten().unwrap().index.to_le_bytes()[..], &[1], &final_expiry.0.to_le_bytes(), &[0]].concat();
-        let mut snapshot = world.find_switch(A).unwrap().encode_snapshot();
-        let offset = snapshot.windows(details.len()).rposition(|bytes| bytes == details).unwrap();
-        snapshot.splice(offset + 8..offset + 17, [0]);
-        world.inject_fault(A, Kill, 100);
-        let (mut wal, _) = Wal::open_storage(world.get_disk(A).clone(), world.config.wal, 0).unwrap();
-        wal.write_snapshot(&snapshot).unwrap();
-        wait_for_decision(&mut world, A, invoice.payment_hash);
-        path[1..].iter().for_each(|node| world.inject_fault(*node, Kill, 2 * OUTAGE_MS));
-        world.run_for(OUTAGE_MS);
-        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled, "path {path:?}");
-        assert_promises(&mut world);
+        assert_eq!(register_attempt_without_final_expiry(path, expiry_tick), PaymentStatus::Settled, "path {path:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "K274:")]
+fn registration_settles_a_stored_attempt_with_several_hops_and_no_given_expiry() {
+    assert_eq!(register_attempt_without_final_expiry(&[A, B, C], None), PaymentStatus::Settled, "K274: it is pending");
 }
 
 #[test]
