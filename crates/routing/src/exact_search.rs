@@ -104,11 +104,12 @@ pub(crate) fn find_exact_path<'a>(
 }
 
 impl Label {
-    fn dominates(&self, other: &Self) -> bool {
+    fn dominates(&self, other: &Self, query: &RouteQuery) -> bool {
         self.cost <= other.cost
             && self.hop_count <= other.hop_count
             && self.htlc.amount <= other.htlc.amount
             && self.htlc.compute_debit() <= other.htlc.compute_debit()
+            && query.compute_fee(self.htlc) <= query.compute_fee(other.htlc)
             && self.htlc.expiry_ticks <= other.htlc.expiry_ticks
     }
 }
@@ -261,12 +262,12 @@ impl<'a> ExactSearch<'a, '_> {
                 if drops_dominated {
                     let indices = &mut labels_by_node[extended.node as usize];
                     step_count += indices.len();
-                    if indices.iter().any(|&index| labels[index as usize].dominates(&extended)) {
+                    if indices.iter().any(|&index| labels[index as usize].dominates(&extended, self.query)) {
                         continue;
                     }
                     indices.retain(|&index| {
                         let other = &mut labels[index as usize];
-                        other.is_dominated = extended.dominates(other);
+                        other.is_dominated = extended.dominates(other, self.query);
                         !other.is_dominated
                     });
                     indices.push(extended_index);
@@ -286,6 +287,7 @@ impl<'a> ExactSearch<'a, '_> {
         let is_feasible = bounds.costs[node as usize] < u64::MAX
             && bounds.hop_count.allows(node, hop_count.into())
             && bounds.debit.allows(node, htlc.compute_debit().0)
+            && (self.query.compute_fee(htlc) <= self.query.max_fee || !self.enforces(Limit::Fee))
             && bounds.expiry.allows(node, htlc.expiry_ticks)
             && (node != self.source || htlc.compute_debit() <= self.compute_max_debit(candidate.edge))
             && (label.htlc.amount <= candidate.edge.max_amount() || !self.enforces(Limit::ChannelMaximum))

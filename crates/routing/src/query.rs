@@ -2,6 +2,8 @@
 
 use sablewire_proto::{MAX_EXPIRY_TICKS, Msat, NodeId, Scid, Timestamp, onion::MAX_HOP_COUNT};
 
+use crate::route::HtlcTerms;
+
 #[derive(Clone, Copy)]
 pub struct RouteQuery<'a> {
     pub source: NodeId,
@@ -11,6 +13,8 @@ pub struct RouteQuery<'a> {
     pub now: Timestamp,
     /// The limit on the sum of all success fees and upfront fees.
     pub max_fee: Msat,
+    /// How often `max_fee` must cover the upfront fees.
+    pub upfront_fee_count: u64,
     pub max_hop_count: usize,
     /// The limit on each forwarder's `upfront_fee_ppm`.
     pub max_upfront_fee_ppm: u32,
@@ -62,6 +66,11 @@ impl Limit {
 }
 
 impl RouteQuery<'_> {
+    /// Returns the fees of `htlc` that count against `max_fee`.
+    pub fn compute_fee(&self, htlc: HtlcTerms) -> Msat {
+        (htlc.amount - self.amount).saturating_add(Msat(htlc.upfront_fee.0.saturating_mul(self.upfront_fee_count)))
+    }
+
     /// Returns a query that has only the protocol's limits.
     pub fn new(source: NodeId, target: NodeId, amount: Msat) -> Self {
         Self {
@@ -70,6 +79,7 @@ impl RouteQuery<'_> {
             amount,
             now: Timestamp(0),
             max_fee: Msat(u64::MAX),
+            upfront_fee_count: 1,
             max_hop_count: MAX_HOP_COUNT,
             max_upfront_fee_ppm: u32::MAX,
             expiry: ExpiryLimits { final_ticks: 1, min_final_ticks: 1, max_ticks: MAX_EXPIRY_TICKS },

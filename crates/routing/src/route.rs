@@ -77,7 +77,7 @@ pub(crate) fn check_path(graph: &GraphOverlay, query: &RouteQuery, path: &Path) 
         (Limit::ChannelMinimum, route.iter().any(|hop| hop.htlc.amount < hop.policy.min_htlc_msat)),
         (Limit::UpfrontFeeRate, route[1..].iter().any(|hop| hop.policy.upfront_fee_ppm > query.max_upfront_fee_ppm)),
         (Limit::Expiry, route[0].htlc.expiry_ticks > query.expiry.max_ticks),
-        (Limit::Fee, debit - query.amount > query.max_fee),
+        (Limit::Fee, query.compute_fee(route[0].htlc) > query.max_fee),
     ];
     violations.into_iter().find(|(_, is_violated)| *is_violated).map_or(Ok(route), |(limit, _)| Err(limit))
 }

@@ -152,7 +152,7 @@ impl Router {
         }
         path.reverse();
         let route = price_path(&self.graph, query, &path).ok_or(Limit::Connectivity)?;
-        let fee = route.first().ok_or(Limit::Connectivity)?.htlc.compute_debit() - query.amount;
+        let fee = query.compute_fee(route.first().ok_or(Limit::Connectivity)?.htlc);
         if fee > query.max_fee { Err(Limit::Fee) } else { Ok(route) }
     }
 

@@ -109,7 +109,7 @@ fn evaluate_path(query: &RouteQuery, path: &[Hop]) -> Result<Vec<HtlcTerms>, Lim
         (Limit::HopCount, path.len() <= query.max_hop_count),
         (Limit::Balance, amount + upfront_fee <= (query.get_spendable_balance)(path[0].0.scid).unwrap()),
         (Limit::Expiry, expiry_ticks <= max_ticks),
-        (Limit::Fee, amount + upfront_fee - query.amount <= query.max_fee),
+        (Limit::Fee, amount + Msat(upfront_fee.0 * query.upfront_fee_count) - query.amount <= query.max_fee),
     ]);
     checks.into_iter().filter(|(_, is_met)| !is_met).map(|(limit, _)| limit).min().map_or(Ok(htlcs), Err)
 }
@@ -126,7 +126,7 @@ fn check_search(router: &mut Router, query: &RouteQuery, paths: &[Vec<Hop>], see
         let expected = limits.map(|limits| limits.into_iter().max().unwrap_or(Limit::Connectivity));
         assert_eq!(result.as_ref().err(), expected.as_ref(), "seed {seed}");
     }
-    result.map(|route| route[0].htlc.compute_debit() - query.amount)
+    result.map(|route| query.compute_fee(route[0].htlc))
 }
 
 #[test]
@@ -150,11 +150,14 @@ fn find_route_matches_an_exhaustive_search() {
                 (channel.nodes.map(|node| (channel.scid, node)), AttemptOutcome::InsufficientBalance { hop_index: 1 });
             router.record_attempt(Timestamp(0), &hops, Msat(amount), outcome);
         }
-        for target in 1..node_count {
+        for (upfront_fee_count, target) in
+            [1, 2].into_iter().flat_map(|count| (1..node_count).map(move |target| (count, target)))
+        {
             let sample_balance = |_| Some(sample_amount(rng, u64::MAX, 0.3, amount)).filter(|_| rng.random_bool(0.9));
             let balances: Vec<_> = snapshot.channels.iter().map(sample_balance).collect();
             let mut query = RouteQuery {
                 amount: Msat(amount),
+                upfront_fee_count,
                 max_hop_count: sample_value(rng, 10, 0.3, &[1, 2, 3, 4]),
                 max_upfront_fee_ppm: sample_value(rng, 100_000, 0.3, &[u32::MAX]),
                 expiry: ExpiryLimits { final_ticks: sample_value(rng, 120, 0.5, &[240, 1500, 9000]), ..EXPIRY_LIMITS },

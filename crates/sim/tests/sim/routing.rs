@@ -215,3 +215,22 @@ fn policy_refusal_for_a_pair_is_retried_through_another_peer() {
     assert_eq!(get_totals(&world, D).refused_forward_count, refused_count + 1);
     assert_settled(&view, 2);
 }
+
+#[test]
+fn fee_limit_of_a_plain_lock_counts_each_routes_own_upfront_fee_twice() {
+    let build_fees = |base_fee_msat, upfront_fee_ppm| ChannelPolicy {
+        base_fee_msat: Msat(base_fee_msat),
+        upfront_fee_ppm,
+        ..build_policy(0, 40)
+    };
+    let (first, second) = (build_fees(1000, 100_000), build_fees(1150, 10_000));
+    let mut world = start_with_policies(&[([A, B], first), ([A, C], second), ([B, D], first), ([C, D], second)]);
+    let invoice = create_swap_invoice(&mut world, D, HoldAction::Wait);
+    let options = PaymentOptions { fee_limit_msat: Some(Msat(1150 + 2 * 11)), ..PaymentOptions::default() };
+    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+    world.run_for(2000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
+    settle_swap_invoice(&mut world, D);
+    assert_promises(&mut world);
+    assert_settled(&world.resolved_payments[0].2, 1);
+}

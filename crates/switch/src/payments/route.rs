@@ -37,27 +37,16 @@ pub(super) struct RoutePlanner<'a> {
 impl RoutePlanner<'_> {
     /// Returns a route whose fees are at most `fee_budget`. Its upfront fee counts twice if the payment lacks a reservation.
     pub fn plan_route(&self, router: &mut Router, fee_budget: Msat) -> Result<PricedRoute, Limit> {
-        let Self { payment, .. } = *self;
+        let Self { context, links, payment, .. } = *self;
         let needs_reservation =
             payment.lock_kind == LockKind::Plain && payment.get_usable_reservation_expiry().is_none();
-        let mut route = self.find_priced_route(router, fee_budget)?;
-        // The loop repeats only for a route with a higher upfront fee, which lowers `max_fee`.
-        while needs_reservation
-            && route.amount - payment.invoice.amount_msat + route.upfront_fee + route.upfront_fee > fee_budget
-        {
-            route = self.find_priced_route(router, fee_budget.saturating_sub(route.upfront_fee))?;
-        }
-        Ok(route)
-    }
-
-    fn find_priced_route(&self, router: &mut Router, max_fee: Msat) -> Result<PricedRoute, Limit> {
-        let Self { context, links, payment, .. } = *self;
         let query = RouteQuery {
             source: context.node_id,
             target: payment.invoice.receiver,
             amount: payment.invoice.amount_msat,
             now: Timestamp(context.now().0),
-            max_fee,
+            max_fee: fee_budget,
+            upfront_fee_count: 1 + u64::from(needs_reservation),
             max_hop_count: MAX_HOP_COUNT,
             max_upfront_fee_ppm: context.config.max_upfront_fee_ppm,
             expiry: self.apply_max_expiry(self.compute_expiry_limits()),
