@@ -123,7 +123,7 @@ fn swap_leg_that_is_owed_is_never_released() {
         if is_settled_late {
             let result =
                 world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
-            assert!(matches!(result, Some(Err(CommandError::Conflict(_)))));
+            assert!(matches!(result, Some(Err(CommandError::Unavailable(_)))));
         }
         world.run_for(10 * TICK_MS);
         assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
@@ -153,4 +153,29 @@ fn accepted_invoice_shows_when_its_htlc_was_detached() {
     assert_eq!(get_view(&world), view);
     world.run_for(40_000);
     assert_eq!((get_view(&world).status, get_view(&world).detached_at_ms), (InvoiceStatus::Open, None));
+}
+
+#[test]
+fn late_settle_command_is_refused_for_good_only_if_the_lock_is_unregistered() {
+    for is_registered in [true, false] {
+        let mut world = start_line_with_registrant(|_| {});
+        let invoice = create_swap_invoice(&mut world, B, Wait);
+        pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+        world.run_for(20);
+        if is_registered {
+            register_swap_preimage(&mut world);
+        }
+        wait_for_tick(&mut world, sablewire_proto::Tick(EXPIRY.0 - 1));
+        world.execute_command(B, |switch| switch.request_heartbeat());
+        let mut results = (0..100).map(|_| {
+            world.run_for(5);
+            world
+                .execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)))
+                .unwrap()
+        });
+        let result = results.find(|result| !matches!(result, Err(CommandError::Unavailable(_)))).unwrap();
+        assert_eq!(result.is_ok(), is_registered, "{result:?}");
+        assert_promises(&mut world);
+        assert_gain(&world, B, is_registered.into());
+    }
 }

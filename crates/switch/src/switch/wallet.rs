@@ -12,7 +12,7 @@ use sablewire_proto::{
 use super::Switch;
 use crate::{
     admission_control::Load,
-    circuit::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Source, Successor},
+    circuit::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Placement, Source, Successor},
     clock::NodeTime,
     invoices::InvoiceState,
     payments::validate_request,
@@ -308,6 +308,15 @@ impl Switch {
         let expiry = incoming.htlc.lock.expiry;
         let is_too_late = |tick| expiry.ticks_since(tick) < MIN_EXPIRY_TICKS - 1 && !is_paid_swap();
         if is_too_late(self.context.tick()) {
+            // Another node may have paid the other leg of a swap, whose registration then settles the invoice.
+            if incoming.placement == Placement::InChannel
+                && self.state.invoices.find_record(&preimage.compute_hash())?.preimage.is_none()
+            {
+                self.ask_registry(HtlcRef::Incoming(key), Tick(0));
+                return Err(CommandError::Unavailable(format!(
+                    "the HTLC expires at tick {expiry}, too soon to be claimed, and the ledger may already have its preimage"
+                )));
+            }
             // A release would void a registration by the other leg of a swap, so the expiry decides the HTLC.
             return Err(CommandError::Conflict(format!("the HTLC expires at tick {expiry}, too soon to be claimed")));
         }
