@@ -9,7 +9,7 @@ use crate::{Coverage, Situation, World};
 const CLOSE_EXPIRY_TICKS: u64 = 40;
 
 impl World {
-    pub(crate) fn compute_coverage(&self) -> Coverage {
+    pub fn compute_coverage(&self) -> Coverage {
         let (checker, ledger) =
             (self.checker.as_ref().expect("WorldConfig::is_checked is set"), self.get_ledger_state());
         let count_payments =

@@ -38,7 +38,7 @@ fn peel_next_scid(world: &World, payee: NodeIndex, htlc: &Htlc, packet: &OnionPa
 }
 
 /// Returns the hash of the invoice at the end of the route in `packet`, and whether it only requests a reservation.
-fn peel_payment_hash(
+pub fn peel_payment_hash(
     world: &World,
     payee: NodeIndex,
     htlc: &Htlc,

@@ -33,11 +33,16 @@ impl Checker {
     }
 
     /// Returns whether a cheater has both released and registered the route of the first `hop`, and the sender has lost the
-    /// decision to pay that overrides the release.
-    pub(super) fn is_registration_voided_by_cheater(&self, world: &World, hop @ (direction, record): Hop) -> bool {
+    /// decision to pay that overrides the release before its report at `time_ms`.
+    pub(super) fn is_registration_voided_by_cheater(
+        &self,
+        world: &World,
+        hop @ (direction, record): Hop,
+        time_ms: u64,
+    ) -> bool {
         record.is_released
             && record.is_registered_in_time(world)
-            && self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
+            && self.has_lost_writes(direction.payer, record.added_at_ms..=time_ms)
             && self.list_route(hop).iter().any(|(direction, _)| !self.is_honest(direction.payee))
     }
 

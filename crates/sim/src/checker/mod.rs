@@ -123,6 +123,8 @@ pub(crate) struct Checker {
     inner_onions: foldhash::HashSet<OnionId>,
     /// The payment of each attempt, by the onion of its first hop.
     payments_by_onion: foldhash::HashMap<OnionId, PaymentId>,
+    /// The channel and the HTLC of every add that was sent to the receiver of an invoice, in any history.
+    sent_last_hops: foldhash::HashMap<(NodeIndex, PaymentHash), Vec<(Scid, sablewire_proto::proof::Htlc)>>,
     /// The HTLCs that ask their payee to forward, by expiry.
     deadlines: BTreeSet<(Tick, DirectionId, HtlcId)>,
     requested_closes: BTreeSet<Scid>,

@@ -69,7 +69,7 @@ impl Checker {
         }
         self.record_late_settles(world)?;
         self.check_circuits(world)?;
-        self.check_swaps(world)?;
+        self.check_swaps()?;
         self.check_payment_sums(world)?;
         self.check_payment_statuses(world)?;
         self.check_invoice_statuses(world)?;
@@ -341,10 +341,6 @@ impl Checker {
             "node {node} has {} msat less than it reports",
             expected - actual
         );
-        if !self.has_exact_records(node) {
-            return Ok(());
-        }
-        ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);
         let settled_invoices = switch.list_invoices(0).filter(|view| view.status == InvoiceStatus::Settled);
         let invoiced: Msat = settled_invoices.map(|view| view.invoice.amount_msat).sum();
         ensure!(
@@ -352,6 +348,10 @@ impl Checker {
             "accounting",
             "node {node} has settled {invoiced} msat, but reports {totals:?}"
         );
+        if !self.has_exact_records(node) {
+            return Ok(());
+        }
+        ensure!(actual == expected, "accounting", "node {node} has {} msat more than it reports", actual - expected);
         let sum_upfront_fees = |is_counted: &dyn Fn(&Direction, &HtlcRecord) -> bool| -> Msat {
             self.list_htlcs()
                 .filter(|(direction, record)| is_counted(direction, record))

@@ -23,7 +23,8 @@ pub(super) struct PaymentId {
 
 struct Report {
     view: PaymentView,
-    time_ms: u64,
+    /// `None` if only the final history has the view.
+    time_ms: Option<u64>,
     /// The view is from after the drain, when every peer has had the chance to reveal a rollback.
     is_final: bool,
 }
@@ -70,13 +71,12 @@ impl Checker {
         for node in world.list_nodes().filter(|node| self.is_honest(*node)) {
             let results = world.resolved_payments.iter().filter(|(_, sender, _)| *sender == node);
             let final_reports = get_switch(world, node).list_payments(0).map(|view| {
-                let time_ms =
-                    results.clone().find(|(_, _, result)| *result == view).map_or(0, |(time_ms, ..)| *time_ms);
+                let time_ms = results.clone().find(|(_, _, result)| *result == view).map(|(time_ms, ..)| *time_ms);
                 Report { view, time_ms, is_final: true }
             });
             let reports = results.clone().map(|(time_ms, _, view)| Report {
                 view: view.clone(),
-                time_ms: *time_ms,
+                time_ms: Some(*time_ms),
                 is_final: false,
             });
             for report in reports.chain(final_reports) {
@@ -111,7 +111,8 @@ impl Checker {
                 ensure!(self.has_lost_data(node), "known outcome", "node {node} reports {view:?}");
             }
             PaymentStatus::Failed => {
-                let mut earlier_hops = attempts.iter().map(|(_, hop)| hop).filter(|hop| hop.1.added_at_ms < time_ms);
+                let mut earlier_hops =
+                    attempts.iter().map(|(_, hop)| hop).filter(|hop| Some(hop.1.added_at_ms) < time_ms);
                 let is_paid = paid_count > 0
                     || earlier_hops.any(|hop| {
                         is_paid(hop) && !self.is_invoice_postdated(node, view.payment_hash, hop.1.added_at_ms)
@@ -120,7 +121,9 @@ impl Checker {
             }
             // `check_circuits` follows a paid hop to the receiver. The checker does not value a cheater's channel.
             PaymentStatus::Settled => {
-                let is_excused = |hop| !self.is_hop_reliable(hop) || self.is_registration_voided_by_cheater(world, hop);
+                let time_ms = time_ms.unwrap_or(world.now_ms());
+                let is_excused =
+                    |hop| !self.is_hop_reliable(hop) || self.is_registration_voided_by_cheater(world, hop, time_ms);
                 // A hidden rollback has dropped the release that voids the registration.
                 let is_release_hidden = (is_unknowing
                     || (self.nodes[node as usize].is_loss_hidden
@@ -150,16 +153,18 @@ impl Checker {
             last_hops.entry((direction.payee, record.payment_hash)).or_default().push((direction, record));
         }
         for node in world.list_nodes().filter(|node| self.is_honest(*node)) {
-            // The checker can lack the HTLCs of an unreliable channel.
-            let may_be_unrecorded = !self.has_reliable_channels(node);
             let results = self.nodes[node as usize].invoice_updates.iter().filter(|view| view.resolved_at_ms.is_some());
             let final_views = get_switch(world, node).list_invoices(0).map(|view| (view, true));
             for (view, is_final) in final_views.chain(results.map(|view| (view.clone(), false))) {
                 let payment_hash = view.invoice.payment_hash;
-                let records = last_hops.get(&(node, Some(payment_hash))).map_or(&[][..], Vec::as_slice);
-                if !records.iter().all(|hop| self.is_hop_reliable(*hop)) {
-                    continue;
-                }
+                let hops = last_hops.get(&(node, Some(payment_hash))).into_iter().flatten();
+                let (records, unreliable_hops): (Vec<Hop>, Vec<Hop>) =
+                    hops.partition(|hop| self.is_hop_reliable(**hop));
+                // The checker can lack the HTLCs of an unreliable channel, or their results.
+                let may_be_unrecorded = !unreliable_hops.is_empty()
+                    || self.sent_last_hops.get(&(node, payment_hash)).into_iter().flatten().any(|&(scid, htlc)| {
+                        !self.is_reliable(scid) && records.iter().all(|hop| (hop.0.scid, hop.1.htlc) != (scid, htlc))
+                    });
                 let paid_count = records.iter().filter(|(_, record)| record.is_paid).count();
                 let is_shared =
                     || records.iter().any(|hop| hop.1.is_paid && self.may_have_foreign_registration(world, *hop));

@@ -12,7 +12,7 @@ use sablewire_switch::Alert;
 
 use super::{
     CheckResult, Checker, DirectionId, NodeRecord, PaymentId, RECONNECT_MARGIN_MS,
-    direction::{ERASED_ONION_ID, OnionId, get_onion_id, peel_next_onion_id},
+    direction::{ERASED_ONION_ID, OnionId, get_onion_id, peel_next_onion_id, peel_payment_hash},
 };
 use crate::{Envelope, HostId, LEDGER, Payload, World};
 
@@ -342,7 +342,14 @@ impl Checker {
     pub fn record_inner_onions(&mut self, world: &World, envelope: &Envelope) {
         let Payload::Peer(PeerMessage::Update(update)) = &envelope.payload else { return };
         for (add, routing) in update.delta.adds.iter().zip(&update.routing) {
-            self.inner_onions.extend(peel_next_onion_id(world, envelope.target, &add.htlc, &routing.onion));
+            if let Some(onion_id) = peel_next_onion_id(world, envelope.target, &add.htlc, &routing.onion) {
+                self.inner_onions.insert(onion_id);
+            } else if let Some((payment_hash, false)) =
+                peel_payment_hash(world, envelope.target, &add.htlc, &routing.onion)
+            {
+                let hops = self.sent_last_hops.entry((envelope.target, payment_hash)).or_default();
+                hops.push((update.delta.header.body.scid, add.htlc));
+            }
         }
     }
 

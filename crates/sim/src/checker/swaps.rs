@@ -4,10 +4,9 @@ use sablewire_proto::lock::LockKind;
 use sablewire_scenario::NodeIndex;
 
 use super::{CheckResult, Checker, exceptions::Hop};
-use crate::World;
 
 impl Checker {
-    pub(super) fn check_swaps(&self, world: &World) -> CheckResult {
+    pub(super) fn check_swaps(&self) -> CheckResult {
         for (node, incoming @ (_, record), outgoing) in self.list_swaps().filter(|(node, ..)| self.is_honest(*node)) {
             if let Some(outgoing) = outgoing {
                 ensure!(
@@ -21,8 +20,12 @@ impl Checker {
                 );
             } else {
                 // A cheater can register after the outgoing leg has expired, and so can a node that has lost its data.
+                let hops = self.list_htlcs().filter(|(_, other)| other.htlc.lock.hash == record.htlc.lock.hash);
+                let mut route_nodes = hops.flat_map(|(direction, _)| [direction.payer, direction.payee]);
                 ensure!(
-                    !record.is_paid || world.list_nodes().any(|node| !self.is_honest(node) || self.has_lost_data(node)),
+                    !record.is_paid
+                        || self.cheater_locks.contains(&record.htlc.lock.hash)
+                        || route_nodes.any(|node| !self.is_honest(node) || self.has_lost_data(node)),
                     "both legs or neither",
                     "node {node} was paid {:?}, and paid no outgoing leg",
                     record.htlc
