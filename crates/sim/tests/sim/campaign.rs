@@ -3,26 +3,15 @@ use sablewire_sim::{
     campaign::{run_schedule, run_schedules},
 };
 
-/// Each occurs 0.7 to 5 times in 300 schedules on average, so any change of the timing can remove it from those.
-const RARE_SITUATIONS: [Situation; 5] = [
-    Situation::SupersededUpdate,
-    Situation::UnfundedLateSettle,
-    Situation::StalePayout,
-    Situation::Refund,
-    Situation::ReplayedOnion,
-];
-
-fn check_schedules(seeds: std::ops::Range<u64>, coverage: &mut Coverage) {
-    run_schedules(seeds, false, |report| {
-        assert_eq!(report.violation, None, "replay with `sablewire campaign --seed {} --trace`", report.seed);
-        *coverage += report.coverage;
-    });
-}
+use crate::rare_situations::RARE_SITUATIONS;
 
 #[test]
 fn fault_schedules_violate_no_promise() {
     let mut coverage = Coverage::default();
-    check_schedules(0..300, &mut coverage);
+    run_schedules(0..300, false, |report| {
+        assert_eq!(report.violation, None, "replay with `sablewire campaign --seed {} --trace`", report.seed);
+        coverage += report.coverage;
+    });
     let counts = [Situation::SettledPayment, Situation::ExpiredHtlc, Situation::Registration, Situation::Close]
         .map(|situation| coverage.get_count(situation));
     assert!(counts.iter().all(|count| *count >= 100), "{coverage:?}");
@@ -34,14 +23,9 @@ fn fault_schedules_violate_no_promise() {
     let rare_counts = [Situation::LateSettle, Situation::SecondPayer, Situation::RefusedProcess]
         .map(|situation| coverage.get_count(situation));
     assert!(rare_counts.iter().all(|count| *count >= 5), "{coverage:?}");
-    let mut extended_coverage = coverage;
-    for first_seed in (300..2000).step_by(20) {
-        if RARE_SITUATIONS.iter().any(|situation| extended_coverage.get_count(*situation) == 0) {
-            check_schedules(first_seed..first_seed + 20, &mut extended_coverage);
-        }
-    }
-    for situation in Situation::ALL {
-        let coverage = if RARE_SITUATIONS.contains(situation) { &extended_coverage } else { &coverage };
+    for situation in
+        Situation::ALL.iter().filter(|situation| RARE_SITUATIONS.iter().all(|(rare, _)| rare != *situation))
+    {
         assert!(coverage.get_count(*situation) > 0, "no schedule has {}", situation.description());
     }
 }

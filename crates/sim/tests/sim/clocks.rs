@@ -49,12 +49,18 @@ fn invoice_is_payable_again_once_the_clock_has_stepped_back() {
 /// Holds, a registration and an expiry are pending across the step. The run must equal one without a step.
 #[test]
 fn clock_step_changes_no_reputation_and_no_timer() {
-    let run_with_step = |step_ms: i64, has_restart| {
+    let run_with_step = |step_ms: i64, (has_restart, ledger_ms)| {
         let mut world = start_network(&[[A, B], [B, C]], |config| {
             config.switch.admission.policy = PolicyKind::Headroom;
-            // The heartbeat after a step would shift the random latencies of all later messages.
             config.max_latency_us = 0;
         });
+        // Each link has a fixed latency, because the heartbeat after a step would shift all later random ones.
+        for (ends, round_trip_ms) in [[A, B], [B, C], [A, LEDGER], [B, LEDGER], [C, LEDGER]]
+            .into_iter()
+            .zip([1, 2, ledger_ms, ledger_ms, ledger_ms])
+        {
+            world.set_link_conditions(ends, round_trip_ms, None);
+        }
         for (action, hold_ms) in [(Settle, 0), (Settle, 1000), (Fail, 1500), (Wait, 0), (Settle, 9000)] {
             send_payment(&mut world, &[A, B, C], action, hold_ms);
         }
@@ -62,6 +68,8 @@ fn clock_step_changes_no_reputation_and_no_timer() {
         step_all_clocks(&mut world, 200);
         step_all_clocks(&mut world, -200);
         step_all_clocks(&mut world, step_ms);
+        // A payment would wait for that heartbeat.
+        world.run_for(2 * ledger_ms);
         send_payment(&mut world, &[A, B, C], Settle, 2500);
         world.run_for(2000);
         if has_restart {
@@ -80,10 +88,11 @@ fn clock_step_changes_no_reputation_and_no_timer() {
         let switch = world.find_switch(B).unwrap();
         (switch.admission().reputation().clone(), switch.admission_time_ms(), *switch.totals(), results)
     };
-    for (has_restart, step_ms) in combine_cases([false, true], [STEPS_MS[0], STEPS_MS[1], -STEPS_MS[1]]) {
-        let expected = run_with_step(0, has_restart);
+    for (case, step_ms) in combine_cases(combine_cases([false, true], [0, 2]), [STEPS_MS[0], STEPS_MS[1], -STEPS_MS[1]])
+    {
+        let expected = run_with_step(0, case);
         assert_ne!(expected.0, Default::default());
-        assert_eq!(run_with_step(step_ms, has_restart), expected);
+        assert_eq!(run_with_step(step_ms, case), expected);
     }
 }
 

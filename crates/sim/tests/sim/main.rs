@@ -26,6 +26,7 @@ mod payment_flow;
 mod peer_input;
 mod published_settings;
 mod random_peers;
+mod rare_situations;
 mod registrations;
 mod regressions;
 mod reports;

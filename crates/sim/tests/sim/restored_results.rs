@@ -80,14 +80,16 @@ fn invoice_that_only_a_payout_pays_does_not_stay_open() {
 /// A shows the forgotten release after the expiry, and its removal arrives only after `max_stall_ticks`.
 #[test]
 fn registration_of_a_released_htlc_settles_no_invoice_and_closes_no_channel() {
-    for restore in list_revealed_restores() {
+    for (has_later_record, restore) in combine_cases([true, false], list_revealed_restores()) {
         let mut world = start_line_with_registrant(|config| config.switch.max_stall_ticks = Some(200));
         let invoice = create_swap_invoice(&mut world, B, Wait);
         stage_plain_lock(&mut world, &[A, B], &invoice, Some(Tick(100)));
         let lock = get_lock(&world, A, AB);
         world.run_for(20);
         // A later record shows that the acceptance was durable.
-        create_invoice(&mut world, B, build_request(Wait, 0));
+        if has_later_record {
+            create_invoice(&mut world, B, build_request(Wait, 0));
+        }
         world.back_up_disk(B);
         capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Peer(PeerMessage::Update(_))));
         cancel_invoice(&mut world, B, invoice.payment_hash);
@@ -99,7 +101,12 @@ fn registration_of_a_released_htlc_settles_no_invoice_and_closes_no_channel() {
         world.run_for(1000);
         let result =
             world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
-        assert!(matches!(result, Some(Err(CommandError::Unavailable(_)))), "{result:?}");
+        // Only a missed grant withdraws the acceptance in the last record.
+        match (has_later_record || restore == Restore::Backup, get_invoice_status(&world, B, &invoice), result) {
+            (true, InvoiceStatus::Accepted, Some(Err(CommandError::Unavailable(_))))
+            | (false, InvoiceStatus::OutcomeUnknown, Some(Err(CommandError::Conflict(_)))) => {}
+            unexpected => panic!("{unexpected:?}"),
+        }
         wait_for_tick(&mut world, Tick(400));
         let incoming = get_channel(&world, B, AB).incoming;
         assert!(incoming.release.body.contains(incoming.proof.htlcs[0].id));
