@@ -16,6 +16,7 @@ mod ownership;
 mod payments;
 mod processes;
 mod properties;
+mod reservations;
 mod rules;
 mod situations;
 mod standby;

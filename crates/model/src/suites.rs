@@ -88,6 +88,7 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
             &[PAYMENT, REFUND],
         ),
         check_ownership(3, 1),
+        crate::reservations::create_check(),
         Box::new(CarrierModel { is_payer_honest: true, removed_rule: None }),
         Box::new(CarrierModel { is_payer_honest: false, removed_rule: None }),
     ]

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Shows that the fault campaign catches each bug in mutations.toml.
+"""Shows that the fault campaign, or the directed test that it names, catches each bug in mutations.toml.
 
-`build` copies the workspace to target/mutations, plants every bug there behind an environment variable, and builds one
-executable. `run` runs the campaign with each bug enabled, and needs only that executable, this script and
+`build` copies the workspace to target/mutations, plants every bug there behind an environment variable, and builds the
+campaign and the directed tests. `run` runs them with each bug enabled, and needs only both executables, this script and
 mutations.toml. Without a step, it does both. The product's sources never contain a planted bug. Requires Python 3.11.
 """
 
 import argparse
+import json
 import os
 import re
 import shutil
@@ -55,10 +56,17 @@ def plant_mutations(mutations: Mutations) -> None:
         sys.exit("\n".join(errors))
 
 
+def get_test_executable(executable: Path) -> Path:
+    return executable.with_name(f"{executable.name}-tests")
+
+
 def build_executable(executable: Path) -> None:
-    arguments = ["build", "--release", "--target-dir", "target", "-p", "sablewire-sim", "--example", "campaign"]
-    subprocess.run([os.environ.get("CARGO", "cargo"), *arguments], cwd=COPY, check=True)
-    shutil.copy(COPY / "target/release/examples/campaign", executable)
+    command = [os.environ.get("CARGO", "cargo"), "build", "--release", "--target-dir", "target", "-p", "sablewire-sim"]
+    command += ["--example", "campaign", "--test", "sim", "--message-format", "json-render-diagnostics"]
+    paths = {"campaign": executable, "sim": get_test_executable(executable)}
+    for line in subprocess.check_output(command, cwd=COPY).splitlines():
+        if (message := json.loads(line)).get("executable"):
+            shutil.copy(message["executable"], paths[message["target"]["name"]])
 
 
 def find_violation(executable: Path, name: str, first_seed: int, seed_count: int) -> str:
@@ -74,20 +82,35 @@ def find_violation(executable: Path, name: str, first_seed: int, seed_count: int
     return violation
 
 
-def run_mutations(executable: Path, names: list[str], seed_count: int) -> None:
+def run_campaign(executable: Path, name: str, seed_count: int) -> str:
+    match = re.match(r"seed (\d+): ([^:]+)", find_violation(executable, name, 0, seed_count))
+    if not match:
+        return "NOT CAUGHT"
+    if find_violation(executable, "", int(match[1]), 1):
+        return f"INCONCLUSIVE: seed {match[1]} also fails without the bug"
+    return f"caught at {match[0]}"
+
+
+def run_test(executable: Path, name: str, test_name: str) -> str:
+    command = [str(get_test_executable(executable).resolve()), "--exact", test_name]
+    control, mutated = (
+        subprocess.run(command, env=os.environ | {"MUTATION": value}, capture_output=True, text=True, check=False)
+        for value in ("", name)
+    )
+    if "ok. 1 passed" not in control.stdout:
+        return f"INCONCLUSIVE: {test_name} does not pass without the bug"
+    return f"caught by {test_name}" if mutated.returncode else "NOT CAUGHT"
+
+
+def run_mutations(executable: Path, mutations: Mutations, seed_count: int) -> None:
     caught_count = 0
-    for name in names:
-        match = re.match(r"seed (\d+): ([^:]+)", find_violation(executable, name, 0, seed_count))
-        if not match:
-            result = "NOT CAUGHT"
-        elif find_violation(executable, "", int(match[1]), 1):
-            result = f"INCONCLUSIVE: seed {match[1]} also fails without the bug"
-        else:
-            result = f"caught at {match[0]}"
-            caught_count += 1
+    for name, edits in mutations.items():
+        test_name = edits[0].get("test")
+        result = run_test(executable, name, test_name) if test_name else run_campaign(executable, name, seed_count)
+        caught_count += result.startswith("caught")
         print(f"{name:<40}", result, flush=True)
-    print(f"Caught {caught_count} of {len(names)} bugs, at seeds that pass without them.")
-    sys.exit(caught_count < len(names))
+    print(f"Caught {caught_count} of {len(mutations)} bugs, by seeds and tests that pass without them.")
+    sys.exit(caught_count < len(mutations))
 
 
 def main() -> None:
@@ -103,7 +126,8 @@ def main() -> None:
     if arguments.step in [None, "build"]:
         build_executable(arguments.executable)
     if arguments.step in [None, "run"]:
-        run_mutations(arguments.executable, arguments.only or list(mutations), arguments.seed_count)
+        selection = {name: mutations[name] for name in arguments.only or mutations}
+        run_mutations(arguments.executable, selection, arguments.seed_count)
 
 
 if __name__ == "__main__":

@@ -24,6 +24,7 @@ mod model_traces;
 mod own_settles;
 mod payment_flow;
 mod peer_input;
+mod planted_bugs;
 mod published_settings;
 mod random_peers;
 mod rare_situations;

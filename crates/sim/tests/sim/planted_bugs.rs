@@ -1,0 +1,115 @@
+//! Schedules for the rules whose removal neither the campaign nor another test detects. `mutations.toml` names them.
+
+use sablewire_api::{
+    HoldAction::{Settle, Wait},
+    InvoiceStatus, PaymentStatus,
+};
+use sablewire_proto::{Tick, wire::PeerMessage};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
+use sablewire_sim::{LEDGER, World};
+
+use crate::support::*;
+
+fn start_line_with_short_timeouts() -> World {
+    let mut world = start_network(&[[A, B], [B, C], [D, A]], |config| {
+        (config.switch.max_stall_ticks, config.ledger.dispute_window_ticks) = (Some(60), 100);
+    });
+    world.allow_long_outages();
+    world
+}
+
+/// B is restored, and its channel with A is paid out by the backup's evidence alone.
+fn close_from_backup(world: &mut World) {
+    restore_disk(world, B, Restore::Backup, 0);
+    world.run_for(1000);
+    world.close_channel(B, AB, true);
+    wait_until(world, |world| is_closed(world, AB));
+    assert!(world.find_switch(A).is_none(), "A has not missed the dispute window");
+}
+
+#[test]
+fn payer_that_misses_a_stale_close_pays_the_owed_htlc_that_the_payout_lacks() {
+    let mut world = start_line_with_short_timeouts();
+    world.back_up_disk(B);
+    let invoice = send_held_payment(&mut world, &[D, A, B], 1000);
+    world.inject_fault(A, Kill, 80_000);
+    // The settle of D would make A pay too.
+    world.inject_fault(D, Kill, 120_000);
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+    close_from_backup(&mut world);
+    world.run_for(90_000 - world.now_ms());
+    assert_late_settles(&world, B, 1);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, D, invoice.payment_hash), PaymentStatus::Settled);
+    assert_gain(&world, B, 1);
+}
+
+#[test]
+fn payer_that_misses_a_stale_close_pays_an_htlc_that_is_registered_after_the_payout() {
+    let mut world = start_line_with_short_timeouts();
+    world.back_up_disk(B);
+    let invoice = send_held_payment(&mut world, &[A, B, C], 25_000);
+    world.inject_fault(A, Kill, 20_000);
+    close_from_backup(&mut world);
+    world.run_for(60_000);
+    assert_promises(&mut world);
+    assert_gain(&world, C, 1);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    assert!(compute_gain(&world, B) > 0);
+}
+
+/// B has no record of the HTLC that it has paid late, and C cannot learn of that from the ledger yet.
+#[test]
+fn notice_does_not_reopen_an_invoice_that_a_late_settle_has_paid() {
+    let mut world = start_line_with_short_timeouts();
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 100));
+    pay_invoice(&mut world, &[A, B, C], &invoice, None);
+    wait_for_decision(&mut world, A, invoice.payment_hash);
+    [B, C].into_iter().for_each(|node| world.inject_fault(node, Kill, 10_000));
+    world.run_for(10);
+    world.inject_fault(A, Kill, 20_000);
+    world.run_for(19_900);
+    world.partition_hosts(C, LEDGER, 10_000);
+    let messages = record_messages(&mut world, B, C);
+    world.run_for(8000);
+    assert_late_settles(&world, C, 1);
+    assert!(messages.borrow().iter().any(|message| matches!(message, PeerMessage::Abandoned { .. })));
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Accepted);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Settled);
+}
+
+/// B could still release its HTLC, and A could lose its decision to pay.
+#[test]
+fn registration_after_the_final_expiry_confirms_no_payment() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(Tick(200)));
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+    settle_swap_invoice(&mut world, C);
+    wait_for_decision(&mut world, A, invoice.payment_hash);
+    [B, C].into_iter().for_each(|node| world.inject_fault(node, Kill, 600 * TICK_MS));
+    world.partition_hosts(A, LEDGER, 215 * TICK_MS);
+    wait_for_tick(&mut world, Tick(205));
+    register_swap_preimage(&mut world);
+    wait_for_tick(&mut world, Tick(550));
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
+    assert_promises(&mut world);
+    assert_gain(&world, C, 1);
+}
+
+/// A cannot know that its first plain lock was never sent.
+#[test]
+fn payer_cannot_renew_its_reservation_after_a_data_loss() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    world.inject_fault(A, EmptyDisk, 0);
+    world.run_for(1000);
+    let add_count = get_totals(&world, C).incoming_add_count;
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    world.run_for(1000);
+    assert!(get_totals(&world, C).incoming_add_count > add_count);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Open);
+    assert_promises(&mut world);
+}
