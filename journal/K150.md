@@ -38,3 +38,7 @@ rejects. The audit reported none of them, and still failed for 3 and 4 invoices 
 
 **Review.** A model reviewer found that a node which stays stale excused itself. A measured period now counts only within the scheduled one,
 plus 60 s in a run with `node_overloaded` (`node_that_stays_stale_does_not_excuse_itself`). The overloaded runs were not repeated with that bound.
+
+A second review found that one such row anywhere in the run granted the 60 s, and that a period without an end was no violation. The sender or a peer must now
+shed load between the creation of the row's invoice and its result, and a node that is stale 10 s after the drain fails the audit
+(`unfinished_stale_period_is_a_violation`). The overloaded runs were not repeated with this rule either.

@@ -69,7 +69,8 @@ pub struct RunInfo {
 pub struct StalePeriod {
     pub node: NodeIndex,
     pub start_ms: u64,
-    pub end_ms: u64,
+    /// `None` if the node was still stale after the drain.
+    pub end_ms: Option<u64>,
 }
 
 /// What a row's sender reported.

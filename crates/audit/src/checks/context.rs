@@ -41,8 +41,8 @@ pub(super) struct Context<'a> {
     pub flows: Vec<Flows>,
     /// The node outages of at least `max_stall_ticks`, after which a peer may close a channel.
     pub long_outages: Vec<Fault>,
-    /// Some row has failed with `node_overloaded`.
-    pub has_shed_load: bool,
+    /// By sender, the sorted times at which rows have failed with `node_overloaded`.
+    pub overload_times_ms: Vec<Vec<u64>>,
 }
 
 impl<'a> Context<'a> {
@@ -56,12 +56,15 @@ impl<'a> Context<'a> {
         }
         let ends = records.channels.iter().map(|end| ((end.scid, end.node), end)).collect();
         let long_outages = list_long_outages(scenario, records.run.max_stall_ticks);
-        let has_shed_load = records
-            .results
-            .iter()
-            .any(|result| result.failure_reason.as_deref() == Some(FailureCode::NodeOverloaded.as_str()));
+        let mut overload_times_ms = vec![Vec::new(); node_count];
+        for (payment, result) in scenario.payments.iter().zip(&records.results) {
+            if result.failure_reason.as_deref() == Some(FailureCode::NodeOverloaded.as_str()) {
+                overload_times_ms[payment.sender as usize].push(payment.time_ms.saturating_add(result.latency_ms));
+            }
+        }
+        overload_times_ms.iter_mut().for_each(|times_ms| times_ms.sort_unstable());
         let mut context =
-            Self { scenario, records, ends, has_lost_history, flows: Vec::new(), long_outages, has_shed_load };
+            Self { scenario, records, ends, has_lost_history, flows: Vec::new(), long_outages, overload_times_ms };
         let mut flows = vec![Flows::default(); node_count];
         for row in context.list_rows() {
             let amount_msat = widen(row.payment.amount_msat);

@@ -8,7 +8,7 @@ use super::{Context, RowRecord, Violations, context::MAX_RESTART_MS};
 
 /// The longest that the load generator creates an invoice before its row.
 const MAX_INVOICE_LEAD_MS: u64 = 5000;
-/// How long a rebuild may outlast its schedule in a run whose nodes shed load.
+/// How long a rebuild may outlast its schedule while its node or a peer sheds load.
 const MAX_OVERLOAD_DELAY_MS: u64 = 60_000;
 
 pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
@@ -16,6 +16,11 @@ pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -
     for end in &context.records.channels {
         violations.require(end.in_flight_msat == Msat::ZERO, || {
             format!("{}: {} msat is in flight after the drain", context.describe_end(end), end.in_flight_msat)
+        });
+    }
+    for period in &context.records.run.stale_periods {
+        violations.require(period.end_ms.is_some(), || {
+            format!("node {} is still stale after the drain, since {} ms", period.node, period.start_ms)
         });
     }
     let (mut add_count, mut late_count) = (0, 0);
@@ -95,9 +100,16 @@ fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
         losses.any(|loss| overlaps_row(loss.time_ms, compute_lost_period_end_ms(context, payment.sender, loss)))
     } else {
         // The node itself reports the end of a period, so the schedule bounds that end.
-        let delay_ms = if context.has_shed_load { MAX_OVERLOAD_DELAY_MS } else { 0 };
+        let has_shed_load = |target| {
+            let FaultTarget::Node(node) = target else { return false };
+            let times_ms = &context.overload_times_ms[node as usize];
+            let index = times_ms.partition_point(|time_ms| !overlaps_row(0, *time_ms));
+            times_ms.get(index).is_some_and(|time_ms| overlaps_row(*time_ms, *time_ms))
+        };
+        let is_overloaded = list_dependencies(context, payment.sender).any(has_shed_load);
+        let delay_ms = if is_overloaded { MAX_OVERLOAD_DELAY_MS } else { 0 };
         losses.clone().count() >= periods.len()
-            && periods.iter().any(|period| overlaps_row(period.start_ms, period.end_ms))
+            && periods.iter().any(|period| overlaps_row(period.start_ms, period.end_ms.unwrap_or(u64::MAX)))
             && losses.any(|loss| {
                 overlaps_row(loss.time_ms, compute_lost_period_end_ms(context, payment.sender, loss) + delay_ms)
             })

@@ -304,10 +304,12 @@ fn a_measured_stale_period_replaces_the_scheduled_one() {
         (FaultAction::EmptyDisk, 4500, 0, 4500, 4999, Verdict::Violated),
         (FaultAction::EmptyDisk, 9000, 0, 20_000, 21_000, Verdict::Violated),
     ] {
-        let period = sablewire_audit::StalePeriod { node, start_ms, end_ms };
+        let period = sablewire_audit::StalePeriod { node, start_ms, end_ms: Some(end_ms) };
         let audit = audit_edited_run(|scenario, records| {
             scenario.faults.push(Fault { time_ms: fault_ms, action, target: FaultTarget::Node(0), duration_ms: 5 });
             scenario.payments[0].time_ms = 10_000;
+            (scenario.payments[2].sender, scenario.payments[2].time_ms) = (1, 9000);
+            records.results[2].latency_ms = 0;
             records.run.stale_periods.push(period);
             records.results[2].failure_reason = Some("node_overloaded".into());
             records.results[0].status = PaymentStatus::Pending;
@@ -319,17 +321,38 @@ fn a_measured_stale_period_replaces_the_scheduled_one() {
 
 #[test]
 fn node_that_stays_stale_does_not_excuse_itself() {
-    for (row_time_ms, failure_reason) in [(10_000, "expired"), (70_000, "node_overloaded")] {
+    for (row_time_ms, failed_node, failure_time_ms, failure_reason) in [
+        (10_000, 2, 9000, "node_overloaded"),
+        (10_000, 1, 9000, "expired"),
+        (70_000, 1, 69_000, "node_overloaded"),
+        (30_000, 1, 0, "node_overloaded"),
+        (30_000, 1, 50_000, "node_overloaded"),
+    ] {
         let audit = audit_edited_run(|scenario, records| {
             add_fault(scenario, FaultAction::EmptyDisk, 0, 5);
             scenario.payments[0].time_ms = row_time_ms;
-            records.run.stale_periods.push(sablewire_audit::StalePeriod { node: 0, start_ms: 2000, end_ms: 99_000 });
+            (scenario.payments[2].sender, scenario.payments[2].time_ms) = (failed_node, failure_time_ms);
+            records.results[2].latency_ms = 0;
+            records.run.stale_periods.push(sablewire_audit::StalePeriod {
+                node: 0,
+                start_ms: 2000,
+                end_ms: Some(99_000),
+            });
             records.results[2].failure_reason = Some(failure_reason.into());
             records.results[0].status = PaymentStatus::Pending;
             (records.results[0].failure_reason, records.invoices[0]) = (Some("outcome_unknown".into()), None);
         });
         assert_eq!(audit.promises[1].violations, ["row 0: the sender reports no final status"]);
     }
+}
+
+#[test]
+fn unfinished_stale_period_is_a_violation() {
+    let audit = audit_edited_run(|scenario, records| {
+        add_fault(scenario, FaultAction::EmptyDisk, 0, 5);
+        records.run.stale_periods.push(sablewire_audit::StalePeriod { node: 0, start_ms: 2000, end_ms: None });
+    });
+    assert_eq!(audit.promises[1].violations, ["node 0 is still stale after the drain, since 2000 ms"]);
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn every_fault_of_a_forwarder_keeps_exact_balances() {
     assert!(records.nodes[1].has_lost_data);
     let periods = &records.run.stale_periods;
     assert!(
-        !periods.is_empty() && periods.iter().all(|period| period.node == 1 && period.start_ms < period.end_ms),
+        !periods.is_empty() && periods.iter().all(|period| period.node == 1 && Some(period.start_ms) < period.end_ms),
         "{periods:?}"
     );
     assert!(!records.results.iter().any(|result| result.is_unknown()));

@@ -157,6 +157,7 @@ impl Run {
         )?;
         hosts.wait_for_all().await?;
         let undrained_node_count = wait_until_drained(network, &hosts, deadline).await?;
+        let stale_periods = stale_periods.collect_periods().await;
         background_tasks.shutdown().await;
         let end_ms = hosts.exchange_maximum(clock.get_time_ms() + 1).await?;
         Arc::clone(&sampler).record_sample(end_ms, true).await;
@@ -181,7 +182,7 @@ impl Run {
                 undrained_node_count,
                 core_count: count_cores(),
                 requested_closes: self.force_closes.iter().map(|close| close.scid).collect(),
-                stale_periods: stale_periods.list_periods(end_ms),
+                stale_periods,
                 disk_bytes: Some(measure_disk_bytes(&network.directory.path)),
             },
         };

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use sablewire_audit::StalePeriod;
@@ -11,6 +11,8 @@ use super::clock::ScenarioClock;
 use crate::network::{LocalNode, Network};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The drain can see the end of a period before its watcher does.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct StalePeriodRecorder(Arc<Mutex<Vec<StalePeriod>>>);
@@ -26,19 +28,23 @@ impl StalePeriodRecorder {
             while !node.client.get_info().await.is_ok_and(|info| info.is_synced && !info.is_stale) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            self.lock_periods()[period_index].end_ms = clock.get_time_ms();
+            self.lock_periods()[period_index].end_ms = Some(clock.get_time_ms());
         }
     }
 
-    /// An unfinished period ends at `end_ms`.
-    pub fn list_periods(&self, end_ms: u64) -> Vec<StalePeriod> {
-        self.lock_periods().iter().map(|period| StalePeriod { end_ms: period.end_ms.min(end_ms), ..*period }).collect()
+    /// Returns the periods once all have ended, or after `COMPLETION_TIMEOUT`.
+    pub async fn collect_periods(&self) -> Vec<StalePeriod> {
+        let deadline = Instant::now() + COMPLETION_TIMEOUT;
+        while Instant::now() < deadline && self.lock_periods().iter().any(|period| period.end_ms.is_none()) {
+            tokio::time::sleep(POLL_INTERVAL / 10).await;
+        }
+        self.lock_periods().clone()
     }
 
     /// Returns the index of the new period.
     fn start_period(&self, node: &LocalNode, start_ms: u64) -> usize {
         let mut periods = self.lock_periods();
-        periods.push(StalePeriod { node: node.index, start_ms, end_ms: u64::MAX });
+        periods.push(StalePeriod { node: node.index, start_ms, end_ms: None });
         periods.len() - 1
     }
 
