@@ -104,21 +104,27 @@ fn undone_channel_is_closed_and_its_payment_fails() {
     nodes[0].restart();
     nodes[0].wait_for_channels(1);
     let invoices = [0, 1].map(|sender_index| {
-        // The forwarded payment fails at its expiry, which follows the hold.
-        let invoice = nodes[2].create_hold_invoice(5000);
+        let invoice = nodes[2].create_hold_invoice(30_000);
         nodes[sender_index].start_payment(&invoice, json!({}));
         nodes[2].wait_for_invoice_status(&invoice, "accepted");
         invoice
     });
+    let forwarded_hold = nodes[2].get_invoice(&invoices[0]);
     nodes.iter_mut().for_each(Node::kill_process);
     copy_ledger_data(&mut testbed, "copy", "ledger-data");
     for _ in 0..2 {
         testbed.start_nodes(&mut nodes);
         nodes[1..].iter().for_each(|node| assert_eq!(node.get_channel(scid)["state"], "closed"));
-        for (sender, invoice) in nodes.iter().zip(&invoices) {
-            assert_status(&sender.wait_for_payment(invoice), "failed");
-            nodes[2].wait_for_invoice_status(invoice, "cancelled");
+        let direct_payment = nodes[1].wait_for_payment(&invoices[1]);
+        assert_status(&direct_payment, "failed");
+        let cancelled_views = invoices.iter().map(|invoice| nodes[2].wait_for_invoice_status(invoice, "cancelled"));
+        for view in cancelled_views.chain([direct_payment]) {
+            let deadline_ms = get_integer(&forwarded_hold, "/hold_deadline_ms");
+            assert!(get_integer(&view, "/resolved_at_ms") < deadline_ms, "the end of the hold has resolved {view}");
         }
+        // The forwarded payment fails at its expiry.
+        testbed.wait_for_tick(get_integer(&forwarded_hold, "/htlc_expiry_tick"));
+        assert_status(&nodes[0].wait_for_payment(&invoices[0]), "failed");
         for node in &nodes {
             let is_idle = |info: &Value| info["pending_htlc_count"] == 0 && info["unconfirmed_channel_count"] == 0;
             wait_for_value("no HTLC is pending and every channel is confirmed", || node.get("/v1/getinfo"), is_idle);
