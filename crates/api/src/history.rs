@@ -74,11 +74,11 @@ impl ForwardTotals {
     pub fn add_event(&mut self, event: &ForwardEvent) {
         match event.status {
             ForwardStatus::Settled => {
-                self.settled_count += 1;
+                self.settled_count = self.settled_count.saturating_add(1);
                 self.settled_msat = self.settled_msat.saturating_add(event.amount_msat);
             }
-            ForwardStatus::Failed => self.failed_count += 1,
-            ForwardStatus::LocalFailed => self.local_failed_count += 1,
+            ForwardStatus::Failed => self.failed_count = self.failed_count.saturating_add(1),
+            ForwardStatus::LocalFailed => self.local_failed_count = self.local_failed_count.saturating_add(1),
         }
         self.success_fee_msat = self.success_fee_msat.saturating_add(event.success_fee_msat);
         self.upfront_fee_msat = self.upfront_fee_msat.saturating_add(event.upfront_fee_msat);
@@ -90,7 +90,7 @@ impl ForwardTotals {
             Some(ForwardStatus::Settled) => self.settled_count,
             Some(ForwardStatus::Failed) => self.failed_count,
             Some(ForwardStatus::LocalFailed) => self.local_failed_count,
-            None => self.settled_count + self.failed_count + self.local_failed_count,
+            None => self.settled_count.saturating_add(self.failed_count).saturating_add(self.local_failed_count),
         }
     }
 

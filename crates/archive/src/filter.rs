@@ -20,8 +20,9 @@ impl Filter {
         self.locate_bits(fingerprint).for_each(|(offset, mask)| self.0[offset] |= mask);
     }
 
+    /// A filter that is shorter than a block excludes nothing by its missing bytes.
     pub fn may_contain(&self, fingerprint: u64) -> bool {
-        self.locate_bits(fingerprint).all(|(offset, mask)| self.0[offset] & mask != 0)
+        self.locate_bits(fingerprint).all(|(offset, mask)| self.0.get(offset).is_none_or(|byte| byte & mask != 0))
     }
 
     /// Returns the byte offset and the mask of each bit of `fingerprint`.
@@ -33,5 +34,13 @@ impl Filter {
             let position = (positions >> (6 * word_index)) as usize % 64;
             (block_index as usize * BLOCK_BYTES + word_index * 8 + position / 8, 1 << (position % 8))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn empty_filter_excludes_no_key() {
+        assert!(super::Filter(Vec::new()).may_contain(1));
     }
 }

@@ -4,6 +4,8 @@
 //! The daemon holds no keys, interprets neither records nor messages, and trusts no node. See docs/host.md.
 
 mod client;
+#[doc(hidden)]
+pub mod fuzz;
 mod protocol;
 mod ring;
 mod server;

@@ -30,8 +30,8 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 /// The bytes written to a ring and read from it so far.
 #[repr(C)]
 pub struct Positions {
-    written: AtomicU64,
-    read: AtomicU64,
+    pub written: AtomicU64,
+    pub read: AtomicU64,
 }
 
 impl Positions {

@@ -6,6 +6,8 @@ mod key_file;
 mod server;
 
 pub use config::{LedgerConfig, ReplicationConfig};
+#[doc(hidden)]
+pub use consensus::fuzz;
 pub use key_file::{load_or_create_keys, read_keys};
 pub use server::{LedgerServer, trust_disk};
 

@@ -239,7 +239,7 @@ impl Graph {
     pub fn open_file(path: impl AsRef<Path>) -> io::Result<Self> {
         // SAFETY: `write_file` never modifies a file in place, so the mapped bytes do not change.
         let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(&path)?)? };
-        Self::from_storage(Storage::Mapped(mapping)).ok_or_else(|| {
+        Self::from_storage(Storage::Mapped(mapping)).filter(Self::has_valid_entries).ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidData, format!("{} is not a graph file", path.as_ref().display()))
         })
     }
@@ -263,6 +263,24 @@ impl Graph {
         });
         let is_valid = header.format_tag == FORMAT_TAG && offset == storage.as_bytes().len();
         is_valid.then_some(Self { storage, version: header.version, section_offsets })
+    }
+
+    /// Returns whether every index and offset is in range, and no cost is negative or NaN.
+    fn has_valid_entries(&self) -> bool {
+        let edge_count = self.get_section::<Edge>(Section::Edges).len();
+        let text_length = self.get_section::<u8>(Section::Text).len();
+        let is_range = |offsets: &[u32], length| offsets.is_sorted() && offsets[offsets.len() - 1] as usize <= length;
+        let (node_count, channels) = (self.node_count(), self.get_section::<ChannelEntry>(Section::Channels));
+        let costs =
+            [Section::OutgoingCosts, Section::IncomingCosts].map(|section| self.get_section::<EdgeCost>(section));
+        self.nodes()
+            .iter()
+            .all(|node| is_range(&node.edge_range, edge_count) && is_range(&node.text_offsets, text_length))
+            && channels.iter().flat_map(|channel| channel.nodes).all(|node_index| node_index < node_count)
+            && costs
+                .into_iter()
+                .flatten()
+                .all(|cost| cost.neighbor < node_count && cost.fixed_cost >= 0.0 && cost.fee_rate >= 0.0)
     }
 
     pub fn version(&self) -> u64 {

@@ -2,8 +2,11 @@
 //!
 //! Each function panics if a property is violated, and returns whether the decoder accepted the input.
 
+use std::sync::Arc;
+
+use sablewire_archive::MemoryDirectory;
 use sablewire_proto::{
-    LockHash, Msat, Side,
+    LockHash, Msat, NodeId, Side,
     channel::{Channel, Ordering},
     crypto::Keyring,
     encode,
@@ -13,6 +16,7 @@ use sablewire_proto::{
     wire::PeerMessage,
 };
 use sablewire_store::{Wal, WalOptions};
+use sablewire_switch::{Entropy, Environment, config::Identity};
 
 use crate::{HashKeyring, SimulatedDisk};
 
@@ -50,7 +54,7 @@ pub fn check_onion_decoder(mask: &[u8]) -> bool {
     let hops = vec![(keyring.onion_key(), payload); 1 + mask.len() % MAX_HOP_COUNT];
     let (original, secrets) = OnionPacket::build(&keyring, &[2; 32], &lock_hash, &hops).expect("the keys are valid");
     let (mut packet, mut failure) = (original.clone(), FailurePacket::unauthenticated());
-    for target in [&mut std::sync::Arc::make_mut(&mut packet.0)[..], &mut failure.0[..]] {
+    for target in [&mut Arc::make_mut(&mut packet.0)[..], &mut failure.0[..]] {
         target.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
     }
     assert_eq!(failure.decrypt(&secrets).code, None);
@@ -78,4 +82,18 @@ pub fn check_invoice_decoder(bytes: &[u8]) -> bool {
     let Ok(invoice) = Invoice::decode(&text, &keyring, &keyring.node_id()) else { return false };
     assert_eq!(invoice.encode(&keyring, &keyring.node_id()), Ok(text.trim().to_lowercase()));
     true
+}
+
+/// Returns the environment of a node with default settings, no graph and no result files.
+pub fn create_environment(keyring: Arc<dyn Keyring>, network_id: NodeId) -> Environment {
+    Environment {
+        identity: Identity { network_id, alias: "node".into(), address: "node.invalid:1".into() },
+        config: Default::default(),
+        keyring,
+        graph: Default::default(),
+        result_directory: Arc::new(MemoryDirectory::default()),
+        entropy: Entropy::Seed([0; 32]),
+        has_predecessor_ended: true,
+        ended_instance_id: None,
+    }
 }

@@ -73,6 +73,7 @@ fn decode_generation(
             return Err(StoreError::Corrupt { segment, offset: end_offset.next_multiple_of(SECTOR_SIZE) });
         }
         if frame.id == next_id
+            && offset >= end_offset
             && let Some(payload) = frame.verify_payload()
         {
             if next_id.index != COMMIT_MARKER_INDEX {

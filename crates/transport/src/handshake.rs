@@ -183,7 +183,7 @@ impl Transport {
     }
 }
 
-fn create_builder() -> Result<snow::Builder<'static>, snow::Error> {
+pub(crate) fn create_builder() -> Result<snow::Builder<'static>, snow::Error> {
     snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(AwsLcResolver)).prologue(b"sablewire")
 }
 

@@ -6,6 +6,8 @@
 
 mod decoder;
 mod encoder;
+#[doc(hidden)]
+pub mod fuzz;
 mod handshake;
 mod listener;
 mod primitives;

@@ -3,6 +3,7 @@
 mod disk;
 mod election;
 mod fence;
+pub mod fuzz;
 mod identity;
 mod image;
 mod log_store;

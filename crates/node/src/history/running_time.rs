@@ -26,7 +26,7 @@ impl RunningTime {
     }
 
     pub fn read_ms(&self) -> u64 {
-        self.initial_ms + self.started_at.elapsed().as_millis() as u64
+        self.initial_ms.saturating_add(self.started_at.elapsed().as_millis() as u64)
     }
 
     pub fn save(&self, directory: &Path) -> io::Result<()> {

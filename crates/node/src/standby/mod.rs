@@ -9,6 +9,8 @@
 mod checkpoint_receiver;
 mod checkpoint_sender;
 mod follower;
+#[doc(hidden)]
+pub mod fuzz;
 mod ledger;
 mod membership;
 mod messages;

@@ -152,6 +152,26 @@ fn open_file_rejects_a_truncated_graph() {
 }
 
 #[test]
+fn damaged_graph_file_is_rejected_or_usable() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("graph.bin");
+    build_diamond().write_file(&path).unwrap();
+    let original = std::fs::read(&path).unwrap();
+    for (offset, mask) in (0..original.len()).flat_map(|offset| [1, 2, 0x80].map(|mask| (offset, mask))) {
+        let mut content = original.clone();
+        content[offset] ^= mask;
+        std::fs::remove_file(&path).unwrap();
+        std::fs::write(&path, content).unwrap();
+        let Ok(graph) = Graph::open_file(&path) else { continue };
+        let mut router = Router::new(Arc::new(graph));
+        (0..4).for_each(|number| _ = router.graph.find_node(&NodeId([number; 32])));
+        for max_fee in [Msat(u64::MAX), Msat(1)] {
+            _ = router.find_route(&RouteQuery { max_fee, ..build_query(0, 3) });
+        }
+    }
+}
+
+#[test]
 fn repeated_failures_favour_the_forwarder_with_more_channels() {
     let channels = [(1, [0, 1], 10), (2, [1, 3], 10), (3, [0, 2], 500), (4, [2, 3], 500), (5, [2, 4], 500)];
     let channels = channels.map(|(scid, nodes, fee)| build_channel(scid, nodes, [fee; 2])).to_vec();

@@ -231,3 +231,47 @@ fn wal_decoder_survives_mutation() {
     let accepted_count = count_accepted_mutations(&disk.get_contents().concat(), 5000, fuzz::check_wal_decoder);
     assert!((1..5000).contains(&accepted_count), "accepted_count is {accepted_count}");
 }
+
+#[test]
+fn frame_inside_a_snapshot_is_not_the_end_of_the_log() {
+    let write_log = |snapshot: &[u8]| {
+        let disk = SimulatedDisk::default();
+        Wal::open_storage(disk.clone(), WalOptions::default(), 1).unwrap().0.write_snapshot(snapshot).unwrap();
+        disk.get_contents()
+    };
+    // The payload has the commit marker of its own generation at the start of the second sector.
+    let mut contents = write_log(&write_log(&[])[1][44..2048]);
+    contents.iter_mut().for_each(|content| content.resize(4096, 0));
+    assert!(fuzz::check_wal_decoder(&contents.concat()));
+}
+
+/// K299. The stored deposits are 0, so they cannot fund the stored proofs.
+#[test]
+#[should_panic(expected = "exceeds the balance")]
+fn inconsistent_records_give_an_error() {
+    use crate::support::*;
+    let mut world = start_line();
+    assert_route_is_usable(&mut world, &[A, B]);
+    let disk = SimulatedDisk::from_contents(world.get_disk(A).get_contents());
+    let mut record = Wal::open_storage(disk, WalOptions::default(), 1).unwrap().1.records.concat();
+    while let Some(offset) = record.windows(8).position(|bytes| bytes == DEPOSIT.0.to_le_bytes()) {
+        record[offset..offset + 8].fill(0);
+    }
+    let environment = fuzz::create_environment(Arc::new(world.get_keyring(A)), world.network_id);
+    assert!(
+        sablewire_switch::Switch::recover(environment, Timestamp(0).into(), Default::default(), None, [record])
+            .is_err()
+    );
+}
+
+#[test]
+fn stored_forward_counts_cannot_overflow() {
+    let mut totals: sablewire_api::ForwardTotals = borsh::from_slice(&[0xFF; 48]).unwrap();
+    totals.add_event(&sablewire_api::ForwardEvent::new(
+        sablewire_api::ForwardStatus::Failed,
+        Scid(1),
+        Msat(1),
+        Timestamp(0),
+    ));
+    assert_eq!(totals.get_count(None), u64::MAX);
+}

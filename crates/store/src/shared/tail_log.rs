@@ -46,6 +46,17 @@ struct Tail {
     locations: VecDeque<Location>,
 }
 
+impl Tail {
+    fn is_consistent(&self) -> bool {
+        self.first_index <= u64::MAX / 2
+            && self.byte_count == self.locations.iter().map(|location| u64::from(location.length)).sum::<u64>()
+    }
+
+    fn find_location(&self, index: u64) -> Option<&Location> {
+        self.locations.get(index.checked_sub(self.first_index)? as usize)
+    }
+}
+
 /// In a batch, it follows the tail's id, and is followed by the length and the bytes of an entry.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Change {
@@ -98,7 +109,10 @@ impl TailLog {
             .transpose()
             .map_err(|other_directory| StoreError::CopyInUse { directory: directory.clone(), other_directory })?;
         let index = recovered.snapshot.map(|bytes| borsh::from_slice(&bytes)).transpose().map_err(wrap_error)?;
-        let (epoch, tails) = index.unwrap_or_default();
+        let (epoch, tails): (u64, BTreeMap<u64, Tail>) = index.unwrap_or_default();
+        if !tails.values().all(Tail::is_consistent) {
+            return Err(wrap_error(io::Error::other("the index has a tail with an invalid first_index or byte_count")));
+        }
         let confirmed = counter
             .as_ref()
             .map(|counter| counter.value.confirmed)
@@ -174,9 +188,7 @@ impl TailLog {
     /// Stores `entry` again, unless it has been dropped since it was read.
     pub fn move_entry(&mut self, (tail_id, index): (u64, u64), entry: &[u8]) {
         // The tail may have been deleted and created again.
-        let has_entry =
-            |tail: &Tail| (tail.first_index..tail.first_index + tail.locations.len() as u64).contains(&index);
-        if self.tails.get(&tail_id).is_some_and(has_entry) {
+        if self.tails.get(&tail_id).is_some_and(|tail| tail.find_location(index).is_some()) {
             self.stage_change(tail_id, Change::Move { index }, entry);
         }
     }
@@ -270,9 +282,17 @@ impl TailLog {
     }
 
     fn replay_batch(&mut self, mut batch: &[u8]) -> io::Result<()> {
-        let end_offset = batch.len() + u64::deserialize(&mut batch)? as usize;
+        let end_offset = batch.len().saturating_add(u64::deserialize(&mut batch)? as usize);
+        if u32::try_from(end_offset).is_err() {
+            return Err(io::Error::other(format!("a batch has the invalid end_offset {end_offset}")));
+        }
         while !batch.is_empty() {
             let (tail_id, change, entry) = <(u64, Change, Vec<u8>)>::deserialize(&mut batch)?;
+            if let (Change::Move { index }, Some(tail)) = (change, self.tails.get(&tail_id))
+                && tail.find_location(index).is_none()
+            {
+                return Err(io::Error::other(format!("a batch moves the missing entry {index}")));
+            }
             self.apply_change(tail_id, change, &entry, end_offset - batch.len() - entry.len());
         }
         Ok(())
@@ -301,7 +321,10 @@ impl TailLog {
                     tail.byte_count -= u64::from(location.length);
                 }
             }
-            (Change::Move { index }, Some(tail)) => tail.locations[(index - tail.first_index) as usize] = location,
+            (Change::Move { index }, Some(tail)) => {
+                let previous = std::mem::replace(&mut tail.locations[(index - tail.first_index) as usize], location);
+                tail.byte_count = tail.byte_count - u64::from(previous.length) + u64::from(location.length);
+            }
         }
     }
 }

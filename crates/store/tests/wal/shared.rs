@@ -251,3 +251,33 @@ fn socket_is_private_in_an_existing_directory() {
     start_server(directory.path().to_owned());
     assert_eq!(directory.path().join("socket").metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
+
+#[test]
+fn inconsistent_index_or_batch_is_an_error() {
+    let encode_index = |first_index: u64, byte_count: u64| {
+        borsh::to_vec(&(0_u64, vec![(1_u64, 0_u32, false, first_index, byte_count, vec![(1_u64, [0_u32, 5, 0])])]))
+            .unwrap()
+    };
+    let encode_move = |offset: u64, index: u64| borsh::to_vec(&(offset, 1_u64, 4_u8, index, vec![0_u8; 5])).unwrap();
+    for (index, batch, is_valid) in [
+        (encode_index(0, 5), encode_move(0, 0), true),
+        (encode_index(0, 4), encode_move(0, 0), false),
+        (encode_index(u64::MAX, 5), encode_move(0, u64::MAX), false),
+        (encode_index(0, 5), encode_move(0, 1), false),
+        (encode_index(0, 5), encode_move(1 << 32, 0), false),
+        (encode_index(0, 5), encode_move(u64::MAX, 0), false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut wal, _) = sablewire_store::Wal::open(directory.path(), Default::default()).unwrap();
+        wal.write_snapshot(&index).unwrap();
+        wal.append(&batch).unwrap();
+        drop(wal);
+        let result = sablewire_store::shared::TailLog::open(
+            directory.path(),
+            None,
+            false,
+            TailLogOptions { generation_bytes: 4096, ..Default::default() },
+        );
+        assert_eq!(result.is_ok(), is_valid, "{index:?} {batch:?}");
+    }
+}
