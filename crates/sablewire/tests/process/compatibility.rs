@@ -23,8 +23,7 @@ fn get_fixture_directory(format_version: u32) -> PathBuf {
 }
 
 /// Starts the copy of a fixture as on a new machine, since the witnesses of an earlier run of the test are ahead of it.
-fn start_fixture(directory: TempDir, format_version: u32) -> Network {
-    let path = directory.path();
+pub fn start_fixture_ledger(path: &Path, format_version: u32) -> Process {
     let create_ledger_command = || {
         let mut command = create_command(path, &["ledger"]);
         command.env(WITNESS_DIRECTORY_VARIABLE, path.join("witness"));
@@ -34,7 +33,12 @@ fn start_fixture(directory: TempDir, format_version: u32) -> Network {
         let output = create_ledger_command().arg("trust-disk").output().unwrap();
         assert!(output.status.success(), "{output:?}");
     }
-    let ledger = Process::spawn(create_ledger_command(), path.join("ledger.log"));
+    Process::spawn(create_ledger_command(), path.join("ledger.log"))
+}
+
+fn start_fixture(directory: TempDir, format_version: u32) -> Network {
+    let path = directory.path();
+    let ledger = start_fixture_ledger(path, format_version);
     let mut nodes = ["alice", "bob", "carol"].map(|alias| Node::load(path.join(alias)));
     nodes.iter_mut().for_each(Node::restart_without_witness);
     let [alice, bob, carol] = nodes;

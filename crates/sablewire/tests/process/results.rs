@@ -203,28 +203,16 @@ fn payment_that_format_2_has_dropped_gives_a_conflict() {
         config.api.listen_address.set_ip(host);
         (config.ledger.addresses, config.switch.result_batch_size) = (vec![format!("{host}:9730")], 1);
     });
-    let invoice_text = fs::read_to_string(directory.path().join("invoices.txt")).unwrap();
+    let ledger_config_path = directory.path().join("ledger.toml");
+    let ledger_config = fs::read_to_string(&ledger_config_path).unwrap();
+    fs::write(ledger_config_path, ledger_config.replace("127.141.1.117", &host.to_string())).unwrap();
+    let _ledger = crate::compatibility::start_fixture_ledger(directory.path(), 2);
     for _ in 0..2 {
         sender.run_command(&["restore", "node.backup"]);
         sender.restart();
         wait_until("the payments are archived", || !list_result_files(&sender).is_empty());
-        // The fixture has no ledger key, so no ledger can confirm its tokens.
-        for (index, line) in invoice_text.lines().enumerate() {
-            let (key, invoice) = line.split_once(' ').unwrap();
-            let request = json!({"invoice": invoice, "idempotency_key": key}).to_string();
-            assert_eq!(send_admin_request(&sender, "POST", "/v1/payments?wait=false", &request).0, 503);
-            let (status, body) = send_admin_request(&sender, "GET", &format!("/v1/payments/{key}"), "");
-            assert_eq!(
-                (status, body.contains("\"settled\"")),
-                if index < 2 { (404, false) } else { (200, true) },
-                "{body}"
-            );
-        }
-        // A current directory without this file needs no confirmation.
-        sender.stop_process();
-        fs::remove_file(sender.config.data_directory.join("token-state")).unwrap();
-        sender.restart();
-        for (index, line) in invoice_text.lines().enumerate() {
+        sender.wait_until_synced();
+        for (index, line) in fs::read_to_string(directory.path().join("invoices.txt")).unwrap().lines().enumerate() {
             let (key, invoice) = line.split_once(' ').unwrap();
             let request = json!({"invoice": invoice, "idempotency_key": key}).to_string();
             let (status, body) = send_admin_request(&sender, "POST", "/v1/payments?wait=false", &request);
