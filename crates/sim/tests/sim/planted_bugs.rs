@@ -37,7 +37,7 @@ fn payer_that_misses_a_stale_close_pays_the_owed_htlc_that_the_payout_lacks() {
     world.inject_fault(D, Kill, 120_000);
     wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
     close_from_backup(&mut world);
-    world.run_for(90_000 - world.now_ms());
+    world.run_for(83_000 - world.now_ms());
     assert_late_settles(&world, B, 1);
     assert_promises(&mut world);
     assert_eq!(get_status(&world, D, invoice.payment_hash), PaymentStatus::Settled);
