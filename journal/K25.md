@@ -1,6 +1,6 @@
 # K25: false results and lost funds after the rollback of a whole machine
 
-**Found by** the fault campaign, in seed 120984934 of `2e94297` and others. Only the loss of funds is partly fixed.
+**Found by** the fault campaign, in seed 120984934 of `2e94297` and others.
 
 **Cause.** A process that resumes from a memory snapshot believes its channels to be verified. It refused a retransmitted add because the next peer was down,
 although the lost period had forwarded it, and then paid that peer alone.
@@ -12,4 +12,13 @@ reconnection would queue adds for dead peers and full channels without any sign 
 
 **Cost.** After a clock step, such an add holds its slot while the next peer is silent.
 
-**Remains.** The loss is still possible before the clock is corrected. The false results need a token of the disk on the ledger, which was not built.
+**Fix of the false results.** Only a peer could reveal the rollback, so the ledger renewed the lease that a failure or a cancellation needs. It now
+stores a [token of the disk](K77.md), and a node that lacks it is stale before it has a lease.
+
+**Test.** `paid_invoice_is_not_cancelled_after_a_rollback_of_the_machine`, with and without the memory. It fails without the exchange. The checker
+no longer excuses a process that starts without the token. Tests of a hidden rollback make the simulated ledger forget the token.
+
+**Remains.** A lost period in which the ledger has stored no token: its writes fell within one heartbeat interval, or within a ledger outage. The
+node's disk and the ledger are then the same as after a crash at the time of the snapshot. Only a node that waited for the ledger before each
+output could exclude that, and it would stop with the ledger. A process that resumes from memory also serves its peers until it reaches the ledger,
+so the loss of funds is still possible before the clock is corrected.

@@ -1,5 +1,6 @@
 """After both machines reboot, a primary that returns from a volume snapshot remains the primary.
 
+The ledger is paused after the snapshot, so it has no newer token of the disk.
 Expected: an invoice that both members had confirmed exists afterwards. --control reboots both with their current disks.
 """
 
@@ -21,16 +22,17 @@ def check_behavior(is_control):
         snapshot = {
             path: path.read_bytes() for path in (network.directory / primary / "data").rglob("*") if path.is_file()
         }
+        network.send_signal("ledger0", signal.SIGSTOP)
         network.send_signal(primary, signal.SIGCONT)
         payment_hash = network.call_api(primary, "invoices", {"amount_msat": 1000})["fields"]["payment_hash"]
         assert network.wait_for_sync() == (primary, standby)
-        network.kill_processes(standby, primary)
+        network.kill_processes(standby, primary, "ledger0")
         for name in (primary, standby):
             shutil.rmtree(network.directory / f"witness-{name}")
         if not is_control:
             for path, content in snapshot.items():
                 path.write_bytes(content)  # A volume snapshot keeps the inodes.
-        network.start_processes(primary)
+        network.start_processes("ledger0", primary)
         network.wait_for_primary(primary, 10, is_required=False)
         network.start_processes(standby)
         new_primary, _ = network.wait_for_sync()

@@ -100,6 +100,9 @@ impl Replication {
             }
             LedgerEvent::Ownership(Ownership::Refused) => {
                 let has_other_owner = self.is_contested || switch.get_grant().is_some();
+                if switch.is_disk_token_missing() && !has_other_owner && !self.is_partner_primary {
+                    tracing::warn!("data_directory lacks a write that the ledger has seen; the other member is newer");
+                }
                 self.pair.is_second_copy.store(has_other_owner && !self.is_partner_primary, Relaxed);
                 self.pair.reservation.lock().unwrap().take_if(|_| has_other_owner);
                 // The connections stay open until the peers have heard of the new primary.
@@ -134,7 +137,9 @@ impl Replication {
         crate::unused_seed::remove_marker(&self.pair.get_config().seed_file);
         self.pair.may_replace_lost_disk.store(false, Relaxed);
         if self.pair.is_member() {
-            let may_lack_writes = switch.is_disk_unconfirmed() || self.pair.may_be_rolled_back.load(Relaxed);
+            let may_lack_writes = switch.is_disk_unconfirmed()
+                || switch.is_disk_token_missing()
+                || self.pair.may_be_rolled_back.load(Relaxed);
             self.pair.update_membership(|membership| {
                 (membership.session, membership.was_refused, membership.is_forced) = (None, false, false);
                 membership.update_lineage(grant, may_lack_writes);

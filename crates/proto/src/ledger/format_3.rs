@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use super::{Block, LedgerState};
 
 /// `standby_records`, which format 3 omits while it is empty, and the fields that follow it.
-const MAX_APPENDED_BYTES: usize = 2 * size_of::<u32>() + size_of::<crate::Scid>();
+const MAX_APPENDED_BYTES: usize = 3 * size_of::<u32>() + size_of::<crate::Scid>();
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
     decode_with_empty_collections(bytes)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{DiskClaim, LedgerState, StandbyRecord, Succession};
+use super::{DiskClaim, DiskTokenPair, LedgerState, StandbyRecord, Succession};
 use crate::{InstanceId, NodeId, crypto::Signable, graph::GraphUpdate, proof::Signed};
 
 /// The grant is kept for this many of the newest identities, and for every funded one.
@@ -41,11 +41,14 @@ pub struct Acquisition {
     /// The announced address, which tells the members of a [`StandbyRecord`] apart.
     pub address: String,
     pub disk_claim: DiskClaim,
+    pub disk_tokens: DiskTokenPair,
 }
 
 pub(super) enum Verdict {
     /// The stored grant is the process's own.
     Resume,
+    /// As `Resume`, but another process with the same instance id has replaced the disk token.
+    Restart,
     Refuse,
     Issue {
         grant: NodeGrant,
@@ -70,14 +73,25 @@ impl LedgerState {
         let [shown, stored] =
             [acquisition.newest_grant.as_ref(), self.get_grant(&node_id)].map(|grant| Some(grant?.body));
         let instance_id = acquisition.instance_id;
+        let has_token = acquisition.disk_tokens.matches_token(self.get_disk_token(&node_id));
         // Of equal elements, `max_by_key` returns the last.
         match shown.into_iter().chain(stored).max_by_key(|grant| grant.incarnation) {
+            Some(grant) if grant.instance_id == instance_id && !has_token => Verdict::Restart,
             Some(grant) if grant.instance_id == instance_id && stored == Some(grant) => Verdict::Resume,
             Some(grant) if grant.instance_id == instance_id => Verdict::Issue { grant, must_await_lease: false },
             _ if acquisition.was_granted => Verdict::Refuse,
             Some(previous) => {
                 let predecessor = acquisition.predecessors.iter().find(|(id, _)| *id == previous.instance_id);
-                let (record, claim) = (self.get_standby_record(&node_id), acquisition.disk_claim);
+                // A witness that vouches for an old disk was copied with it, so it does not prove the end of a process either.
+                let is_witness_wrong = acquisition.disk_claim == DiskClaim::Current && !has_token;
+                let claim = match acquisition.disk_claim {
+                    DiskClaim::Takeover(_) if !has_token => return Verdict::Refuse,
+                    _ if is_witness_wrong => DiskClaim::Stale,
+                    claim => claim,
+                };
+                let has_ended = predecessor.is_some_and(|(_, has_ended)| *has_ended)
+                    || acquisition.ended_instance_id == Some(previous.instance_id);
+                let record = self.get_standby_record(&node_id);
                 let Some(succession) = record.judge_claim(&acquisition.address, claim, predecessor.is_some()) else {
                     return Verdict::Refuse;
                 };
@@ -86,9 +100,7 @@ impl LedgerState {
                     if is_takeover || predecessor.is_some() { previous.base_incarnation } else { incarnation };
                 Verdict::Issue {
                     grant: NodeGrant { node_id, instance_id, incarnation, base_incarnation },
-                    must_await_lease: !is_takeover
-                        && predecessor.is_none_or(|(_, has_ended)| !has_ended)
-                        && acquisition.ended_instance_id != Some(previous.instance_id),
+                    must_await_lease: !is_takeover && (!has_ended || is_witness_wrong),
                 }
             }
             None if matches!(acquisition.disk_claim, DiskClaim::Takeover(_)) => Verdict::Refuse,
@@ -114,6 +126,7 @@ impl LedgerState {
             self.grant_table.grants.remove(&node_id);
             self.standby_records.remove(&node_id);
             self.token_generations.remove(&node_id);
+            self.disk_tokens.remove(&node_id);
             return self.drop_free_rules(&node_id).then_some(node_id);
         }
         None

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Acquisition, NodeGrant, StandbyEvent, StandbyRequest};
+use super::{Acquisition, DiskToken, DiskTokenPair, NodeGrant, StandbyEvent, StandbyRequest};
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
@@ -269,6 +269,9 @@ pub enum LedgerRequest {
     RaiseTokenGeneration { generation: u32 },
     /// Answered by [`LedgerEvent::GrantedInstance`].
     QueryGrantedInstance,
+    /// Stores the pair's newest token, without waiting for a tick. Ignored unless the connection is the node's owner, and the
+    /// pair matches the stored token. [`Heartbeat::disk_token`] shows the result.
+    StoreDiskToken(DiskTokenPair),
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -287,6 +290,7 @@ pub struct Heartbeat {
     pub fee_debt: Msat,
     /// No other process gets the node for this long after the request. 0 unless the owner has requested the heartbeat.
     pub lease_ms: u64,
+    pub disk_token: DiskToken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -336,6 +340,11 @@ pub enum Ownership {
     Contested,
     /// Another process has the node. The ledger ignores all further requests on this connection.
     Refused,
+    /// Directly precedes `Granted`, or an immediate `Refused`, if the disk lacks this stored token.
+    StaleDisk(DiskToken),
+    /// The process has the grant, but lacks the stored token: it is a clone, or has returned to a memory snapshot. The
+    /// ledger ignores all further requests on this connection.
+    StaleProcess,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod close;
+mod disk_token;
 pub mod format_1;
 pub mod format_2;
 pub mod format_3;
@@ -24,6 +25,7 @@ mod storage_fee;
 mod tests;
 
 pub use checkpoint::{Checkpoint, CheckpointHistory, CheckpointStatement};
+pub use disk_token::{DiskToken, DiskTokenPair};
 pub use genesis::{GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS, compute_outage_tolerance_ticks};
 pub use grants::{Acquisition, NodeGrant};
 pub use messages::*;

@@ -62,6 +62,7 @@ impl LedgerState {
             .token_generations
             .iter()
             .for_each(|(node_id, generation)| self.store_token_generation(*node_id, *generation));
+        block.disk_tokens.iter().for_each(|(node_id, token)| self.store_disk_token(*node_id, *token));
         let mut outcome = BlockOutcome { displaced_node_ids, ..BlockOutcome::default() };
         for transaction in &block.transactions {
             let receipt = match self.check_transaction(transaction, self.tick, block.rule_set) {

@@ -129,13 +129,21 @@ impl OwnershipTable {
         events: &mut EventQueue,
     ) -> Option<ConnectionId> {
         let (roles, challenger) = (self.roles.get_mut(&node_id)?, acquisition.instance_id);
+        let verdict = state.judge_acquisition(node_id, &acquisition);
         let earlier_index =
             roles.iter().position(|(id, role)| *id != connection_id && role.get_instance_id() == Some(challenger));
-        let evicted_id = earlier_index.map(|index| roles.remove(index).0);
-        let verdict = state.judge_acquisition(node_id, &acquisition);
+        let evicted_id =
+            earlier_index.filter(|_| !matches!(verdict, Verdict::Restart)).map(|index| roles.remove(index).0);
+        if let Verdict::Refuse = verdict {
+            events.extend(build_stale_disk_event(state, node_id, &acquisition).map(|event| (connection_id, event)));
+        }
         set_role(roles, connection_id, Role::Candidate(acquisition));
         match verdict {
-            Verdict::Resume => self.apply_grant(state.get_grant(&node_id).expect("the grant is stored"), events),
+            Verdict::Resume => self.apply_grant(state, state.get_grant(&node_id).expect("the grant is stored"), events),
+            Verdict::Restart => {
+                set_role(roles, connection_id, Role::Refused);
+                events.push_back((connection_id, LedgerEvent::Ownership(Ownership::StaleProcess)));
+            }
             Verdict::Refuse => refuse_connection(roles, connection_id, events),
             Verdict::Issue { must_await_lease, .. } => {
                 if must_await_lease {
@@ -199,7 +207,9 @@ impl OwnershipTable {
                         let record = record.map(|record| record.apply_grant(grant.incarnation, &address));
                         grants.entry(node_id).or_insert((grant, record));
                     }
-                    Verdict::Resume | Verdict::Refuse => refuse_connection(roles, candidate_id, events),
+                    Verdict::Resume | Verdict::Restart | Verdict::Refuse => {
+                        refuse_connection(roles, candidate_id, events)
+                    }
                 }
             }
         }
@@ -207,7 +217,7 @@ impl OwnershipTable {
     }
 
     /// Makes the process of the durable `grant` the owner, in place of any other.
-    pub fn apply_grant(&mut self, grant: &Signed<NodeGrant>, events: &mut EventQueue) {
+    pub fn apply_grant(&mut self, state: &LedgerState, grant: &Signed<NodeGrant>, events: &mut EventQueue) {
         let NodeGrant { node_id, instance_id, .. } = grant.body;
         let Some(roles) = self.roles.get_mut(&node_id) else { return };
         if let Some(previous_id) = find_owner(roles) {
@@ -215,7 +225,8 @@ impl OwnershipTable {
         }
         self.renewal_times.insert(node_id, self.now_ms);
         let owner = list_candidates(roles).find(|(_, acquisition)| acquisition.instance_id == instance_id);
-        if let Some((owner_id, _)) = owner {
+        if let Some((owner_id, acquisition)) = owner {
+            events.extend(build_stale_disk_event(state, node_id, acquisition).map(|event| (owner_id, event)));
             set_role(roles, owner_id, Role::Owner(instance_id));
             events.push_back((owner_id, LedgerEvent::Ownership(Ownership::Granted(grant.clone()))));
             // No earlier connection can answer for the owner any more.
@@ -227,6 +238,11 @@ impl OwnershipTable {
             self.examinations.insert((self.now_ms, node_id));
         }
     }
+}
+
+fn build_stale_disk_event(state: &LedgerState, node_id: NodeId, acquisition: &Acquisition) -> Option<LedgerEvent> {
+    let token = state.get_disk_token(&node_id);
+    (!acquisition.disk_tokens.matches_token(token)).then_some(LedgerEvent::Ownership(Ownership::StaleDisk(token)))
 }
 
 fn find_owner(roles: &Roles) -> Option<ConnectionId> {

@@ -8,6 +8,7 @@ use std::{
 use super::{
     Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, MAX_PREDECESSOR_COUNT, Operation,
     Receipt, RegistryAnswer, StandbyEvent, StandbyRecord, StandbyRequest, Transaction,
+    disk_token::PendingDiskTokens,
     mempool::{Mempool, NodeSetting, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
 };
@@ -33,7 +34,7 @@ struct Connection {
 /// [`Self::apply_block`]. Requests are answered from applied blocks only. After a restart, the driver creates a
 /// service from a stored [`LedgerState`] and applies the later blocks again.
 ///
-/// Grants, standby records and token generations do not wait for a tick.
+/// Grants, standby records, token generations and disk tokens do not wait for a tick.
 /// The driver calls [`Self::set_time`] before each batch of requests, and commits the
 /// block of [`Self::propose_grants`] after it and at [`Self::poll_timeout`].
 #[derive(Clone)]
@@ -52,6 +53,7 @@ pub struct LedgerService {
     standby_updates: BTreeMap<ConnectionId, (NodeId, StandbyRecord)>,
     /// What the next [`Self::propose_grants`] stores.
     token_generations: BTreeMap<NodeId, u32>,
+    disk_tokens: PendingDiskTokens,
     events: EventQueue,
     evicted_connections: VecDeque<ConnectionId>,
     is_start_requested: bool,
@@ -71,6 +73,7 @@ impl LedgerService {
             ownership: OwnershipTable::new(),
             standby_updates: BTreeMap::new(),
             token_generations: BTreeMap::new(),
+            disk_tokens: PendingDiskTokens::default(),
             events: EventQueue::new(),
             evicted_connections: VecDeque::new(),
             is_start_requested: false,
@@ -89,6 +92,7 @@ impl LedgerService {
     /// Sets the time of the following requests, on a monotonic clock. Call it at least once per second.
     pub fn set_time(&mut self, now_ms: u64) {
         self.ownership.set_time(now_ms);
+        self.disk_tokens.set_time(now_ms);
     }
 
     /// Replaces [`super::DEFAULT_LEASE_MS`]. Every leader of a network must use the same value.
@@ -99,7 +103,7 @@ impl LedgerService {
     /// Returns the time at which [`Self::propose_grants`] is due.
     pub fn poll_timeout(&self) -> Option<u64> {
         if self.standby_updates.is_empty() && self.token_generations.is_empty() {
-            self.ownership.poll_timeout()
+            self.ownership.poll_timeout().into_iter().chain(self.disk_tokens.poll_timeout()).min()
         } else {
             Some(0)
         }
@@ -123,10 +127,13 @@ impl LedgerService {
             }
         }
         let token_generations = std::mem::take(&mut self.token_generations);
-        (!grants.is_empty() || !records.is_empty() || !token_generations.is_empty()).then(|| Block {
+        let is_awaited = !grants.is_empty() || !records.is_empty() || !token_generations.is_empty();
+        (is_awaited || self.disk_tokens.is_block_due()).then(|| Block {
             grants: grants.into_values().map(|(grant, _)| sign_grant(grant)).collect(),
             standby_records: records.into_iter().collect(),
             token_generations,
+            // A superseded process's token must not follow the grant of its successor.
+            disk_tokens: self.disk_tokens.take_tokens(),
             ..Block::default()
         })
     }
@@ -234,6 +241,12 @@ impl LedgerService {
             LedgerRequest::QueryGrantedInstance => {
                 Some(LedgerEvent::GrantedInstance(self.state.get_grant(&remote_id).map(|grant| grant.body.instance_id)))
             }
+            LedgerRequest::StoreDiskToken(pair) => {
+                if self.ownership.find_owner(remote_id) == Some(connection_id) {
+                    self.disk_tokens.insert_token(&self.state, remote_id, pair);
+                }
+                None
+            }
             LedgerRequest::RaiseTokenGeneration { generation } => {
                 if self.state.accepts_token_generation(&remote_id, generation) {
                     let pending_generation = self.token_generations.entry(remote_id).or_default();
@@ -314,7 +327,7 @@ impl LedgerService {
             // The new process compares its configuration with the published values once.
             NodeSetting::ALL.into_iter().for_each(|setting| self.drop_queued_setting(grant.body.node_id, setting));
             self.drop_queued_force_closes(grant.body.node_id);
-            self.ownership.apply_grant(grant, &mut self.events);
+            self.ownership.apply_grant(&self.state, grant, &mut self.events);
             // The peers then refuse the previous process even if the new one cannot reach them.
             if grant.body.incarnation > 1 {
                 let peers = self.state.list_peers(grant.body.node_id);
@@ -538,5 +551,6 @@ fn build_heartbeat(
         account: Account { balance_msat: account.balance_msat, fee_paid_msat: account.fee_paid_msat },
         fee_debt: account.fee_debt_msat,
         lease_ms,
+        disk_token: state.get_disk_token(&node_id),
     })
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Account, ChannelRecord, ChannelRules, ChannelStatus, CheckpointHistory, FinalState, LateSettle, LedgerEvent,
-    LedgerParameters, NodeGrant, PaidProof, Registration, StandbyRecord, Transaction, grants::GrantTable,
+    Account, ChannelRecord, ChannelRules, ChannelStatus, CheckpointHistory, DiskToken, FinalState, LateSettle,
+    LedgerEvent, LedgerParameters, NodeGrant, PaidProof, Registration, StandbyRecord, Transaction, grants::GrantTable,
 };
 use crate::{
     CircuitTag, HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
@@ -54,6 +54,7 @@ pub struct Block {
     pub token_generations: BTreeMap<NodeId, u32>,
     /// No scid up to this one is assigned any more, because lost blocks may have done so.
     pub last_reserved_scid: Scid,
+    pub disk_tokens: BTreeMap<NodeId, DiskToken>,
 }
 
 /// The applied transactions by operation. Repeats, rejections and transactions without effect are not counted.
@@ -175,6 +176,8 @@ pub struct LedgerState {
     pub(super) standby_records: BTreeMap<NodeId, StandbyRecord>,
     /// Each is positive, and is retained as long as its node's grant.
     pub(super) token_generations: BTreeMap<NodeId, u32>,
+    /// Each is retained as long as its node's grant.
+    pub(super) disk_tokens: BTreeMap<NodeId, DiskToken>,
 }
 
 impl ChannelRecord {

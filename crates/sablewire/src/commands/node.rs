@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     daemon.run().map_err(|error| match find_exit_reason(&error) {
         Some(ExitReason::Superseded) => Failure::InvalidInput(error),
         None if !error.is::<Demoted>() => error.into(),
-        Some(ExitReason::Rollback(_)) | None => {
+        Some(ExitReason::Rollback(_) | ExitReason::MissingDiskToken) | None => {
             set_hangup_blocked(true);
             let mut arguments = env::args_os();
             // This path is valid even if the file has been replaced since the start.

@@ -197,10 +197,14 @@ impl Checker {
             self.record_unreported_results(world, node, switch);
         }
         let record = &mut self.nodes[node as usize];
-        record.has_resumed_stale = std::mem::take(&mut record.is_resume_pending) && switch.get_info().is_stale;
+        let is_resumed = std::mem::take(&mut record.is_resume_pending);
+        record.has_resumed_stale = is_resumed && switch.get_info().is_stale;
         if self.has_lost_data(node) && (self.nodes[node as usize].is_loss_hidden || switch.get_info().is_stale) {
             self.nodes[node as usize].unrecovered_start_ms = Some(world.now_ms());
         }
+        // A new process can contradict nothing before its grant, which must reveal a missing token.
+        let stored_token = world.get_ledger_state().get_disk_token(&world.plan.node_ids[node as usize]);
+        self.nodes[node as usize].is_loss_hidden &= is_resumed || switch.get_disk_tokens().matches_token(stored_token);
         // A crash can follow the write of a fulfill and precede its message.
         for view in switch.list_htlcs().filter(|view| view.is_incoming && view.state == HtlcState::Fulfilled) {
             let mut directions = self.directions.values_mut();

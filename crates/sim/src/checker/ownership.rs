@@ -77,6 +77,7 @@ impl Checker {
         let record = &self.nodes[node as usize];
         let is_justified = match reason {
             ExitReason::Superseded => record.has_had_copy || record.is_loss_hidden,
+            ExitReason::MissingDiskToken => self.has_lost_data(node) || record.has_had_copy,
             // A restored peer can show what neither disk had at the node's own rebuild.
             ExitReason::Rollback(scid) => {
                 Side::BOTH.iter().all(|side| self.has_lost_data(self.directions[&(scid, *side)].payer))

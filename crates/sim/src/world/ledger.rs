@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use sablewire_proto::{
-    encode,
-    ledger::{ConnectionId, LedgerService, LedgerState},
+    NodeId, encode,
+    ledger::{Block, ConnectionId, DiskToken, LedgerService, LedgerState},
 };
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
@@ -23,6 +23,8 @@ pub(super) struct LedgerProcess {
     genesis_state: LedgerState,
     keyring: Arc<HashKeyring>,
     has_missed_tick: bool,
+    /// The nodes whose disk tokens no block stores.
+    tokenless_nodes: Vec<NodeId>,
 }
 
 impl LedgerProcess {
@@ -31,7 +33,16 @@ impl LedgerProcess {
         let service = LedgerService::new(genesis_state.clone(), keyring.clone());
         let mut host = Host::default();
         host.is_provisioned = true;
-        Self { host, neighbors: Vec::new(), service, wal: None, genesis_state, keyring, has_missed_tick: false }
+        Self {
+            host,
+            neighbors: Vec::new(),
+            service,
+            wal: None,
+            genesis_state,
+            keyring,
+            has_missed_tick: false,
+            tokenless_nodes: Vec::new(),
+        }
     }
 }
 
@@ -44,6 +55,16 @@ fn to_host_id(ConnectionId(id): ConnectionId) -> HostId {
 }
 
 impl World {
+    /// Makes the running ledger forget every past and future disk token of `node`. It then reveals no rollback of that node, as
+    /// after a lost period without an exchange.
+    pub fn discard_disk_tokens(&mut self, node: NodeIndex) {
+        let (node_id, ledger) = (self.plan.node_ids[node as usize], &mut self.ledger);
+        let block = Block { disk_tokens: [(node_id, DiskToken::default())].into(), ..Block::default() };
+        ledger.wal.as_mut().expect("the ledger runs").append(&encode(&block)).expect("the ledger's disk has no fault");
+        ledger.service.apply_block(&block);
+        ledger.tokenless_nodes.push(node_id);
+    }
+
     pub(super) fn recover_ledger(&mut self) -> Result<(), StoreError> {
         let ledger = &mut self.ledger;
         if ledger.wal.is_some() {
@@ -112,9 +133,10 @@ impl World {
     }
 
     pub(super) fn dispatch_ledger_events(&mut self) {
-        let LedgerProcess { service, wal: Some(wal), .. } = &mut self.ledger else { return };
+        let LedgerProcess { service, wal: Some(wal), tokenless_nodes, .. } = &mut self.ledger else { return };
         service.set_time(self.now_us / US_PER_MS);
-        if let Some(block) = service.propose_grants() {
+        if let Some(mut block) = service.propose_grants() {
+            block.disk_tokens.retain(|node_id, _| !tokenless_nodes.contains(node_id));
             if let Err(error) = wal.append(&encode(&block)) {
                 return self.handle_store_error(HostId::LEDGER, &error);
             }
@@ -122,13 +144,19 @@ impl World {
             self.checker.iter_mut().for_each(|checker| checker.record_block(&block, &self.node_indices));
         }
         while let Some((connection_id, event)) = self.ledger.service.poll_event() {
-            let host = to_host_id(connection_id);
-            if self
-                .get_attached_epoch(HostId::LEDGER, host)
-                .is_some_and(|epoch| to_connection_id(host, epoch) == connection_id)
-            {
+            if let Some(host) = self.find_connected_host(connection_id) {
                 self.send_payload(HostId::LEDGER, host, Payload::Event(event), 0);
             }
         }
+        while let Some(connection_id) = self.ledger.service.poll_evicted_connection() {
+            if let Some(host) = self.find_connected_host(connection_id) {
+                self.close_connection(HostId::LEDGER, host);
+            }
+        }
+    }
+
+    fn find_connected_host(&self, connection_id: ConnectionId) -> Option<HostId> {
+        let host = to_host_id(connection_id);
+        (to_connection_id(host, self.get_attached_epoch(HostId::LEDGER, host)?) == connection_id).then_some(host)
     }
 }

@@ -177,7 +177,7 @@ impl World {
         self.run_check(|checker, _| checker.check_exit(host.node, reason));
         match reason {
             ExitReason::Superseded => self.handle_refusal(host),
-            ExitReason::Rollback(_) => {
+            ExitReason::Rollback(_) | ExitReason::MissingDiskToken => {
                 self.coverage.increment(Situation::RollbackExit);
 
                 self.inject_host_fault(host, FaultAction::Kill, 0);

@@ -38,6 +38,20 @@ impl World {
         Some(copy)
     }
 
+    /// Resumes a copy of the memory and the disk of `node`, which must be in `snapshot_nodes`, on another machine.
+    pub fn start_live_clone(&mut self, node: NodeIndex) -> HostId {
+        let (original, contents) = (self.get_primary(node), self.get_disk(node).get_contents());
+        let image = self.get_machine(original).process.as_ref().and_then(|process| process.capture_image(self.now_us));
+        let clone = original.to_sibling();
+        let host = self.get_host_mut(clone);
+        (host.disk, host.disk_state) = (SimulatedDisk::from_contents(contents), DiskState::Current);
+        host.is_provisioned = true;
+        self.resume_process(clone, image.expect("the process logs its inputs"), 0);
+        self.list_adjacent_hosts(clone).into_iter().for_each(|neighbor| self.reset_connection(clone, neighbor, 0));
+        self.restore_connections(clone);
+        clone
+    }
+
     pub fn get_primary(&self, node: NodeIndex) -> HostId {
         HostId { node, machine_index: if node == LEDGER { 0 } else { self.nodes[node as usize].primary_index } }
     }

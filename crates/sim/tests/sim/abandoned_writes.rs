@@ -19,6 +19,7 @@ fn rolled_back_forwarder_withdraws_a_refusal_that_it_lost_in_a_power_loss() {
     pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
     wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
 
+    world.discard_disk_tokens(B);
     world.inject_fault(LEDGER, Kill, 100);
     world.roll_back_disk(B, 0);
     wait_until(&mut world, |world| world.find_switch(B).is_some());
@@ -44,6 +45,7 @@ fn stale_receiver_does_not_register_a_hold_that_it_had_cancelled() {
     world.inject_fault(B, PowerLoss, (lock.expiry.0 + 20) * TICK_MS);
     reconnect_hosts(&mut world, A, B);
 
+    world.discard_disk_tokens(C);
     world.roll_back_disk(C, 0);
     world.partition_hosts(C, D, 2500);
     wait_until(&mut world, |world| {
@@ -69,6 +71,7 @@ fn invoice_reopens_after_a_hidden_rollback_and_a_close() {
     world.partition_hosts(B, LEDGER, 2000);
     wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Open);
 
+    world.discard_disk_tokens(B);
     world.roll_back_disk(B, 100);
     reconnect_hosts(&mut world, A, B);
     world.close_channel(A, AB, true);
@@ -108,6 +111,7 @@ fn invoice_that_was_paid_after_a_memory_snapshot_does_not_stay_open() {
     let (invoice, index) = (view.unwrap().unwrap().invoice, world.back_up_disk(B));
     pay_invoice(&mut world, &[A, B], &invoice, None);
     wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+    world.discard_disk_tokens(B);
     world.resume_from_backup(B, index, 0);
     assert_eq!(world.coverage.get_count(Situation::MemorySnapshot), 1);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
@@ -127,6 +131,7 @@ fn cancellation_that_was_lost_in_a_power_loss_is_withdrawn() {
     wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
 
     world.inject_fault(A, Kill, 20_000);
+    world.discard_disk_tokens(B);
     world.roll_back_disk(B, 0);
     world.run_for(1000);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
@@ -147,6 +152,7 @@ fn add_that_was_forwarded_after_a_memory_snapshot_is_not_refused() {
     send_held_payment(&mut world, &[A, B, C], 3000);
     assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs.len(), 1);
     world.inject_fault(C, Kill, 5000);
+    world.discard_disk_tokens(B);
     world.resume_from_backup(B, index, 0);
     assert_eq!(world.coverage.get_count(Situation::MemorySnapshot), 1);
     world.run_for(10_000);

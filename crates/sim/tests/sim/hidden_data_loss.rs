@@ -292,6 +292,7 @@ fn failure_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed() {
     world.back_up_disk(A);
     world.run_for(20_000);
     world.inject_fault(B, Kill, 2000);
+    world.discard_disk_tokens(A);
     world.roll_back_disk(A, 0);
     world.run_for(1500);
     assert_result(&world, A, payment_hash, PaymentStatus::Failed, "expired");
@@ -313,6 +314,7 @@ fn hold_that_expires_during_a_hidden_rollback_is_settled_by_the_peers_list() {
     send_held_payment(&mut world, &[A, B], 20_000);
     wait_for_tick(&mut world, EXPIRY);
     world.partition_hosts(A, B, 2000);
+    world.discard_disk_tokens(B);
     world.roll_back_disk(B, 0);
     world.run_for(1500);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
@@ -330,6 +332,7 @@ fn registration_during_a_hidden_rollback_becomes_unknown_once_that_is_revealed()
     cancel_invoice(&mut world, B, invoice.payment_hash);
     world.run_for(1000);
     world.partition_hosts(A, B, 30_000);
+    world.discard_disk_tokens(B);
     world.roll_back_disk(B, 0);
     world.run_for(20_000);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Settled);
@@ -351,6 +354,7 @@ fn rollback_of_a_stale_disk_extends_the_lost_period() {
     let invoice = send_held_payment(&mut world, &[A, B, C], 0);
     world.run_for(1000);
     world.inject_fault(C, Kill, 10_000);
+    world.discard_disk_tokens(A);
     world.roll_back_disk(A, 0);
     world.run_for(1000);
     pay_with_retries(&mut world, A, &invoice).unwrap();

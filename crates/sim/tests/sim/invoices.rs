@@ -143,6 +143,8 @@ fn accepted_invoice_shows_when_its_htlc_was_detached() {
     world.run_for(900);
     assert_eq!(get_view(&world).detached_at_ms, None);
     world.inject_fault(A, Kill, 60_000);
+    // A would pay if B's fulfill preceded the registry's answer.
+    world.partition_hosts(A, B, 61_000);
     [B, C].into_iter().for_each(|node| world.partition_hosts(node, LEDGER, 20_000));
     world.run_for(40_000);
     let view = get_view(&world);

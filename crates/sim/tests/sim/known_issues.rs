@@ -121,15 +121,16 @@ fn unpaid_invoice_does_not_stay_accepted() {
 
 #[test]
 #[should_panic(expected = "K25:")]
-fn paid_invoice_is_not_cancelled_after_a_hidden_rollback() {
+fn paid_invoice_is_not_cancelled_after_a_rollback_of_a_period_without_the_ledger() {
     let mut world = start_line();
     let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
     world.back_up_disk(B);
+    world.partition_hosts(B, LEDGER, 10_000);
     pay_invoice(&mut world, &[A, B], &invoice, None);
     world.run_for(10_000);
     assert_gain(&world, B, 1);
     world.inject_fault(A, Kill, 20_000);
-    restore_disk(&mut world, B, Restore::HiddenRollback, 0);
+    world.roll_back_disk(B, 0);
     // The first request may only renew the lease.
     for delay_ms in [1000, 5] {
         world.run_for(delay_ms);

@@ -8,6 +8,7 @@ mod clocks;
 mod data_loss;
 mod data_loss_claims;
 mod decoders;
+mod disk_tokens;
 mod forked_backups;
 mod hidden_data_loss;
 mod invoices;

@@ -59,6 +59,8 @@ fn policy_follows_the_queued_one_of_an_earlier_process() {
         set_policy(&mut world, B, 1);
         set_policy(&mut world, A, 1);
         world.inject_fault(A, action, 0);
+        // The simulated ledger notices the end of a lease only at a request or a tick.
+        world.schedule_action(500, |world| _ = world.execute_command(B, |switch| switch.request_heartbeat()));
         world.run_for(1000);
         set_policy(&mut world, A, 0);
         assert_final_policy(&mut world, 0);

@@ -12,9 +12,10 @@ use crate::support::*;
 
 type Schedule = fn() -> World;
 
-pub const RARE_SITUATIONS: [(Situation, Schedule); 5] = [
+pub const RARE_SITUATIONS: [(Situation, Schedule); 6] = [
     (Situation::SupersededUpdate, pay_through_superseded_process),
-    (Situation::UnfundedLateSettle, settle_late_without_funds),
+    (Situation::UnfundedLateSettle, || settle_late_without_funds(0)),
+    (Situation::Carrier, || settle_late_without_funds(10)),
     (Situation::StalePayout, close_with_stale_evidence),
     (Situation::Refund, close_with_stale_evidence),
     (Situation::ReplayedOnion, replay_onion),
@@ -41,14 +42,15 @@ fn pay_through_superseded_process() -> World {
     world
 }
 
-/// B has detached its outgoing HTLC when A returns with the settle. Its account is empty, and its channel takes no carrier.
-fn settle_late_without_funds() -> World {
+/// B has detached its outgoing HTLC when A returns with the settle. Its account is empty, and its channel has
+/// `max_htlc_count` slots for a carrier.
+fn settle_late_without_funds(max_htlc_count: u16) -> World {
     let mut world = start_network(&[[A, B], [B, C]], |config| {
         (config.switch.max_stall_ticks, config.unfunded_nodes) = (Some(60), vec![B]);
     });
     world.allow_long_outages();
     let payment_hash = send_payment(&mut world, &[A, B, C], Settle, 100);
-    let policy = ChannelPolicy { max_htlc_count: 0, ..ChannelPolicy::default() };
+    let policy = ChannelPolicy { max_htlc_count, ..ChannelPolicy::default() };
     world.execute_command(B, |switch| switch.set_channel_policy(BC, policy)).unwrap().unwrap();
     wait_for_decision(&mut world, A, payment_hash);
     [B, C].into_iter().for_each(|node| world.inject_fault(node, Kill, 10_000));

@@ -50,7 +50,7 @@ pub enum Restore {
     Backup,
     /// The whole machine is rolled back, and the ledger reveals that because the node has restarted since the backup.
     RollbackAcrossRestart,
-    /// The whole machine is rolled back, and only a peer or a close can reveal that.
+    /// The whole machine is rolled back before the ledger has a newer token of its disk, so only a peer or a close can reveal that.
     HiddenRollback,
 }
 
@@ -347,7 +347,10 @@ pub fn restore_disk(world: &mut World, node: NodeIndex, restore: Restore, outage
             wait_until(world, |world| is_synced(world, node));
             world.roll_back_disk(node, outage_ms);
         }
-        Restore::HiddenRollback => world.roll_back_disk(node, outage_ms),
+        Restore::HiddenRollback => {
+            world.discard_disk_tokens(node);
+            world.roll_back_disk(node, outage_ms);
+        }
     }
 }
 

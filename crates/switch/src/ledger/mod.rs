@@ -1,12 +1,14 @@
 //! The node's session with the ledger.
 
 mod checkpoint;
+mod disk_token;
 mod ownership;
 mod received_settles;
 mod session;
 mod submissions;
 
 pub(crate) use checkpoint::{LedgerCheckpoint, SignedCheckpoint};
+pub(crate) use disk_token::DiskTokenExchange;
 pub(crate) use ownership::{NodeOwnership, OwnershipRecord};
 pub(crate) use received_settles::{ReceivedSettles, ReceivedSettlesRecord};
 pub(crate) use session::{LedgerSession, MAX_HEARTBEAT_AGE_TICKS};

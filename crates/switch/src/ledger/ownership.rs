@@ -9,6 +9,8 @@ use sablewire_proto::{
     proof::Signed,
 };
 
+use super::DiskTokenExchange;
+
 /// Stands for the last processes of a disk with a long list, while none of them has asked for a grant.
 const UNLISTED_INSTANCE: (InstanceId, bool) = (InstanceId(0), false);
 
@@ -30,6 +32,7 @@ pub(crate) struct NodeOwnership {
     ended_instance_id: Option<InstanceId>,
     was_granted: bool,
     pub disk_claim: DiskClaim,
+    pub disk_tokens: DiskTokenExchange,
     /// Not stored, because the ledger lists them before any session starts.
     peer_grants: foldhash::HashMap<NodeId, Signed<NodeGrant>>,
 }
@@ -99,7 +102,17 @@ impl NodeOwnership {
         let Self { instance_id, ended_instance_id, was_granted, .. } = *self;
         let disk_claim =
             if is_disk_stale && self.disk_claim == DiskClaim::Current { DiskClaim::Stale } else { self.disk_claim };
-        Acquisition { instance_id, was_granted, predecessors, ended_instance_id, newest_grant, address, disk_claim }
+        let disk_tokens = self.disk_tokens.get_pair();
+        Acquisition {
+            instance_id,
+            was_granted,
+            predecessors,
+            ended_instance_id,
+            newest_grant,
+            address,
+            disk_claim,
+            disk_tokens,
+        }
     }
 
     /// Handles the ledger's grant to this process. Returns whether a process of another disk has had one in between.
@@ -140,7 +153,7 @@ impl NodeOwnership {
     }
 
     pub fn has_changes(&self) -> bool {
-        self.is_changed
+        self.is_changed || self.disk_tokens.has_changes()
     }
 
     pub fn take_change(&mut self) -> Option<&OwnershipRecord> {

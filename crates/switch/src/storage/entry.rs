@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Reputation;
 use sablewire_api::ForwardEvent;
-use sablewire_proto::{Msat, NodeId, Preimage, Scid, Tick, Timestamp, proof::SettledHtlc};
+use sablewire_proto::{Msat, NodeId, Preimage, Scid, Tick, Timestamp, ledger::DiskTokenPair, proof::SettledHtlc};
 
 use crate::{
     accounting::TotalsRecord,
@@ -105,4 +105,5 @@ pub(crate) enum Entry<'a> {
         payment_index: u64,
         expiry: Tick,
     },
+    DiskTokens(DiskTokenPair),
 }

@@ -266,6 +266,7 @@ impl State {
         self.own_settles.iter().for_each(|(key, settle)| write(Entry::OwnSettle(*key, Some(Borrowed(settle)))));
         payments.paid_invoices().iter().for_each(|invoice| write(Entry::PaidInvoice(*invoice)));
         write(Entry::Ownership(Borrowed(self.ownership.record())));
+        write(Entry::DiskTokens(self.ownership.disk_tokens.get_pair()));
         if let Some(statement) = self.ledger_checkpoint.get_statement() {
             write(Entry::LedgerCheckpoint(Borrowed(statement)));
         }
@@ -306,6 +307,7 @@ impl State {
             write(Entry::OwnSettle(key, self.own_settles.get(key).map(Borrowed)));
         }
         self.ownership.take_change().into_iter().for_each(|record| write(Entry::Ownership(Borrowed(record))));
+        self.ownership.disk_tokens.take_change().into_iter().for_each(|pair| write(Entry::DiskTokens(pair)));
         if let Some(statement) = self.ledger_checkpoint.take_change() {
             write(Entry::LedgerCheckpoint(Borrowed(statement)));
         }
@@ -394,6 +396,7 @@ impl State {
             }
             Entry::Rollback(scid) => self.recovery.restore_rollback(scid),
             Entry::Ownership(record) => self.ownership.restore_record(record.into_owned()),
+            Entry::DiskTokens(pair) => self.ownership.disk_tokens.restore_pair(pair),
             Entry::LedgerCheckpoint(statement) => self.ledger_checkpoint.set_statement(&statement, false),
             Entry::ReceivedSettles(record) => self.received_settles.restore_record(record),
         }

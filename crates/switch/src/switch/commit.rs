@@ -87,15 +87,17 @@ impl Switch {
             return Commit { record, sequence: self.context.outbox.next_sequence() };
         }
 
-        let outbox = &mut self.context.outbox;
         let is_due = self.commit_deadline.is_some_and(|deadline| deadline <= now);
-        if is_forced || is_due || outbox.is_commit_required() || !self.state.has_changes() {
+        if is_forced || is_due || self.context.outbox.is_commit_required() || !self.state.has_changes() {
+            if self.state.has_changes() {
+                self.state.ownership.disk_tokens.replace_token(&mut self.context);
+            }
             let record = self.state.take_record(now);
             self.commit_deadline = None;
-            Commit { sequence: outbox.end_commit(record.is_some()), record }
+            Commit { sequence: self.context.outbox.end_commit(record.is_some()), record }
         } else {
             self.commit_deadline.get_or_insert(now.add_ms(MAX_COMMIT_DELAY_MS));
-            Commit { record: None, sequence: outbox.next_sequence() }
+            Commit { record: None, sequence: self.context.outbox.next_sequence() }
         }
     }
 

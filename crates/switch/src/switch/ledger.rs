@@ -13,7 +13,7 @@ use sablewire_proto::{
 };
 use sablewire_routing::{Graph, Router};
 
-use super::Switch;
+use super::{ExitReason, Switch};
 use crate::{
     circuit::{HtlcKey, HtlcRef, RegistryProgress, Source},
     clock::NodeTime,
@@ -37,6 +37,7 @@ impl Switch {
 
     pub fn handle_ledger_disconnected(&mut self) {
         self.ledger.handle_disconnected(&mut self.context);
+        self.state.ownership.disk_tokens.handle_disconnected();
         // A return to a memory snapshot resets the ledger connection, even if the wall clock does not step.
         self.state.circuits.mark_fulfills_unknown();
         self.submissions.set_connected(&mut self.context, false);
@@ -157,7 +158,12 @@ impl Switch {
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
         // An unrequested heartbeat has an unknown age, so it only shows that the clock needs correcting.
         let Some(requested_at) = heartbeat.requested_at else { return self.request_heartbeat() };
+        if !self.get_disk_tokens().matches_token(heartbeat.disk_token) {
+            self.exit_reason = Some(ExitReason::MissingDiskToken);
+            return;
+        }
         let Self { context, state, ledger, .. } = self;
+        state.ownership.disk_tokens.handle_heartbeat(context, heartbeat.disk_token);
         let was_synced = ledger.is_ready() && ledger.has_recent_heartbeat(context.now());
         ledger.handle_heartbeat(context, heartbeat, NodeTime(requested_at.0));
         if state.tick_ms() != Some(context.ticks.tick_ms) {

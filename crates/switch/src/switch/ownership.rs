@@ -2,7 +2,7 @@
 
 use sablewire_proto::{
     InstanceId, NodeId, Scid,
-    ledger::{DiskClaim, NodeGrant, Ownership},
+    ledger::{DiskClaim, DiskTokenPair, NodeGrant, Ownership},
     proof::Signed,
 };
 
@@ -18,6 +18,9 @@ pub enum ExitReason {
     /// The driver starts a new process, which finds its disk stale.
     #[error("channel {0} has a signature of this node that its memory lacks, as after a return to a snapshot")]
     Rollback(Scid),
+    /// The driver starts a new process, which the ledger refuses or finds stale.
+    #[error("the ledger has seen a write that this process lacks, as after a return to a snapshot or beside a clone")]
+    MissingDiskToken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +45,15 @@ impl Switch {
 
     pub fn get_instance_id(&self) -> InstanceId {
         self.state.ownership.instance_id()
+    }
+
+    pub fn get_disk_tokens(&self) -> DiskTokenPair {
+        self.state.ownership.disk_tokens.get_pair()
+    }
+
+    /// Returns whether the ledger has just shown that the disk lacks a write. Its grant or refusal is the next event.
+    pub fn is_disk_token_missing(&self) -> bool {
+        self.state.ownership.disk_tokens.missing_token.is_some()
     }
 
     pub fn get_exit_reason(&self) -> Option<ExitReason> {
@@ -81,13 +93,24 @@ impl Switch {
                 if let DiskClaim::Takeover(_) = std::mem::take(&mut self.state.ownership.disk_claim) {
                     self.start_takeover_grace();
                 }
-                if self.state.ownership.record_grant(grant) {
+                // The first process after a known loss expects to lack the token of its lost period.
+                let has_missed_write = self.state.ownership.disk_tokens.handle_grant()
+                    && grant.body.incarnation > self.state.recovery.get_first_new_incarnation();
+                let has_missed_grant = self.state.ownership.record_grant(grant);
+                if has_missed_grant || has_missed_write {
                     // An unconfirmed disk has withdrawn them before, so its pending policies are newer than the loss.
                     if !self.is_disk_unconfirmed() {
                         self.withdraw_policies();
                     }
-                    self.report_stale_disk("another process has run this node since".into());
+                    let evidence = if has_missed_grant {
+                        "another process has run this node since"
+                    } else {
+                        "the ledger has seen a later write"
+                    };
+                    self.report_stale_disk(evidence.into());
                     self.withdraw_statements();
+                }
+                if has_missed_grant {
                     self.withdraw_acceptances();
                 }
                 self.state.recovery.take_last_results();
@@ -95,6 +118,8 @@ impl Switch {
                 self.submissions.set_connected(&mut self.context, true);
             }
             Ownership::Contested => {}
+            Ownership::StaleDisk(token) => self.state.ownership.disk_tokens.missing_token = Some(token),
+            Ownership::StaleProcess => self.exit_reason = Some(ExitReason::MissingDiskToken),
             Ownership::Refused => self.exit_reason = Some(ExitReason::Superseded),
         }
     }

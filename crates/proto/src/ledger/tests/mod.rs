@@ -1,6 +1,7 @@
 mod channel_rules;
 mod closes;
 mod congestion;
+mod disk_tokens;
 mod migration;
 mod node_ownership;
 mod payouts;

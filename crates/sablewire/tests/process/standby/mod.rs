@@ -10,3 +10,4 @@ mod revocation;
 mod settings;
 mod support;
 mod takeovers;
+mod volume_snapshots;
