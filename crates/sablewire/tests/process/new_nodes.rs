@@ -1,9 +1,11 @@
 //! A node that starts with an empty disk for the first time has lost nothing.
 
+use std::fs;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::{network::*, testbed::*};
+use crate::{network::*, ownership::ledger_control::kill_ledger, testbed::*};
 
 #[test]
 fn invoice_from_before_the_first_grant_survives_a_restart() {
@@ -38,4 +40,20 @@ fn absent_opener_makes_no_failure_unknown() {
         assert_eq!(payer.get("/v1/getinfo")["is_stale"], false);
         payer.restart();
     }
+}
+
+#[test]
+fn copy_of_an_empty_replacement_directory_denies_no_invoice() {
+    let (mut testbed, [mut node]) = Testbed::create_chain(["node"]);
+    let path = format!("/v1/invoices/{}", node.create_invoice().payment_hash);
+    kill_ledger(&mut testbed);
+    node.delete_data();
+    node.restart();
+    node.kill_process();
+    let original_directory = node.directory.join("original");
+    fs::rename(&node.config.data_directory, &original_directory).unwrap();
+    copy_directory(&original_directory, &node.config.data_directory);
+    node.restart();
+    let (status, body) = node.send_request(&node.derive_admin_token(0), "GET", &path, "");
+    assert_eq!(status, 503, "{body}");
 }

@@ -11,7 +11,13 @@ use crate::{
 impl Switch {
     /// Returns whether the disk started empty, and no process of it has had a grant. Another member may then have the node.
     pub fn is_awaiting_first_grant(&self) -> bool {
-        self.get_disk_incarnation() == 0 && self.is_disk_unconfirmed() && self.state.recovery.record().may_be_new_node
+        // A copy of that disk is stale, which clears `may_be_new_node`.
+        let has_no_records = self.state.invoices.history().next_index() == 0
+            && self.state.payments.history().next_index() == 0
+            && self.next_forward_index() == 0;
+        self.get_disk_incarnation() == 0
+            && self.is_disk_unconfirmed()
+            && (self.state.recovery.record().may_be_new_node || has_no_records)
     }
 
     pub(super) fn start_takeover_grace(&mut self) {
