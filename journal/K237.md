@@ -13,4 +13,11 @@ these keys, as in `seed_file`.
 
 **Cost.** These paths cannot contain a line break.
 
-**Remains.** One line of base64 without a PEM header is quoted up to its last `/`.
+## A key without its PEM header
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** One line of base64 was quoted up to its last `/`.
+- **Cause:** Only the last component of a path was redacted.
+- **Fix:** Everything after the last directory that exists is redacted as one value.
+- **Test:** The case `base64.toml` of the same test. It fails without the fix.
+- **Cost:** An error does not show a mistyped path whose missing part has 64 bytes or more.

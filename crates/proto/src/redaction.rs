@@ -13,9 +13,11 @@ pub fn redact_value(value: &str) -> String {
     if value.len() < MIN_SECRET_LENGTH { value.to_owned() } else { format!("<{} bytes>", value.len()) }
 }
 
-/// For a path that may be the content of a secret file instead of its name.
+/// For a path that may be the content of a secret file instead of its name. Base64 contains `/`, so only a directory that
+/// exists is known to be no part of a secret.
 pub fn redact_path(path: &Path) -> PathBuf {
-    path.file_name().map_or_else(|| path.to_owned(), |name| path.with_file_name(redact_value(&name.to_string_lossy())))
+    let directory = path.ancestors().skip(1).find(|directory| directory.is_dir()).unwrap_or(Path::new(""));
+    directory.join(redact_value(&path.strip_prefix(directory).unwrap_or(path).to_string_lossy()))
 }
 
 /// Describes the error with `span` and `message` in `text`. The parser's own description quotes the whole line.

@@ -80,6 +80,7 @@ fn errors_quote_no_secret_in_the_wrong_file_or_field() {
             text.replace("# tls", "tls").replace("tls.key", &format!("-----BEGIN PRIVATE KEY-----\\n{token}/a")),
         ),
         ("key.toml", text.replace("# tls", "tls").replace("tls.key", token)),
+        ("base64.toml", text.replace("# tls", "tls").replace("tls.key", &format!("{0}/{0}+", &token[..31]))),
         ("graph.toml", format!("graph_file = {token:?}\n{text}")),
     ] {
         fs::write(path.join(name), content).unwrap();
@@ -95,6 +96,7 @@ fn errors_quote_no_secret_in_the_wrong_file_or_field() {
         (&["node", "tls.toml"], "joined.key: the file is not valid PEM"),
         (&["node", "pem.toml"], "api.tls.key_file"),
         (&["node", "key.toml"], "api.tls.key_file"),
+        (&["node", "base64.toml"], "api.tls.key_file"),
         (&["node", "graph.toml"], "graph_file"),
         (&["getinfo", "--token-file", token], "cannot read the token file"),
     ] {
