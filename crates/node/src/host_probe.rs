@@ -3,14 +3,14 @@
 use std::{
     io,
     path::{Path, PathBuf},
+    thread,
     time::Duration,
 };
 
 use sablewire_host::HostClient;
 use sablewire_store::shared::TailServer;
 use tokio::{
-    sync::watch,
-    task,
+    sync::{oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -21,7 +21,10 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 pub async fn probe_host_daemon(directory: &Path) -> io::Result<()> {
     use io::ErrorKind::*;
     let client = HostClient { directory: directory.to_owned(), connect_timeout: Duration::ZERO };
-    match timeout(RESPONSE_TIMEOUT, task::spawn_blocking(move || client.get_server_id())).await?? {
+    // A runtime waits for its blocking tasks when it is dropped, which would delay the exit of the process.
+    let (sender, receiver) = oneshot::channel();
+    thread::Builder::new().name("host-probe".into()).spawn(move || sender.send(client.get_server_id()))?;
+    match timeout(RESPONSE_TIMEOUT, receiver).await?.map_err(io::Error::other)? {
         // The daemon closes the connection of a user with too many requests.
         Err(error) if !matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe) => Err(error),
         _ => Ok(()),

@@ -115,6 +115,20 @@ fn primary_hands_over_when_its_host_daemon_ends() {
 }
 
 #[test]
+fn signal_ends_a_member_that_waits_for_a_paused_host_daemon() {
+    let (_testbed, [mut member]) = Testbed::create(["node"]);
+    let host = start_host_daemon(&mut member);
+    kill_process(Pid::from_child(&host.child), Signal::STOP).unwrap();
+    member.spawn_process(&["node", "--standby"]);
+    let process = member.process.as_mut().unwrap();
+    wait_until("the member waits", || process.read_log().contains("waiting for the host daemon"));
+    let start_time = std::time::Instant::now();
+    kill_process(Pid::from_child(&process.child), Signal::TERM).unwrap();
+    process.child.wait().unwrap();
+    assert!(start_time.elapsed().as_secs() < 7, "{:?}", start_time.elapsed());
+}
+
+#[test]
 fn primary_that_hands_over_stops_cleanly() {
     let (mut chain, _host) = start_chain_with_hosted_primary();
     chain.primary.stop_process();
