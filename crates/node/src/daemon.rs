@@ -108,7 +108,7 @@ impl Daemon {
         let clock = driver_runtime.block_on(async { Clock::new() })?;
         let keyring = Arc::new(Keys::from_seed(&seed));
         let pair = Pair::open(&config, Arc::clone(&keyring), is_standby)?;
-        let tokens = TokenStore::new(seed, config_path.clone(), config.data_directory.clone());
+        let tokens = TokenStore::new(seed, config_path.clone(), &config);
         let mut reloader = Box::new(Reloader::new(config_path, config, Arc::clone(&tokens), tls, logger, hangups));
         // A member opens its WAL again at each change of its role, which an outage of the host daemon can cause.
         let host_directory = reloader.effective.config.host_directory.clone().filter(|_| pair.is_member());

@@ -29,6 +29,8 @@ pub struct Reloader {
     pub hangups: Signal,
     /// As of the start or the last reload.
     pub tls: Option<ServerIdentity>,
+    /// The standby's connection to the primary has carried no settings yet.
+    pub is_connection_new: bool,
     config_path: PathBuf,
     logger: Logger,
     /// Whether the settings in effect are the node's, whichever member is or becomes the primary.
@@ -65,6 +67,7 @@ impl Reloader {
             tokens,
             hangups,
             tls,
+            is_connection_new: true,
             config_path,
             logger,
             are_settings_shared: watch::Sender::new(false),
@@ -116,7 +119,9 @@ impl Reloader {
                 if let Some(commit) = commit {
                     commit.await.ok()?;
                 }
-                tokens.wait_for_ledger(generation).await;
+                if generation > 0 {
+                    tokens.wait_for_ledger().await;
+                }
                 are_settings_shared.wait_for(|is_shared| *is_shared).await.ok()?;
                 tracing::info!(?changed_keys, "configuration reloaded");
                 Some(())
@@ -154,8 +159,10 @@ impl Reloader {
     /// Stores the primary's settings at the standby, and returns the reply. Without a `new_message`, the last one applies.
     pub fn follow_settings(&mut self, new_message: Option<SettingsMessage>) -> anyhow::Result<Option<SettingsReply>> {
         let get_revision_id = |message: &Option<SettingsMessage>| message.as_ref().map(|message| message.revision_id);
+        if let Some(message) = &new_message {
+            self.tokens.adopt_generation(message.token_generation, std::mem::take(&mut self.is_connection_new));
+        }
         let message = new_message.or_else(|| self.primary_message.clone());
-        message.iter().for_each(|message| self.tokens.adopt_generation(message.token_generation));
         let is_new_revision = get_revision_id(&message) != get_revision_id(&self.primary_message);
         let edits = self.effective.follow_settings(message.as_ref(), is_new_revision)?;
         self.primary_message = message;
@@ -166,7 +173,7 @@ impl Reloader {
 
     /// Returns whether the settings have changed.
     fn handle_standby_reply(&mut self, reply: &SettingsReply) -> bool {
-        self.tokens.adopt_generation(reply.token_generation);
+        self.tokens.adopt_generation(reply.token_generation, false);
         match self.effective.apply_standby_edits(reply) {
             Ok(changed_keys) if changed_keys.is_empty() => return false,
             Ok(changed_keys) => tracing::info!(?changed_keys, "applied the edits of the standby's configuration file"),

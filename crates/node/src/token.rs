@@ -63,6 +63,22 @@ pub(crate) fn raise_generation(data_directory: &Path, token_generation: u32) -> 
     Ok(token_generation.max(stored_generation))
 }
 
+fn get_generation_marker_path(seed_file: &Path) -> PathBuf {
+    let mut path = seed_file.as_os_str().to_owned();
+    path.push(".token-generation");
+    path.into()
+}
+
+/// Stores the configuration file's `api.token_generation` beside `seed_file`, where it shows a raise after a loss of the data
+/// directory.
+pub fn write_generation_marker(seed_file: &Path, configured_generation: u32) -> io::Result<()> {
+    replace_private_file(&get_generation_marker_path(seed_file), &encode_frame(&configured_generation))
+}
+
+pub(crate) fn read_generation_marker(seed_file: &Path) -> Option<u32> {
+    read_frame(&mut File::open(get_generation_marker_path(seed_file)).ok()?).ok()
+}
+
 /// Writes each token to its file in `data_directory`.
 pub(crate) fn write_token_files(seed: &Seed, token_generation: u32, data_directory: &Path) -> anyhow::Result<()> {
     Scope::ALL.into_iter().try_for_each(|scope| {

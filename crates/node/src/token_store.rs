@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     config::NodeConfig,
     frame::{encode_frame, read_frame},
-    token::{self, Scope, TokenVerifier},
+    token::{self, Scope, TokenVerifier, read_generation_marker, write_generation_marker},
 };
 
 const RECORD_FILE_NAME: &str = "token-state";
@@ -40,6 +40,8 @@ struct TokenRecord {
     configured_generation: u32,
     /// False from a start with a data directory that may lack a revocation, until the ledger has answered.
     is_confirmed: bool,
+    /// A raise has taken a generation that the node may have used already, in a revocation that this member has missed.
+    is_raise_pending: bool,
 }
 
 struct TokenState {
@@ -48,6 +50,8 @@ struct TokenState {
     record: TokenRecord,
     /// As of the newest connection to the ledger.
     ledger_generation: u32,
+    /// The newest connection to the ledger has not named a generation yet.
+    is_ledger_connection_new: bool,
     confirmation_deadline: Instant,
 }
 
@@ -55,6 +59,7 @@ pub struct TokenStore {
     seed: Seed,
     config_path: PathBuf,
     data_directory: PathBuf,
+    seed_file: PathBuf,
     state: watch::Sender<TokenState>,
     /// The content of the record's file. Each update holds this lock.
     stored_record: Mutex<Option<TokenRecord>>,
@@ -62,15 +67,17 @@ pub struct TokenStore {
 
 impl TokenStore {
     /// Call [`Self::issue_tokens`] before the first request.
-    pub fn new(seed: Seed, config_path: PathBuf, data_directory: PathBuf) -> Arc<Self> {
+    pub fn new(seed: Seed, config_path: PathBuf, config: &NodeConfig) -> Arc<Self> {
         let state = watch::Sender::new(TokenState {
             generation: 0,
             verifier: TokenVerifier::new(&seed, 0),
-            record: TokenRecord { configured_generation: 0, is_confirmed: false },
+            record: TokenRecord { configured_generation: 0, is_confirmed: false, is_raise_pending: false },
             ledger_generation: 0,
+            is_ledger_connection_new: true,
             confirmation_deadline: Instant::now(),
         });
-        Arc::new(Self { seed, config_path, data_directory, state, stored_record: Mutex::default() })
+        let (data_directory, seed_file) = (config.data_directory.clone(), config.seed_file.clone());
+        Arc::new(Self { seed, config_path, data_directory, seed_file, state, stored_record: Mutex::default() })
     }
 
     /// Reads and writes the data directory, which this process must have locked.
@@ -81,7 +88,15 @@ impl TokenStore {
         self.state.send_modify(|state| state.confirmation_deadline = Instant::now() + CONFIRMATION_TIMEOUT);
         self.update_state(|generation, record| {
             *generation = token::read_generation(&self.data_directory).max(*generation);
-            *record = stored_record.unwrap_or(TokenRecord { configured_generation, is_confirmed: true });
+            let marked_generation =
+                read_generation_marker(&self.seed_file).map(|marked| marked.min(configured_generation));
+            *record = stored_record.unwrap_or(TokenRecord {
+                configured_generation,
+                is_confirmed: true,
+                is_raise_pending: false,
+            });
+            let previous_generation = stored_record.map(|record| record.configured_generation).max(marked_generation);
+            record.configured_generation = previous_generation.unwrap_or(configured_generation);
             record.is_confirmed &= is_disk_current;
             apply_configured_generation(generation, record, configured_generation);
         })?;
@@ -120,8 +135,16 @@ impl TokenStore {
         self.update_state(|generation, record| apply_configured_generation(generation, record, configured_generation))
     }
 
-    /// Applies a revocation of which the other member or the ledger has told this process.
-    pub fn adopt_generation(&self, new_generation: u32) {
+    /// Applies the generation that the other member or the ledger has named. `is_first_report` says that it is the first on its
+    /// connection, and so no answer to a raise of this process.
+    pub fn adopt_generation(&self, new_generation: u32, is_first_report: bool) {
+        let TokenState { generation, record, .. } = *self.state.borrow();
+        if record.is_raise_pending && (is_first_report || new_generation >= generation) {
+            log_failure(self.update_state(|generation, record| {
+                *generation = new_generation.saturating_add(is_first_report.into()).max(*generation);
+                record.is_raise_pending = false;
+            }));
+        }
         if new_generation <= self.get_generation() {
             return;
         }
@@ -137,13 +160,15 @@ impl TokenStore {
     /// Call it before anything else handles `event`. Returns a request for the same connection.
     pub fn observe_ledger_event(&self, event: &ClientEvent) -> Option<LedgerRequest> {
         match event {
-            ClientEvent::Connected => self.state.send_modify(|state| state.ledger_generation = 0),
-            ClientEvent::Event(LedgerEvent::TokenGeneration(generation)) => {
-                self.adopt_generation(*generation);
-                self.state.send_modify(|state| state.ledger_generation = *generation);
+            ClientEvent::Connected => {
+                self.state.send_modify(|state| (state.ledger_generation, state.is_ledger_connection_new) = (0, true))
             }
+            ClientEvent::Event(LedgerEvent::TokenGeneration(generation)) => self.adopt_ledger_generation(*generation),
             // A positive generation precedes these.
             ClientEvent::Event(LedgerEvent::Ownership(_) | LedgerEvent::Standby(_) | LedgerEvent::Heartbeat(_)) => {
+                if self.state.borrow().is_ledger_connection_new {
+                    self.adopt_ledger_generation(0);
+                }
                 if !self.is_confirmed() {
                     log_failure(self.update_state(|_, record| record.is_confirmed = true));
                 }
@@ -152,6 +177,12 @@ impl TokenStore {
             _ => {}
         }
         None
+    }
+
+    fn adopt_ledger_generation(&self, generation: u32) {
+        let is_first_report = self.state.borrow().is_ledger_connection_new;
+        self.adopt_generation(generation, is_first_report);
+        self.state.send_modify(|state| (state.ledger_generation, state.is_ledger_connection_new) = (generation, false));
     }
 
     /// Returns `None` if the ledger has the current generation.
@@ -165,9 +196,9 @@ impl TokenStore {
         self.wait_for_state(|state| state.generation > generation).await;
     }
 
-    /// Returns once the ledger has stored `generation`.
-    pub async fn wait_for_ledger(&self, generation: u32) {
-        self.wait_for_state(|state| state.ledger_generation >= generation).await;
+    /// Returns once the ledger has stored the current generation.
+    pub async fn wait_for_ledger(&self) {
+        self.wait_for_state(|state| state.ledger_generation >= state.generation).await;
     }
 
     /// Returns once [`Self::is_confirmed`], or `CONFIRMATION_TIMEOUT` after the start.
@@ -194,6 +225,10 @@ impl TokenStore {
                 replace_private_file(&path, &encode_frame(&record)).with_context(describe_directory)?;
                 *stored_record = Some(record);
             }
+            if read_generation_marker(&self.seed_file) != Some(record.configured_generation) {
+                // The directory of `seed_file` may be read-only.
+                _ = write_generation_marker(&self.seed_file, record.configured_generation);
+            }
             token::write_token_files(&self.seed, generation, &self.data_directory)
         };
         let (result, verifier) = (write_files(), TokenVerifier::new(&self.seed, generation));
@@ -211,6 +246,7 @@ pub fn has_all_revocations(witness: &Witness) -> bool {
 /// The other member may have used `configured_generation` already, so a raise takes the next unused one.
 fn apply_configured_generation(generation: &mut u32, record: &mut TokenRecord, configured_generation: u32) {
     let is_raised = configured_generation > record.configured_generation;
+    record.is_raise_pending |= is_raised;
     record.configured_generation = record.configured_generation.max(configured_generation);
     *generation = generation.saturating_add(is_raised.into()).max(record.configured_generation);
 }

@@ -23,11 +23,11 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 fn create_api(directory: &Path, driver: DriverHandle) -> Api {
     let (seed, ledger) = ([1; 32], LedgerEndpoint { network_id: NodeId([2; 32]), addresses: Vec::new() });
     let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
-    config.data_directory = directory.to_owned();
+    (config.data_directory, config.seed_file) = (directory.to_owned(), directory.join("seed"));
     std::fs::create_dir_all(crate::get_history_directory(directory)).unwrap();
     let keyring = Arc::new(Keys::from_seed(&seed));
     let pair = crate::standby::Pair::open(&config, Arc::clone(&keyring), false).unwrap();
-    let tokens = TokenStore::new(seed, directory.join("node.toml"), directory.to_owned());
+    let tokens = TokenStore::new(seed, directory.join("node.toml"), &config);
     tokens.issue_tokens(0, true).unwrap();
     Api::new(&config, keyring, tokens, None, driver, pair)
 }

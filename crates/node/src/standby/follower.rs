@@ -324,6 +324,7 @@ impl Standby<'_> {
     }
 
     fn adopt_session(&mut self, session: ReplicaSession) -> anyhow::Result<()> {
+        self.reloader.is_connection_new = true;
         self.session.insert(session).write_and_acknowledge(&mut self.wal)?;
         let is_reachable = *self.pair.is_ledger_reachable.borrow();
         self.report_ledger_status(is_reachable);

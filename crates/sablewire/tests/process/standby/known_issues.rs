@@ -6,21 +6,6 @@ use super::support::PairedChain;
 use crate::reload::reload_config;
 
 #[test]
-#[should_panic(expected = "the raise has revoked nothing")]
-fn raise_at_a_member_that_has_missed_a_revocation_revokes_the_current_tokens() {
-    let mut chain = PairedChain::start_with_long_timeout();
-    chain.standby.stop_process();
-    chain.primary.revoke_tokens(1);
-    chain.standby.set_config_value("api.token_generation", 1);
-    chain.start_standby();
-    assert_eq!(
-        chain.primary.request_transfer(&chain.primary.derive_admin_token(1)),
-        401,
-        "the raise has revoked nothing"
-    );
-}
-
-#[test]
 #[should_panic(expected = "the old edit has replaced the newer value")]
 fn edit_in_a_file_that_was_invalid_does_not_undo_a_newer_value() {
     const KEY: &str = "switch.default_policy.base_fee_msat";

@@ -53,3 +53,23 @@ fn revocation_survives_a_takeover_by_a_standby_that_has_not_received_it() {
     chain.wait_for_takeover();
     assert_eq!(chain.primary.request_transfer(&token), 401);
 }
+
+#[test]
+fn raise_at_a_member_that_has_missed_a_revocation_revokes_the_current_tokens() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    for (generation, is_disk_lost) in [(1, false), (3, true)] {
+        chain.standby.stop_process();
+        if is_disk_lost {
+            chain.standby.delete_data();
+        }
+        chain.primary.revoke_tokens(generation);
+        chain.standby.set_config_value("api.token_generation", generation);
+        chain.start_standby();
+        let token = chain.primary.derive_admin_token(generation);
+        assert_eq!(chain.primary.request_transfer(&token), 401, "the raise has revoked nothing");
+    }
+    // A lost disk without a raise revokes nothing.
+    chain.standby.delete_data();
+    chain.start_standby();
+    assert_eq!(chain.primary.request_transfer(&chain.primary.derive_admin_token(4)), 200);
+}
