@@ -13,7 +13,15 @@ Any other value stays an edit, because the node has not had it.
 
 **Cost.** A read of the configuration file for each new revision or reply.
 
-**Remains.** A file that does not parse at that moment keeps its edit.
+## An invalid file, or a lost link
 
-No fix was attempted for that. When the file parses again, the member cannot tell whether the value preceded the newer one, or was
-written with the correction. `edit_in_a_file_that_was_invalid_does_not_undo_a_newer_value` is its expected-failure test.
+- **Found by:** The model developer of the first fix. A model reviewer proposed the remedy.
+- **Symptom:** The old edit still applied if the file did not parse when the other member changed the key, or if this member
+  missed the intermediate value.
+- **Cause:** An edit was discarded only if it equalled a value that this member had seen.
+- **Fix:** Any edit that awaits a reload conflicts with the other member's change of its key, and is discarded with a warning. While a file
+  is invalid, the member stores the changed keys for its next valid version. Each key has an id of its last change, so a standby
+  also sees one that was reverted in its absence.
+- **Tests:** `edit_in_a_file_that_was_invalid_does_not_undo_a_newer_value` and
+  `edit_of_an_absent_standby_does_not_undo_a_revert_at_the_primary`. Both fail without the fix.
+- **Cost:** A discarded edit that was meant to be the newer one must be made again.

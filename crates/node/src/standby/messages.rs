@@ -87,6 +87,8 @@ pub struct SettingsMessage {
     pub toml: String,
     /// The dotted keys whose values come from edits of the standby, which may not know yet that they apply.
     pub echoed_keys: Vec<String>,
+    /// By dotted key, a random id of a primary's last own edit. It reveals an edit that has been reverted since.
+    pub change_ids: std::collections::BTreeMap<String, u32>,
 }
 
 /// The standby has stored a [`SettingsMessage`]. It repeats this after each reload.

@@ -3,7 +3,11 @@
 //! The node has one value for each such key, which the primary sends to the standby. A member's file changes that value only
 //! by an *edit*: a difference between two versions of that file.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::PathBuf,
+};
 
 use anyhow::Context;
 use sablewire_store::files;
@@ -32,6 +36,12 @@ struct SettingsFile {
     partner_address: Option<String>,
     /// [`EffectiveConfig::deferred_differences`].
     deferred_differences_json: Option<String>,
+    /// [`EffectiveConfig::unchecked_keys`].
+    #[serde(default)]
+    unchecked_keys: BTreeSet<String>,
+    /// [`SettingsMessage::change_ids`].
+    #[serde(default)]
+    change_ids: BTreeMap<String, u32>,
     /// The node's settings.
     inherited: NodeSettings,
     /// The configuration file, without the edits that `inherited` lacks.
@@ -65,6 +75,20 @@ impl NodeSettings {
     }
 }
 
+/// Returns and logs the edits from `old` to `new` of the `keys` that the other member has changed.
+fn list_conflicting_edits(
+    old: &NodeSettings,
+    new: &NodeSettings,
+    keys: &BTreeSet<String>,
+) -> serde_json::Result<Changes> {
+    let mut edits = list_changes(old, new)?;
+    edits.retain(|key, _| keys.contains(key));
+    if !edits.is_empty() {
+        tracing::warn!(keys = ?edits.keys(), "the files of both members have edits of these keys, and the other member's apply");
+    }
+    Ok(edits)
+}
+
 /// The configuration in effect, and its relation to the configuration file.
 #[derive(Clone)]
 pub struct EffectiveConfig {
@@ -85,6 +109,10 @@ pub struct EffectiveConfig {
     /// Another `announced_address` in the stored file, and its `replaced` values that differ from the configuration file. The
     /// first session tells whether this member has changed its address, or has a copy of the primary's data directory.
     deferred_differences: Option<(String, Changes)>,
+    /// The keys that the other member has changed while this one's file was invalid.
+    unchecked_keys: BTreeSet<String>,
+    /// See [`SettingsMessage::change_ids`].
+    change_ids: BTreeMap<String, u32>,
     /// What this process has last written.
     written_file: Option<SettingsFile>,
 }
@@ -100,6 +128,8 @@ impl EffectiveConfig {
             revision_id: rand::random(),
             partner_address: None,
             applied_edits: Changes::new(),
+            unchecked_keys: BTreeSet::new(),
+            change_ids: BTreeMap::new(),
             limit_edits,
             sent_edits,
             deferred_differences,
@@ -111,7 +141,7 @@ impl EffectiveConfig {
     pub fn apply_inherited_settings(&mut self, is_takeover: bool) -> anyhow::Result<()> {
         // A directory that can take over is no copy of the primary's.
         if let Some((_, previous_values)) = self.deferred_differences.take().filter(|_| is_takeover)
-            && let Some(file) = self.read_file()?
+            && let Some(file) = self.read_file(&self.own_settings)?
         {
             self.write_file(file.inherited, apply_changes(&file.replaced, &previous_values)?)?;
         }
@@ -119,6 +149,10 @@ impl EffectiveConfig {
         let keys = Vec::from_iter(list_changes(&self.own_settings, &settings)?.into_keys());
         if !keys.is_empty() {
             tracing::warn!(path = ?self.get_path(), ?keys, "using values of the previous primary");
+        }
+        if let Some(file) = self.read_file(&self.own_settings)? {
+            self.change_ids = file.change_ids;
+            self.renew_change_ids(list_changes(&file.inherited, &settings)?);
         }
         (self.config, self.revision_id) = (self.build_config(settings)?, rand::random());
         Ok(())
@@ -142,13 +176,25 @@ impl EffectiveConfig {
         (self.config, self.own_settings, self.revision_id) = (self.build_config(settings)?, own_settings, revision_id);
         let changes = list_changes(&current, &(&self.config).into())?;
         self.applied_edits.retain(|key, _| !changes.contains_key(key));
+        self.unchecked_keys.clear();
+        self.renew_change_ids(changes);
         Ok(retained_values.into_keys().collect())
+    }
+
+    fn renew_change_ids(&mut self, changes: Changes) {
+        self.change_ids.extend(changes.into_keys().map(|key| (key, rand::random())));
     }
 
     pub fn encode_settings(&self, token_generation: u32) -> SettingsMessage {
         let toml = toml::to_string(&NodeSettings::from(&self.config)).expect("the settings were read from TOML");
         let echoed_keys = self.applied_edits.keys().cloned().collect();
-        SettingsMessage { revision_id: self.revision_id, token_generation, toml, echoed_keys }
+        SettingsMessage {
+            revision_id: self.revision_id,
+            token_generation,
+            toml,
+            echoed_keys,
+            change_ids: self.change_ids.clone(),
+        }
     }
 
     /// Stores the primary's settings. Call it once no standby can take over without them.
@@ -181,8 +227,8 @@ impl EffectiveConfig {
         }
         let settings = apply_changes(&current, &edits)?;
         let changes = list_changes(&current, &settings)?;
-        let own_settings = apply_changes(&self.own_settings, &self.read_redundant_edits(&current, &settings)?)?;
-        (self.config, self.own_settings) = (self.build_config(settings)?, own_settings);
+        self.config = self.build_config(settings)?;
+        self.discard_conflicting_edits(changes.keys().cloned().collect())?;
         self.applied_edits.retain(|key, _| edits.contains_key(key));
         self.applied_edits.extend(changes.clone());
         Ok(changes.into_keys().collect())
@@ -201,7 +247,7 @@ impl EffectiveConfig {
         is_new_revision: bool,
     ) -> anyhow::Result<Changes> {
         // The primary's settings replace a damaged file.
-        let mut stored_file = self.read_file().ok().flatten();
+        let mut stored_file = self.read_file(&self.own_settings).ok().flatten();
         if let (Some(SettingsFile { deferred_differences_json: Some(json), .. }), None) =
             (&stored_file, &self.written_file)
         {
@@ -232,20 +278,31 @@ impl EffectiveConfig {
             self.sent_edits.clear();
         }
         if let Some(file) = &mut stored_file {
+            let mut changed_keys = BTreeSet::new();
             if let Some(message) = message {
                 // These values come from an earlier version of this member's file, whichever process has sent them.
                 let mut echoed_values = list_changes(&file.inherited, &inherited)?;
                 echoed_values.retain(|key, _| message.echoed_keys.contains(key));
                 file.inherited = apply_changes(&file.inherited, &echoed_values)?;
                 file.replaced = apply_changes(&file.replaced, &echoed_values)?;
-                self.update_replaced_values(file, &inherited, is_new_revision)?;
+                if is_new_revision {
+                    let new_ids = message.change_ids.iter().filter(|(key, id)| file.change_ids.get(*key) != Some(id));
+                    changed_keys.extend(new_ids.map(|(key, _)| key.clone()));
+                    changed_keys.extend(list_changes(&file.inherited, &inherited)?.into_keys());
+                }
+                self.update_replaced_values(file, &inherited, is_new_revision.then(|| changed_keys.clone()))?;
             }
+            self.change_ids.clone_from(&file.change_ids);
             edits.extend(list_changes(&file.replaced, &self.own_settings)?);
-            for (key, value) in list_changes(&file.inherited, &inherited)?.iter().filter(|_| is_new_revision) {
+            let values = serde_json::to_value(&inherited)?;
+            for (key, value) in changed_keys.iter().map(|key| (key, get_value(&values, key))) {
                 if edits.remove(key).is_some_and(|own_value| own_value != *value) {
                     tracing::warn!("both members have edited {key}, and the primary's value {value} applies");
                 }
             }
+        }
+        if let Some(message) = message {
+            self.change_ids.clone_from(&message.change_ids);
         }
         let requested = apply_changes(&inherited, &edits)?;
         let lowered_limits = requested.list_lowered_limits(&inherited)?;
@@ -288,22 +345,18 @@ impl EffectiveConfig {
         SettingsReply { revision_id: message.revision_id, token_generation, edits_json }
     }
 
-    /// Adjusts `file.replaced` for the primary's message with `inherited`.
+    /// Adjusts `file.replaced` for the primary's message with `inherited`. Only a new revision has `changed_keys`.
     fn update_replaced_values(
         &mut self,
         file: &mut SettingsFile,
         inherited: &NodeSettings,
-        is_new_revision: bool,
+        changed_keys: Option<BTreeSet<String>>,
     ) -> anyhow::Result<()> {
         if let Some((_, previous_values)) = self.deferred_differences.take() {
             file.replaced = apply_changes(&file.replaced, &previous_values)?;
         }
-        let values = if is_new_revision {
-            let pending_edits = list_changes(&file.replaced, &self.own_settings)?;
-            let mut redundant_edits = self.read_redundant_edits(&file.inherited, inherited)?;
-            redundant_edits.retain(|key, _| !pending_edits.contains_key(key));
-            self.own_settings = apply_changes(&self.own_settings, &redundant_edits)?;
-            redundant_edits
+        let values = if let Some(keys) = changed_keys {
+            self.discard_conflicting_edits(keys)?
         } else {
             // These values come from an earlier version of this member's file, so a difference from them is an edit.
             let mut applied_edits = list_changes(&file.inherited, inherited)?;
@@ -314,19 +367,20 @@ impl EffectiveConfig {
         Ok(())
     }
 
-    /// Returns the edits that await a reload, of keys that the other member has changed from `old` to `new`, if they set one of
-    /// these two values. The node has had that value, so a later reload or restart must not apply it over a newer one.
-    fn read_redundant_edits(&self, old: &NodeSettings, new: &NodeSettings) -> serde_json::Result<Changes> {
+    /// Adds to `own_settings` the edits that await a reload, of the `keys` that the other member has changed, and returns them.
+    /// They are older than that change, so a later reload or restart must not apply them.
+    fn discard_conflicting_edits(&mut self, keys: BTreeSet<String>) -> anyhow::Result<Changes> {
+        self.unchecked_keys.extend(keys);
         let Ok(file_config) = NodeConfig::load(&self.config_path) else { return Ok(Changes::new()) };
-        let node_values = [list_changes(new, old)?, list_changes(old, new)?];
-        let mut edits = list_changes(&self.own_settings, &(&file_config).into())?;
-        edits.retain(|key, value| node_values.iter().any(|values| values.get(key) == Some(&*value)));
+        let keys = std::mem::take(&mut self.unchecked_keys);
+        let edits = list_conflicting_edits(&self.own_settings, &(&file_config).into(), &keys)?;
+        self.own_settings = apply_changes(&self.own_settings, &edits)?;
         Ok(edits)
     }
 
     /// Returns the stored settings with the edits of `file_settings`.
     fn read_inherited_settings(&self, file_settings: &NodeSettings) -> anyhow::Result<NodeSettings> {
-        let Some(SettingsFile { inherited, replaced, partner_address, .. }) = self.read_file()? else {
+        let Some(SettingsFile { inherited, replaced, partner_address, .. }) = self.read_file(file_settings)? else {
             return Ok(file_settings.clone());
         };
         let is_partner = partner_address == Some(self.config.get_announced_address());
@@ -346,13 +400,17 @@ impl EffectiveConfig {
         self.config.data_directory.join(FILE_NAME)
     }
 
-    fn read_file(&self) -> anyhow::Result<Option<SettingsFile>> {
+    /// Returns the stored file. Its `replaced` has those values of `file_settings` that conflict with a change by the other member.
+    fn read_file(&self, file_settings: &NodeSettings) -> anyhow::Result<Option<SettingsFile>> {
         if !self.has_stored_settings() {
             return Ok(None);
         }
         let path = self.get_path();
         let file = fs::read_to_string(&path).and_then(|text| toml::from_str(&text).map_err(io::Error::other));
-        file.map(Some).with_context(|| format!("cannot read {}", path.display()))
+        let mut file: SettingsFile = file.with_context(|| format!("cannot read {}", path.display()))?;
+        let keys = &file.unchecked_keys | &self.unchecked_keys;
+        file.replaced = apply_changes(&file.replaced, &list_conflicting_edits(&file.replaced, file_settings, &keys)?)?;
+        Ok(Some(file))
     }
 
     fn write_file(&mut self, inherited: NodeSettings, replaced: NodeSettings) -> anyhow::Result<()> {
@@ -361,6 +419,8 @@ impl EffectiveConfig {
             announced_address: Some(self.config.get_announced_address()),
             partner_address: self.partner_address.clone(),
             deferred_differences_json,
+            unchecked_keys: self.unchecked_keys.clone(),
+            change_ids: self.change_ids.clone(),
             inherited,
             replaced,
         };

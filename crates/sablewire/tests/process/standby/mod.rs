@@ -3,7 +3,6 @@
 mod commands;
 mod files;
 mod handovers;
-mod known_issues;
 mod membership;
 mod operation;
 mod revocation;

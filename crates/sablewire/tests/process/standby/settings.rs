@@ -11,6 +11,7 @@ use crate::{
 };
 
 const LIMIT_KEY: &str = "switch.max_paid_results_mib";
+const POLICY_KEY: &str = "switch.default_policy.base_fee_msat";
 const OBSERVE_KEY: &str = "switch.admission.observe_only";
 
 impl PairedChain {
@@ -103,7 +104,6 @@ fn reload_is_reported_only_once_the_standby_has_stored_it() {
 
 #[test]
 fn edit_of_both_files_does_not_undo_a_newer_value_at_a_later_reload() {
-    const POLICY_KEY: &str = "switch.default_policy.base_fee_msat";
     let PairedChain { primary, standby, .. } = &mut PairedChain::start_with_long_timeout();
     let assert_newer_value_stays = |member: &mut Node, other_member: &mut Node, fee_msat: i64| {
         other_member.set_config_value(POLICY_KEY, fee_msat);
@@ -116,6 +116,41 @@ fn edit_of_both_files_does_not_undo_a_newer_value_at_a_later_reload() {
     };
     assert_newer_value_stays(primary, standby, 2000);
     assert_newer_value_stays(standby, primary, 3000);
+}
+
+#[test]
+fn edit_in_a_file_that_was_invalid_does_not_undo_a_newer_value() {
+    let PairedChain { primary, standby, .. } = &mut PairedChain::start_with_long_timeout();
+    let assert_newer_value_stays = |member: &mut Node, other_member: &mut Node, fee_msat: i64| {
+        other_member.set_config_value(POLICY_KEY, fee_msat);
+        let path = other_member.directory.join("node.toml");
+        let valid_text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, format!("{valid_text}[")).unwrap();
+        for value in [fee_msat, fee_msat + 1] {
+            member.set_config_value(POLICY_KEY, value);
+            assert!(reload_config(member).contains("configuration reloaded"));
+        }
+        fs::write(path, valid_text).unwrap();
+        assert!(reload_config(other_member).contains("changed_keys=[]"), "the old edit has replaced the newer value");
+        other_member.set_config_value(POLICY_KEY, fee_msat + 2);
+        assert!(reload_config(other_member).contains(&format!("changed_keys=[{POLICY_KEY:?}]")));
+    };
+    assert_newer_value_stays(primary, standby, 2000);
+    assert_newer_value_stays(standby, primary, 3000);
+}
+
+#[test]
+fn edit_of_an_absent_standby_does_not_undo_a_revert_at_the_primary() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.stop_process();
+    chain.standby.set_config_value(OBSERVE_KEY, true);
+    for value in [true, false] {
+        chain.primary.set_config_value(OBSERVE_KEY, value);
+        assert!(reload_config(&mut chain.primary).contains("configuration reloaded"));
+    }
+    chain.start_standby();
+    assert!(reload_config(&mut chain.standby).contains("configuration reloaded"));
+    assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], false);
 }
 
 /// Stops the standby, and changes its addresses and `OBSERVE_KEY`.
