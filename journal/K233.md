@@ -14,8 +14,6 @@ script showed the bug before the fix, and passes with it.
 
 **Cost.** None.
 
-**Remains.** The standby logs the second reload before the primary has applied it.
-
 ## A revert that was lost with the connection
 
 - **Found by:** The model developer of the first fix.
@@ -27,3 +25,12 @@ script showed the bug before the fix, and passes with it.
 - **Test:** `edit_that_is_reverted_at_a_restart_before_the_answer_of_the_primary_does_not_persist`. It was not run
   without the fix.
 - **Cost:** One more field in a message.
+
+## A revert that was logged too early
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** The standby logged `configuration reloaded` for a revert while the primary still applied the edit.
+- **Cause:** The reverted file equalled the primary's last message, which the standby took for its confirmation.
+- **Fix:** Each reload that changes a setting has an id, and is logged once a message of the primary has that id.
+- **Test:** `revert_at_the_standby_is_reported_only_once_the_primary_has_applied_it`. It fails without the fix.
+- **Cost:** One more field in each of the two messages.

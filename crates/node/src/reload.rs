@@ -167,7 +167,11 @@ impl Reloader {
         let edits = self.effective.follow_settings(message.as_ref(), is_new_revision)?;
         self.primary_message = message;
         let Some(message) = &self.primary_message else { return Ok(None) };
-        self.are_settings_shared.send_replace(edits.is_empty() && message.token_generation >= self.reloaded_generation);
+        self.are_settings_shared.send_replace(
+            edits.is_empty()
+                && self.effective.is_reload_applied(message)
+                && message.token_generation >= self.reloaded_generation,
+        );
         Ok(Some(self.effective.encode_reply(message, edits, self.tokens.get_generation())))
     }
 

@@ -377,7 +377,9 @@ impl Standby<'_> {
     }
 
     fn reload_config(&mut self) {
+        let previous = self.reloader.effective.clone();
         let Some(reload) = self.reloader.reload_config(&self.api) else { return };
+        self.reloader.effective.renew_reload_id(&previous);
         match self.apply_settings(None) {
             Ok(()) => self.reloader.report_reload(reload, None),
             Err(error) => tracing::error!("cannot complete the reload: {error:#}"),

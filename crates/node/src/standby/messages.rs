@@ -89,6 +89,8 @@ pub struct SettingsMessage {
     pub echoed_keys: Vec<String>,
     /// By dotted key, a random id of a primary's last own edit. It reveals an edit that has been reverted since.
     pub change_ids: std::collections::BTreeMap<String, u32>,
+    /// The [`SettingsReply::reload_id`] of the last reply that the primary has applied.
+    pub applied_reload_id: Option<u64>,
 }
 
 /// The standby has stored a [`SettingsMessage`]. It repeats this after each reload.
@@ -98,6 +100,8 @@ pub struct SettingsReply {
     pub token_generation: u32,
     /// The edits of the standby's configuration file that the message lacks, by dotted key.
     pub edits_json: String,
+    /// Random for each reload that has changed the standby's settings.
+    pub reload_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

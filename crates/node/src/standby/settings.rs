@@ -113,6 +113,8 @@ pub struct EffectiveConfig {
     unchecked_keys: BTreeSet<String>,
     /// See [`SettingsMessage::change_ids`].
     change_ids: BTreeMap<String, u32>,
+    /// The standby's newest [`SettingsReply::reload_id`]. The primary has that of the last reply that it has applied.
+    reload_id: Option<u64>,
     /// What this process has last written.
     written_file: Option<SettingsFile>,
 }
@@ -127,6 +129,7 @@ impl EffectiveConfig {
             config_path,
             revision_id: rand::random(),
             partner_address: None,
+            reload_id: None,
             applied_edits: Changes::new(),
             unchecked_keys: BTreeSet::new(),
             change_ids: BTreeMap::new(),
@@ -193,6 +196,7 @@ impl EffectiveConfig {
             token_generation,
             toml,
             echoed_keys,
+            applied_reload_id: self.reload_id,
             change_ids: self.change_ids.clone(),
         }
     }
@@ -217,6 +221,7 @@ impl EffectiveConfig {
         if !self.is_answered_by(reply) {
             return Ok(Vec::new());
         }
+        self.reload_id = reply.reload_id;
         let (mut edits, current) =
             (serde_json::from_str::<Changes>(&reply.edits_json)?, NodeSettings::from(&self.config));
         let requested = apply_changes(&current, &edits)?;
@@ -323,6 +328,18 @@ impl EffectiveConfig {
         Ok(pending_edits)
     }
 
+    /// Call it at the standby after a reload. `previous` is the state before it.
+    pub fn renew_reload_id(&mut self, previous: &Self) {
+        if self.revision_id != previous.revision_id {
+            self.reload_id = Some(rand::random());
+        }
+    }
+
+    /// Returns whether the primary had applied the standby's last reload when it sent `message`.
+    pub fn is_reload_applied(&self, message: &SettingsMessage) -> bool {
+        self.reload_id.is_none() || self.reload_id == message.applied_reload_id
+    }
+
     /// `edits` are those of [`Self::follow_settings`] for `message`.
     pub fn encode_reply(
         &mut self,
@@ -342,7 +359,7 @@ impl EffectiveConfig {
         edits.extend(self.limit_edits.clone());
         self.sent_edits.extend(edits.clone());
         let edits_json = serde_json::to_string(&edits).expect("the keys are strings");
-        SettingsReply { revision_id: message.revision_id, token_generation, edits_json }
+        SettingsReply { revision_id: message.revision_id, token_generation, edits_json, reload_id: self.reload_id }
     }
 
     /// Adjusts `file.replaced` for the primary's message with `inherited`. Only a new revision has `changed_keys`.

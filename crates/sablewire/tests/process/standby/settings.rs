@@ -153,6 +153,23 @@ fn edit_of_an_absent_standby_does_not_undo_a_revert_at_the_primary() {
     assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], false);
 }
 
+#[test]
+fn revert_at_the_standby_is_reported_only_once_the_primary_has_applied_it() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.primary.pause_process();
+    // Each reload logs at once that this key needs a restart.
+    chain.standby.set_config_value("worker_threads", 1);
+    for (value, marker) in [(true, "only at a restart"), (false, "reload")] {
+        chain.standby.set_config_value(OBSERVE_KEY, value);
+        let log = send_hangup(&mut chain.standby, &[marker]);
+        assert!(!log.contains("configuration reloaded"), "{log}");
+    }
+    chain.primary.resume_process();
+    let process = chain.standby.process.as_ref().unwrap();
+    wait_until("the reloads are reported", || process.read_log().contains("configuration reloaded"));
+    assert_eq!(chain.primary.get("/v1/admission")["is_observe_only"], false);
+}
+
 /// Stops the standby, and changes its addresses and `OBSERVE_KEY`.
 fn edit_standby_with_its_address(chain: &mut PairedChain) {
     chain.standby.stop_process();
