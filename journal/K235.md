@@ -17,7 +17,15 @@
 - **Found by:** The model developer of the first fix.
 - **Symptom:** Each key in which the two files differed replaced the node's value.
 - **Cause:** The file was taken for a later version of the first member's.
-- **Fix:** The stored settings name the partner's address, and a file with that address has no edits. At a third
-  address, the other member's file is indistinguishable from the first one's with those edits.
+- **Fix:** The stored settings name the partner's address, and a file with that address has no edits.
 - **Test:** `restore_with_the_file_of_the_other_member_creates_no_edits`. It fails without the fix.
 - **Cost:** An edit of the other member's file since the backup must be made again. The start logs its key.
+
+## The same at a third address
+
+- **Found by:** The model developer of the second fix.
+- **Symptom and cause:** As above. The address did not show whose file it was.
+- **Fix:** Each member reports the settings of its file, and stores the other's. At a new address, a value is an edit only if it
+  differs from both files.
+- **Test:** `restore_with_the_file_of_the_other_member_at_a_third_address_creates_no_edits`. It fails without the fix.
+- **Cost:** An edit to the other file's value is ignored if the address changes with it. The node's start logs its key.

@@ -145,6 +145,9 @@ impl Reloader {
         // A later session starts with that message.
         let status = pair.get_status();
         self.effective.partner_address.clone_from(&status.partner_address);
+        if !pair.is_member() {
+            self.effective.clear_partner_settings();
+        }
         let is_shared = !pair.is_member()
             || (status.role == MemberRole::Primary && (is_acknowledged || status.state == StandbyState::Disconnected));
         if is_shared

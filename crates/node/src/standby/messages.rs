@@ -85,6 +85,8 @@ pub struct SettingsMessage {
     pub revision_id: u64,
     pub token_generation: u32,
     pub toml: String,
+    /// The settings in the primary's own configuration file.
+    pub file_toml: String,
     /// The dotted keys whose values come from edits of the standby, which may not know yet that they apply.
     pub echoed_keys: Vec<String>,
     /// By dotted key, a random id of a primary's last own edit. It reveals an edit that has been reverted since.
@@ -100,6 +102,8 @@ pub struct SettingsReply {
     pub token_generation: u32,
     /// The edits of the standby's configuration file that the message lacks, by dotted key.
     pub edits_json: String,
+    /// The settings in the standby's own configuration file.
+    pub file_toml: String,
     /// Random for each reload that has changed the standby's settings.
     pub reload_id: Option<u64>,
 }

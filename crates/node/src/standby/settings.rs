@@ -42,6 +42,8 @@ struct SettingsFile {
     /// [`SettingsMessage::change_ids`].
     #[serde(default)]
     change_ids: BTreeMap<String, u32>,
+    /// [`EffectiveConfig::partner_settings`].
+    partner_settings: Option<NodeSettings>,
     /// The node's settings.
     inherited: NodeSettings,
     /// The configuration file, without the edits that `inherited` lacks.
@@ -55,6 +57,10 @@ impl From<&NodeConfig> for NodeSettings {
 }
 
 impl NodeSettings {
+    fn encode_toml(&self) -> String {
+        toml::to_string(self).expect("the settings were read from TOML")
+    }
+
     /// Returns the values of `previous` for each limit that `self` lowers with an irreversible effect: a deletion of
     /// forwards or results, or a force-close.
     fn list_lowered_limits(&self, previous: &Self) -> serde_json::Result<Changes> {
@@ -95,6 +101,8 @@ pub struct EffectiveConfig {
     pub config: NodeConfig,
     /// Of the other member, as the primary last knew it.
     pub partner_address: Option<String>,
+    /// Those of the other member's configuration file, as that member last reported them.
+    partner_settings: Option<NodeSettings>,
     config_path: PathBuf,
     /// Those of the configuration file, without the edits that await a restart.
     own_settings: NodeSettings,
@@ -129,6 +137,7 @@ impl EffectiveConfig {
             config_path,
             revision_id: rand::random(),
             partner_address: None,
+            partner_settings: None,
             reload_id: None,
             applied_edits: Changes::new(),
             unchecked_keys: BTreeSet::new(),
@@ -154,7 +163,7 @@ impl EffectiveConfig {
             tracing::warn!(path = ?self.get_path(), ?keys, "using values of the previous primary");
         }
         if let Some(file) = self.read_file(&self.own_settings)? {
-            self.change_ids = file.change_ids;
+            (self.change_ids, self.partner_settings) = (file.change_ids, file.partner_settings);
             self.renew_change_ids(list_changes(&file.inherited, &settings)?);
         }
         (self.config, self.revision_id) = (self.build_config(settings)?, rand::random());
@@ -189,12 +198,13 @@ impl EffectiveConfig {
     }
 
     pub fn encode_settings(&self, token_generation: u32) -> SettingsMessage {
-        let toml = toml::to_string(&NodeSettings::from(&self.config)).expect("the settings were read from TOML");
+        let toml = NodeSettings::from(&self.config).encode_toml();
         let echoed_keys = self.applied_edits.keys().cloned().collect();
         SettingsMessage {
             revision_id: self.revision_id,
             token_generation,
             toml,
+            file_toml: self.own_settings.encode_toml(),
             echoed_keys,
             applied_reload_id: self.reload_id,
             change_ids: self.change_ids.clone(),
@@ -204,6 +214,10 @@ impl EffectiveConfig {
     /// Stores the primary's settings. Call it once no standby can take over without them.
     pub fn store_settings(&mut self) -> anyhow::Result<()> {
         self.write_file((&self.config).into(), self.own_settings.clone())
+    }
+
+    pub fn clear_partner_settings(&mut self) {
+        self.partner_settings = None;
     }
 
     pub fn has_stored_settings(&self) -> bool {
@@ -218,6 +232,7 @@ impl EffectiveConfig {
     /// Applies the standby's edits at the primary, and returns the keys that they have changed. An irreversible limit falls
     /// only if the files of both members agree, because one file may have been truncated or created anew.
     pub fn apply_standby_edits(&mut self, reply: &SettingsReply) -> anyhow::Result<Vec<String>> {
+        self.partner_settings = toml::from_str(&reply.file_toml).ok();
         if !self.is_answered_by(reply) {
             return Ok(Vec::new());
         }
@@ -298,6 +313,7 @@ impl EffectiveConfig {
                 self.update_replaced_values(file, &inherited, is_new_revision.then(|| changed_keys.clone()))?;
             }
             self.change_ids.clone_from(&file.change_ids);
+            self.partner_settings.clone_from(&file.partner_settings);
             edits.extend(list_changes(&file.replaced, &self.own_settings)?);
             let values = serde_json::to_value(&inherited)?;
             for (key, value) in changed_keys.iter().map(|key| (key, get_value(&values, key))) {
@@ -308,6 +324,7 @@ impl EffectiveConfig {
         }
         if let Some(message) = message {
             self.change_ids.clone_from(&message.change_ids);
+            self.partner_settings = toml::from_str(&message.file_toml).ok();
         }
         let requested = apply_changes(&inherited, &edits)?;
         let lowered_limits = requested.list_lowered_limits(&inherited)?;
@@ -359,7 +376,13 @@ impl EffectiveConfig {
         edits.extend(self.limit_edits.clone());
         self.sent_edits.extend(edits.clone());
         let edits_json = serde_json::to_string(&edits).expect("the keys are strings");
-        SettingsReply { revision_id: message.revision_id, token_generation, edits_json, reload_id: self.reload_id }
+        SettingsReply {
+            revision_id: message.revision_id,
+            token_generation,
+            edits_json,
+            file_toml: self.own_settings.encode_toml(),
+            reload_id: self.reload_id,
+        }
     }
 
     /// Adjusts `file.replaced` for the primary's message with `inherited`. Only a new revision has `changed_keys`.
@@ -417,7 +440,7 @@ impl EffectiveConfig {
         self.config.data_directory.join(FILE_NAME)
     }
 
-    /// Returns the stored file. Its `replaced` has those values of `file_settings` that conflict with a change by the other member.
+    /// Returns the stored file. Its `replaced` has those values of `file_settings` that are no edits of this member.
     fn read_file(&self, file_settings: &NodeSettings) -> anyhow::Result<Option<SettingsFile>> {
         if !self.has_stored_settings() {
             return Ok(None);
@@ -427,6 +450,15 @@ impl EffectiveConfig {
         let mut file: SettingsFile = file.with_context(|| format!("cannot read {}", path.display()))?;
         let keys = &file.unchecked_keys | &self.unchecked_keys;
         file.replaced = apply_changes(&file.replaced, &list_conflicting_edits(&file.replaced, file_settings, &keys)?)?;
+        // At another address, the configuration file may be a version of either member's.
+        if let Some(partner_settings) = &file.partner_settings
+            && file.announced_address != Some(self.config.get_announced_address())
+        {
+            let partner_differences = list_changes(partner_settings, &self.own_settings)?;
+            let mut partner_values = list_changes(&file.replaced, &self.own_settings)?;
+            partner_values.retain(|key, _| !partner_differences.contains_key(key));
+            file.replaced = apply_changes(&file.replaced, &partner_values)?;
+        }
         Ok(Some(file))
     }
 
@@ -435,6 +467,7 @@ impl EffectiveConfig {
         let file = SettingsFile {
             announced_address: Some(self.config.get_announced_address()),
             partner_address: self.partner_address.clone(),
+            partner_settings: self.partner_settings.clone(),
             deferred_differences_json,
             unchecked_keys: self.unchecked_keys.clone(),
             change_ids: self.change_ids.clone(),

@@ -233,10 +233,23 @@ fn restore_keeps_the_values_from_the_file_of_the_other_member() {
 
 #[test]
 fn restore_with_the_file_of_the_other_member_creates_no_edits() {
+    assert_restore_creates_no_edits(0);
+}
+
+#[test]
+fn restore_with_the_file_of_the_other_member_at_a_third_address_creates_no_edits() {
+    assert_restore_creates_no_edits(2);
+}
+
+/// Restores the primary's backup with the standby's file, whose `listen_address` rises by `port_offset`.
+fn assert_restore_creates_no_edits(port_offset: u16) {
     let mut chain = PairedChain::start_with_values(&[(OBSERVE_KEY, true.into())], &[]);
     assert!(reload_config(&mut chain.primary).contains("configuration reloaded"));
     chain.primary.run_command(&["backup", chain.standby.directory.join("node.backup").to_str().unwrap()]);
     chain.standby.restore_backup();
+    let mut address = chain.standby.config.listen_address;
+    address.set_port(address.port() + port_offset);
+    chain.standby.set_config_value("listen_address", address.to_string());
     chain.primary.kill_process();
     chain.standby.run_command(&["standby", "promote", "--accept-data-loss"]);
     chain.standby.restart();
