@@ -24,9 +24,12 @@ use tokio::{
 
 use super::{
     Pair,
+    checkpoint_sender::list_mirrored_files,
     ledger::{RecordClient, RecordEvent},
     membership::{Membership, read_proven_incarnation, write_proven_incarnation},
-    messages::{Hello, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport},
+    messages::{
+        Hello, MIRRORED_DIRECTORIES, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport,
+    },
     preservation::preserve_directory,
     replica::{ReplicaSession, SessionInput, open_wal, restore_history},
 };
@@ -52,6 +55,8 @@ struct Standby<'a> {
     /// Of the last session, while it has no connection.
     resumable_sequence: Option<u64>,
     is_ledger_check_due: bool,
+    /// The directory had no record and no mirrored file when this process opened it.
+    was_directory_empty: bool,
     start_time: Instant,
     /// Of the last grant to a joining member's directory, if that has provably lost no write.
     disk_incarnation: Option<u64>,
@@ -71,6 +76,9 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         let switch = is_disk_proven.then(recover_switch).flatten();
         write_proven_incarnation(&config.data_directory, switch.map(|switch| switch.get_disk_incarnation()))?;
     }
+    let is_empty = |name| list_mirrored_files(&config.data_directory, name).is_ok_and(|names| names.is_empty());
+    let was_directory_empty = recovered.snapshot.iter().chain(&recovered.records).all(Vec::is_empty)
+        && MIRRORED_DIRECTORIES.into_iter().all(is_empty);
     drop(recovered);
     // The next opening finds this one's witness, and would take a volume snapshot for the current disk.
     pair.update_membership(|membership| membership.was_refused |= membership.session.is_none() || !is_disk_proven)?;
@@ -106,6 +114,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         session: None,
         resumable_sequence: None,
         is_ledger_check_due: false,
+        was_directory_empty,
         start_time: Instant::now(),
         disk_incarnation,
     };
@@ -302,8 +311,7 @@ impl Standby<'_> {
             session.close().await;
         }
         let membership = self.pair.get_membership();
-        // The verdict describes the WAL at its opening.
-        let has_data = membership.session.is_some() || self.wal.witness.get_verdict() != Verdict::Empty;
+        let has_data = membership.session.is_some() || !self.was_directory_empty;
         self.pair.may_be_rolled_back.store(false, Relaxed);
         if membership.lineage != start.lineage && has_data {
             preserve_directory(&self.config.data_directory, self.wal.get_generation())

@@ -129,6 +129,15 @@ fn signal_ends_a_member_that_waits_for_a_paused_host_daemon() {
 }
 
 #[test]
+fn first_session_of_a_hosted_standby_keeps_no_copy_of_its_empty_directory() {
+    let mut chain = create_chain();
+    let _host = start_host_daemon(&mut chain.standby);
+    chain.start_standby();
+    let mut paths = fs::read_dir(&chain.standby.config.data_directory).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(paths.find(|path| path.file_stem().unwrap() == "replaced"), None);
+}
+
+#[test]
 fn primary_that_hands_over_stops_cleanly() {
     let (mut chain, _host) = start_chain_with_hosted_primary();
     chain.primary.stop_process();
