@@ -20,6 +20,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    // The daemon has no configuration to reload, and its exit would stall every node. Its threads inherit the mask.
+    sablewire_node::set_hangup_blocked(true);
     sablewire_node::Logger::install(Default::default());
     raise_descriptor_limit()?;
     let mut options = HostOptions::default();

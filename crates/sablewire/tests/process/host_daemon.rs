@@ -1,5 +1,7 @@
 //! A node at the limits of its host daemon.
 
+use std::os::unix::process::ExitStatusExt;
+
 use rustix::process::{Pid, Signal, kill_process};
 use sablewire_node::Scope;
 use serde_json::json;
@@ -83,4 +85,13 @@ fn stop_commands_end_a_node_whose_daemon_is_down() {
 #[test]
 fn stop_ends_a_node_whose_daemon_is_paused() {
     assert_stop_fails_without_loss(Signal::STOP, &["stop", "--timeout-seconds=20"]);
+}
+
+#[test]
+fn daemon_ignores_sighup() {
+    let (_testbed, mut host, _node) = start_hosted_node();
+    for signal in [Signal::HUP, Signal::TERM] {
+        kill_process(Pid::from_child(&host.child), signal).unwrap();
+    }
+    assert_eq!(host.child.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
 }
