@@ -30,12 +30,14 @@ enum Mutation {
     GrantKeepsFlag,
     GrantToStaleDisk,
     GrantToFormerPrimary,
+    ForgetWithdrawal,
 }
 
 /// How many more of each can happen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Budget {
     records: u8,
+    /// Includes withdrawals of a clear.
     sessions: u8,
     grants: u8,
     crashes: u8,
@@ -116,6 +118,7 @@ enum Step {
     StartSession,
     ReceiveAcknowledgement,
     TimeOut,
+    WithdrawClear,
     ReceiveRecord {
         is_delayed: bool,
     },
@@ -199,6 +202,16 @@ impl StandbyModel {
                 replicator.handle_acknowledgement(session, connections[&session].acknowledged_sequence, 0);
             }
             (Step::TimeOut, Process::Primary { replicator, .. }) => replicator.handle_timeout(0),
+            (Step::WithdrawClear, Process::Primary { replicator, .. }) => {
+                spend(&mut budget.sessions)?;
+                let update = match self.has_mutation(Mutation::ForgetWithdrawal) {
+                    true => replicator.clone().withdraw_clear()?,
+                    false => replicator.withdraw_clear()?,
+                };
+                if let Process::Standby(follower) = &mut machines[1 - index].process {
+                    follower.handle_withdrawal(update);
+                }
+            }
             (Step::ReceiveRecord { is_delayed }, Process::Primary { replicator, .. }) => {
                 replicator.handle_record(if is_delayed { previous_record } else { record }.clone());
                 if replicator.get_state() == ReplicationState::Superseded {
@@ -207,8 +220,12 @@ impl StandbyModel {
                 }
             }
             (Step::ReceiveRecord { is_delayed }, Process::Standby(follower)) => {
-                let claim = follower.handle_record(if is_delayed { previous_record } else { record }, 0)?;
-                *process = Process::Candidate { claim, grant: None };
+                let record = if is_delayed { previous_record } else { record };
+                if let Some(StandbyRequest::Update(update)) = follower.build_withdrawal_request(record, 0) {
+                    state.updates.insert(update);
+                    return Some(());
+                }
+                *process = Process::Candidate { claim: follower.handle_record(record, 0)?, grant: None };
             }
             // More than a primary does: it asks only a standby that is in sync.
             (Step::ReceiveHandover, Process::Standby(follower)) => {
@@ -368,9 +385,16 @@ impl Model for StandbyModel {
         for (index, machine) in state.machines.iter().enumerate() {
             let [current, delayed] = [false, true].map(|is_delayed| ReceiveRecord { is_delayed });
             let steps: &[Step] = match machine.process {
-                Process::Primary { .. } => {
-                    &[SubmitRecord, WriteRecord, StartSession, ReceiveAcknowledgement, TimeOut, current, delayed]
-                }
+                Process::Primary { .. } => &[
+                    SubmitRecord,
+                    WriteRecord,
+                    StartSession,
+                    ReceiveAcknowledgement,
+                    TimeOut,
+                    WithdrawClear,
+                    current,
+                    delayed,
+                ],
                 Process::Standby(_) => &[StoreReplicatedData, ReceiveHandover, current, delayed],
                 Process::Candidate { .. } => &[JudgeAcquisition, ReceiveGrant, SubmitRecord, StoreReplicatedData],
             };
@@ -499,6 +523,7 @@ pub(crate) fn list_mutants() -> impl Iterator<Item = Box<dyn Check>> {
         (GrantKeepsFlag, [1, 1, 2, 1, 0]),
         (GrantToStaleDisk, [1, 1, 1, 0, 1]),
         (GrantToFormerPrimary, [1, 1, 2, 1, 0]),
+        (ForgetWithdrawal, [1, 2, 1, 0, 0]),
     ];
     mutants.into_iter().map(|(mutation, budget)| create_check(budget, Some(mutation)))
 }

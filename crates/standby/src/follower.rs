@@ -23,11 +23,13 @@ pub struct Follower {
     /// `None` without a connection to the primary.
     heard_at_ms: Option<u64>,
     next_request_ms: u64,
+    /// The newest result of [`crate::Replicator::withdraw_clear`].
+    withdrawal: Option<StandbyRecord>,
 }
 
 impl Follower {
     pub fn new(timeouts: Timeouts, member: Member, replica: ReplicaState) -> Self {
-        Self { timeouts, member, replica, heard_at_ms: None, next_request_ms: 0 }
+        Self { timeouts, member, replica, heard_at_ms: None, next_request_ms: 0, withdrawal: None }
     }
 
     /// Returns the session whose connection is open.
@@ -77,6 +79,26 @@ impl Follower {
         Some(DiskClaim::Takeover(session))
     }
 
+    pub fn handle_withdrawal(&mut self, update: StandbyRecord) {
+        self.withdrawal = Some(update);
+    }
+
+    /// Returns the request that voids or undoes a clear that the silent primary has withdrawn.
+    pub fn build_withdrawal_request(&self, record: &StandbyRecord, now_ms: u64) -> Option<StandbyRequest> {
+        let update = self.find_pending_withdrawal(record).filter(|_| self.is_primary_silent(now_ms))?;
+        Some(StandbyRequest::Update(StandbyRecord { version: record.version + 1, ..update.clone() }))
+    }
+
+    /// Returns `withdrawal` if its clear is `record`, or can still follow it.
+    fn find_pending_withdrawal(&self, record: &StandbyRecord) -> Option<&StandbyRecord> {
+        self.withdrawal.as_ref().filter(|update| {
+            self.replica == ReplicaState { session: update.synced_session, is_current: true }
+                && record.incarnation == update.incarnation
+                && (record.version + 2 == update.version
+                    || (record.version + 1 == update.version && record.synced_session.is_none()))
+        })
+    }
+
     pub fn handle_ledger_connected(&mut self) {
         self.next_request_ms = 0;
     }
@@ -97,7 +119,7 @@ impl Follower {
     /// continue if the ledger is unreachable too.
     pub fn handle_record(&self, record: &StandbyRecord, now_ms: u64) -> Option<DiskClaim> {
         let ReplicaState { session, is_current } = self.replica;
-        if !self.is_primary_silent(now_ms) {
+        if !self.is_primary_silent(now_ms) || self.find_pending_withdrawal(record).is_some() {
             return None;
         }
         if let Some(synced_session) = record.synced_session {

@@ -48,6 +48,8 @@ pub struct Replicator {
     is_removal_pending: bool,
     /// In `Clearing`, the standby acknowledges again.
     has_link_recovered: bool,
+    /// The standby may set the flag again after the next version, so that version ends no wait.
+    is_clear_withdrawn: bool,
     submitted_sequence: u64,
     acknowledged_sequence: u64,
     heard_at_ms: u64,
@@ -67,6 +69,7 @@ impl Replicator {
             is_request_pending: false,
             is_removal_pending: false,
             has_link_recovered: false,
+            is_clear_withdrawn: false,
             submitted_sequence,
             acknowledged_sequence: 0,
             heard_at_ms: 0,
@@ -165,6 +168,14 @@ impl Replicator {
         self.has_link_recovered
     }
 
+    /// Once the link has recovered, returns the update that undoes the clear in flight. The caller sends it to the standby, which
+    /// can then take over although the ledger applies that clear after this process has ended.
+    pub fn withdraw_clear(&mut self) -> Option<StandbyRecord> {
+        let version = self.record.as_ref().filter(|_| self.has_link_recovered)?.version;
+        self.is_clear_withdrawn = true;
+        Some(self.build_update(version + 2, true))
+    }
+
     pub fn poll_timeout(&self) -> Option<u64> {
         match self.state {
             CatchingUp { .. } => Some(self.heard_at_ms + self.timeouts.session_ms()),
@@ -191,13 +202,9 @@ impl Replicator {
             _ if self.is_request_pending => return None,
             (None, _) => StandbyRequest::Query,
             (_, Alone) if !self.is_removal_pending => return None,
-            (Some(record), Alone | Publishing | Clearing) => StandbyRequest::Update(StandbyRecord {
-                version: record.version + 1,
-                incarnation: self.session.incarnation,
-                primary: self.member.clone(),
-                standby: self.standby.clone(),
-                synced_session: (self.state == Publishing).then_some(self.session),
-            }),
+            (Some(record), Alone | Publishing | Clearing) => {
+                StandbyRequest::Update(self.build_update(record.version + 1, self.state == Publishing))
+            }
             _ => return None,
         };
         self.is_request_pending = true;
@@ -219,12 +226,23 @@ impl Replicator {
             }
             _ if record.incarnation > self.session.incarnation => Superseded,
             Publishing if record.synced_session == Some(self.session) => InSync,
-            Clearing if record.synced_session.is_none() => Alone,
+            Clearing if self.is_clear_withdrawn && self.has_link_recovered => Publishing,
+            Clearing if !self.is_clear_withdrawn && record.synced_session.is_none() => Alone,
             state => state,
         };
         self.is_removal_pending &= record.standby.is_some();
         self.has_link_recovered &= self.state == Clearing;
-        (self.record, self.is_request_pending) = (Some(record), false);
+        (self.record, self.is_request_pending, self.is_clear_withdrawn) = (Some(record), false, false);
+    }
+
+    fn build_update(&self, version: u64, is_in_sync: bool) -> StandbyRecord {
+        StandbyRecord {
+            version,
+            incarnation: self.session.incarnation,
+            primary: self.member.clone(),
+            standby: self.standby.clone(),
+            synced_session: is_in_sync.then_some(self.session),
+        }
     }
 
     fn abandon_session(&mut self) {

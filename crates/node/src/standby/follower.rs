@@ -187,6 +187,9 @@ impl Standby<'_> {
                     RecordEvent::Record(record) => {
                         synced_session = record.synced_session;
                         self.report_ledger_status(true);
+                        if let Some(request) = self.follower.build_withdrawal_request(&record, self.read_time_ms()) {
+                            ledger.send_request(request);
+                        }
                         self.handle_record(&record)?
                     }
                     RecordEvent::Disconnected => {
@@ -359,6 +362,10 @@ impl Standby<'_> {
                 }
                 PrimaryMessage::CheckLedger => {
                     self.is_ledger_check_due = true;
+                    Ok(())
+                }
+                PrimaryMessage::Withdrawal(update) => {
+                    self.follower.handle_withdrawal(update);
                     Ok(())
                 }
                 PrimaryMessage::Handover => {

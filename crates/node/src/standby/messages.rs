@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
     NodeId,
     crypto::Keys,
-    ledger::{Member, SessionId},
+    ledger::{Member, SessionId, StandbyRecord},
 };
 use sablewire_transport::Transport;
 
@@ -61,6 +61,8 @@ pub enum PrimaryMessage {
     Probe(u64),
     /// Asks the standby to query the ledger now.
     CheckLedger,
+    /// See `Replicator::withdraw_clear`.
+    Withdrawal(StandbyRecord),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -251,6 +251,7 @@ struct Link {
     is_heartbeat_due: bool,
     has_sent_handover: bool,
     sent_probe_id: u64,
+    sent_withdrawal_version: u64,
 }
 
 impl Link {
@@ -266,6 +267,7 @@ impl Link {
             is_heartbeat_due,
             has_sent_handover,
             sent_probe_id,
+            sent_withdrawal_version: 0,
         }
     }
 
@@ -363,6 +365,7 @@ impl Primary {
             (records, guard.unsent_bytes) = (mem::take(&mut guard.unsent_records), 0);
         }
         let (probe_id, has_link_recovered) = (guard.requested_probe_id, guard.replicator.has_link_recovered());
+        let withdrawal = guard.replicator.withdraw_clear();
         let release_limit = guard.replicator.get_release_limit();
         if release_limit.is_none() {
             shared.confirm_probe(probe_id);
@@ -376,14 +379,19 @@ impl Primary {
 
         request.into_iter().for_each(|request| self.ledger.send_request(request));
         if let Some(link) = self.link.as_mut().filter(|link| link.is_flushed) {
+            if let Some(update) = withdrawal
+                && mem::replace(&mut link.sent_withdrawal_version, update.version) < update.version
+            {
+                link.enqueue_message(&PrimaryMessage::Withdrawal(update));
+            }
             if mem::take(&mut link.is_heartbeat_due) || !records.is_empty() {
                 link.enqueue_message(&PrimaryMessage::Records(records.clone()));
             }
             if mem::replace(&mut link.sent_probe_id, probe_id) < probe_id {
                 link.enqueue_message(&PrimaryMessage::Probe(probe_id));
             }
-            if matches!(state, ReplicationState::HandingOver { .. }) && !mem::replace(&mut link.has_sent_handover, true)
-            {
+            let is_handing_over = matches!(state, ReplicationState::HandingOver { .. });
+            if !mem::replace(&mut link.has_sent_handover, is_handing_over) && is_handing_over {
                 link.enqueue_message(&PrimaryMessage::Handover);
             }
         }

@@ -62,6 +62,10 @@ impl Simulation {
         match message {
             Message::Event(LedgerEvent::Standby(event)) => {
                 let StandbyEvent::Record(record) = *event else { return None };
+                if let Some(request) = follower.build_withdrawal_request(&record, now_ms) {
+                    let request = Message::Request(LedgerRequest::Standby(Box::new(request)));
+                    self.network.send_message(machine, process.ledger_connection, request);
+                }
                 return follower.handle_record(&record, now_ms);
             }
             Message::Closed if id == process.ledger_connection => process.ledger_connection = None,
@@ -82,6 +86,7 @@ impl Simulation {
                 let is_deferred = self.planted_bug == Some(PlantedBug::AcknowledgeBeforeWrite);
                 if is_deferred { &mut process.unwritten_records } else { &mut disk.records }.push(bytes);
             }
+            Message::Withdrawal(update) => follower.handle_withdrawal(update),
             Message::Handover => return follower.handle_handover(),
             Message::Closed => {
                 process.session_connection = None;

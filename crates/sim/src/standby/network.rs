@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sablewire_proto::{
-    ledger::{LedgerEvent, LedgerRequest, SessionId},
+    ledger::{LedgerEvent, LedgerRequest, SessionId, StandbyRecord},
     wire::PeerMessage,
 };
 
@@ -22,6 +22,7 @@ pub(super) enum Message {
     Record(u64, Vec<u8>),
     Heartbeat,
     Handover,
+    Withdrawal(StandbyRecord),
     Acknowledgement(Option<u64>),
     Closed,
 }

@@ -260,7 +260,11 @@ impl Simulation {
         if let Some(link) =
             process.link.as_ref().filter(|_| now_ms.is_multiple_of(Timeouts::DEFAULT.heartbeat_interval_ms()))
         {
-            self.network.send_message(machine, link.connection_id, Message::Heartbeat);
+            self.network.send_message(
+                machine,
+                link.connection_id,
+                replicator.withdraw_clear().map_or(Message::Heartbeat, Message::Withdrawal),
+            );
         }
     }
 

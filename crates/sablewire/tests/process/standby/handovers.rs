@@ -325,3 +325,23 @@ fn pair_serves_after_its_connection_closes_during_a_ledger_outage() {
         assert_status(&chain.primary.get(&format!("/v1/invoices/{}", invoice.fields.payment_hash)), "open");
     }
 }
+
+#[test]
+fn standby_takes_over_although_the_ledger_applies_a_withdrawn_clear() {
+    let mut chain = start_chain();
+    let ledger_pid = Pid::from_child(&chain.testbed.ledger.child);
+    kill_process(ledger_pid, Signal::STOP).unwrap();
+    chain.standby.pause_process();
+    chain.primary.wait_for_role("candidate", "disconnected");
+    chain.standby.resume_process();
+    chain.primary.wait_for_role("primary", "catching_up");
+    let invoice = chain.primary.create_invoice();
+    chain.primary.kill_process();
+    // The clear must precede the standby's claim.
+    chain.standby.pause_process();
+    kill_process(ledger_pid, Signal::CONT).unwrap();
+    chain.testbed.wait_for_tick(chain.testbed.get_tick() + 2);
+    chain.standby.resume_process();
+    chain.wait_for_takeover();
+    assert_status(&chain.primary.get_invoice(&invoice), "open");
+}
