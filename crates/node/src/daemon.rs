@@ -8,7 +8,6 @@ use std::{
 
 use anyhow::Context;
 
-use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
     InstanceId,
     crypto::{Keyring, Keys, Seed},
@@ -163,7 +162,7 @@ impl Daemon {
         workers.spawn(terminations.stop_on_signal(handle.clone(), Arc::clone(&pair)));
         workers.spawn(reloader.handle_signals(Arc::clone(&api), handle));
         let network = Arc::new(Network {
-            transport: Transport::new(keyring.clone(), config.ledger.network_id, MAX_MESSAGE_BYTES),
+            transport: Transport::new(keyring, config.ledger.network_id, MAX_MESSAGE_BYTES),
             codec: switch.codec(),
             access: Default::default(),
             inputs: input_sender,
@@ -175,7 +174,7 @@ impl Daemon {
             link_time_per_byte: config.testing.link_kbit_per_second.map(|rate| Duration::from_millis(8) / rate.get()),
             is_isolated: false.into(),
         });
-        let ledger = LedgerClient::new(keyring, config.ledger.network_id, config.ledger.addresses.clone());
+        let ledger = pair.create_ledger_client();
         let open_host_log = |directory| driver_runtime.block_on(async { HostLog::open(directory, &mut files.wal) });
         let host_log = config.host_directory.clone().map(open_host_log).transpose()?;
         let driver = Box::new(Driver::new(

@@ -21,8 +21,9 @@ const STANDBY_RETRY_DELAY: Duration = Duration::from_millis(700);
 /// Replaces a standby connection whose replica has disappeared without closing it.
 const STANDBY_RENEWAL_INTERVAL: Duration = Duration::from_secs(300);
 
-/// Yields an accepted session and the index of its replica.
-type Attempt = Pin<Box<dyn Future<Output = (Connection, u64)> + Send>>;
+/// An accepted session, the index of its replica, and whether its request allowed a relay.
+type AcceptedSession = (Connection, u64, bool);
+type Attempt = Pin<Box<dyn Future<Output = AcceptedSession> + Send>>;
 
 pub(super) struct LeaderSearch {
     transport: Transport,
@@ -30,19 +31,28 @@ pub(super) struct LeaderSearch {
     /// By address. `None` for that of the current leader.
     attempts: Vec<Option<Attempt>>,
     leader_index: watch::Sender<Option<u64>>,
+    /// The last session was accepted only after a request for a relay.
+    pub needs_relay: bool,
 }
 
 impl LeaderSearch {
     pub fn new(transport: Transport, addresses: Vec<String>) -> Self {
         let attempts = addresses.iter().map(|_| None).collect();
-        let mut search = Self { transport, addresses, attempts, leader_index: watch::Sender::new(None) };
-        search.start_missing_attempts(Duration::ZERO);
+        let mut search =
+            Self { transport, addresses, attempts, leader_index: watch::Sender::new(None), needs_relay: false };
+        search.start_missing_attempts(Duration::ZERO, false);
         search
+    }
+
+    /// Lets the first request to each replica ask for a relay.
+    pub fn start_with_relay(&mut self) {
+        self.attempts.fill_with(|| None);
+        self.start_missing_attempts(Duration::ZERO, true);
     }
 
     /// Returns a session with a leader other than the current one, which it replaces. Cancel-safe.
     pub async fn wait_for_leader(&mut self) -> Connection {
-        let (address_index, (connection, leader_index)) = poll_fn(|context| {
+        let (address_index, (connection, leader_index, needs_relay)) = poll_fn(|context| {
             for (address_index, attempt) in self.attempts.iter_mut().enumerate() {
                 if let Some(Poll::Ready(session)) = attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
                     return Poll::Ready((address_index, session));
@@ -51,7 +61,8 @@ impl LeaderSearch {
             Poll::Pending
         })
         .await;
-        self.start_missing_attempts(MIN_RETRY_INTERVAL);
+        self.start_missing_attempts(MIN_RETRY_INTERVAL, false);
+        self.needs_relay = needs_relay;
         self.attempts[address_index] = None;
         self.leader_index.send_replace(Some(leader_index));
         connection
@@ -60,7 +71,7 @@ impl LeaderSearch {
     /// Reports that the current session has ended.
     pub fn forget_leader(&mut self) {
         self.leader_index.send_replace(None);
-        self.start_missing_attempts(MIN_RETRY_INTERVAL);
+        self.start_missing_attempts(MIN_RETRY_INTERVAL, false);
     }
 
     /// Like [`Self::forget_leader`], and also replaces the standby connections.
@@ -69,14 +80,14 @@ impl LeaderSearch {
         self.forget_leader();
     }
 
-    fn start_missing_attempts(&mut self, delay: Duration) {
+    fn start_missing_attempts(&mut self, delay: Duration, needs_relay: bool) {
         for (attempt, address) in self.attempts.iter_mut().zip(&self.addresses).filter(|(attempt, _)| attempt.is_none())
         {
             let dialer = Dialer {
                 transport: self.transport.clone(),
                 address: address.clone(),
                 leader_index: self.leader_index.subscribe(),
-                needs_relay: false,
+                needs_relay,
             };
             *attempt = Some(Box::pin(dialer.retry_until_accepted(delay)));
         }
@@ -92,7 +103,7 @@ struct Dialer {
 }
 
 impl Dialer {
-    async fn retry_until_accepted(mut self, delay: Duration) -> (Connection, u64) {
+    async fn retry_until_accepted(mut self, delay: Duration) -> AcceptedSession {
         sleep(delay).await;
         let (mut retry_interval, mut has_warned) = (MIN_RETRY_INTERVAL, false);
         loop {
@@ -113,7 +124,7 @@ impl Dialer {
         }
     }
 
-    async fn request_session(&mut self) -> Result<(Connection, u64), TransportError> {
+    async fn request_session(&mut self) -> Result<AcceptedSession, TransportError> {
         let leader_index = *self.leader_index.borrow();
         let is_relay_request = std::mem::take(&mut self.needs_relay) && leader_index.is_none();
         let request = match leader_index {
@@ -136,7 +147,7 @@ impl Dialer {
             () = expiry => None,
         };
         self.needs_relay = self.leader_index.borrow().is_none();
-        Ok((connection, replica_index.ok_or_else(create_timeout_error)?))
+        Ok((connection, replica_index.ok_or_else(create_timeout_error)?, is_relay_request))
     }
 
     /// Returns once the client has no session, or after at most `duration`.

@@ -67,6 +67,19 @@ impl LedgerClient {
         }
     }
 
+    /// With `needs_relay`, the client does not first wait for a direct session. See [`Self::needs_relay`].
+    pub fn with_relay(mut self, needs_relay: bool) -> Self {
+        if needs_relay {
+            self.search.start_with_relay();
+        }
+        self
+    }
+
+    /// Returns whether the last session was accepted only after a request for a relay.
+    pub fn needs_relay(&self) -> bool {
+        self.search.needs_relay
+    }
+
     /// Sets the statement that an earlier process has stored. Call it before [`Self::receive_event`].
     pub fn restore_statement(&mut self, statement: Signed<CheckpointStatement>) {
         self.checkpoint = ClientCheckpoint::Stored(statement);

@@ -158,7 +158,7 @@ async fn accept_primary(
 impl Standby<'_> {
     async fn run(&mut self) -> anyhow::Result<Option<DiskClaim>> {
         let mut connections = self.start_listeners()?;
-        let mut ledger = RecordClient::new(Arc::clone(&self.pair.keyring), &self.config.ledger);
+        let mut ledger = RecordClient::new(self.pair.create_ledger_client());
         ledger.tokens = Some(Arc::clone(&self.reloader.tokens));
         let mut synced_session = None;
         let mut is_host_reachable = monitor_host_daemon(self.config.host_directory.clone());
@@ -197,6 +197,7 @@ impl Standby<'_> {
                         None
                     }
                     RecordEvent::Connected => {
+                        self.pair.needs_ledger_relay.store(ledger.needs_relay(), Relaxed);
                         self.follower.handle_ledger_connected();
                         ledger.send_request(StandbyRequest::Query);
                         None

@@ -4,13 +4,10 @@
 use std::{sync::Arc, time::Duration};
 
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
-use sablewire_proto::{
-    crypto::Keys,
-    ledger::{LedgerEvent, LedgerRequest, StandbyEvent, StandbyRecord, StandbyRequest},
-};
+use sablewire_proto::ledger::{LedgerEvent, LedgerRequest, StandbyEvent, StandbyRecord, StandbyRequest};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{config::LedgerEndpoint, token_store::TokenStore};
+use crate::token_store::TokenStore;
 
 /// A connection that is silent for this long after a request is replaced, without waiting for TCP's backoff.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -33,9 +30,12 @@ pub struct RecordClient {
 }
 
 impl RecordClient {
-    pub fn new(keyring: Arc<Keys>, endpoint: &LedgerEndpoint) -> Self {
-        let client = LedgerClient::new(keyring, endpoint.network_id, endpoint.addresses.clone());
+    pub fn new(client: LedgerClient) -> Self {
         Self { client, tokens: None, is_connected: false, is_request_pending: false, deadline: Instant::now() }
+    }
+
+    pub fn needs_relay(&self) -> bool {
+        self.client.needs_relay()
     }
 
     /// Drops `request` while disconnected.

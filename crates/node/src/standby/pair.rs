@@ -10,6 +10,7 @@ use std::{
 };
 
 use sablewire_api::{ApiError, ErrorCode, MemberRole, StandbyState, StandbyStatus};
+use sablewire_ledger_client::LedgerClient;
 use sablewire_proto::{
     crypto::Keys,
     ledger::{DiskClaim, Member},
@@ -67,6 +68,8 @@ pub struct Pair {
     pub(super) timeouts: Timeouts,
     pub(super) primary: OnceLock<Arc<PrimaryHandle>>,
     pub(super) is_ledger_reachable: watch::Sender<bool>,
+    /// As a standby, this process has last reached the ledger's leader through a follower.
+    pub(super) needs_ledger_relay: AtomicBool,
     /// The standby's newest report to this primary.
     pub(super) can_standby_reach_ledger: watch::Sender<bool>,
     /// The standby's host daemon does not answer.
@@ -124,6 +127,7 @@ impl Pair {
             timeouts: Timeouts { failure_ms: config.standby.failure_timeout_ms },
             primary: OnceLock::new(),
             is_ledger_reachable: watch::Sender::new(false),
+            needs_ledger_relay: false.into(),
             can_standby_reach_ledger: watch::Sender::new(true),
             is_standby_host_down: false.into(),
             is_isolated: watch::Sender::new(false),
@@ -199,6 +203,12 @@ impl Pair {
     /// Reports whether the witness has proved, at an opening of the WAL, that no write is missing.
     pub fn record_disk_proof(&self, is_proven: bool) {
         self.may_be_rolled_back.fetch_or(!is_proven, Relaxed);
+    }
+
+    pub fn create_ledger_client(&self) -> LedgerClient {
+        let endpoint = &self.config.ledger;
+        LedgerClient::new(self.keyring.clone(), endpoint.network_id, endpoint.addresses.clone())
+            .with_relay(self.needs_ledger_relay.load(Relaxed))
     }
 
     pub fn is_member(&self) -> bool {

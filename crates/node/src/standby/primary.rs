@@ -100,7 +100,7 @@ impl PrimaryHandle {
         let (pair, shared) = (Arc::clone(pair), Arc::clone(&handle));
         thread::Builder::new().name("replication".into()).spawn(move || {
             let run = async {
-                let ledger = RecordClient::new(Arc::clone(&pair.keyring), &pair.get_config().ledger);
+                let ledger = RecordClient::new(pair.create_ledger_client());
                 let (link, is_dialing, state_changed_at_ms, local_progress) = Default::default();
                 let (shared, reported_state) = (Arc::clone(&shared), ReplicationState::Alone);
                 let mut primary = Primary {

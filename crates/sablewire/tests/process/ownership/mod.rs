@@ -5,6 +5,6 @@ pub mod ledger_control;
 pub mod link_proxy;
 mod old_copies;
 mod stale_closes;
-mod support;
+pub mod support;
 mod swaps;
 mod takeovers;

@@ -8,7 +8,7 @@ use serde_json::json;
 use super::support::PairedChain;
 use crate::{
     network::*,
-    ownership::{ledger_control::*, link_proxy::LinkProxy},
+    ownership::{ledger_control::*, link_proxy::LinkProxy, support::insert_ledger_proxies},
     testbed::*,
 };
 
@@ -344,4 +344,20 @@ fn standby_takes_over_although_the_ledger_applies_a_withdrawn_clear() {
     chain.standby.resume_process();
     chain.wait_for_takeover();
     assert_status(&chain.primary.get_invoice(&invoice), "open");
+}
+
+#[test]
+fn switchover_reaches_a_standby_whose_ledger_session_is_relayed() {
+    let (mut testbed, mut nodes) = Testbed::create(["node"]);
+    let ledger = ReplicatedLedger::start(&mut testbed, &mut nodes);
+    let [primary] = &mut nodes;
+    primary.set_config_value("standby.failure_timeout_ms", 900);
+    let mut standby = primary.create_member();
+    let proxies = insert_ledger_proxies(&mut standby);
+    proxies[ledger.follow_leader(&testbed)].cut_link();
+    primary.restart();
+    standby.spawn_process(&["node", "--standby"]);
+    primary.wait_for_role("primary", "in_sync");
+    primary.run_command(&["standby", "switchover"]);
+    standby.wait_for_role("primary", "in_sync");
 }
