@@ -19,7 +19,7 @@ const MAX_MERGEABLE_COUNT: usize = 32;
 
 pub struct Archive {
     /// Chooses among the versions of a record, which files of earlier releases can hold.
-    rank_version: RankVersion,
+    pub(crate) rank_version: RankVersion,
     name: String,
     directory: Arc<dyn Directory>,
     next_id: u64,

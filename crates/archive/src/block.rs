@@ -3,7 +3,7 @@
 use std::{
     cmp::Reverse,
     io::{self, Write},
-    ops::Range,
+    ops::{Range, RangeInclusive},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -98,6 +98,10 @@ impl BlockTable {
     /// Returns the indices of the blocks that have an item with `start_key` or a higher one.
     pub fn find_blocks_from(&self, start_key: u64) -> Range<usize> {
         self.blocks.partition_point(|block| block.last_key < start_key)..self.blocks.len()
+    }
+
+    pub fn get_key_range(&self, block_index: usize) -> RangeInclusive<u64> {
+        self.blocks[..block_index].last().map_or(0, |block| block.last_key + 1)..=self.blocks[block_index].last_key
     }
 
     pub fn read_block(&self, file: &dyn ReadAt, block_index: usize) -> io::Result<Vec<u8>> {

@@ -12,6 +12,7 @@ mod filter;
 mod job;
 mod manifest;
 mod merge;
+mod rebuild;
 mod segment;
 
 pub use archive::Archive;
@@ -19,4 +20,5 @@ pub use directory::{Directory, MemoryDirectory, ReadAt};
 pub use job::{Job, JobOutcome, NewRecord};
 pub use manifest::{Manifest, TimeBounds};
 pub use merge::{RankVersion, merge_sorted};
+pub use rebuild::RebuildInput;
 pub use segment::{SECTOR_BYTES, Segment};

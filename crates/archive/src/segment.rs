@@ -3,6 +3,7 @@
 
 use std::{
     io::{self, Write},
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
 };
 
@@ -107,17 +108,22 @@ impl Segment {
     }
 
     /// Fills `buffer` with the file's bytes from `offset`, a multiple of [`SECTOR_BYTES`], and with zeros for each
-    /// unreadable sector. A copy thus has every block that the original has.
-    pub fn copy_bytes(&self, buffer: &mut [u8], offset: u64) {
-        let Some((file, _)) = self.get_file() else { return buffer.fill(0) };
+    /// unreadable sector. A copy thus has every block that the original has. Returns whether no read has failed.
+    pub fn copy_bytes(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let Some((file, _)) = self.get_file() else {
+            buffer.fill(0);
+            return false;
+        };
         if file.read_exact_at(buffer, offset).is_ok() {
-            return;
+            return true;
         }
+        let mut is_complete = true;
         for (sector, offset) in buffer.chunks_mut(SECTOR_BYTES as usize).zip((offset..).step_by(SECTOR_BYTES as usize))
         {
             sector.fill(0);
-            self.record_damage(file.read_exact_at(sector, offset));
+            is_complete &= self.record_damage(file.read_exact_at(sector, offset)).is_some();
         }
+        is_complete
     }
 
     /// Describes the first read that has failed.
@@ -127,14 +133,25 @@ impl Segment {
 
     /// Reads the index and every block, and then returns [`Self::get_damage`].
     pub fn scan_for_damage(&self) -> Option<&str> {
-        if let Some(Content { file, records, keys, .. }) = &self.content {
-            self.record_damage(Content::load(Arc::clone(file), &self.info));
-            for table in [records, keys] {
-                let mut indices = table.find_blocks_from(0);
-                self.record_damage(indices.try_for_each(|index| table.read_block(&**file, index).map(drop)));
-            }
-        }
+        self.verify_content();
         self.get_damage()
+    }
+
+    /// Returns whether the index and every block are readable now. An earlier read error may have been transient.
+    pub fn verify_content(&self) -> bool {
+        let Some(Content { file, records, keys, .. }) = &self.content else { return false };
+        let read_blocks = |table: &BlockTable| {
+            table.find_blocks_from(0).try_for_each(|index| table.read_block(&**file, index).map(drop))
+        };
+        let result = Content::load(Arc::clone(file), &self.info).and(read_blocks(records)).and(read_blocks(keys));
+        self.record_damage(result).is_some()
+    }
+
+    /// Returns the ranges of record indices in which the file is unreadable.
+    pub(crate) fn list_unreadable_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let Some(Content { file, records, .. }) = &self.content else { return vec![0..=u64::MAX] };
+        let block_indices = records.find_blocks_from(0).filter(|index| records.read_block(&**file, *index).is_err());
+        block_indices.map(|index| records.get_key_range(index)).collect()
     }
 
     pub(crate) fn may_contain(&self, fingerprint: u64) -> bool {

@@ -5,12 +5,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::{self, Write},
     mem::take,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_archive::{Archive, Directory, Job, JobOutcome, Manifest, NewRecord, TimeBounds, merge_sorted};
+use sablewire_archive::{
+    Archive, Directory, Job, JobOutcome, Manifest, NewRecord, RebuildInput, TimeBounds, merge_sorted,
+};
 use sablewire_proto::{PaymentHash, Timestamp};
 
 use crate::context::Context;
@@ -97,6 +100,11 @@ fn decode_entry<T: HistoryEntry>(bytes: &[u8]) -> T {
 
 fn list_keys(entry: &impl HistoryEntry) -> impl Iterator<Item = Key<'_>> {
     entry.idempotency_key().map(Key::Idempotency).into_iter().chain([Key::Hash(entry.payment_hash())])
+}
+
+fn encode_record(entry: &impl HistoryEntry) -> NewRecord {
+    let keys = list_keys(entry).map(|key| encode_value(&key)).collect();
+    NewRecord { index: entry.index(), keys, times: entry.get_times(), value: encode_value(entry) }
 }
 
 impl<T: HistoryEntry> History<T> {
@@ -269,6 +277,22 @@ impl<T: HistoryEntry> History<T> {
         damage.chain(self.list_archives().filter_map(Archive::describe_loss))
     }
 
+    /// Returns `None` if no archive has the file `file_name`.
+    pub fn rebuild_file(&self, previous: &Self, file_name: &str, writer: &mut dyn Write) -> Option<io::Result<()>> {
+        ResultClass::ALL.into_iter().find_map(|class| {
+            let archive = self.get_archive(class);
+            let segment = archive.segments().iter().find(|segment| segment.file_name() == file_name)?;
+            let entries = previous.list_live().filter(|entry| entry.classify_result() == Some(class));
+            let input = RebuildInput {
+                previous_archive: previous.get_archive(class),
+                previous_records: entries.map(encode_record).collect(),
+                is_unarchived: &|index| self.entries.contains_key(&index),
+                list_keys: |value| encode_record(&decode_entry::<T>(value)).keys,
+            };
+            Some(archive.rebuild_segment(segment, &input, writer))
+        })
+    }
+
     pub fn start_job(&mut self, context: &Context) -> Option<(ResultClass, Job)> {
         let limits_mib = [context.config.max_paid_results_mib, context.config.max_unpaid_results_mib];
         ResultClass::ALL.into_iter().zip(limits_mib).find_map(|(class, limit_mib)| {
@@ -312,17 +336,16 @@ impl<T: HistoryEntry> History<T> {
     /// second version could be dropped or damaged before the first.
     fn prepare_record(&mut self, index: u64) -> Option<NewRecord> {
         let entry = &*self.entries[&index];
-        let (value, classes) = (encode_value(entry), if T::IS_REVISABLE { &ResultClass::ALL[..] } else { &[] });
+        let (record, classes) = (encode_record(entry), if T::IS_REVISABLE { &ResultClass::ALL[..] } else { &[] });
         let archived =
             self.find_archived(Key::Hash(entry.payment_hash()), classes).find(|other| other.index() == index);
         let Some(archived) = archived else {
             if classes.iter().any(|class| self.get_archive(*class).may_hide_record(entry.get_times())) {
                 return None;
             }
-            let keys = list_keys(entry).map(|key| encode_value(&key)).collect();
-            return Some(NewRecord { index, keys, times: entry.get_times(), value });
+            return Some(record);
         };
-        if encode_value(&archived) == value {
+        if encode_value(&archived) == record.value {
             self.remove_entry(index);
         }
         None

@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use sablewire_archive::{Archive, Directory, Manifest, MemoryDirectory, NewRecord, ReadAt, TimeBounds};
+use sablewire_archive::{Archive, Directory, Manifest, MemoryDirectory, NewRecord, ReadAt, RebuildInput, TimeBounds};
 
 const NO_LIMIT: u64 = u64::MAX;
 const SHARED_KEY: &[u8] = b"shared";
@@ -245,4 +245,41 @@ fn loss_by_an_earlier_release_is_reported_until_its_records_have_expired() {
         assert!(archive.start_compaction(NO_LIMIT, now_ms).is_none() && archive.list_gaps().eq([bounds]));
         assert_eq!(archive.describe_loss().is_some(), now_ms < 500);
     }
+}
+
+/// Damages each file of an archive with the records `0..400`, and rebuilds it from a state with `0..known_count`.
+fn assert_files_are_rebuilt(known_count: u64) {
+    let (directory, mut archive) = create_archive();
+    add_records(&mut archive, 0..140, NO_LIMIT);
+    let previous_archive = &open_archive(Arc::new((*directory).clone()), archive.build_manifest());
+    add_records(&mut archive, 140..400, NO_LIMIT);
+    let input = RebuildInput {
+        previous_archive,
+        previous_records: (140..known_count).map(build_record).collect(),
+        is_unarchived: &|index| index >= 400,
+        list_keys: |value| vec![value[..8].into(), SHARED_KEY.into()],
+    };
+    for (segment_index, segment) in archive.segments().iter().enumerate() {
+        let expected = directory.list_files()[segment.file_name()].clone();
+        for offset in (0..expected.len()).rev().step_by(1500) {
+            let (damaged_directory, mut content) = (Arc::new((*directory).clone()), expected.to_vec());
+            content[offset] ^= 1;
+            damaged_directory.write_file(segment.file_name(), &mut |writer| writer.write_all(&content)).unwrap();
+            let (damaged, mut actual) = (open_archive(damaged_directory, archive.build_manifest()), Vec::new());
+            damaged.rebuild_segment(&damaged.segments()[segment_index], &input, &mut actual).unwrap();
+            assert!(actual == *expected, "{} at offset {offset}", segment.file_name());
+        }
+    }
+}
+
+#[test]
+fn damaged_file_is_rebuilt_from_an_earlier_state() {
+    assert_files_are_rebuilt(410);
+}
+
+/// K256.
+#[test]
+#[should_panic(expected = "the earlier state lacks some of its records")]
+fn damaged_block_is_rebuilt_from_a_state_that_has_a_part_of_it() {
+    assert_files_are_rebuilt(150);
 }

@@ -46,6 +46,10 @@ impl ResultDirectory {
         Self(get_result_directory(data_directory))
     }
 
+    pub fn from_path(path: PathBuf) -> Self {
+        Self(path)
+    }
+
     pub(super) fn delete_file(&self, name: impl AsRef<Path>) -> io::Result<()> {
         handles::delete_file(&self.0.join(name))
     }

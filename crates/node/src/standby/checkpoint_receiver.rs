@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use sablewire_store::{SharedWal, files};
+use sablewire_switch::Environment;
 use sablewire_transport::{Connection, MessageReader, TransportError};
 use tokio::{
     runtime,
@@ -28,7 +29,8 @@ use super::{
         CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, RESULT_DIRECTORY,
         Record,
     },
-    preservation::preserve_results,
+    preservation::{preserve_results, read_damaged_names, write_damaged_names},
+    repair::repair_result_files,
     replaced_history::{link_history_file, release_history_files},
     staging::{STAGING_DIRECTORY, delete_staged_files, prepare_staged_files, resolve_staged_files},
 };
@@ -54,13 +56,23 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Makes `snapshot` that of `wal`, together with its staged files.
-    pub fn write_snapshot(self, wal: &mut SharedWal) -> anyhow::Result<()> {
+    pub fn write_snapshot(self, wal: &mut SharedWal, environment: &Environment) -> anyhow::Result<()> {
         let Self { snapshot: (_, bytes), completion, data_directory, file_names, damaged_names } = self;
-        preserve_results(&data_directory, wal, &damaged_names).context("cannot keep the previous results")?;
+        let known_names = read_damaged_names(&data_directory);
+        let new_names = Vec::from_iter(damaged_names.iter().filter(|name| !known_names.contains(name)).cloned());
+        if !new_names.is_empty()
+            && let Err(error) = repair_result_files(&data_directory, environment, &bytes, &new_names)
+        {
+            tracing::warn!("{error:#}");
+            preserve_results(&data_directory, wal).context("cannot keep the previous results")?;
+        }
         prepare_staged_files(&data_directory, &file_names, wal.get_generation() + 1)
             .context("cannot stage the result files")?;
         wal.write_snapshot(&bytes).context("cannot write a snapshot")?;
         resolve_staged_files(&data_directory, wal.get_generation()).context("cannot replace the result files")?;
+        if damaged_names != known_names {
+            write_damaged_names(&data_directory, &damaged_names).context("cannot list the damaged result files")?;
+        }
         _ = completion.send(());
         Ok(())
     }

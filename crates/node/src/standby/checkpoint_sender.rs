@@ -145,22 +145,25 @@ impl FileSender {
     async fn send_result_files(&mut self, segments: Vec<Arc<Segment>>) -> anyhow::Result<()> {
         for segment in segments {
             let name = format!("{RESULT_DIRECTORY}/{}", segment.file_name());
-            let version =
-                FileVersion { inode: 0, length: segment.get_file().map_or(0, |file| file.1), modified_at: None };
-            let was_sent = self.versions.iter().any(|versions| versions.contains_key(&name));
-            let damage = if was_sent { segment.get_damage() } else { segment.scan_for_damage() };
-            self.damaged_names.extend(damage.map(|_| name.clone()));
-            // The standby may have the only intact copy.
-            if (damage.is_some() && self.inventory.contains_key(&name)) || segment.get_file().is_none() {
-                self.inventory.remove(&name);
-                self.versions[1].insert(name, version);
-                continue;
-            }
-            let read_at = |buffer: &mut [u8], offset| {
-                segment.copy_bytes(buffer, offset);
-                Ok(())
+            let length = segment.get_file().map(|file| file.1);
+            // A result file never changes, so `inode` only tells an intact copy from a damaged one.
+            let build_version = |is_intact: bool| FileVersion {
+                inode: is_intact.into(),
+                length: length.unwrap_or(0),
+                modified_at: None,
             };
-            self.send_file(name, version, read_at).await?;
+            let previous = self.versions.iter().rev().find_map(|versions| versions.get(&name).copied());
+            let is_intact = Cell::new(previous == Some(build_version(true)) || segment.verify_content());
+            // The standby may have the only intact copy.
+            if is_intact.get() || (length.is_some() && self.inventory.remove(&name).is_none()) {
+                let read_at = |buffer: &mut [u8], offset| {
+                    is_intact.set(segment.copy_bytes(buffer, offset) && is_intact.get());
+                    Ok(())
+                };
+                self.send_file(name.clone(), build_version(is_intact.get()), read_at).await?;
+            }
+            self.damaged_names.extend((!is_intact.get()).then(|| name.clone()));
+            self.versions[1].insert(name, build_version(is_intact.get()));
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use sablewire_store::{
     SharedWal,
     witness::{StaleReason, Verdict},
 };
-use sablewire_switch::{DiskState, STORAGE_VERSION, Switch, Time};
+use sablewire_switch::{DiskState, Environment, STORAGE_VERSION, Switch, Time};
 use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, Transport, bind_listener};
 use tokio::{
     net::TcpStream,
@@ -50,6 +50,7 @@ struct Standby<'a> {
     reloader: &'a mut Reloader,
     api: Arc<Api>,
     wal: SharedWal,
+    environment: Environment,
     follower: Follower,
     session: Option<ReplicaSession>,
     /// Of the last session, while it has no connection.
@@ -68,9 +69,9 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     let (mut wal, recovered) = open_wal(&config)?;
     let is_disk_proven = wal.witness.has_predecessor_ended();
     pair.record_disk_proof(is_disk_proven);
+    let environment = create_environment(&config, pair.keyring.clone(), None);
     if pair.get_membership() == Membership::default() {
-        let (environment, snapshot) =
-            (create_environment(&config, pair.keyring.clone(), None), recovered.snapshot.as_deref());
+        let (environment, snapshot) = (environment.clone(), recovered.snapshot.as_deref());
         let recover_switch =
             || Switch::recover(environment, time, DiskState::Current, snapshot, &recovered.records).ok();
         let switch = is_disk_proven.then(recover_switch).flatten();
@@ -110,6 +111,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         reloader,
         api,
         wal,
+        environment,
         follower,
         session: None,
         resumable_sequence: None,
@@ -337,7 +339,7 @@ impl Standby<'_> {
 
     fn adopt_session(&mut self, session: ReplicaSession) -> anyhow::Result<()> {
         self.reloader.is_connection_new = true;
-        self.session.insert(session).write_and_acknowledge(&mut self.wal)?;
+        self.session.insert(session).write_and_acknowledge(&mut self.wal, &self.environment)?;
         let is_reachable = *self.pair.is_ledger_reachable.borrow();
         self.report_ledger_status(is_reachable);
         self.report_host_status();
@@ -377,7 +379,12 @@ impl Standby<'_> {
         });
         if let Err(error) = result {
             self.close_session(&format!("{error:#}")).await;
-        } else if self.session.as_mut().expect("it has had input").write_and_acknowledge(&mut self.wal)? {
+        } else if self
+            .session
+            .as_mut()
+            .expect("it has had input")
+            .write_and_acknowledge(&mut self.wal, &self.environment)?
+        {
             self.follower.complete_checkpoint();
         }
         Ok(self.follower.handle_handover().filter(|_| is_handover))

@@ -17,6 +17,7 @@ mod messages;
 mod pair;
 mod preservation;
 mod primary;
+mod repair;
 mod replaced_history;
 mod replica;
 mod replication;

@@ -18,7 +18,6 @@ use crate::{
 
 /// Holds a WAL generation, and the name of the subdirectory that has the history of that generation.
 const MOVED_HISTORY_FILE_NAME: &str = "moved-history";
-/// Holds the `damaged_names` of the last copy by [`preserve_results`].
 const DAMAGED_NAMES_FILE_NAME: &str = "damaged-results";
 
 /// Returns a path that does not exist.
@@ -46,23 +45,25 @@ pub fn preserve_directory(data_directory: &Path, wal_generation: u64) -> io::Res
     delete_files(&get_history_directory(data_directory))
 }
 
-/// Keeps the WAL and the result files, which may have the records that the primary's files `damaged_names` have lost. Call it
-/// before a snapshot that lists those. One copy suffices for each name.
-pub fn preserve_results(data_directory: &Path, wal: &SharedWal, damaged_names: &[String]) -> io::Result<()> {
-    let path = data_directory.join(DAMAGED_NAMES_FILE_NAME);
-    let known_names: Vec<String> = File::open(&path).and_then(|mut file| read_frame(&mut file)).unwrap_or_default();
-    if damaged_names.iter().all(|name| known_names.contains(name)) {
-        return Ok(());
-    }
+/// Returns the damaged result files of the checkpoint that has written the stored snapshot.
+pub fn read_damaged_names(data_directory: &Path) -> Vec<String> {
+    File::open(data_directory.join(DAMAGED_NAMES_FILE_NAME))
+        .and_then(|mut file| read_frame(&mut file))
+        .unwrap_or_default()
+}
+
+pub fn write_damaged_names(data_directory: &Path, damaged_names: &[String]) -> io::Result<()> {
+    files::replace_private_file(&data_directory.join(DAMAGED_NAMES_FILE_NAME), &encode_frame(&damaged_names))
+}
+
+/// Keeps the WAL and the result files, which may have records that the primary has lost. Call it before the snapshot that
+/// lacks those.
+pub fn preserve_results(data_directory: &Path, wal: &SharedWal) -> io::Result<()> {
     if wal.get_generation() > 0 || wal.get_size().record_count > 0 {
         let target_directory = copy_state(data_directory, &[RESULT_DIRECTORY])?;
-        tracing::warn!(
-            ?damaged_names,
-            ?target_directory,
-            "the primary has damaged result files; keeping this member's results"
-        );
+        tracing::warn!(?target_directory, "the primary has damaged result files; keeping this member's results");
     }
-    files::replace_private_file(&path, &encode_frame(&damaged_names))
+    Ok(())
 }
 
 /// Undoes the removal of the history by [`preserve_directory`], unless a snapshot has followed it. Call it before a node

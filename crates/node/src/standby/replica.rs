@@ -4,6 +4,7 @@ use std::{future::pending, path::Path};
 
 use anyhow::{Context, ensure};
 use sablewire_store::{Recovered, SharedWal, Wal, WalOptions, witness::get_counter_directory};
+use sablewire_switch::Environment;
 use sablewire_transport::Connection;
 use tokio::sync::oneshot;
 
@@ -161,7 +162,7 @@ impl ReplicaSession {
 
     /// Makes the received records durable, acknowledges them, and takes the next step of a checkpoint. Returns whether the
     /// WAL has the primary's state. An error ends the process.
-    pub fn write_and_acknowledge(&mut self, wal: &mut SharedWal) -> anyhow::Result<bool> {
+    pub fn write_and_acknowledge(&mut self, wal: &mut SharedWal, environment: &Environment) -> anyhow::Result<bool> {
         if !self.unwritten_bytes.is_empty() {
             wal.append(&self.unwritten_bytes).context("cannot append to the WAL")?;
             self.unwritten_bytes.clear();
@@ -173,7 +174,7 @@ impl ReplicaSession {
             let (sequence, bytes) = &mut checkpoint.snapshot;
             let records = self.buffered_records.take().expect("the checkpoint was requested");
             records.iter().filter(|record| record.0 > *sequence).for_each(|record| bytes.extend_from_slice(&record.1));
-            checkpoint.write_snapshot(wal)?;
+            checkpoint.write_snapshot(wal, environment)?;
             if !std::mem::replace(&mut self.has_snapshot, true) {
                 wal.witness.acknowledge_verdict()?;
                 self.send_acknowledgement();

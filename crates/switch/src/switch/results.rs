@@ -1,6 +1,9 @@
 //! Hands the writes of the result archives to the driver.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
 
 use sablewire_archive::{Archive, Job, JobOutcome, Segment, TimeBounds};
 use sablewire_proto::Timestamp;
@@ -70,6 +73,15 @@ impl Switch {
     /// Returns the segments that a snapshot encoded now refers to.
     pub fn list_result_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.list_archives().flat_map(Archive::segments)
+    }
+
+    /// Writes the original content of the damaged result file `file_name`, with the records of the earlier state `previous`.
+    pub fn rebuild_result_file(&self, previous: &Self, file_name: &str, writer: &mut dyn Write) -> io::Result<()> {
+        (self.state.invoices.history().rebuild_file(previous.state.invoices.history(), file_name, writer))
+            .or_else(|| {
+                self.state.payments.history().rebuild_file(previous.state.payments.history(), file_name, writer)
+            })
+            .unwrap_or(Err(io::ErrorKind::NotFound.into()))
     }
 
     /// Describes the loss of unexpired results whose file is no longer among [`Self::list_result_segments`].

@@ -1,15 +1,23 @@
-use std::os::unix::fs::PermissionsExt;
+use std::{
+    os::unix::fs::PermissionsExt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
+use sablewire_archive::{Archive, Directory, MemoryDirectory, NewRecord, ReadAt};
 use sablewire_proto::crypto::{Keyring, Keys};
 use sablewire_store::{SharedWal, files};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::standby::{
-    checkpoint_receiver::CheckpointReceiver,
-    messages::{MIRRORED_DIRECTORIES, create_transport},
+use crate::{
+    config::{LedgerEndpoint, NodeConfig},
+    environment::create_environment,
+    standby::{
+        checkpoint_receiver::CheckpointReceiver,
+        messages::{MIRRORED_DIRECTORIES, create_transport},
+    },
 };
 
 struct TestSession {
@@ -17,6 +25,7 @@ struct TestSession {
     receiver: CheckpointReceiver,
     standby_directory: PathBuf,
     wal: SharedWal,
+    environment: sablewire_switch::Environment,
     _root: TempDir,
 }
 
@@ -50,7 +59,11 @@ impl TestSession {
             damaged_names: Vec::new(),
         };
         let (wal, _) = SharedWal::open(&standby_directory, None, None, Default::default()).unwrap();
-        let mut session = Self { sender, receiver, standby_directory, wal, _root: root };
+        let ledger = LedgerEndpoint { network_id: keyring.node_id(), addresses: Vec::new() };
+        let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
+        config.data_directory.clone_from(&standby_directory);
+        let environment = create_environment(&config, keyring, None);
+        let mut session = Self { sender, receiver, standby_directory, wal, environment, _root: root };
         session.answer_request().await;
         initial_copy.await.unwrap();
         session
@@ -68,7 +81,7 @@ impl TestSession {
         self.receiver.request_checkpoint();
         self.answer_request().await;
         let checkpoint = self.receiver.receive_checkpoint().await.unwrap();
-        checkpoint.write_snapshot(&mut self.wal).unwrap();
+        checkpoint.write_snapshot(&mut self.wal, &self.environment).unwrap();
     }
 }
 
@@ -105,7 +118,7 @@ async fn result_file_is_replaced_only_together_with_the_snapshot() {
     let checkpoint = session.receiver.receive_checkpoint().await.unwrap();
     let path = session.standby_directory.join(name);
     assert_eq!(fs::read_to_string(&path).unwrap(), name);
-    checkpoint.write_snapshot(&mut session.wal).unwrap();
+    checkpoint.write_snapshot(&mut session.wal, &session.environment).unwrap();
     assert_eq!(fs::read_to_string(&path).unwrap(), "new content");
 }
 
@@ -175,4 +188,48 @@ async fn stalled_checkpoint_connection_ends_the_session() {
     session.receiver.request_checkpoint();
     let result = tokio::time::timeout(std::time::Duration::from_secs(60), session.receiver.receive_checkpoint()).await;
     assert!(result.unwrap().is_err_and(|error| error.to_string().contains("no message")));
+}
+
+/// Its only file is unreadable while `is_failing` is set.
+#[derive(Clone, Default)]
+struct FaultyDirectory {
+    files: Arc<MemoryDirectory>,
+    is_failing: Arc<AtomicBool>,
+}
+
+impl Directory for FaultyDirectory {
+    fn write_file(&self, name: &str, write: &mut dyn FnMut(&mut dyn io::Write) -> io::Result<()>) -> io::Result<()> {
+        self.files.write_file(name, write)
+    }
+
+    fn open_file(&self, _: &str) -> io::Result<Arc<dyn ReadAt>> {
+        Ok(Arc::new(self.clone()))
+    }
+}
+
+impl ReadAt for FaultyDirectory {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let file = self.files.list_files().pop_first().filter(|_| !self.is_failing.load(Relaxed));
+        ReadAt::read_exact_at(&*file.ok_or(rustix::io::Errno::IO)?.1, buffer, offset)
+    }
+}
+
+#[tokio::test]
+async fn result_file_is_sent_again_after_a_transient_read_error() {
+    let (mut session, directory) = (TestSession::start(&[]).await, FaultyDirectory::default());
+    let mut archive = Archive::new(Arc::new(directory.clone()), "test".into());
+    let job = archive.start_batch(vec![NewRecord {
+        index: 0,
+        keys: vec![vec![1]],
+        times: Default::default(),
+        value: vec![2],
+    }]);
+    archive.finish_job(job.run());
+    for is_failing in [true, false] {
+        directory.is_failing.store(is_failing, Relaxed);
+        session.sender.send_result_files(archive.segments().to_vec()).await.unwrap();
+        session.complete_checkpoint().await;
+    }
+    let (name, expected) = directory.files.list_files().pop_first().unwrap();
+    assert_eq!(fs::read(session.standby_directory.join(RESULT_DIRECTORY).join(name)).unwrap(), *expected);
 }

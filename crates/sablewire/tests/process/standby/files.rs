@@ -3,6 +3,7 @@
 use std::{fs, os::unix::fs::symlink};
 
 use super::support::PairedChain;
+use crate::{network::wait_until, testbed::assert_status};
 
 /// Returns a chain with one forward, whose standby has not been started.
 fn create_chain_with_forward() -> PairedChain {
@@ -41,4 +42,33 @@ fn takeover_has_the_forwards_that_are_damaged_at_the_primary() {
     chain.primary.kill_process();
     chain.wait_for_takeover();
     assert_eq!(chain.primary.get("/v1/forwards"), forwards);
+}
+
+#[test]
+fn takeover_has_the_results_that_are_damaged_at_the_primary() {
+    let mut chain = PairedChain::create(|bob| {
+        bob.set_config_value("standby.failure_timeout_ms", 10_000);
+        bob.set_config_value("switch.result_batch_size", 3);
+    });
+    chain.start_standby();
+    (0..3).for_each(|_| assert_status(&chain.primary.pay_invoice(&chain.carol.create_invoice()), "settled"));
+    let payments = chain.primary.get("/v1/payments");
+    // The standby has these payments only in its WAL.
+    chain.standby.stop_process();
+    wait_until("the payments are archived", || {
+        _ = fs::remove_file(chain.primary.directory.join("node.backup"));
+        chain.primary.create_backup();
+        fs::read(chain.primary.directory.join("node.backup")).unwrap().windows(13).any(|name| name == b"payments-paid")
+    });
+    let path = chain.primary.config.data_directory.join(format!("results/payments-paid.{:012}", 0));
+    let mut content = fs::read(&path).unwrap();
+    content[0] ^= 1;
+    fs::write(&path, content).unwrap();
+    chain.start_standby();
+    for _ in 0..2 {
+        chain.primary.run_command(&["standby", "switchover"]);
+        chain.wait_for_takeover();
+        assert_eq!(chain.primary.get("/v1/payments"), payments);
+        chain.wait_until_in_sync();
+    }
 }
