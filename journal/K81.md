@@ -21,3 +21,18 @@
   cannot be joined if each has forwards that the other lacks; they still go to `replaced.TIME`.
 - **Test:** `takeover_has_the_forwards_that_are_damaged_at_the_primary`. It fails without the fix.
 - **Cost:** A file that the primary has lost is decoded and written again at each checkpoint.
+
+## Versions that could not be joined, and forwards in the WAL
+
+- **Found by:** The model developers of the second and the third fix.
+- **Symptom:** The forwards stayed in `replaced.TIME` if the members had other frames or segments, if the primary had compacted the
+  damaged file, or if it had lost the newest one. Those that the standby had only in its WAL were lost.
+- **Cause:** Files were joined as bytes, and a snapshot replaced the WAL although the received history had a gap.
+- **Fix:** Each missing forward is merged into the segment or compacted file that covers its index. The primary names its next index,
+  so later forwards of a former primary are left out. The segment to which the primary appends is merged once it is complete, or before a
+  takeover. If the history has a gap since the last checkpoint, the WAL's forwards are merged too. Only a file that contradicts the
+  primary's, or has unconfirmed forwards, still goes to `replaced.TIME`.
+- **Tests:** `takeover_has_the_forwards_that_only_the_wal_of_the_standby_had` and the extended
+  `standby_keeps_the_history_files_that_the_primary_has_lost` fail without the fix.
+  `takeover_has_every_settled_forward_that_either_member_had` uses the new parameters, so it was not run without it.
+- **Cost:** The standby decodes the new part of the history, from its segment's start, at each checkpoint.

@@ -1,38 +1,48 @@
-//! Tells whether a standby's history file is redundant, or has forwards that the primary has lost, and puts those back.
+//! Tells whether a standby's history file is redundant, or has forwards that the primary has lost.
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 
 use sablewire_api::{ForwardEvent, ForwardStatus};
-use sablewire_store::files;
 
 use super::{
     compacted::{self, CompactedFile},
     content::read_content,
-    layout::{DeletedPrefix, list_files},
+    index::SegmentIndex,
+    layout::DeletedPrefix,
+    repair::subtract_ranges,
     segment::{self, Segment},
 };
 
-fn parse_first_index(name: &str) -> Option<u64> {
+/// Far more than the forwards of one WAL fill.
+const MAX_CHECKED_SEGMENT_COUNT: usize = 64;
+
+pub fn parse_first_index(name: &str) -> Option<u64> {
     name.strip_suffix(segment::FILE_SUFFIX).or(name.strip_suffix(compacted::FILE_SUFFIX))?.parse().ok()
 }
 
-fn read_events(path: &Path, name: &str, first_index: u64) -> io::Result<(Vec<ForwardEvent>, u64)> {
-    Ok(decode_events(&read_content(path)?, name, first_index))
-}
-
-/// Returns the intact events, and the index below which retention has removed the unsettled ones.
-fn decode_events(content: &[u8], name: &str, first_index: u64) -> (Vec<ForwardEvent>, u64) {
+/// Returns the intact events, and the ranges from which retention has removed only the unsettled ones.
+fn read_events(path: &Path, name: &str, first_index: u64) -> io::Result<(Vec<ForwardEvent>, Vec<Range<u64>>)> {
+    let content = read_content(path)?;
     if name.ends_with(segment::FILE_SUFFIX) {
-        return (Segment::decode(first_index, content).events, 0);
+        return Ok((Segment::decode(first_index, &content).events, Vec::new()));
     }
-    let CompactedFile { header, events, .. } = CompactedFile::decode(first_index, content);
-    (events, header.map_or(0, |header| header.indices.end))
+    let file = CompactedFile::decode(first_index, &content);
+    let ranges = subtract_ranges(
+        std::iter::once(first_index..u64::MAX).collect(),
+        file.list_gaps(u64::MAX).into_iter().map(|gap| gap.indices),
+    );
+    Ok((file.events, ranges))
 }
 
-/// Returns whether `path`, a version of the file `name`, has a forward that retention has not deleted, and that the files
+/// Returns the forwards of `path`, a version of the file `name`, that retention has not deleted, and that the files
 /// `retained_names` of `directory` lack.
-pub fn has_unique_forwards(directory: &Path, retained_names: &[&str], path: &Path, name: &str) -> io::Result<bool> {
-    let Some(first_index) = parse_first_index(name) else { return Ok(false) };
+pub fn list_unique_forwards(
+    directory: &Path,
+    retained_names: &[&str],
+    path: &Path,
+    name: &str,
+) -> io::Result<Vec<ForwardEvent>> {
+    let Some(first_index) = parse_first_index(name) else { return Ok(Vec::new()) };
     let (mut events, _) = read_events(path, name, first_index)?;
     let deleted_end = DeletedPrefix::read_file(directory).unwrap_or_default().end_index;
     events.retain(|event| event.index >= deleted_end);
@@ -40,50 +50,25 @@ pub fn has_unique_forwards(directory: &Path, retained_names: &[&str], path: &Pat
     let start_index = files.iter().map(|(index, _)| *index).filter(|index| *index <= first_index).max();
     files.retain(|(index, _)| (start_index..=events.last().map(|event| event.index)).contains(&Some(*index)));
     for (index, name) in files {
-        let (other_events, compacted_end) = read_events(&directory.join(name), name, index)?;
+        let (other_events, compacted_ranges) = read_events(&directory.join(name), name, index)?;
         events.retain(|event| {
-            (event.status == ForwardStatus::Settled || event.index >= compacted_end)
+            (event.status == ForwardStatus::Settled
+                || !compacted_ranges.iter().any(|range| range.contains(&event.index)))
                 && other_events.binary_search_by_key(&event.index, |other| other.index).is_err()
         });
     }
-    Ok(!events.is_empty())
+    Ok(events)
 }
 
-/// Puts the forwards of `path`, an earlier version of the file `name`, back into `directory`. Does nothing if that would remove
-/// or change a forward, add one beyond the primary's last, or alter the length of the segment to which the primary appends.
-pub fn restore_forwards(directory: &Path, path: &Path, name: &str) -> io::Result<()> {
-    let (Some(first_index), Some(&last_index)) = (parse_first_index(name), segment::list_segments(directory)?.last())
-    else {
-        return Ok(());
-    };
-    let ((old_events, _), mut content) = (read_events(path, name, first_index)?, read_content(path)?);
-    let target_path = directory.join(name);
-    let is_last = target_path == segment::get_segment_path(directory, last_index);
-    // A former primary can have forwards that its successor never confirmed.
-    if !is_last && old_events.last().is_none_or(|event| event.index >= last_index) {
-        return Ok(());
-    }
-    if target_path.exists() {
-        let new_content = read_content(&target_path)?;
-        // The primary has appended the remainder since it sent the earlier version.
-        content.extend_from_slice(new_content.get(content.len()..).unwrap_or_default());
-        let [(events, _), (new_events, _)] =
-            [&content, &new_content].map(|content| decode_events(content, name, first_index));
-        let has_event = |event: &ForwardEvent| {
-            events.binary_search_by_key(&event.index, |other| other.index).is_ok_and(|index| events[index] == *event)
-        };
-        if (is_last && content.len() != new_content.len()) || !old_events.iter().chain(&new_events).all(has_event) {
-            return Ok(());
-        }
-    } else if let Some(index) = list_files(directory, compacted::FILE_SUFFIX)?
-        .into_iter()
-        .rfind(|index| Some(*index) <= old_events.last().map(|event| event.index))
-    {
-        // A start deletes each file that a compacted one covers.
-        let name = format!("{index:020}{}", compacted::FILE_SUFFIX);
-        if !(1..=first_index).contains(&read_events(&directory.join(&name), &name, index)?.1) {
-            return Ok(());
+/// Returns whether the first `MAX_CHECKED_SEGMENT_COUNT` segments that should hold `indices` lack one of them.
+pub fn has_missing_forwards(directory: &Path, indices: Range<u64>) -> io::Result<bool> {
+    let index = SegmentIndex::open(directory, indices.end)?;
+    let start = index.first_indices.partition_point(|first_index| *first_index <= indices.start);
+    for segment_index in (start.saturating_sub(1)..index.first_indices.len()).take(MAX_CHECKED_SEGMENT_COUNT) {
+        if !indices.is_empty() && index.read_segment(segment_index)?.1.iter().any(|gap| gap.indices.end > indices.start)
+        {
+            return Ok(true);
         }
     }
-    files::replace_private_file(&target_path, &content)
+    Ok(start == 0 && !indices.is_empty())
 }

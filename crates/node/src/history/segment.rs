@@ -69,7 +69,7 @@ pub fn get_segment_path(directory: &Path, first_index: u64) -> PathBuf {
     directory.join(format_file_name(first_index))
 }
 
-fn format_file_name(first_index: u64) -> String {
+pub fn format_file_name(first_index: u64) -> String {
     format!("{first_index:020}{FILE_SUFFIX}")
 }
 
@@ -118,6 +118,10 @@ impl Segment {
     /// A damaged header stays invalid.
     pub fn encode(&self) -> Vec<u8> {
         let mut content = self.header.as_ref().map_or_else(|| encode_frame(&()), encode_frame);
+        // Without an invalid frame, a missing first event would show that the file is misnamed.
+        if self.events.first().is_some_and(|event| event.index > self.first_index) {
+            content.extend(encode_frame(&()));
+        }
         content.extend(self.events.chunks(FRAME_EVENT_COUNT).flat_map(|events| encode_frame(&events)));
         content
     }

@@ -29,12 +29,14 @@ use super::{
         CheckpointMessage, CheckpointRequest, HISTORY_DIRECTORY, Inventory, MIRRORED_DIRECTORIES, RESULT_DIRECTORY,
         Record,
     },
-    preservation::{preserve_results, read_damaged_names, write_damaged_names},
-    repair::repair_result_files,
+    preservation::{find_moved_history, preserve_results, read_damaged_names, write_damaged_names},
+    repair::{extract_wal_forwards, repair_result_files},
     replaced_history::{link_history_file, release_history_files},
     staging::{STAGING_DIRECTORY, delete_staged_files, prepare_staged_files, resolve_staged_files},
 };
-use crate::history::{HistoryPosition, get_history_directory, record_synced_position};
+use crate::history::{
+    HistoryPosition, get_history_directory, has_missing_forwards, list_segments, record_synced_position,
+};
 
 /// Each mirrored directory has its own, because it may be a volume.
 const PARTIAL_FILE_NAME: &str = ".partial";
@@ -49,15 +51,32 @@ pub struct Checkpoint {
     pub snapshot: Record,
     completion: oneshot::Sender<()>,
     data_directory: PathBuf,
+    listing: FileListing,
+    /// The history lacks a forward that the WAL may have.
+    has_history_gap: bool,
+}
+
+/// What the primary reports about the files of a checkpoint.
+#[derive(Clone)]
+struct FileListing {
     /// Sorted.
     file_names: Vec<String>,
     damaged_names: Vec<String>,
+    next_forward_index: u64,
 }
 
 impl Checkpoint {
     /// Makes `snapshot` that of `wal`, together with its staged files.
     pub fn write_snapshot(self, wal: &mut SharedWal, environment: &Environment) -> anyhow::Result<()> {
-        let Self { snapshot: (_, bytes), completion, data_directory, file_names, damaged_names } = self;
+        let Self { snapshot: (_, bytes), completion, data_directory, listing, has_history_gap } = self;
+        let FileListing { file_names, damaged_names, next_forward_index } = listing;
+        // A primary of another lineage has other forwards at the WAL's indices.
+        if has_history_gap
+            && find_moved_history(&data_directory, wal.get_generation()).is_none()
+            && let Err(error) = extract_wal_forwards(&data_directory, environment, next_forward_index)
+        {
+            tracing::warn!("cannot keep the forwards that the primary has lost: {error:#}");
+        }
         let known_names = read_damaged_names(&data_directory);
         let new_names = Vec::from_iter(damaged_names.iter().filter(|name| !known_names.contains(name)).cloned());
         if !new_names.is_empty()
@@ -93,26 +112,32 @@ impl CheckpointReceiver {
             let receive_checkpoints = async {
                 delete_staged_files(&data_directory)?;
                 limit_transfer(connection.writer.send_value(&build_inventory(&data_directory).await?)).await?;
-                let (_, file_names, _) = receive_files(&mut connection, &data_directory, false).await?;
+                let history_directory = get_history_directory(&data_directory);
+                // The history has the WAL's forwards before this index.
+                let mut stored_end_index = list_segments(&history_directory)?.pop().unwrap_or(0);
+                let (_, listing) = receive_files(&mut connection, &data_directory, false).await?;
                 // A former primary can have history that its successor never confirmed. The stored snapshot still needs
                 // the files of the other directories.
-                delete_other_files(&data_directory, &[HISTORY_DIRECTORY], &file_names)?;
+                delete_other_files(&data_directory, &[HISTORY_DIRECTORY], &listing)?;
                 _ = ready.send(());
                 loop {
                     request_receiver.recv().await.context("the session has ended")?;
-                    let (snapshot, file_names, damaged_names) =
-                        receive_files(&mut connection, &data_directory, true).await?;
+                    let (snapshot, listing) = receive_files(&mut connection, &data_directory, true).await?;
                     let (completion, completed) = oneshot::channel();
                     let snapshot = snapshot.context("the snapshot is missing")?;
                     _ = sender.send(Ok(Checkpoint {
                         snapshot,
                         completion,
                         data_directory: data_directory.clone(),
-                        file_names: file_names.clone(),
-                        damaged_names,
+                        listing: listing.clone(),
+                        has_history_gap: has_missing_forwards(
+                            &history_directory,
+                            stored_end_index..listing.next_forward_index,
+                        )?,
                     }));
                     completed.await?;
-                    delete_other_files(&data_directory, &MIRRORED_DIRECTORIES, &file_names)?;
+                    delete_other_files(&data_directory, &MIRRORED_DIRECTORIES, &listing)?;
+                    stored_end_index = listing.next_forward_index;
                 }
             };
             runtime::Handle::current().block_on(async {
@@ -171,17 +196,19 @@ async fn build_inventory(data_directory: &Path) -> io::Result<Inventory> {
     Ok(inventory)
 }
 
-/// Requests one checkpoint. Once its files are durable, returns its snapshot, their sorted names, and the damaged ones.
+/// Requests one checkpoint. Once its files are durable, returns its snapshot and their listing.
 async fn receive_files(
     Connection { reader, writer, .. }: &mut Connection,
     data_directory: &Path,
     has_snapshot: bool,
-) -> anyhow::Result<(Option<Record>, Vec<String>, Vec<String>)> {
+) -> anyhow::Result<(Option<Record>, FileListing)> {
     writer.send_value(&CheckpointRequest { has_snapshot }).await?;
+    let mut next_forward_index = 0;
     loop {
         match limit_transfer(reader.receive_value()).await? {
+            CheckpointMessage::NextForwardIndex(index) => next_forward_index = index,
             CheckpointMessage::StartFile { name, offset } => {
-                let result = receive_file(reader, data_directory, &name, offset).await;
+                let result = receive_file(reader, data_directory, &name, offset, next_forward_index).await;
                 result.with_context(|| format!("cannot store {name:?} in {}", data_directory.display()))?;
             }
             CheckpointMessage::End { snapshot, file_names, damaged_names, history_end } => {
@@ -190,7 +217,7 @@ async fn receive_files(
                     files::create_private_directory(&directory)?;
                     record_synced_position(&directory, HistoryPosition { segment_first_index, segment_length })?;
                 }
-                return Ok((snapshot, file_names, damaged_names));
+                return Ok((snapshot, FileListing { file_names, damaged_names, next_forward_index }));
             }
             CheckpointMessage::Chunk(_) | CheckpointMessage::EndFile => bail!("the primary sent data outside a file"),
         }
@@ -202,6 +229,7 @@ async fn receive_file(
     data_directory: &Path,
     name: &str,
     offset: u64,
+    next_forward_index: u64,
 ) -> anyhow::Result<()> {
     let is_mirrored = |(directory, file_name): &(&str, &str)| {
         MIRRORED_DIRECTORIES.contains(directory) && !file_name.contains('/') && !file_name.starts_with('.')
@@ -237,20 +265,20 @@ async fn receive_file(
         let directory = if directory == RESULT_DIRECTORY && path.try_exists()? { STAGING_DIRECTORY } else { directory };
         let path = data_directory.join(directory).join(file_name);
         files::create_private_directory(&data_directory.join(directory))?;
-        link_history_file(data_directory, name)?;
+        link_history_file(data_directory, name, next_forward_index)?;
         fs::rename(&partial_path, &path)?;
         files::sync_parent_directory(&path)?;
     }
     Ok(())
 }
 
-fn delete_other_files(data_directory: &Path, directories: &[&str], sorted_names: &[String]) -> io::Result<()> {
+fn delete_other_files(data_directory: &Path, directories: &[&str], listing: &FileListing) -> io::Result<()> {
     for directory in directories {
         let mut names = list_mirrored_files(data_directory, directory)?;
-        names.retain(|name| sorted_names.binary_search(name).is_err());
-        names.iter().try_for_each(|name| link_history_file(data_directory, name))?;
+        names.retain(|name| listing.file_names.binary_search(name).is_err());
+        names.iter().try_for_each(|name| link_history_file(data_directory, name, listing.next_forward_index))?;
         names.iter().try_for_each(|name| fs::remove_file(data_directory.join(name)))?;
         names.first().map(|name| files::sync_parent_directory(&data_directory.join(name))).transpose()?;
     }
-    release_history_files(data_directory)
+    release_history_files(data_directory, true)
 }

@@ -47,6 +47,7 @@ struct CommittedState {
     snapshot: Option<Record>,
     segments: Vec<Arc<Segment>>,
     history_end: Option<HistoryPosition>,
+    next_forward_index: u64,
 }
 
 struct FileSender {
@@ -93,10 +94,10 @@ impl FileSender {
                 let call = driver.read_committed_state(move |driver| {
                     let switch = &driver.switch;
                     let snapshot = has_snapshot.then(|| (switch.totals().wal_record_count, switch.encode_snapshot()));
-                    (snapshot, Vec::from_iter(switch.list_result_segments().cloned()))
+                    (snapshot, Vec::from_iter(switch.list_result_segments().cloned()), switch.next_forward_index())
                 });
-                let ((snapshot, segments), history_end) = call.await?;
-                Ok(CommittedState { snapshot, segments, history_end: history_end? })
+                let ((snapshot, segments, next_forward_index), history_end) = call.await?;
+                Ok(CommittedState { snapshot, segments, history_end: history_end?, next_forward_index })
             };
             self.send_checkpoint(read_state).await?;
         }
@@ -108,7 +109,8 @@ impl FileSender {
     ) -> anyhow::Result<()> {
         let mut previous_path = None;
         loop {
-            let CommittedState { snapshot, segments, history_end } = read_state().await?;
+            let CommittedState { snapshot, segments, history_end, next_forward_index } = read_state().await?;
+            self.connection.writer.enqueue_value(&CheckpointMessage::NextForwardIndex(next_forward_index));
             self.damaged_names.clear();
             self.send_result_files(segments).await?;
             // Retention moves forwards to another file, which a listing from before the move lacks.

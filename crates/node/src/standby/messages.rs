@@ -118,6 +118,8 @@ pub struct CheckpointRequest {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum CheckpointMessage {
+    /// Precedes the files of a state, whose next forward has this index.
+    NextForwardIndex(u64),
     /// Replaces the file, or appends to it if `offset` is positive.
     StartFile {
         name: String,

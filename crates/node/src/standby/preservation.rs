@@ -79,7 +79,8 @@ pub fn restore_moved_history(data_directory: &Path, wal_generation: u64) -> io::
     fs::remove_file(&path).and_then(|()| files::sync_parent_directory(&path))
 }
 
-fn find_moved_history(data_directory: &Path, wal_generation: u64) -> Option<PathBuf> {
+/// Returns `None` unless [`preserve_directory`] has kept the state of `wal_generation`.
+pub fn find_moved_history(data_directory: &Path, wal_generation: u64) -> Option<PathBuf> {
     let (generation, name): (u64, String) =
         read_frame(&mut File::open(data_directory.join(MOVED_HISTORY_FILE_NAME)).ok()?).ok()?;
     let directory = data_directory.join(name);

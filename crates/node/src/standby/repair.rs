@@ -11,9 +11,9 @@ use anyhow::Context;
 use sablewire_archive::{Directory, ReadAt};
 use sablewire_proto::Timestamp;
 use sablewire_store::{Segment, Wal, WalOptions, files};
-use sablewire_switch::{DiskState, Environment, Switch};
+use sablewire_switch::{DiskState, Environment, Output, Switch};
 
-use super::staging::STAGING_DIRECTORY;
+use super::{replaced_history::store_wal_forwards, staging::STAGING_DIRECTORY};
 use crate::results::ResultDirectory;
 
 /// The open WAL is locked, so its content is read from a copy in this subdirectory.
@@ -48,6 +48,14 @@ fn load_stored_state(data_directory: &Path, environment: &Environment) -> anyhow
     let (_, recovered) = Wal::open(&directory, WalOptions::default())?;
     fs::remove_dir_all(directory)?;
     load_state(environment.clone(), recovered.snapshot.as_deref(), &recovered.records)
+}
+
+/// Keeps the forwards before `end_index` that only the WAL may have.
+pub fn extract_wal_forwards(data_directory: &Path, environment: &Environment, end_index: u64) -> anyhow::Result<()> {
+    let mut switch = load_stored_state(data_directory, environment)?;
+    let outputs = std::iter::from_fn(|| switch.poll_output());
+    let events = outputs.filter_map(|output| if let Output::Forward(event) = output { Some(*event) } else { None });
+    Ok(store_wal_forwards(data_directory, events.collect(), end_index)?)
 }
 
 /// Stages an intact version of each of the files `damaged_names` of `snapshot` that this member lacks. Fails if one stays damaged.

@@ -44,12 +44,13 @@ pub fn has_records(config: &NodeConfig) -> bool {
         .is_ok_and(|(_, recovered)| recovered.snapshot.iter().chain(&recovered.records).any(|bytes| !bytes.is_empty()))
 }
 
-/// Takes back the forwards that an interrupted checkpoint has set aside. Call it before a node starts from `data_directory`.
+/// Takes back the forwards that the checkpoints have set aside. Call it before a node starts from `data_directory`.
 pub fn restore_history(data_directory: &Path, wal: &SharedWal) -> anyhow::Result<()> {
-    if let Err(error) = release_history_files(data_directory) {
+    restore_moved_history(data_directory, wal.get_generation()).context("cannot restore the forward history")?;
+    if let Err(error) = release_history_files(data_directory, false) {
         tracing::warn!(%error, "cannot compare the replaced history files with the current ones");
     }
-    restore_moved_history(data_directory, wal.get_generation()).context("cannot restore the forward history")
+    Ok(())
 }
 
 pub enum SessionInput {

@@ -165,7 +165,12 @@ async fn checkpoint_whose_last_segment_has_been_compacted_takes_a_later_state() 
     let read_state = async || {
         let segment_first_index = first_indices.next().unwrap();
         let history_end = Some(HistoryPosition { segment_first_index, segment_length: name.len() as u64 });
-        Ok(CommittedState { snapshot: Some((segment_first_index, Vec::new())), segments: Vec::new(), history_end })
+        Ok(CommittedState {
+            snapshot: Some((segment_first_index, Vec::new())),
+            segments: Vec::new(),
+            history_end,
+            next_forward_index: 0,
+        })
     };
     session.sender.send_checkpoint(read_state).await.unwrap();
     assert_eq!(session.receiver.receive_checkpoint().await.unwrap().snapshot.0, 100);

@@ -72,3 +72,20 @@ fn takeover_has_the_results_that_are_damaged_at_the_primary() {
         chain.wait_until_in_sync();
     }
 }
+
+#[test]
+fn takeover_has_the_forwards_that_only_the_wal_of_the_standby_had() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.assert_forwards();
+    chain.primary.wait_for_htlc_count(0);
+    let forwards = chain.primary.get("/v1/forwards");
+    chain.standby.stop_process();
+    let path = chain.primary.config.data_directory.join(format!("history/{:020}.forwards1", 0));
+    let mut content = fs::read(&path).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(&path, content).unwrap();
+    chain.start_standby();
+    chain.primary.kill_process();
+    chain.wait_for_takeover();
+    assert_eq!(chain.primary.get("/v1/forwards"), forwards);
+}
