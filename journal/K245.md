@@ -15,3 +15,12 @@ without the fix; the reproduction, which failed before, passes.
 
 **Cost.** A header grows by four bytes, and by each correction. While forwards are missing, a report and a new segment read every header and
 each damaged segment.
+
+## Retention during the read error
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** The report stayed too low if retention removed the segment before a header had its correction.
+- **Cause:** The recount needs the segment and the next header.
+- **Fix:** Retention keeps both as `.uncounted1` files, until the newest header counts every forward.
+- **Test:** `fee_report_counts_forwards_that_were_unreadable_when_retention_removed_them`. It fails without the fix.
+- **Cost:** A segment that was damaged for good before it was counted stays beyond the limits, and each report reads it.

@@ -739,6 +739,34 @@ fn fee_report_counts_forwards_that_were_unreadable_when_a_segment_started() {
 }
 
 #[test]
+fn fee_report_counts_forwards_that_were_unreadable_when_retention_removed_them() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, link_path) = (&root.path().join("history"), root.path().join("link"));
+    let apply_retention = || {
+        let config = HistoryConfig { max_size_mib: 0, ..HistoryConfig::default() };
+        HistoryWriter::open(directory, config).unwrap().apply_retention().unwrap();
+    };
+    [0..84, 84..100].into_iter().for_each(|indices| append_events(directory, indices));
+    HistoryWriter::open(directory, HistoryConfig::default()).unwrap().sync().unwrap();
+    fs::hard_link(get_segment_path(directory, 64), &link_path).unwrap();
+    let content = fs::read(&link_path).unwrap();
+    flip_bit(directory, 64, 1500);
+    append_events(directory, 100..300);
+    apply_retention();
+    fs::write(link_path, content).unwrap();
+    for end_index in [300, 600] {
+        append_events(directory, 300..end_index);
+        apply_retention();
+        let mut expected = ForwardTotals::default();
+        (0..end_index).for_each(|index| expected.add_event(&create_event(index)));
+        let reader = HistoryReader::open(directory, end_index).unwrap();
+        let report = reader.compute_fee_report(TimeRange { start_ms: None, end_ms: None }).unwrap();
+        assert_eq!((report.is_complete, report.total), (true, expected));
+    }
+    assert_eq!(list_files(directory, ".uncounted1").len(), 0);
+}
+
+#[test]
 fn fee_report_of_a_range_is_exact_after_the_lifetime_total_has_saturated() {
     let (directory, amount_msat) = (tempfile::tempdir().unwrap(), Msat(u64::MAX / 150));
     let events =

@@ -19,7 +19,7 @@ use super::{
 
 /// The segments that existed when it was opened. A search fails with `InvalidData` if it needs a damaged header.
 pub struct SegmentIndex {
-    directory: PathBuf,
+    pub directory: PathBuf,
     pub deleted: DeletedPrefix,
     /// The first index of each compacted file.
     pub compacted_indices: Vec<u64>,

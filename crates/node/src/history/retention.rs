@@ -9,6 +9,7 @@ use sablewire_store::files;
 use super::{
     compacted::{self, CompactedFile, CompactedHeader, get_compacted_path},
     content::describe_file_error,
+    corrections::keep_uncounted_segment,
     layout::{DeletedPrefix, Layout, list_files},
     quarantine::{quarantine_file, sum_quarantined_bytes},
     segment::{get_segment_path, list_segments, read_header, read_segment, read_segment_before},
@@ -158,13 +159,22 @@ impl<'a> Retention<'a> {
         self.compacted_bytes + counts.map_or(0, |(start, end)| end.saturating_sub(start)) * MIN_SETTLED_EVENT_BYTES
     }
 
+    /// Returns the path of the oldest segment, which the caller then removes.
+    fn take_oldest_segment(&mut self) -> std::path::PathBuf {
+        let first_index = self.layout.segment_indices.remove(0);
+        if let Err(error) = keep_uncounted_segment(self.directory, first_index) {
+            tracing::warn!(first_index, %error, "cannot keep a history segment that the fee totals omit");
+        }
+        get_segment_path(self.directory, first_index)
+    }
+
     fn delete_oldest_file(&mut self, prefix: DeletedPrefix, limit: &str) -> io::Result<()> {
         let (first_index, last_index) = (self.layout.deleted.end_index, prefix.end_index.saturating_sub(1));
         tracing::warn!("deleting forwards {first_index} to {last_index} from the history, which exceeds {limit}");
         prefix.write_file(self.directory)?;
         self.layout.deleted = prefix;
         if self.layout.compacted_indices.is_empty() {
-            let path = get_segment_path(self.directory, self.layout.segment_indices.remove(0));
+            let path = self.take_oldest_segment();
             remove_file(&path, &mut self.segment_bytes)
         } else {
             let path = get_compacted_path(self.directory, self.layout.compacted_indices.remove(0));
@@ -218,7 +228,7 @@ impl<'a> Retention<'a> {
         files::replace_private_file(&get_compacted_path(self.directory, first_index), &content)?;
         self.compacted_bytes += content.len() as u64;
         self.layout.compacted_indices.push(first_index);
-        let path = get_segment_path(self.directory, self.layout.segment_indices.remove(0));
+        let path = self.take_oldest_segment();
         // A read error can be transient. The file still counts towards the size limit.
         if is_intact { remove_file(&path, &mut self.segment_bytes) } else { quarantine_file(&path, "it is damaged") }
     }
