@@ -18,3 +18,13 @@ own.
 the fix, and it was then made stricter.
 
 **Cost.** A backup holds one more segment in memory, about 1.3 MB.
+
+## The lifetime fees of an older backup
+
+- **Found by:** The model developer of the first fix.
+- **Symptom:** After the restore of an affected backup of 0.3.0, `feereport` started again from 0.
+- **Cause:** The restore removed every segment, and only a segment's header has the totals.
+- **Fix:** It first writes an empty segment with the last one's totals and the later settled forwards. The backup does not have the later
+  failed ones, so the report is marked as incomplete if there were any.
+- **Test:** A new assertion in `backup_whose_compacted_files_cover_its_last_segment_is_restored_whole`. It fails without the fix.
+- **Cost:** None.

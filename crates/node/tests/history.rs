@@ -527,6 +527,8 @@ fn backup_whose_compacted_files_cover_its_last_segment_is_restored_whole() {
         append_mixed_events(copy.path(), end_index..next_index, 8);
         let reader = HistoryReader::open(copy.path(), next_index).unwrap();
         assert!((0..next_index).step_by(512).all(|index| reader.find_event(index).unwrap().is_some()));
+        let report = reader.compute_fee_report(TimeRange { start_ms: None, end_ms: None }).unwrap();
+        assert_eq!(report.total.settled_count, next_index.div_ceil(8));
         assert_eq!(list_export_warnings(copy.path(), next_index), [""; 0]);
     }
 }

@@ -2,16 +2,18 @@
 
 use std::{io, path::Path};
 
+use sablewire_api::ForwardEvent;
 use sablewire_store::files;
 
 use super::{
-    compacted::{CompactedFile, get_compacted_path},
+    compacted::{CompactedFile, CompactedHeader, get_compacted_path},
     content::read_content,
     layout::{DeletedPrefix, Layout},
     power_loss::record_synced_position,
     retention::remove_obsolete_segment,
-    segment::{Gap, HistoryPosition, Segment, get_segment_path, list_segments},
+    segment::{Gap, HistoryPosition, Segment, get_segment_path, list_segments, read_segment},
 };
+use crate::frame::encode_frame;
 
 pub enum HistoryPart {
     Segment { first_index: u64, content: Vec<u8> },
@@ -72,6 +74,27 @@ impl<'a> HistorySnapshot<'a> {
     }
 }
 
+/// Writes an empty segment after the compacted file with `file_header` and `settled_events`, which covers the last segment
+/// `first_index`. Only a segment has the lifetime totals.
+fn write_totals_segment(
+    directory: &Path,
+    first_index: u64,
+    file_header: &CompactedHeader,
+    settled_events: &[ForwardEvent],
+) -> io::Result<()> {
+    let segment = read_segment(directory, first_index)?;
+    let later_events =
+        &settled_events[settled_events.partition_point(|event| event.index < segment.get_next_index())..];
+    let Some(mut header) = segment.header.clone().filter(|_| segment.get_next_index() <= file_header.indices.end)
+    else {
+        return Ok(());
+    };
+    header.add_events(&segment.events);
+    header.add_events(later_events);
+    (header.max_resolved_at, header.running_time_ms) = (file_header.max_resolved_at, file_header.running_times_ms[1]);
+    files::replace_private_file(&get_segment_path(directory, file_header.indices.end), &encode_frame(&header))
+}
+
 impl HistoryPart {
     pub fn write_file(&self, directory: &Path) -> io::Result<()> {
         match *self {
@@ -84,7 +107,13 @@ impl HistoryPart {
             Self::Compacted { first_index, ref content } => {
                 files::create_private_file(&get_compacted_path(directory, first_index), content)?;
                 // Retention may have compacted a segment after the backup had read it.
-                let Some(header) = CompactedFile::decode(first_index, content).header else { return Ok(()) };
+                let CompactedFile { header: Some(header), events, .. } = CompactedFile::decode(first_index, content)
+                else {
+                    return Ok(());
+                };
+                if let Some(index) = list_segments(directory)?.pop().filter(|index| header.indices.contains(index)) {
+                    write_totals_segment(directory, index, &header, &events)?;
+                }
                 let mut indices = list_segments(directory)?.into_iter().filter(|index| header.indices.contains(index));
                 indices.try_for_each(|index| remove_obsolete_segment(directory, index, header.indices.clone()))
             }
