@@ -21,7 +21,7 @@ use sablewire_switch::{DiskState, Switch};
 use serde::Serialize;
 
 use crate::{
-    config::NodeConfig,
+    config::{HistoryConfig, NodeConfig, SwitchConfig},
     environment::create_environment,
     frame::{encode_frame, read_frame},
     history::{DeletedPrefix, HistoryPart, HistoryPosition, HistorySnapshot, HistoryVerifier, get_history_directory},
@@ -63,6 +63,8 @@ enum Entry {
     TokenGeneration(u32),
     /// The content of `SETTINGS_FILE_NAME`, which has the values from the other member's configuration file.
     InheritedSettings(Vec<u8>),
+    /// The node's settings as TOML. Their retention limits have kept the records of the backup.
+    EffectiveSettings(String),
 }
 
 #[derive(Serialize)]
@@ -77,6 +79,8 @@ pub struct BackupSummary {
     /// The defects that the history had when the backup was made. They do not prevent a restore.
     #[serde(skip)]
     pub history_warnings: Vec<String>,
+    #[serde(skip)]
+    settings_toml: String,
 }
 
 /// Passes the file to `write_chunk`, one history segment at a time. Returns a description of each defect of the history.
@@ -85,6 +89,7 @@ pub(crate) fn write_backup(
     history_directory: &Path,
     history_end: Option<HistoryPosition>,
     next_forward_index: u64,
+    settings_toml: String,
     write_chunk: &dyn Fn(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<Vec<String>> {
     let history = HistorySnapshot::open(history_directory, history_end, next_forward_index)?;
@@ -99,6 +104,7 @@ pub(crate) fn write_backup(
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         content => write_chunk(encode_frame(&Entry::InheritedSettings(content?)))?,
     }
+    write_chunk(encode_frame(&Entry::EffectiveSettings(settings_toml)))?;
     let token_generation = token::read_generation(&data_directory);
     write_chunk(encode_frame(&Entry::TokenGeneration(token_generation)))?;
     let mut verifier = HistoryVerifier::default();
@@ -196,6 +202,30 @@ fn change_owner(path: &Path, owner: &fs::Metadata) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Fails if `config`, as that of `init --recover`, has a default retention limit where the backup has a higher one.
+pub fn validate_restored_limits(config: &NodeConfig, summary: &BackupSummary) -> anyhow::Result<()> {
+    let settings: toml::Table = summary.settings_toml.parse()?;
+    let list_limits = |history: &HistoryConfig, switch: &SwitchConfig| {
+        [
+            ("history", "max_size_mib", history.max_size_mib),
+            ("history", "max_age_days", history.max_age_days),
+            ("switch", "max_paid_results_mib", switch.max_paid_results_mib),
+            ("switch", "max_unpaid_results_mib", switch.max_unpaid_results_mib),
+        ]
+    };
+    let defaults = list_limits(&HistoryConfig::default(), &SwitchConfig::default());
+    for (table, key, limit) in
+        list_limits(&config.history, &config.switch).into_iter().filter(|limit| defaults.contains(limit))
+    {
+        let previous_limit = settings.get(table).and_then(|table| table.get(key)?.as_integer()).unwrap_or(0);
+        ensure!(
+            previous_limit <= limit.into(),
+            "{table}.{key} was {previous_limit} at the backup, and its default {limit} may delete restored records; set it in the configuration file"
+        );
+    }
+    Ok(())
+}
+
 fn read_backup(
     path: &Path,
     config: &NodeConfig,
@@ -230,6 +260,7 @@ fn read_backup(
     }
 
     let (mut history_segment_count, mut verifier) = (0, HistoryVerifier::default());
+    let mut settings_toml = String::new();
     loop {
         let part = match read_frame(&mut reader)? {
             Entry::HistorySegment { first_index, content } => HistoryPart::Segment { first_index, content },
@@ -243,6 +274,10 @@ fn read_backup(
                 if let Some(directory) = output_directory {
                     files::replace_private_file(&directory.join(SETTINGS_FILE_NAME), &content)?;
                 }
+                continue;
+            }
+            Entry::EffectiveSettings(toml) => {
+                settings_toml = toml;
                 continue;
             }
             Entry::End => break,
@@ -266,6 +301,7 @@ fn read_backup(
         local_balance_msat: channels.map(|channel| channel.local_balance_msat).sum(),
         pending_htlc_count: info.pending_htlc_count,
         history_segment_count,
+        settings_toml,
         result_file_count: switch.list_result_segments().count(),
         history_warnings: result_warnings
             .chain(switch.describe_result_loss())

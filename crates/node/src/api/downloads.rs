@@ -134,9 +134,10 @@ impl Api {
             (download, state, driver.switch.next_forward_index())
         });
         let ((download, state, end_index), history_end) = call.await?;
+        let settings_toml = self.pair.get_settings_toml();
         let history_end = history_end.map_err(convert_internal_error)?;
         self.serve_download(request.version(), download, "application/octet-stream", move |directory, write_chunk| {
-            write_backup(state, directory, history_end, end_index, write_chunk).map(Omissions::from)
+            write_backup(state, directory, history_end, end_index, settings_toml, write_chunk).map(Omissions::from)
         })
         .await
     }

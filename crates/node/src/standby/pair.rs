@@ -399,6 +399,10 @@ impl Pair {
         }
     }
 
+    pub fn get_settings_toml(&self) -> String {
+        self.settings.lock().unwrap().toml.clone()
+    }
+
     pub fn subscribe_to_status(&self) -> watch::Receiver<StandbyStatus> {
         self.status.subscribe()
     }

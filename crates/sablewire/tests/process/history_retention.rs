@@ -85,3 +85,18 @@ fn loss_of_every_history_file_is_named() {
         }
     }
 }
+
+#[test]
+fn restore_refuses_a_default_limit_below_that_of_the_backup() {
+    let (_testbed, [mut node]) = Testbed::create(["node"]);
+    let default_age_days = node.config.history.max_age_days;
+    node.set_config_value("history.max_age_days", default_age_days + 1);
+    node.restart();
+    node.wait_until_synced();
+    node.create_backup();
+    node.delete_data();
+    node.set_config_value("history.max_age_days", default_age_days);
+    assert_command_fails(&node.directory, &["restore", "node.backup"], 2, "history.max_age_days was");
+    node.set_config_value("history.max_age_days", default_age_days + 1);
+    node.run_command(&["restore", "node.backup"]);
+}

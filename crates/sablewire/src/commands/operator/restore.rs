@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use sablewire_node::backup::{restore_backup, validate_restore_target, verify_backup};
+use sablewire_node::backup::{restore_backup, validate_restore_target, validate_restored_limits, verify_backup};
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -22,7 +22,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let (config, seed) = arguments.config_file.load_with_seed()?;
     validate_restore_target(&config.data_directory).map_err(Failure::InvalidInput)?;
-    verify_backup(&arguments.backup_file, &config, &seed).map_err(Failure::InvalidInput)?;
+    verify_backup(&arguments.backup_file, &config, &seed)
+        .and_then(|summary| validate_restored_limits(&config, &summary))
+        .map_err(Failure::InvalidInput)?;
     let summary = restore_backup(&arguments.backup_file, &config, &seed)?;
     summary.history_warnings.iter().for_each(print_warning);
     print_warning("these figures are from the time of the backup; start the node to obtain the current ones");
