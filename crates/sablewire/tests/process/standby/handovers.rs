@@ -196,8 +196,6 @@ fn members_warn_while_no_takeover_is_possible() {
 #[test]
 fn pair_serves_after_a_stall_of_its_link_during_a_ledger_outage() {
     let mut chain = start_chain();
-    // The sender learns the route.
-    chain.assert_forwards();
     kill_ledger(&mut chain.testbed);
     chain.standby.pause_process();
     chain.primary.wait_for_role("candidate", "disconnected");
@@ -282,8 +280,6 @@ fn wait_for_warning(member: &Node, expected_text: &str) {
 #[test]
 fn pair_serves_after_a_restart_of_the_host_daemon_during_a_ledger_outage() {
     let (mut chain, host) = start_chain_with_hosted_primary();
-    // The sender learns the route.
-    chain.assert_forwards();
     kill_ledger(&mut chain.testbed);
     drop(host);
     wait_for_warning(&chain.primary, "has stalled");
@@ -297,8 +293,10 @@ fn pair_serves_after_its_connection_closes_during_a_ledger_outage() {
     let proxy = LinkProxy::start(chain.standby.config.listen_address);
     chain.standby.set_config_value("announced_address", proxy.address.to_string());
     chain.start_standby();
-    // The sender learns the route.
-    chain.assert_forwards();
+    // A running node learns of a remote channel only with its next heartbeat. A new process is synced once it has the graph.
+    chain.alice.restart();
+    chain.alice.wait_until_synced();
+    chain.alice.wait_for_channels(1);
     kill_ledger(&mut chain.testbed);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let pipeline = runtime.block_on(chain.primary.create_client().open_pipeline()).unwrap();
