@@ -15,3 +15,8 @@ Open invoices are then scheduled again. A step back withdraws the acceptance.
 **Cost.** A wall clock that stays wrongly ahead for a day is trusted, as it already was after a restart. A correction that no
 stored time proves, such as one shorter than the downtime, still delays retention and expiries by at most the smaller of the
 step and a day.
+
+That delay cannot be removed. A node that was down for two hours, starts an hour slow and is corrected has the same stored data and
+clock readings as one that was down for one hour, starts on time and is then set an hour ahead by mistake. Following the step at
+once would delete unexpired records of the second. `correction_that_is_shorter_than_the_downtime_expires_invoices` is the
+expected-failure test.

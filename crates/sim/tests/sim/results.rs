@@ -190,3 +190,17 @@ fn corrected_clock_expires_invoices_and_drops_results_after_a_start_in_the_past(
         assert!(world.find_switch(B).unwrap().find_invoice(&paid[0].payment_hash).is_none());
     }
 }
+
+/// K165.
+#[test]
+#[should_panic(expected = "the expiry is late")]
+fn correction_that_is_shorter_than_the_downtime_expires_invoices() {
+    let mut world = start_network(&[[A, B]], |_| {});
+    world.set_clock_skew(B, -2 * EXPIRY_MS as i64, 0);
+    world.inject_fault(B, Kill, 4 * EXPIRY_MS);
+    world.run_for(5 * EXPIRY_MS);
+    let invoice = create_short_invoice(&mut world, B);
+    world.step_wall_clock(B, 2 * EXPIRY_MS as i64);
+    world.run_for(EXPIRY_MS / 2);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled, "the expiry is late");
+}

@@ -177,3 +177,26 @@ fn restore_after_the_loss_of_both_members_names_the_promotion() {
     node.restart();
     node.wait_for_channels(2);
 }
+
+/// K241.
+#[test]
+#[should_panic(expected = "the only member is a standby")]
+fn start_with_the_standby_option_after_a_power_loss_does_not_undo_a_removal() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.stop_process();
+    let node = &mut chain.primary;
+    node.remove_standby();
+    node.kill_process();
+    let mut address = node.config.listen_address;
+    address.set_port(address.port() + 4);
+    node.set_config_value("listen_address", address.to_string());
+    let mut command = create_command(&node.directory, &["node", "--standby"]);
+    command.env(WITNESS_DIRECTORY_VARIABLE, node.directory.join("witness"));
+    node.process = Some(Process::spawn(command, node.directory.join("node.log")));
+    let status = wait_for_value(
+        "the ledger has answered",
+        || node.get_standby_status(),
+        |status| status["incarnation"].as_u64() > Some(0),
+    );
+    assert_ne!(status["role"], "standby", "the only member is a standby");
+}
