@@ -22,9 +22,8 @@ learns of a revocation reads its file again, so one edit of both files revokes o
 - **Symptom:** A raise at a member that had been down, or had lost its disk, left the current tokens valid.
 - **Cause:** It took the generation after the last one that this member knew, which the node was already using.
 - **Fix:** A raise stays pending in `data/token-state` until the ledger or the primary names a generation. If the first one on a
-  new connection is as high as the raise's, the member takes the next. `seed.token-generation`, which `init` creates, holds the
-  file's last value, so that a raise also shows after a loss of the data directory. On a machine that has neither file,
-  the configuration has no earlier version, and its value is no raise.
+  new connection is as high as the raise's, the member takes the next. `seed.token-generation` holds the
+  file's last value, so that a raise also shows after a loss of the data directory. [K290](K290.md) has a machine with neither file.
 - **Test:** `raise_at_a_member_that_has_missed_a_revocation_revokes_the_current_tokens`. It fails without the fix.
 - **Cost:** A member cannot tell a raise from a copy of the missed value, so both revoke. A raise whose confirmation is lost with its
   connection revokes twice. Two raises while neither member's revocation reaches the other or the ledger count as one.

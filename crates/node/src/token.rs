@@ -71,7 +71,7 @@ fn get_generation_marker_path(seed_file: &Path) -> PathBuf {
 
 /// Stores the configuration file's `api.token_generation` beside `seed_file`, where it shows a raise after a loss of the data
 /// directory.
-pub fn write_generation_marker(seed_file: &Path, configured_generation: u32) -> io::Result<()> {
+pub(crate) fn write_generation_marker(seed_file: &Path, configured_generation: u32) -> io::Result<()> {
     replace_private_file(&get_generation_marker_path(seed_file), &encode_frame(&configured_generation))
 }
 

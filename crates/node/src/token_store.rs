@@ -85,18 +85,20 @@ impl TokenStore {
         let file = File::open(self.data_directory.join(RECORD_FILE_NAME));
         let stored_record = file.and_then(|mut file| read_frame(&mut file)).ok();
         *self.stored_record.lock().unwrap() = stored_record;
+        let marked_generation = read_generation_marker(&self.seed_file).map(|marked| marked.min(configured_generation));
+        // A value without a known predecessor may be a raise. Only a directory of an earlier release has tokens without a record.
+        let is_upgrade = token::get_token_path(&self.data_directory, Scope::Admin).exists();
+        let previous_generation = (stored_record.map(|record| record.configured_generation).max(marked_generation))
+            .unwrap_or(if is_upgrade { configured_generation } else { 0 });
         self.state.send_modify(|state| state.confirmation_deadline = Instant::now() + CONFIRMATION_TIMEOUT);
         self.update_state(|generation, record| {
             *generation = token::read_generation(&self.data_directory).max(*generation);
-            let marked_generation =
-                read_generation_marker(&self.seed_file).map(|marked| marked.min(configured_generation));
             *record = stored_record.unwrap_or(TokenRecord {
                 configured_generation,
                 is_confirmed: true,
                 is_raise_pending: false,
             });
-            let previous_generation = stored_record.map(|record| record.configured_generation).max(marked_generation);
-            record.configured_generation = previous_generation.unwrap_or(configured_generation);
+            record.configured_generation = previous_generation;
             record.is_confirmed &= is_disk_current;
             apply_configured_generation(generation, record, configured_generation);
         })?;

@@ -110,3 +110,15 @@ fn revocation_survives_a_start_from_an_older_copy_without_a_witness() {
     start_ledger(&mut testbed);
     node.wait_until_revoked(&revoked_token);
 }
+
+#[test]
+fn raise_at_the_first_start_after_a_restore_on_a_new_machine_revokes_the_tokens() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    node.revoke_tokens(1);
+    node.create_backup();
+    node.restore_backup();
+    _ = fs::remove_file(node.directory.join("seed.token-generation"));
+    node.restart();
+    node.wait_until_synced();
+    assert_eq!(node.request_transfer(&node.derive_admin_token(1)), 401);
+}

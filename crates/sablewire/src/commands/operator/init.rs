@@ -73,8 +73,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     create_private_directory(&arguments.directory)
         .and_then(|()| create_private_file(&seed_file, format!("{}\n", format_seed_phrase(&seed)).as_bytes()))
         .and_then(|_| create_private_file(&config_file, config_text.as_bytes()))
-        .and_then(|_| sablewire_node::token::write_generation_marker(&seed_file, config.api.token_generation))
-        .and_then(|()| if arguments.recover { Ok(()) } else { sablewire_node::unused_seed::create_marker(&seed_file) })
+        .and_then(|_| if arguments.recover { Ok(()) } else { sablewire_node::unused_seed::create_marker(&seed_file) })
         .with_context(|| format!("cannot write to directory {}", arguments.directory.display()))?;
     if !arguments.recover {
         print_diagnostic(format_args!(
