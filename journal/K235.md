@@ -19,7 +19,7 @@
 - **Cause:** The file was taken for a later version of the first member's.
 - **Fix:** The stored settings name the partner's address, and a file with that address has no edits.
 - **Test:** `restore_with_the_file_of_the_other_member_creates_no_edits`. It fails without the fix.
-- **Cost:** An edit of the other member's file since the backup must be made again. The start logs its key.
+- **Cost:** It dropped the edits of that file since the backup, which is [K292](K292.md).
 
 ## The same at a third address
 

@@ -420,14 +420,14 @@ impl EffectiveConfig {
 
     /// Returns the stored settings with the edits of `file_settings`.
     fn read_inherited_settings(&self, file_settings: &NodeSettings) -> anyhow::Result<NodeSettings> {
-        let Some(SettingsFile { inherited, replaced, partner_address, .. }) = self.read_file(file_settings)? else {
+        let Some(SettingsFile { inherited, replaced, partner_address, partner_settings, .. }) =
+            self.read_file(file_settings)?
+        else {
             return Ok(file_settings.clone());
         };
         let is_partner = partner_address == Some(self.config.get_announced_address());
-        apply_changes(
-            &inherited,
-            &list_changes(if is_partner { &self.own_settings } else { &replaced }, file_settings)?,
-        )
+        let previous = if is_partner { partner_settings.as_ref().unwrap_or(&self.own_settings) } else { &replaced };
+        apply_changes(&inherited, &list_changes(previous, file_settings)?)
     }
 
     fn build_config(&self, NodeSettings { alias, switch, history }: NodeSettings) -> anyhow::Result<NodeConfig> {

@@ -252,6 +252,8 @@ fn assert_restore_creates_no_edits(port_offset: u16) {
     chain.standby.set_config_value("listen_address", address.to_string());
     chain.primary.kill_process();
     chain.standby.run_command(&["standby", "promote", "--accept-data-loss"]);
+    chain.standby.set_config_value("alias", "edited");
     chain.standby.restart();
+    assert_eq!(chain.standby.get("/v1/getinfo")["alias"], "edited");
     assert_eq!(chain.standby.get("/v1/admission")["is_observe_only"], true);
 }
