@@ -190,8 +190,15 @@ impl Control {
         self.check_active_tail_count(tail_id, user_id)?;
         // Only a node's peers learn this id, so no other node can send to it.
         let (session_id, socket) = (rand::random_range(1..=u64::MAX), socket.try_clone()?);
-        let is_attached =
-            shard.run_job(move |shard| shard.add_session(session_id, tail_id, mailbox, (socket, daemon_signal)))??;
+        let is_attached = shard.run_job(move |shard| {
+            shard.add_session(
+                session_id,
+                tail_id,
+                is_limited(user_id).then_some(user_id),
+                mailbox,
+                (socket, daemon_signal),
+            )
+        })??;
         Ok(is_attached.then_some(HostAddress { process_id: self.process_id, session_id }))
     }
 }
@@ -223,8 +230,8 @@ mod tests {
     use super::*;
     use crate::server::{pacing::Pacing, shard::Shard};
 
-    #[test]
-    fn only_large_abandoned_tails_lock_their_user_out() {
+    /// Also returns the id of another user.
+    fn start_control() -> (Control, u32, tempfile::TempDir) {
         let root = tempfile::tempdir().unwrap();
         let (directory, mut logs) =
             SharedDirectory::open(&root.path().join("host"), None, 1, Default::default()).unwrap();
@@ -232,6 +239,48 @@ mod tests {
         let (mut control, user_id) = (Control::new(directory), rustix::process::geteuid().as_raw() + 1);
         control.add_shard(shard.get_handle(), Vec::new());
         thread::spawn(|| shard.run());
+        (control, user_id, root)
+    }
+
+    #[test]
+    fn user_that_outruns_a_compaction_waits_for_it() {
+        const ENTRY_COUNT: u64 = 48;
+        let (control, user_id, root) = start_control();
+        control.create_tail(1, user_id).unwrap();
+        let listener = UnixListener::bind(root.path().join(crate::protocol::SOCKET_FILE_NAME)).unwrap();
+        let mut session = thread::scope(|scope| {
+            scope.spawn(|| control.answer_request(&listener.accept()?.0, user_id));
+            crate::HostClient::new(root.path().to_owned()).attach_session(1, 1 << 20).unwrap().unwrap()
+        });
+        let (compaction_guard, receiver) = std::sync::mpsc::channel::<()>();
+        control.shards[0].run_job(|shard| shard.compaction = Some(thread::spawn(move || _ = receiver.recv()))).unwrap();
+        (0..ENTRY_COUNT).for_each(|_| session.append_entry([&vec![0; 1 << 20], &[]]));
+        let mut run_cycles = || {
+            for _ in 0..4 * ENTRY_COUNT {
+                session.request_wake(None, None);
+                control.shards[0].run_job(|_| ()).unwrap();
+            }
+            session.get_durable_count()
+        };
+        assert!(run_cycles() <= 34);
+        drop(compaction_guard);
+        control.shards[0].run_job(|shard| shard.compaction.take().unwrap().join().unwrap()).unwrap();
+        assert!((0..100).any(|_| run_cycles() == ENTRY_COUNT));
+    }
+
+    /// K44.
+    #[test]
+    #[should_panic(expected = "already has 1024 logs")]
+    fn empty_abandoned_tails_lock_no_user_out() {
+        let (control, user_id, _root) = start_control();
+        let owners = (0..MAX_USER_TAIL_COUNT as u64).map(|tail_id| (tail_id, TailOwner { shard_index: 0, user_id }));
+        control.tails.lock().unwrap().extend(owners);
+        control.create_tail(u64::MAX, user_id).unwrap();
+    }
+
+    #[test]
+    fn only_large_abandoned_tails_lock_their_user_out() {
+        let (control, user_id, _root) = start_control();
         let tail_count = MAX_USER_ACTIVE_TAIL_COUNT as u64;
         (0..=tail_count).for_each(|tail_id| control.create_tail(tail_id, user_id).unwrap());
         let fill_tails = move |shard: &mut Shard| {

@@ -35,6 +35,8 @@ const MAX_WAIT_MS: u64 = 60_000;
 const MAX_IDLE_TAIL_SIZE: (u64, usize) = (4 << 20, 8192);
 /// What a compaction adds to one batch.
 const MOVED_BYTES_PER_BATCH: usize = 1 << 20;
+/// What another user may append during one compaction. Its sessions then wait, so that it cannot outrun the compaction.
+const MAX_USER_BYTES_PER_COMPACTION: usize = 32 << 20;
 const MAX_EVENT_COUNT: usize = 1024;
 /// No session has this id.
 const SIGNAL_EVENT_ID: u64 = 0;
@@ -66,6 +68,8 @@ impl ShardHandle {
 struct Session {
     id: u64,
     tail_id: u64,
+    /// `None` for the daemon's own user.
+    limited_user_id: Option<u32>,
     entry_count: u64,
     reader: FrameReader,
     mailbox: Arc<Mailbox>,
@@ -90,7 +94,9 @@ pub struct Shard {
     poller: OwnedFd,
     jobs: mpsc::Receiver<Job>,
     handle: ShardHandle,
-    compaction: Option<JoinHandle<()>>,
+    pub(super) compaction: Option<JoinHandle<()>>,
+    /// Since the start of `compaction`, by `limited_user_id`.
+    appended_bytes: HashMap<u32, usize>,
     frames: Vec<Frame>,
     payloads: Vec<u8>,
     /// The mailboxes with entries in the batch, and their entry counts.
@@ -125,6 +131,7 @@ impl Shard {
             jobs,
             handle,
             compaction,
+            appended_bytes: HashMap::default(),
             frames,
             payloads,
             writers,
@@ -142,6 +149,7 @@ impl Shard {
         &mut self,
         id: u64,
         tail_id: u64,
+        limited_user_id: Option<u32>,
         mailbox: Arc<Mailbox>,
         (socket, signal): (UnixStream, OwnedFd),
     ) -> io::Result<bool> {
@@ -152,7 +160,7 @@ impl Shard {
         mailbox.region.get_header().durable_count.store(entry_count, SeqCst);
         self.routes.write().unwrap().insert(id, Arc::clone(&mailbox));
         let reader = FrameReader::new(Arc::clone(&mailbox.region), Direction::ToDaemon);
-        self.sessions.push(Session { id, tail_id, entry_count, reader, mailbox, socket, signal });
+        self.sessions.push(Session { id, tail_id, limited_user_id, entry_count, reader, mailbox, socket, signal });
         Ok(true)
     }
 
@@ -215,12 +223,20 @@ impl Shard {
     }
 
     fn collect_frames(&mut self) {
-        let Self { log, sessions, frames, payloads, writers, buffer, .. } = self;
+        let Self { log, sessions, frames, payloads, writers, buffer, compaction, appended_bytes, .. } = self;
+        if compaction.as_ref().is_none_or(JoinHandle::is_finished) {
+            appended_bytes.clear();
+        }
         frames.clear();
         payloads.clear();
         let (queued_at_ms, mut invalid_tail_ids, mut served_count) = (read_clock_ms(), Vec::new(), 0);
-        for Session { id, tail_id, entry_count, reader, mailbox, .. } in sessions.iter_mut() {
-            let previous_count = *entry_count;
+        for Session { id, tail_id, limited_user_id, entry_count, reader, mailbox, .. } in sessions.iter_mut() {
+            served_count += 1;
+            let user_bytes = limited_user_id.map(|user_id| appended_bytes.entry(user_id).or_default());
+            if user_bytes.as_deref() > Some(&MAX_USER_BYTES_PER_COMPACTION) {
+                continue;
+            }
+            let (previous_count, previous_bytes) = (*entry_count, log.count_batch_bytes());
             let result = reader.read_frames(buffer, |command, payload| {
                 match command {
                     Command::Append => {
@@ -260,7 +276,9 @@ impl Shard {
             if *entry_count > previous_count {
                 writers.push((Arc::clone(mailbox), *entry_count));
             }
-            served_count += 1;
+            if let Some(user_bytes) = user_bytes {
+                *user_bytes += log.count_batch_bytes() - previous_bytes;
+            }
             if log.count_batch_bytes() > MAX_BATCH_BYTES {
                 break;
             }
