@@ -266,6 +266,10 @@ impl Standby<'_> {
             self.pair.end_membership().context("cannot remove the membership file")?;
             return Ok(claim.or(Some(DiskClaim::Current)));
         }
+        // The ledger would accept this disk at the primary's address, although only the other member has records.
+        if membership.is_joining() {
+            return Ok(None);
+        }
         Ok(claim.filter(|claim| !(membership.was_refused && matches!(claim, DiskClaim::Takeover(_)))))
     }
 

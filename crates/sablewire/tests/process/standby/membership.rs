@@ -200,3 +200,32 @@ fn start_with_the_standby_option_after_a_power_loss_does_not_undo_a_removal() {
     );
     assert_ne!(status["role"], "standby", "the only member is a standby");
 }
+
+/// Stops the pair, and starts an empty primary with `arguments`.
+fn assert_empty_primary_waits(arguments: &[&str]) {
+    let mut chain = PairedChain::start_with_long_timeout();
+    let invoice = chain.primary.create_invoice();
+    chain.standby.stop_process();
+    chain.primary.wait_for_role("primary", "disconnected");
+    chain.primary.delete_data();
+    chain.primary.spawn_process(arguments);
+    let has_record = |status: &serde_json::Value| status["incarnation"].as_u64() > Some(0);
+    let status = wait_for_value("the ledger has answered", || chain.primary.get_standby_status(), has_record);
+    assert_eq!(status["role"], "standby", "the empty member has taken the node");
+    chain.standby.run_command(&["standby", "promote", "--accept-data-loss"]);
+    chain.standby.restart();
+    chain.standby.get_invoice(&invoice);
+    assert_eq!(chain.standby.get_standby_status()["incarnation"], 2);
+}
+
+#[test]
+fn empty_replacement_with_the_standby_option_does_not_take_a_stopped_pair() {
+    assert_empty_primary_waits(&["node", "--standby"]);
+}
+
+/// K307.
+#[test]
+#[should_panic(expected = "the empty member has taken the node")]
+fn empty_primary_does_not_take_a_stopped_pair() {
+    assert_empty_primary_waits(&["node"]);
+}
