@@ -34,8 +34,12 @@ fn history_results_settings_and_revocations_move_to_the_standby() {
     let first_results = list_results(&chain);
     add_records(&chain);
     // Enough records cause a second checkpoint, which replaces merged files.
+    let cancel_invoices =
+        |count| (0..count).for_each(|_| _ = chain.primary.cancel_invoice(&chain.primary.create_invoice()));
+    // It needs 1,024 records, whose duration depends on the machine. Each request has its own timeout.
+    cancel_invoices(500);
     wait_until("a later checkpoint has deleted a result file", || {
-        (0..100).for_each(|_| _ = chain.primary.cancel_invoice(&chain.primary.create_invoice()));
+        cancel_invoices(100);
         let results = list_results(&chain);
         first_results.iter().any(|name| !results.contains(name))
     });
