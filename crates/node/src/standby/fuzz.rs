@@ -34,6 +34,12 @@ pub fn check_messages(config_path: &Path, parts: &[&[u8]]) {
 pub fn encode_sample_messages(config: NodeConfig) -> [Vec<u8>; 2] {
     let message = EffectiveConfig::new(Default::default(), config).encode_settings(0);
     let edits_json = r#"{"history.max_size_mib":4096,"switch.default_policy.base_fee_msat":5}"#.into();
-    let reply = SettingsReply { revision_id: 0, token_generation: 0, edits_json };
+    let reply = SettingsReply {
+        revision_id: 0,
+        token_generation: 0,
+        edits_json,
+        file_toml: message.toml.clone(),
+        reload_id: None,
+    };
     [encode(&PrimaryMessage::Settings(message)), encode(&StandbyMessage::Settings(reply))]
 }
