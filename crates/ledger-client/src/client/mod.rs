@@ -8,7 +8,7 @@ use std::{io, sync::Arc, time::Duration};
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
-    ledger::{Heartbeat, LedgerEvent, LedgerRequest},
+    ledger::{DEFAULT_LEASE_MS, Heartbeat, LedgerEvent, LedgerRequest, Ownership},
     proof::Signed,
 };
 use sablewire_transport::{Connection, Transport, TransportError};
@@ -42,7 +42,7 @@ enum ClientState {
 
 struct Session {
     connection: Connection,
-    /// The heartbeats and registry queries that are not answered yet.
+    /// The acquisitions, heartbeats and queries that are not answered yet.
     outstanding_count: usize,
     response_deadline: Instant,
 }
@@ -94,7 +94,13 @@ impl LedgerClient {
     /// disconnected, so a request never moves to a later connection.
     pub fn send_request(&mut self, request: &LedgerRequest) {
         let ClientState::Connected(session) = &mut self.state else { return };
-        if matches!(request, LedgerRequest::Heartbeat { .. } | LedgerRequest::QueryRegistry { .. }) {
+        if matches!(
+            request,
+            LedgerRequest::AcquireNode(_)
+                | LedgerRequest::QueryGrantedInstance
+                | LedgerRequest::Heartbeat { .. }
+                | LedgerRequest::QueryRegistry { .. }
+        ) {
             if session.outstanding_count == 0 {
                 session.response_deadline = Instant::now() + self.response_timeout;
             }
@@ -140,13 +146,23 @@ impl LedgerClient {
         };
         match result.and_then(|message| accept_message(&mut self.checkpoint, message)) {
             Ok(event) => {
-                if let LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(_), .. }) | LedgerEvent::Registry(_) =
-                    event
-                {
-                    session.outstanding_count = session.outstanding_count.saturating_sub(1);
-                    self.response_timeout = MIN_RESPONSE_TIMEOUT;
+                let mut lease_duration = Duration::ZERO;
+                match event {
+                    LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(_), .. }) | LedgerEvent::Registry(_) => {
+                        session.outstanding_count = session.outstanding_count.saturating_sub(1);
+                        self.response_timeout = MIN_RESPONSE_TIMEOUT;
+                    }
+                    LedgerEvent::Ownership(Ownership::Contested) => {
+                        lease_duration = Duration::from_millis(DEFAULT_LEASE_MS)
+                    }
+                    LedgerEvent::Ownership(Ownership::StaleDisk(_)) => {}
+                    // These precede the graph snapshot, which may need the doubled `response_timeout`.
+                    LedgerEvent::Ownership(_) | LedgerEvent::GrantedInstance(_) => {
+                        session.outstanding_count = session.outstanding_count.saturating_sub(1);
+                    }
+                    _ => {}
                 }
-                session.response_deadline = Instant::now() + self.response_timeout;
+                session.response_deadline = Instant::now() + lease_duration + self.response_timeout;
                 ClientEvent::Event(event)
             }
             Err(error) => {
@@ -219,9 +235,13 @@ mod tests {
         let (keys, address) = (Arc::new(Keys::from_seed(&[1; 32])), listener.local_addr().unwrap());
         let transport = Transport::new(keys.clone(), keys.node_id(), 1024);
         let mut client = LedgerClient::new(keys.clone(), keys.node_id(), vec![address.to_string()]);
-        for (initial, expected) in
-            [(MIN_RESPONSE_TIMEOUT, 2 * MIN_RESPONSE_TIMEOUT), (MAX_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT)]
-        {
+        let query = LedgerRequest::QueryRegistry { request_id: 1, locks: Vec::new() };
+        for (request, initial, expected) in [
+            (query.clone(), MIN_RESPONSE_TIMEOUT, 2 * MIN_RESPONSE_TIMEOUT),
+            (query, MAX_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT),
+            (LedgerRequest::AcquireNode(Box::default()), MIN_RESPONSE_TIMEOUT, 2 * MIN_RESPONSE_TIMEOUT),
+            (LedgerRequest::QueryGrantedInstance, MIN_RESPONSE_TIMEOUT, 2 * MIN_RESPONSE_TIMEOUT),
+        ] {
             let accept_session = async {
                 let mut connection = transport.accept(listener.accept().await.unwrap().0).await.unwrap();
                 connection.writer.send_value(&0_u64).await.unwrap();
@@ -231,7 +251,7 @@ mod tests {
             assert_eq!(event, ClientEvent::Connected);
             // The request fixes its deadline, so the test need not wait for `initial`.
             client.response_timeout = Duration::from_millis(10);
-            client.send_request(&LedgerRequest::QueryRegistry { request_id: 1, locks: Vec::new() });
+            client.send_request(&request);
             client.response_timeout = initial;
             let event = tokio::time::timeout(Duration::from_secs(60), client.receive_event()).await;
             assert_eq!((event, client.response_timeout), (Ok(ClientEvent::Disconnected), expected));
