@@ -31,6 +31,6 @@ sender to run until the grant. A payer that reserves and then fails excludes oth
 each schedule, where 0.50 did. Other payments send the same messages as before; they were not timed.
 
 **Remainder.** A reservation covers one invoice. If two receivers have invoices with one hash, a registration for one still charges an undelivered or
-cancelled payment of the other, if an outage delays its release: `payer_is_not_charged_by_another_invoice_with_its_hash`. A swap does not meet this, because its preimage is
+refused payment of the other, if an outage delays its release: `undelivered_payment_is_not_charged_by_another_invoice_with_its_hash`. An accepted one now [reaches its receiver](K41.md). A swap does not meet this, because its preimage is
 revealed only after both legs were accepted. An HTLC that is in flight at the upgrade has no reservation. A sender's own retry still shares its lock, so a forwarder that
 restores an abandoned fork can lose the amount (K30).

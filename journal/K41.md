@@ -11,17 +11,26 @@ restarted since, its invoice changed from `cancelled` to `settled`, although its
 
 **Test.** `cancelled_invoice_stays_cancelled_if_it_is_paid_after_a_restart` in `crates/sim/tests/sim/registrations.rs`.
 
-**Remainder.** The sender is still charged: `cheaters_registration_does_not_charge_a_cancelled_payment`. That has no fix while a cancellation needs no ledger transaction.
-Take a payer P whose payee Q has acknowledged an HTLC and is then silent beyond the dispute window.
+## `cancelled` waits for the route
 
-1. The receiver has accepted the payment, and the other leg of its swap has registered the lock in time. Q has paid its own payee.
-2. The receiver has cancelled, Q has signed a release that did not arrive, and the cheater has registered the lock at the same tick.
+**Cause.** The receiver reported `cancelled` once its own payer had removed the HTLC. A payer further upstream could still lack the release. A registration then charged the sender,
+and a forwarder kept the amount.
 
-P and the ledger see the same proofs and the same registration. Its author does not help: a swap's other leg is registered by a node that P does not know, and the
-receiver need not be online. In 1 the HTLC must be paid, or the honest Q loses the amount. It is therefore paid in 2. Afterwards the amount cannot be returned
-to the sender for certain, because the cheater can be a node in between.
+**Fix.** A forwarder detaches a failed forward with a plain lock, so a settle follows it to the receiver. The invoice stays `accepted` until that settle arrives, the route has ruled it
+out, or the lock is unregistered at the end of the reservation. Keeping the HTLC in its channel was rejected, since any sender could then lock a forwarder's funds without a slot.
 
-A model reviewer has shown that it is not impossible without that assumption. The lock could commit to a cancellation key, and `cancelled` could wait until the ledger has
-ordered the cancellation against any registration. This was not attempted.
+**Failed attempts.** The first version had no timeout for a registered lock. Behind a cheater or a lost disk the invoice then stayed `accepted` for good, and the checker failed five tests. The second
+did so for a restored receiver, in seed 450. Such a hold now becomes `outcome_unknown`.
 
-The new directed tests were not run without the change.
+**Tests.** `cancellations` in the simulator. `registration_that_charges_the_sender_of_a_cancelled_hold_settles_its_invoice` and
+`forwarder_keeps_no_cancelled_payment_that_another_invoice_with_its_hash_has_charged` fail without the fix. The campaign and the promise check wait for the new timeouts before they judge an
+`accepted` invoice, and two directed tests have longer outages, to reach `cancelled`.
+
+**Cost.** Such a cancellation needs the ledger, and a notice and a heartbeat for each hop. If a node on the route is away or has lost data, it comes up to 512 ticks after the first hop's expiry.
+A hostile payer can make a forwarder keep the record of a failed plain lock, as it could that of a fulfilled HTLC.
+
+**Remainder.** A registration can still override a `cancel` request, although both ends then report `settled`: `cheaters_registration_does_not_charge_a_cancelled_payment`. The status `cancelled` is
+still false if the settle is over 2,016 ticks late, or the HTLC never reached the receiver.
+
+A model reviewer proposed that the lock commit to a cancellation key, and that the ledger order a cancellation against any registration. This was not attempted. It changes the signed form of an HTLC,
+and by reading it does not cover one that the receiver never sees.

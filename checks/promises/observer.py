@@ -7,7 +7,7 @@ from functools import partial
 from itertools import islice
 
 from client import TIMEOUT_SECONDS, Client
-from topology import CHANNELS, HUBS
+from topology import CHANNELS, HUBS, MAX_RESERVATION_MARGIN_TICKS, ROUTE_DELTA_TICKS
 
 EVENTS_PER_CONNECTION = 50
 NOTICE_TIMEOUT_SECONDS = 10
@@ -74,8 +74,21 @@ def are_invoices_resolved(client: Client) -> bool:
     return all(invoice["status"] != "accepted" for invoice in invoices)
 
 
+def wait_for_reservations(client: Client, stall_ticks: int = 0) -> None:
+    """Wait until no accepted invoice with a plain lock is within its reservation and `stall_ticks`."""
+    delay_ticks = ROUTE_DELTA_TICKS + MAX_RESERVATION_MARGIN_TICKS + stall_ticks
+    while any(
+        (invoice["status"], invoice["lock_kind"]) == ("accepted", "plain")
+        and client.ledger_tick < invoice["htlc_expiry_tick"] + delay_ticks
+        for node in client.get_remaining_nodes()
+        for invoice in client.fetch_list(node, "invoices")
+    ):
+        client.wait_for_tick(client.ledger_tick + 10)
+
+
 def record_checkpoint(client: Client, name: str) -> None:
     wait_for_idle_network(client, name)
+    wait_for_reservations(client)
     if client.closed_channels:
         client.poll_condition(partial(are_invoices_resolved, client), NOTICE_TIMEOUT_SECONDS)
     for node in client.get_remaining_nodes():

@@ -11,7 +11,7 @@ from close_phases import close_channels, start_close
 from faults import Fault, copy_disks, end_fault, find_leader, inject_faults, start_fault
 from links import CUT_MODES
 from load import MIXED_CLASSES, generate_load
-from observer import is_network_idle, record_checkpoint, wait_for_idle_network, wait_for_info
+from observer import is_network_idle, record_checkpoint, wait_for_idle_network, wait_for_info, wait_for_reservations
 from outage_phases import force_close_channels, interrupt_settles, wait_for_channel_field
 from ownership_faults import copy_running_node, cut_link, record_lists, run_second_process
 from payments import MANUAL_HOLD, prepare_payment
@@ -232,6 +232,7 @@ def record_funds_checkpoint(client: Client, name: str, earlier_accepted_invoices
         return not has_debts and list_accepted_invoices(client) <= earlier_accepted_invoices
 
     wait_for_idle_network(client, name)
+    wait_for_reservations(client, MAX_STALL_TICKS)
     client.poll_condition(is_resolved, RESOLUTION_TIMEOUT_SECONDS)
     earlier_accepted_invoices |= list_accepted_invoices(client)
     for node, node_id in client.network.node_ids.items():

@@ -16,6 +16,8 @@ const FUNDING_DELAY_MS: u64 = 20_000;
 const FUNDING_AMOUNT: Msat = Msat(1_000_000_000);
 /// Exceeds the time that notices need to pass along a route.
 const NOTICE_TIMEOUT_MS: u64 = 15_000;
+/// A reservation outlasts the last hop by the route's expiry deltas, and a margin of at most 512 ticks.
+const MAX_RESERVATION_LEAD_TICKS: u64 = 1024;
 
 impl World {
     /// Exempts `node` from the promises. They still hold for its peers.
@@ -63,7 +65,7 @@ impl World {
         let deadline_ms = self.now_ms() + timeout_ms;
         let (mut busy_at_ms, mut solvent_at_ms) = (self.now_ms(), vec![self.now_ms(); self.list_nodes().len()]);
         while self.get_checker_mut().violation.is_none() && self.now_ms() < deadline_ms {
-            if !self.commit_if_drained() {
+            if !self.commit_if_drained() || self.has_pending_cancellation() {
                 busy_at_ms = self.now_ms();
             } else if !self.has_accepted_invoice() || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS {
                 break;
@@ -81,6 +83,18 @@ impl World {
 
         self.run_check(Checker::check_outcome);
         self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether an accepted invoice with a plain lock can still reach the end of its reservation and stall timeout.
+    fn has_pending_cancellation(&self) -> bool {
+        let max_delay_ticks = MAX_RESERVATION_LEAD_TICKS + self.config.switch.get_detach_ticks();
+        let switches = self.list_nodes().filter_map(|node| self.find_switch(node));
+        switches.flat_map(|switch| switch.list_invoices(0)).any(|view| {
+            (view.status, view.invoice.lock_kind) == (InvoiceStatus::Accepted, sablewire_proto::lock::LockKind::Plain)
+                && view
+                    .htlc_expiry_tick
+                    .is_some_and(|expiry| self.get_ledger_state().tick().ticks_since(expiry) < max_delay_ticks)
+        })
     }
 
     fn has_accepted_invoice(&self) -> bool {

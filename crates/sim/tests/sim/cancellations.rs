@@ -1,8 +1,8 @@
 //! Cancellations of invoices that were created from a hash.
 
 use sablewire_api::{HoldAction::Wait, InvoiceStatus, PaymentStatus};
-use sablewire_proto::invoice::Invoice;
-use sablewire_scenario::FaultAction::Kill;
+use sablewire_proto::{Tick, invoice::Invoice};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::World;
 
 use crate::support::*;
@@ -55,4 +55,90 @@ fn reserved_invoice_is_reported_as_cancelled_at_once() {
     let (mut world, invoice) = cancel_reserved_invoice(200_000);
     world.run_for(2000);
     assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Cancelled, "K285: the status waits");
+}
+
+const HOLD_EXPIRY: Tick = Tick(100);
+/// Outlasts the reservation for `HOLD_EXPIRY`.
+const PARTITION_MS: u64 = 800 * TICK_MS;
+
+/// C cancels the accepted payment of D, and the release cannot pass between the nodes `cut_hosts` of the route D-A-B-C.
+fn cancel_behind_partition(cut_hosts: [u32; 2]) -> (World, Invoice) {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    pay_invoice(&mut world, &[D, A, B, C], &invoice, Some(HOLD_EXPIRY));
+    world.run_for(1000);
+    world.partition_hosts(cut_hosts[0], cut_hosts[1], PARTITION_MS);
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    world.run_for(500);
+    (world, invoice)
+}
+
+#[test]
+fn registration_that_charges_the_sender_of_a_cancelled_hold_settles_its_invoice() {
+    // The second tick is timely only for the hops before the last.
+    let cases = combine_cases([[D, A], [A, B]], [Tick(50), HOLD_EXPIRY.saturating_add(20)]);
+    for ((cut_hosts, registration_tick), restarted_node) in combine_cases(cases, [None, Some(B), Some(C)]) {
+        let (mut world, invoice) = cancel_behind_partition(cut_hosts);
+        restarted_node.into_iter().for_each(|node| world.inject_fault(node, Kill, 0));
+        wait_for_tick(&mut world, registration_tick);
+        register_swap_preimage(&mut world);
+        world.run_for(PARTITION_MS);
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, D, invoice.payment_hash), PaymentStatus::Settled);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Settled);
+        assert_gain(&world, C, 1);
+    }
+}
+
+#[test]
+fn unregistered_hold_locks_no_funds_and_is_cancelled_at_the_end_of_its_reservation() {
+    for has_lost_disk in [false, true] {
+        let (mut world, invoice) = cancel_behind_partition([D, A]);
+        assert!(get_channel(&world, A, AB).outgoing.proof.htlcs.is_empty());
+        assert!(get_channel(&world, B, BC).outgoing.proof.htlcs.is_empty());
+        if has_lost_disk {
+            world.inject_fault(B, EmptyDisk, 0);
+        }
+        wait_for_tick(&mut world, Tick(520));
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Cancelled);
+        register_swap_preimage(&mut world);
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, D, invoice.payment_hash), PaymentStatus::Failed);
+    }
+}
+
+#[test]
+fn hold_is_cancelled_within_a_second_if_its_route_is_connected() {
+    let mut world = start_network(&[[A, B], [B, C], [C, D], [D, E]], |_| {});
+    let invoice = create_swap_invoice(&mut world, E, Wait);
+    pay_invoice(&mut world, &[A, B, C, D, E], &invoice, None);
+    world.run_for(1000);
+    cancel_invoice(&mut world, E, invoice.payment_hash);
+    assert!(world.run_until(900, |world| get_invoice_status(world, E, &invoice) == InvoiceStatus::Cancelled));
+    assert_promises(&mut world);
+}
+
+#[test]
+fn forwarder_keeps_no_cancelled_payment_that_another_invoice_with_its_hash_has_charged() {
+    let mut world = start_network(&[[A, B], [B, C], [D, E]], |_| {});
+    let [invoice, other_invoice] = [C, E].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
+    pay_invoice(&mut world, &[D, E], &other_invoice, None);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, None);
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.partition_hosts(A, B, 30_000);
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    world.partition_hosts(D, E, 8000);
+    settle_swap_invoice(&mut world, E);
+    world.run_for(40_000);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn restored_hold_does_not_wait_for_a_notice_that_its_payer_has_lost() {
+    let (mut world, invoice) = cancel_behind_partition([D, A]);
+    world.back_up_disk(C);
+    world.inject_fault(A, EmptyDisk, 0);
+    restore_disk(&mut world, C, Restore::Backup, 0);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::OutcomeUnknown);
 }

@@ -17,14 +17,15 @@ fn has_paid_amount(world: &World, node: u32) -> bool {
 
 #[test]
 #[should_panic(expected = "K1:")]
-fn payer_is_not_charged_by_another_invoice_with_its_hash() {
-    let mut world = start_network(&[[A, B], [B, C], [D, E]], |_| {});
+fn undelivered_payment_is_not_charged_by_another_invoice_with_its_hash() {
+    let mut world = start_network(&[[A, B], [B, E + 1], [E + 1, C], [D, E]], |_| {});
     let [invoice, other_invoice] = [C, E].map(|receiver| create_swap_invoice(&mut world, receiver, Wait));
     pay_invoice(&mut world, &[D, E], &other_invoice, None);
-    stage_plain_lock(&mut world, &[A, B, C], &invoice, None);
+    stage_plain_lock(&mut world, &[A, B, E + 1, C], &invoice, None);
+    drop_messages(&mut world, B, E + 1);
     wait_for_acknowledgement(&mut world, A, AB);
-    world.partition_hosts(A, B, 30_000);
-    cancel_invoice(&mut world, C, invoice.payment_hash);
+    world.set_interceptor(|_, _| true);
+    world.inject_fault(E + 1, Kill, 30_000);
     world.partition_hosts(D, E, 8000);
     settle_swap_invoice(&mut world, E);
     world.run_for(40_000);

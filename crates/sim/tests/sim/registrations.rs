@@ -66,14 +66,17 @@ fn cancelled_invoice_stays_cancelled_if_it_is_paid_after_a_restart() {
     let invoice = create_swap_invoice(&mut world, C, Wait);
     stage_plain_lock(&mut world, &[A, B, C], &invoice, Some(Tick(100)));
     wait_for_acknowledgement(&mut world, A, AB);
-    world.partition_hosts(A, B, 200 * TICK_MS);
-    world.partition_hosts(B, C, 250 * TICK_MS);
+    // The reservation ends at tick 512.
+    let outage_ticks = 600 + world.config.switch.get_detach_ticks();
+    world.partition_hosts(A, B, outage_ticks * TICK_MS);
+    world.partition_hosts(B, C, (outage_ticks + 50) * TICK_MS);
     world.inject_fault(B, Kill, 0);
     cancel_invoice(&mut world, C, invoice.payment_hash);
-    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Cancelled);
+    wait_for_tick(&mut world, Tick(100));
     register_swap_preimage(&mut world);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Cancelled);
     world.inject_fault(C, Kill, 0);
-    wait_for_tick(&mut world, Tick(300));
+    wait_for_tick(&mut world, Tick(outage_ticks + 100));
     assert_promises(&mut world);
     assert_gain(&world, C, 1);
     assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Cancelled);

@@ -200,11 +200,13 @@ fn unsynced_settle_command_does_not_pay_a_cancelled_invoice() {
     let invoice = create_swap_invoice(&mut world, B, Wait);
     pay_invoice(&mut world, &[A, B], &invoice, Some(Tick(100)));
     world.run_for(2000);
-    world.partition_hosts(A, LEDGER, 12_000);
-    world.partition_hosts(A, B, 9000);
+    // The reservation ends this long after the HTLC.
+    let margin_ms = 412 * TICK_MS;
+    world.partition_hosts(A, LEDGER, 12_000 + margin_ms);
+    world.partition_hosts(A, B, 9000 + margin_ms);
     world.back_up_unsynced_write(B);
     _ = world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, Some(SWAP_PREIMAGE)));
-    world.run_for(7000);
+    world.run_for(7000 + margin_ms);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
     restore_disk(&mut world, B, Restore::Backup, 0);
     world.run_for(10_000);

@@ -273,4 +273,10 @@ impl OutgoingHtlc {
     pub fn may_be_relayed(&self) -> bool {
         self.fulfilled_at.is_some() || !self.is_added_since_start || self.may_have_lost_fulfill
     }
+
+    /// The source of this failed forward can still be paid. Anybody who knows the preimage can register a plain lock, which
+    /// charges a payer that lacks the release.
+    pub fn may_be_paid_upstream(&self) -> bool {
+        self.may_be_relayed() || self.htlc.lock.hash.kind() == LockKind::Plain
+    }
 }

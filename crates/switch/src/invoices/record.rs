@@ -47,6 +47,11 @@ pub(crate) enum ReservationState {
 }
 
 impl LockTerms {
+    /// Returns tick 0 without a reservation.
+    pub fn get_reservation_expiry(self) -> Tick {
+        if let Self::Reserved { reservation, .. } = self { reservation.expiry } else { Tick(0) }
+    }
+
     pub fn get_requested_kind(self) -> LockKind {
         match self {
             Self::Plain => LockKind::Plain,

@@ -33,15 +33,19 @@ impl Switch {
         let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
         let downstream = match incoming.state {
             _ if incoming.placement == Placement::Detached => {
-                return if !self.may_be_paid_late(key, incoming) {
-                    self.delete_incoming(key)
+                let is_retained =
+                    self.may_be_paid_late(key, incoming) || self.find_registration_deadline(key).is_some();
+                return match (is_retained, incoming.opening()) {
+                    (true, Some(_)) => {}
+                    (true, None) => self.cancel_expired_hold(key, open_tick),
+                    (false, _) => self.delete_incoming(key),
                 };
             }
             IncomingState::Paid(_) => return self.close_if_stalled(key, incoming.htlc.lock.expiry),
             IncomingState::Lapsed(_) => return,
             IncomingState::Failed(_) => {
                 self.state.links.stage_release(key);
-                return self.cancel_expired_hold(key);
+                return self.cancel_expired_hold(key, open_tick);
             }
             IncomingState::Fulfilled(_) => Downstream::Fulfilled,
             IncomingState::Rejected(_) => {
@@ -249,9 +253,11 @@ impl Switch {
     fn may_be_paid_late(&self, key: HtlcKey, incoming: &IncomingHtlc) -> bool {
         match incoming.successor {
             _ if incoming.is_paid() => false,
-            Successor::Forward(_) => {
-                self.state.circuits.find_successor(key, incoming).is_some_and(|(_, outgoing)| outgoing.may_be_relayed())
-            }
+            Successor::Forward(_) => self
+                .state
+                .circuits
+                .find_successor(key, incoming)
+                .is_some_and(|(_, outgoing)| outgoing.may_be_paid_upstream()),
             Successor::Invoice { index, .. } => incoming.opening().is_some() || self.is_invoice_restored(index),
             Successor::Prepaid { .. } => true,
             Successor::None | Successor::Unknown { .. } | Successor::Carrier => false,

@@ -290,7 +290,11 @@ impl Switch {
                 *progress = RegistryProgress::Expired(statement.clone());
             }
             match htlc {
-                HtlcRef::Incoming(key) => self.advance_incoming(key, Some(answer.tick)),
+                HtlcRef::Incoming(key) => {
+                    let registration = registrations.get(&lock.hash);
+                    self.cancel_unpaid_hold(key, answer.tick, registration.map(|registration| registration.tick));
+                    self.advance_incoming(key, Some(answer.tick))
+                }
                 HtlcRef::Outgoing(_) => self.context.waits.wake(Task::Htlc(htlc)),
             }
         }

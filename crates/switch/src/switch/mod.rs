@@ -3,6 +3,7 @@
 //! An HTLC enters in `peer`, is passed on in `forward`, and is signed in `commit`. `incoming` and `outgoing` carry out
 //! what the resolver decides about its two ends.
 
+mod cancellations;
 mod claims;
 mod close;
 mod close_request;

@@ -45,19 +45,23 @@ impl Switch {
             && self.ledger.has_recent_heartbeat(self.context.now())
     }
 
-    pub(super) fn answer_detached_query(&mut self, scid: Scid, mut ids: Vec<HtlcId>) {
+    pub(super) fn answer_detached_query(&mut self, scid: Scid, ids: Vec<HtlcId>) {
+        let lost_ids = self.send_abandonment(scid, ids);
+        self.handle_lost_detachments(scid, lost_ids);
+    }
+
+    /// Tells the payee which of `ids` this node will never pay. Returns those that a lost period may have detached.
+    pub(super) fn send_abandonment(&mut self, scid: Scid, mut ids: Vec<HtlcId>) -> Vec<HtlcId> {
         let is_complete = self.has_all_outgoing_records(scid);
         let first_id = self.state.recovery.record().first_new_htlc_ids.get(&scid).copied().unwrap_or_default();
         ids.truncate(MAX_PROOF_HTLC_COUNT);
         ids.retain(|&id| is_complete && self.state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
         let (lost_ids, ids): (Vec<_>, _) = ids.into_iter().partition(|id| *id < first_id);
-        self.handle_lost_detachments(scid, lost_ids);
-        let (context, link) = (&mut self.context, self.state.links.get(scid));
-        if !ids.is_empty() {
-            context
-                .outbox
-                .push_durable(Output::Message { peer: link.peer(), message: PeerMessage::Abandoned { scid, ids } });
+        let peer = self.state.links.get(scid).peer();
+        if !ids.is_empty() && self.state.links.find_connection_mut(&peer).is_some() {
+            self.context.outbox.push_durable(Output::Message { peer, message: PeerMessage::Abandoned { scid, ids } });
         }
+        lost_ids
     }
 
     /// The payer has no record of an HTLC that it has paid late either, so the notice waits for a later heartbeat.

@@ -207,6 +207,8 @@ impl Switch {
                 let incoming = self.state.circuits.get_incoming(incoming_key);
                 describe_undecided(incoming.is_some_and(|incoming| incoming.placement == Placement::InChannel))
             }
+            // Any sender can cause this case, so it must lock no funds.
+            Source::Forward(_) if outgoing.may_be_paid_upstream() => Upstream::Absent,
             Source::Unknown => describe_undecided(self.may_have_orphan_source(&outgoing.htlc)),
             Source::Payment { .. } if self.may_share_registration(key, outgoing) => Upstream::SharedLock,
             Source::Forward(_) | Source::Payment { .. } | Source::None => Upstream::Unpaid,
@@ -253,7 +255,14 @@ impl Switch {
             }
             (Placement::InChannel, _) => {}
             (Placement::Detached, None) if kind == RemovalKind::Detached => {}
-            (Placement::Detached, None) => self.delete_outgoing(key),
+            (Placement::Detached, None) => {
+                let lock_kind = outgoing.htlc.lock.hash.kind();
+                self.delete_outgoing(key);
+                // A cancellation at the receiver can be waiting for this notice.
+                if lock_kind == LockKind::Plain {
+                    self.send_abandonment(key.scid, vec![key.id]);
+                }
+            }
             (Placement::Detached, Some(_)) => {
                 if self.settle_late(key) {
                     self.context

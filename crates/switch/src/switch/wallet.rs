@@ -17,7 +17,6 @@ use crate::{
     invoices::InvoiceState,
     payments::validate_request,
     recovery::LostPeriod,
-    resolver::Answer,
     waits::{Deadline, Task},
 };
 
@@ -265,20 +264,8 @@ impl Switch {
         }
     }
 
-    /// Cancels the invoice of the failed HTLC `key` at its expiry, unless its payer removes it before.
-    pub(super) fn cancel_expired_hold(&mut self, key: HtlcKey) {
-        let Some((index, incoming)) = self.find_hold(key).filter(|(index, _)| !self.is_invoice_restored(*index)) else {
-            return;
-        };
-        match incoming.registry.to_answer() {
-            Some(Answer::Expired) => self.state.invoices.set_state(&mut self.context, index, InvoiceState::Cancelled),
-            Some(_) => {}
-            None => self.ask_registry(HtlcRef::Incoming(key), incoming.htlc.lock.expiry),
-        }
-    }
-
     /// Returns the index of the invoice that has accepted the HTLC `key`.
-    fn find_hold(&self, key: HtlcKey) -> Option<(u64, &IncomingHtlc)> {
+    pub(super) fn find_hold(&self, key: HtlcKey) -> Option<(u64, &IncomingHtlc)> {
         let incoming = self.state.circuits.get_incoming(key)?;
         let Successor::Invoice { index, .. } = incoming.successor else { return None };
         self.state.invoices.is_accepted_for(index, key).then_some((index, incoming))

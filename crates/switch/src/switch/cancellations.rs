@@ -1,0 +1,63 @@
+//! Decides when the invoice of a failed hold becomes `Cancelled`, if its payer has not ended the HTLC.
+//!
+//! Others can know the preimage of an invoice that was made from a hash. Their registration charges any payer on the route
+//! that lacks its release, and that settle then reaches this node.
+
+use sablewire_proto::Tick;
+
+use super::Switch;
+use crate::{
+    circuit::{HtlcKey, HtlcRef, IncomingState, Placement},
+    invoices::InvoiceState,
+    resolver::Answer,
+};
+
+impl Switch {
+    /// Cancels the invoice of the failed or detached HTLC `key` if that has expired, or asks the registry. `answer_tick` is
+    /// set if the registry has just answered.
+    pub(super) fn cancel_expired_hold(&mut self, key: HtlcKey, answer_tick: Option<Tick>) {
+        let Some((index, incoming)) = self.find_hold(key) else { return };
+        if self.is_invoice_restored(index) {
+            // The lost period may have received the late settle, or have cancelled the invoice.
+            return if incoming.placement == Placement::Detached {
+                self.mark_restored_hold_unknown(key)
+            };
+        }
+        let query_tick = match (self.find_registration_deadline(key), incoming.registry.to_answer()) {
+            (Some(deadline), answer) if answer != Some(Answer::Owed) && answer_tick < Some(deadline) => deadline,
+            (Some(deadline), _) => self.context.compute_stall_end(deadline),
+            (None, Some(Answer::Expired)) => {
+                return self.state.invoices.set_state(&mut self.context, index, InvoiceState::Cancelled);
+            }
+            (None, Some(_)) => return,
+            (None, None) => incoming.htlc.lock.expiry,
+        };
+        self.ask_registry(HtlcRef::Incoming(key), query_tick);
+    }
+
+    /// Cancels the invoice of the HTLC `key` if the registry shows at `answer_tick` that no hop of its route is owed, or if
+    /// the route has stalled. A payer that cheats or has lost data never rules out its settle.
+    pub(super) fn cancel_unpaid_hold(&mut self, key: HtlcKey, answer_tick: Tick, registration_tick: Option<Tick>) {
+        let Some((deadline, (index, _))) = self.find_registration_deadline(key).zip(self.find_hold(key)) else {
+            return;
+        };
+        let may_be_owed = registration_tick.is_some_and(|tick| tick < deadline);
+        if answer_tick >= if may_be_owed { self.context.compute_stall_end(deadline) } else { deadline } {
+            self.state.invoices.set_state(&mut self.context, index, InvoiceState::Cancelled);
+        }
+    }
+
+    /// Returns the tick before which another node's registration can charge the sender of the failed or detached hold `key`.
+    /// Returns `None` if only this node knows the preimage, or if the HTLC is owed and its payer has yet to remove it.
+    pub(super) fn find_registration_deadline(&self, key: HtlcKey) -> Option<Tick> {
+        let (index, incoming) = self.find_hold(key).filter(|(index, _)| !self.is_invoice_restored(*index))?;
+        let record = self.state.invoices.history().get(index).filter(|record| record.preimage.is_none())?;
+        let has_ended = match incoming.placement {
+            Placement::InChannel => {
+                matches!(incoming.state, IncomingState::Failed(_)) && incoming.registry.opening().is_none()
+            }
+            Placement::Detached => incoming.opening().is_none(),
+        };
+        has_ended.then(|| incoming.htlc.lock.expiry.max(record.lock_terms.get_reservation_expiry()))
+    }
+}
