@@ -307,3 +307,16 @@ fn earlier_wait_does_not_prevent_the_retry_of_a_draining_node() {
     world.execute_command(C, |switch| switch.set_draining(false));
     assert_all_settle(&mut world, 1);
 }
+
+#[test]
+fn waits_for_a_draining_node_add_up_to_ten_seconds() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    world.execute_command(B, |switch| switch.set_draining(true));
+    let invoice = create_invoice(&mut world, C, InvoiceRequest { amount_msat: SMALL_AMOUNT, ..Default::default() });
+    let options = sablewire_api::PaymentOptions { max_attempt_count: Some(64), ..Default::default() };
+    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+    world.run_for(9500);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
+    world.run_for(800);
+    assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "node_unavailable");
+}

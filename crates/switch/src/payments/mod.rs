@@ -63,6 +63,8 @@ pub(crate) struct OutboundPayments {
     waiting_indices: Vec<u64>,
     /// Until when each payment that has been delayed may be delayed again before its next attempt.
     delay_deadlines: BTreeMap<u64, NodeTime>,
+    /// What remained of `MAX_DELAY_MS` at the last attempt of each payment that has been delayed.
+    remaining_delays_ms: BTreeMap<u64, u64>,
     /// Payments whose expiry is valid only if the unreachable ledger has stopped.
     undecided_indices: BTreeSet<u64>,
     /// The earliest time of the next attempt, by payment index.
@@ -82,6 +84,7 @@ impl OutboundPayments {
             active_count,
             waiting_indices,
             delay_deadlines,
+            remaining_delays_ms: BTreeMap::new(),
             undecided_indices: BTreeSet::new(),
             retry_times: BTreeMap::new(),
             withheld_failures,
@@ -264,12 +267,21 @@ impl OutboundPayments {
     }
 
     /// Records an admitted first hop. One with a plain lock continues the attempt that its reservation has started.
-    pub fn start_attempt(&mut self, index: u64, attempt: Attempt, upfront_fee: Msat, lock_kind: LockKind) {
+    pub fn start_attempt(
+        &mut self,
+        now: NodeTime,
+        index: u64,
+        attempt: Attempt,
+        upfront_fee: Msat,
+        lock_kind: LockKind,
+    ) {
         let record = self.history.get_mut(index).expect("an active payment is retained");
         record.attempt_count += u32::from(lock_kind == LockKind::Attempt);
         record.hop_count = attempt.hops.len() as u32;
         record.upfront_fee += upfront_fee;
-        self.delay_deadlines.remove(&index);
+        if let Some(deadline) = self.delay_deadlines.remove(&index) {
+            self.remaining_delays_ms.insert(index, deadline.ms_since(now));
+        }
         let active = self.get_active_mut(index).expect("the attempt was just planned");
         (active.attempt, active.reservation_expiry, active.is_reservation_restored) = (Some(attempt), None, false);
     }
@@ -374,17 +386,24 @@ impl OutboundPayments {
         self.active_count -= 1;
         self.window.finish_payment(index);
         self.delay_deadlines.remove(&index);
+        self.remaining_delays_ms.remove(&index);
         self.retry_times.remove(&index);
     }
 
     pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {
-        self.delay_deadlines.get(&index).is_none_or(|deadline| now < *deadline)
+        now < self.compute_delay_deadline(now, index)
+    }
+
+    fn compute_delay_deadline(&self, now: NodeTime, index: u64) -> NodeTime {
+        let remaining_ms = self.remaining_delays_ms.get(&index).copied().unwrap_or(MAX_DELAY_MS);
+        self.delay_deadlines.get(&index).copied().unwrap_or(now.add_ms(remaining_ms))
     }
 
     /// Continues an active payment after `delay_ms`, or at the next session or heartbeat.
     pub fn delay_payment(&mut self, context: &mut Context, index: u64, delay_ms: u64) {
         if self.history.get(index).is_some_and(|record| record.active().is_some()) {
-            let deadline = self.delay_deadlines.entry(index).or_insert(context.now().add_ms(MAX_DELAY_MS));
+            let deadline = self.compute_delay_deadline(context.now(), index);
+            self.delay_deadlines.insert(index, deadline);
             context.schedule_after(Task::Payment { index }, delay_ms.min(deadline.ms_since(context.now())));
         }
     }
@@ -495,7 +514,8 @@ impl OutboundPayments {
             Step::Attempt => context.waits.wake(Task::Payment { index }),
             Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
             Step::RetryLater => {
-                self.retry_times.insert(index, context.now().add_ms(UNAVAILABLE_RETRY_DELAY_MS));
+                let deadline = self.compute_delay_deadline(context.now(), index);
+                self.retry_times.insert(index, context.now().add_ms(UNAVAILABLE_RETRY_DELAY_MS).min(deadline));
                 self.delay_payment(context, index, UNAVAILABLE_RETRY_DELAY_MS);
             }
             Step::RefreshGraph => {

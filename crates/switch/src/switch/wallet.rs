@@ -172,7 +172,7 @@ impl Switch {
             Ok(_) => {
                 self.send_invoice_time(scid, index);
                 self.state.accounting.book_attempt(upfront_fee);
-                self.state.payments.start_attempt(index, attempt, upfront_fee, lock_kind);
+                self.state.payments.start_attempt(self.context.now(), index, attempt, upfront_fee, lock_kind);
             }
             Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),
         }
