@@ -32,3 +32,4 @@ lift it with 1 msat. The ledger closes the displaced node's connection, so a run
 
 The cost is at most 65,536 entries, about 3 MiB. After such a flood, a channel to a node that has never had funds can need that node to run first.
 The 257th long allowlist is still rejected, with an alert, and its node keeps its earlier rules meanwhile.
+`rejected_allowlist_does_not_leave_every_peer_allowed` is expected to fail.

@@ -17,3 +17,5 @@ fails without the last row's fix.
 **Cost.** Eight bytes in each block, in storage format 4, and scids of 13 digits after a loss.
 
 **Remains.** A data directory that the earlier release has already overwritten needs a restore.
+
+A repeated payout also books no update that the lost one lacked: `repeated_payout_books_an_update_that_the_lost_one_lacked` is expected to fail.

@@ -17,3 +17,6 @@ that has already taken the index of an undone one by then stays unbooked.
 `count_of_an_earlier_format_covers_only_the_first_list`. They were not run without the fix; the tester's script fails without it.
 
 **Cost.** 16 bytes in each snapshot for each late settle that the node has ever received, in storage format 4.
+
+**The remainder has no fix at the node.** A disk of formats 1 to 3 with the count 1, and a ledger list with one entry for an HTLC that the node has no record of, look the same whether the node
+has booked that entry or an undone one. This argument does not cover an HTLC whose record the node still has.

@@ -193,9 +193,8 @@ fn continual_fee_changes_do_not_keep_an_old_fee_valid() {
     assert_result(&world, A, payment_hash, PaymentStatus::Failed, "fee_insufficient");
 }
 
-/// The ledger loses a force-close whose payout has an update that B never received, and then repeats it.
-#[test]
-fn repeated_payout_is_booked_once() {
+/// The ledger loses a force-close, and repeats it with an update that B never received. Returns B's totals after each payout.
+fn repeat_payout(has_first_payout_update: bool) -> [sablewire_api::Totals; 2] {
     let mut world = start_line();
     let get_record = |world: &World| world.get_ledger_state().get_channel(AB).cloned().unwrap();
     let open_record = get_record(&world);
@@ -212,7 +211,16 @@ fn repeated_payout_is_booked_once() {
     });
     let (payout, closed_record) = (payout.unwrap(), get_record(&world));
     let totals = world.execute_command(B, |switch| {
-        switch.handle_ledger_event(payout.clone());
+        let mut first_payout = payout.clone();
+        if let (LedgerEvent::Payout(answer), false) = (&mut first_payout, has_first_payout_update) {
+            (answer.peer_state, answer.paid_proofs) = Default::default();
+            let mut record = closed_record.clone();
+            if let sablewire_proto::ledger::ChannelStatus::Closed { payouts, .. } = &mut record.status {
+                *payouts = record.deposits;
+            }
+            switch.handle_ledger_event(LedgerEvent::Channels(vec![record]));
+        }
+        switch.handle_ledger_event(first_payout);
         let first_totals = *switch.totals();
         for record in [open_record, closed_record] {
             switch.handle_ledger_event(LedgerEvent::Channels(vec![record]));
@@ -220,7 +228,21 @@ fn repeated_payout_is_booked_once() {
         switch.handle_ledger_event(payout);
         [first_totals, *switch.totals()]
     });
-    let [first_totals, second_totals] = totals.unwrap();
+    totals.unwrap()
+}
+
+#[test]
+#[should_panic(expected = "K128:")]
+fn repeated_payout_books_an_update_that_the_lost_one_lacked() {
+    let [first_income, second_income] =
+        repeat_payout(false).map(|totals| totals.upfront_fee_earned_msat + totals.surplus_msat);
+    assert_eq!(first_income, Msat::ZERO);
+    assert!(second_income > Msat::ZERO, "K128: the upfront fee is not booked");
+}
+
+#[test]
+fn repeated_payout_is_booked_once() {
+    let [first_totals, second_totals] = repeat_payout(true);
     assert!(first_totals.upfront_fee_earned_msat + first_totals.surplus_msat > Msat::ZERO);
     assert_eq!(first_totals, second_totals);
 }

@@ -104,14 +104,19 @@ fn rules_of_a_node_that_cannot_pay_for_them_are_enforced() {
     }
 }
 
-#[test]
-fn free_rules_with_long_allowlists_are_limited() {
+fn fill_long_allowlists() -> Harness {
     let mut harness = Harness::new(0);
     let node_id = harness.keys[C].node_id();
     grant_nodes(&mut harness, list_identities(256).chain([node_id]));
     let transactions =
         list_identities(256).map(|author| Transaction { author, nonce: 0, operation: create_allowlist(17) });
     harness.service.apply_block(&Block { transactions: transactions.collect(), ..Block::default() });
+    harness
+}
+
+#[test]
+fn free_rules_with_long_allowlists_are_limited() {
+    let mut harness = fill_long_allowlists();
     assert_rejected(harness.execute_operation(C, create_allowlist(17)), "allowed_peers has 17 entries");
     assert_eq!(harness.execute_operation(C, create_allowlist(16)), Receipt::Applied);
 }
@@ -182,4 +187,13 @@ fn displaced_rules_allow_no_open_until_their_node_sets_them_again() {
             assert!(matches!(harness.execute_operation(A, create_open(peer, 1_000_000, 0)), Receipt::ChannelOpened(_)));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "K118:")]
+fn rejected_allowlist_does_not_leave_every_peer_allowed() {
+    let mut harness = fill_long_allowlists();
+    harness.execute_operation(C, create_allowlist(17));
+    let rules = harness.service.state().get_channel_rules(&harness.keys[C].node_id());
+    assert!(rules.allowed_peers.is_some(), "K118: the default rules apply");
 }
