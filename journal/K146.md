@@ -29,4 +29,13 @@ and its next HTLC is the same input as that customer's, so a node that keeps pro
 repeat that whenever a slot is freed, so each of the customer's payments is either refused or the channel's 484th. Unlike in a slow jam, the receiver's reputation does not help, because the
 identities can pay the customer's own shop, which fulfills at once.
 
-**Untried.** With default fees, a nearly full channel could register its fulfilled HTLCs at once. The argument above does not rule that out.
+**A second failed attempt.** The argument above does not cover default fees. We applied the limits to endorsed HTLCs too, and a forwarder registered each fulfill at once while half of
+the channel's slots were unsettled. In one simulated run with ticks of 1 s, eight senders withheld 2,400 settles within about 5 s, and a customer made 24 payments:
+
+| | kept | the attempt |
+| --- | ---: | ---: |
+| Most HTLCs in the channel | 2,055 | 483 |
+| The customer's settled payments | 24 | 18 |
+| The same while the ledger is down | 24 | 4 |
+
+That breaks promise 5, and is not included. It was not combined with the ranks of the first attempt.

@@ -29,5 +29,8 @@ cannot separate the two, and must treat both in one of these ways:
 | Charge the peer, or a deposit of the opener | Any peer without funds can destroy about 1,000,000 msat of a node |
 | Keep the list | The state grows |
 
-So no rule bounds the stored bytes without a wrong answer or a loss. Keeping them on disk instead of in memory is possible, and was not
+So, without a reserve, no rule bounds the stored bytes without a wrong answer or a loss. Keeping them on disk instead of in memory is possible, and was not
 attempted: snapshots and the catch-up would need a second store. The WAL limits a snapshot to 4 GiB.
+
+A model reviewer has objected that the table assumes that a payer can spend its whole balance. It could keep a reserve for its storage fee, and the ledger could then drop unpaid entries.
+This was not attempted. Channels have no reserve today, so existing ones would need an exemption, and the HTLCs of the paid proof would need the same rule as the list.
