@@ -231,6 +231,11 @@ pub enum PeerMessage {
         scid: Scid,
         failures: Vec<(HtlcId, FailurePacket)>,
     },
+    /// Precedes a `Reestablish`, with the onions of the sender's unanswered HTLCs that have a plain lock.
+    PlainLockOnions {
+        scid: Scid,
+        onions: Vec<(HtlcId, OnionPacket)>,
+    },
 }
 
 fn serialize_update(update: &Update, writer: &mut impl io::Write) -> io::Result<()> {
@@ -267,7 +272,7 @@ impl PeerMessage {
             Self::CloseSigned(agreement) => agreement.body.scid,
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::Superseded(_) => Scid::default(),
-            Self::ExcessFailures { scid, .. } => *scid,
+            Self::ExcessFailures { scid, .. } | Self::PlainLockOnions { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,
             Self::EpochTags { scid, .. } | Self::InvoiceTime { scid, .. } => *scid,
             Self::QueryDetached { scid, .. } | Self::Abandoned { scid, .. } => *scid,

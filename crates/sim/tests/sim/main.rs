@@ -35,6 +35,7 @@ mod reports;
 mod reservations;
 mod restarts;
 mod restored_forwards;
+mod restored_receivers;
 mod restored_results;
 mod restored_swaps;
 mod results;

@@ -9,7 +9,7 @@ use sablewire_proto::{
     AttemptSecret, CircuitTag, HtlcId, Msat, Scid, Tick, Timestamp,
     ledger::Registration,
     lock::{LockKind, Opening},
-    onion::{FailureCode, FailurePacket, HopSecret},
+    onion::{FailureCode, FailurePacket, HopSecret, OnionPacket},
     proof::{ExpiryStatement, HashLock, Htlc, Signed},
     wire::{AddRouting, RouteQueue},
 };
@@ -165,6 +165,9 @@ pub(crate) struct OutgoingHtlc {
     pub added_at: NodeTime,
     pub fulfilled_at: Option<NodeTime>,
     pub tag: CircuitTag,
+    /// Of a plain lock, for a payee that loses its disk. It is stored in an entry of its own.
+    #[borsh(skip)]
+    pub onion: Option<OnionPacket>,
     #[borsh(skip)]
     pub is_added_since_start: bool,
     /// The process may have resumed from a memory snapshot while the HTLC was undecided.
@@ -247,6 +250,7 @@ impl OutgoingHtlc {
             added_at,
             fulfilled_at: None,
             queue: None,
+            onion: None,
             tag: CircuitTag::EMPTY,
             registry: RegistryProgress::Idle,
         }
@@ -254,6 +258,11 @@ impl OutgoingHtlc {
 
     pub fn holds_slot(&self) -> bool {
         matches!(self.state, OutgoingState::Offered)
+    }
+
+    /// Returns `onion` until the payee has answered.
+    pub fn get_retained_onion(&self) -> Option<OnionPacket> {
+        self.onion.as_ref().filter(|_| self.holds_slot()).cloned()
     }
 
     /// The payee may still claim the HTLC, and this node has not decided to pay it.

@@ -5,7 +5,9 @@ use std::{borrow::Cow, collections::BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::Reputation;
 use sablewire_api::ForwardEvent;
-use sablewire_proto::{Msat, NodeId, Preimage, Scid, Tick, Timestamp, ledger::DiskTokenPair, proof::SettledHtlc};
+use sablewire_proto::{
+    Msat, NodeId, Preimage, Scid, Tick, Timestamp, ledger::DiskTokenPair, onion::OnionPacket, proof::SettledHtlc,
+};
 
 use crate::{
     accounting::TotalsRecord,
@@ -106,4 +108,6 @@ pub(crate) enum Entry<'a> {
         expiry: Tick,
     },
     DiskTokens(DiskTokenPair),
+    /// Follows each `Outgoing` entry of an HTLC whose `onion` is retained.
+    OutgoingOnion(HtlcKey, OnionPacket),
 }

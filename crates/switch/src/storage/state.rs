@@ -380,6 +380,9 @@ impl State {
             Entry::FailedForward(key, event) => {
                 _ = self.circuits.update_incoming(key, |incoming| incoming.failed_event = Some(event))
             }
+            Entry::OutgoingOnion(key, onion) => {
+                _ = self.circuits.update_outgoing(key, |outgoing| outgoing.onion = Some(onion))
+            }
             Entry::SupersededForward { settled_index, failed_event } => {
                 self.accounting.insert_superseded_forward(settled_index, failed_event)
             }
@@ -410,6 +413,11 @@ fn write_htlc_entries(circuits: &CircuitMap, htlc: HtlcRef, write: &mut impl FnM
         && let Some(event) = circuits.get_incoming(key).and_then(|incoming| incoming.failed_event.clone())
     {
         write(Entry::FailedForward(key, event));
+    }
+    if let HtlcRef::Outgoing(key) = htlc
+        && let Some(onion) = circuits.get_outgoing(key).and_then(|outgoing| outgoing.get_retained_onion())
+    {
+        write(Entry::OutgoingOnion(key, onion));
     }
 }
 

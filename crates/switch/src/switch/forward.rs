@@ -103,6 +103,8 @@ impl Switch {
     /// Stages the add of an admitted `offer`. Only a carrier has no source.
     pub(super) fn add_outgoing(&mut self, source: Source, grant: Option<Grant>, offer: Offer) -> HtlcKey {
         let (Self { context, state, .. }, scid) = (self, offer.scid);
+        let is_plain = offer.lock.hash.kind() == LockKind::Plain && source != Source::None;
+        let onion = is_plain.then(|| offer.routing.onion.clone());
         let htlc = state.links.stage_add(offer);
         let (key, keys) = (HtlcKey { scid, id: htlc.id }, &context.tag_keys);
         let tag = match source {
@@ -113,9 +115,10 @@ impl Switch {
             Source::Payment { .. } => keys.compute_tag(OWN_PAYMENT, scid, &htlc),
             Source::None | Source::Unknown => CircuitTag::CARRIER,
         };
-        state
-            .circuits
-            .replace_outgoing(key, Some(OutgoingHtlc { tag, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }));
+        state.circuits.replace_outgoing(
+            key,
+            Some(OutgoingHtlc { tag, onion, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }),
+        );
         state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
         state.accounting.increment(Counter::OutgoingAdd);
         context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));

@@ -25,6 +25,7 @@ mod ownership;
 mod payout;
 mod peer;
 mod rebuild;
+mod restored_onions;
 mod results;
 mod stalled_connections;
 mod takeover;
@@ -38,7 +39,7 @@ pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;
 use sablewire_archive::Directory;
-use sablewire_proto::{HtlcId, InstanceId, NodeId, Scid, crypto::Keyring};
+use sablewire_proto::{HtlcId, InstanceId, NodeId, Scid, crypto::Keyring, onion::OnionPacket};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
@@ -89,6 +90,8 @@ pub struct Switch {
     notice_times: BTreeMap<HtlcKey, NodeTime>,
     /// The HTLCs from a lost period in the last query of each payee.
     lost_detachments: BTreeMap<Scid, Vec<HtlcId>>,
+    /// What the peer of each unverified channel has sent for its next `Reestablish`.
+    peer_onions: BTreeMap<Scid, BTreeMap<HtlcId, OnionPacket>>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
@@ -159,6 +162,7 @@ impl Switch {
             own_registrations: Default::default(),
             notice_times: BTreeMap::new(),
             lost_detachments: BTreeMap::new(),
+            peer_onions: BTreeMap::new(),
             predecessor_deadline: None,
             takeover_forwards: None,
             connection_stalls: BTreeMap::new(),

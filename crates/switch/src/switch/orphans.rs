@@ -251,25 +251,32 @@ impl Switch {
         self.own_registrations = registrations;
     }
 
-    /// Returns the HTLC that a lost period may have accepted for `invoice`, and assigns it to that invoice.
-    pub(super) fn adopt_swap_leg(&mut self, invoice: &InvoiceView) -> Option<HtlcKey> {
+    /// Returns the HTLCs that a lost period may have accepted for `invoice`, and makes them pending. That is one whose onion
+    /// names `invoice`, or else each that may. Those can be forwards, and so are not assigned to `invoice`.
+    pub(super) fn adopt_swap_legs(&mut self, invoice: &InvoiceView) -> Vec<HtlcKey> {
         let hash = LockHash::new(invoice.invoice.payment_hash, None);
-        let (key, _) = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid())).find(
-            |(key, incoming)| {
+        let htlcs = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid()));
+        let (last_hops, others): (Vec<_>, Vec<_>) = htlcs
+            .filter(|(key, incoming)| {
+                let is_last_hop = matches!(incoming.successor, Successor::Invoice { .. });
+                let is_adopted =
+                    incoming.opening().is_some() && (is_last_hop || incoming.release_delay == ReleaseDelay::SwapLeg);
                 incoming.htlc.lock.hash == hash
                     && incoming.htlc.amount >= invoice.invoice.amount_msat
                     && incoming.placement == Placement::InChannel
-                    && (self.may_be_swap_leg(*key, incoming)
-                        || matches!(incoming.successor, Successor::Invoice { .. } if incoming.opening().is_some()))
-            },
-        )?;
-        self.state.circuits.update_incoming(key, |incoming| {
-            incoming.successor = Successor::Invoice { index: invoice.index, attempt_secret: None };
-            if incoming.is_unanswered() {
-                incoming.state = IncomingState::Pending;
-            }
-        });
-        Some(key)
+                    && (is_adopted || self.may_be_swap_leg(*key, incoming))
+            })
+            .partition(|(_, incoming)| matches!(incoming.successor, Successor::Invoice { .. }));
+        let last_hop = last_hops.into_iter().min_by_key(|(_, incoming)| incoming.opening().is_none());
+        let keys: Vec<_> = last_hop.map_or(others, |htlc| vec![htlc]).into_iter().map(|(key, _)| key).collect();
+        for &key in &keys {
+            self.state.circuits.update_incoming(key, |incoming| {
+                if incoming.is_unanswered() {
+                    incoming.state = IncomingState::Pending;
+                }
+            });
+        }
+        keys
     }
 
     /// Registers the lock of the orphan `key` if it may be the incoming leg of a swap whose outgoing leg this node has
@@ -277,8 +284,7 @@ impl Switch {
     pub(super) fn claim_swap_leg(&mut self, key: HtlcKey) {
         let Some(incoming) = self.state.circuits.get_incoming(key) else { return };
         let lock = incoming.htlc.lock;
-        if matches!(incoming.successor, Successor::None | Successor::Unknown { .. })
-            && incoming.placement == Placement::InChannel
+        if incoming.placement == Placement::InChannel
             && self.context.tick() < lock.expiry
             // A peer can create an orphan at any time, by skipping updates.
             && self.state.recovery.lost_period() != LostPeriod::default()

@@ -104,6 +104,7 @@ impl Switch {
             (Some(_), PeerMessage::ExcessFailures { failures, .. }) => {
                 self.state.links.get_mut(scid).receive_excess_failures(failures)
             }
+            (Some(_), PeerMessage::PlainLockOnions { onions, .. }) => self.receive_onions(scid, onions),
             (Some(_), PeerMessage::QueryDetachmentTags { ids, .. }) => self.send_detachment_tags(scid, ids),
             (Some(_), PeerMessage::DetachmentTags { htlcs, .. }) => self.pay_lost_detachments(scid, htlcs),
             (Some(_), PeerMessage::EpochTags { tags, .. }) => self.state.links.get_mut(scid).receive_epoch_tags(*tags),

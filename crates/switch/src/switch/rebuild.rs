@@ -3,7 +3,7 @@
 use sablewire_proto::{
     CircuitTag, HtlcId, Scid, Tick,
     lock::LockKind,
-    onion::FailureCode,
+    onion::{FailureCode, OnionPacket},
     proof::{DirectionEvidence, Htlc, SettledHtlc},
     wire::Reestablish,
 };
@@ -181,6 +181,7 @@ impl Switch {
                 message.tags[payer.index()].get(index.ok()?).copied()
             }
         });
+        let onions = self.peer_onions.remove(&scid).unwrap_or_default();
         let is_loss_proven = rebuild.as_ref().is_some_and(|rebuild| rebuild.is_loss_proven);
         if let Some(Rebuild { channel, is_loss_known, settles, .. }) = rebuild {
             if is_loss_known && !self.state.recovery.is_channel_stale(scid) {
@@ -216,6 +217,7 @@ impl Switch {
                     HtlcKey { scid, id: htlc.id },
                     htlc,
                     find_incoming_tag(htlc.id),
+                    onions.get(&htlc.id),
                     release.contains(htlc.id),
                 );
             }
@@ -404,7 +406,14 @@ impl Switch {
         keys.filter(|key| is_removed(*key)).collect::<Vec<_>>().into_iter().for_each(|key| self.detach_incoming(key));
     }
 
-    fn adopt_incoming_htlc(&mut self, key: HtlcKey, htlc: Htlc, tag: Option<CircuitTag>, is_released: bool) {
+    fn adopt_incoming_htlc(
+        &mut self,
+        key: HtlcKey,
+        htlc: Htlc,
+        tag: Option<CircuitTag>,
+        onion: Option<&OnionPacket>,
+        is_released: bool,
+    ) {
         if self.state.circuits.get_incoming(key).is_none() {
             let tag = tag.unwrap_or(CircuitTag::EMPTY);
             let successor =
@@ -414,7 +423,7 @@ impl Switch {
             if self.state.recovery.is_verified(key.scid) {
                 orphan.release_delay = ReleaseDelay::Until(Tick(htlc.lock.expiry.0.saturating_sub(1)));
             }
-            orphan.delay_release_if_plain();
+            self.classify_orphan(&mut orphan, onion);
             self.state.circuits.replace_incoming(key, Some(orphan));
             self.state.accounting.increment(Counter::IncomingAdd);
         }

@@ -52,13 +52,21 @@ impl Switch {
             return Err(CommandError::InvalidArgument(format!("preimage is missing or does not match {payment_hash}")));
         };
         let view = record.to_view();
-        let mut state = record.state;
-        if state == InvoiceState::OutcomeUnknown {
-            state = self.adopt_swap_leg(&view).map_or(state, InvoiceState::Accepted);
-        }
-        match state {
+        let is_unknown = record.state == InvoiceState::OutcomeUnknown;
+        let restored_keys = if is_unknown { self.adopt_swap_legs(&view) } else { Vec::new() };
+        match record.state {
             InvoiceState::Accepted(key) => self.reveal_preimage(key, preimage)?,
             InvoiceState::Settled => {}
+            _ if !restored_keys.is_empty() => {
+                let results: Vec<_> =
+                    restored_keys.into_iter().map(|key| self.reveal_preimage(key, preimage)).collect();
+                results.into_iter().reduce(Result::or).expect("restored_keys is not empty")?
+            }
+            _ if is_unknown && record.preimage.is_none() && self.state.recovery.is_stale() => {
+                return Err(CommandError::Unavailable(format!(
+                    "a channel that has not been rebuilt since the restore may hold the HTLC of invoice {payment_hash}"
+                )));
+            }
             _ => {
                 return Err(CommandError::Conflict(format!(
                     "invoice {payment_hash} is {:?}, not Accepted",
@@ -274,10 +282,9 @@ impl Switch {
     /// Fulfills the HTLC unless it is too late to register the preimage, which the payer would then get for free.
     fn reveal_preimage(&mut self, key: HtlcKey, preimage: Preimage) -> Result<(), CommandError> {
         let incoming = self.state.circuits.get_incoming(key).filter(|incoming| incoming.opening().is_none());
-        let Some(incoming @ &IncomingHtlc { successor: Successor::Invoice { attempt_secret, .. }, .. }) = incoming
-        else {
-            return Ok(());
-        };
+        let Some(incoming) = incoming else { return Ok(()) };
+        let attempt_secret =
+            if let Successor::Invoice { attempt_secret, .. } = incoming.successor { attempt_secret } else { None };
         if !matches!(incoming.state, IncomingState::Pending) {
             return Err(CommandError::Conflict(format!("the HTLC of invoice {} has failed", preimage.compute_hash())));
         }
@@ -360,7 +367,7 @@ impl Switch {
 }
 
 /// Returns whether `htlc` has the terms that its sender has put in `payload`, and a plain lock or one of `requested_kind`.
-fn is_intact(htlc: &Htlc, payload: HopPayload, requested_kind: LockKind) -> bool {
+pub(super) fn is_intact(htlc: &Htlc, payload: HopPayload, requested_kind: LockKind) -> bool {
     let HopPayload::Receive { amount, expiry, payment_hash, attempt_secret, .. } = payload else { return true };
     let kind = htlc.lock.hash.kind();
     htlc.amount >= amount

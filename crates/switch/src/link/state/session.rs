@@ -1,7 +1,7 @@
 //! The session of a link on one connection: its start, acknowledgements, and the timeout of a silent peer.
 
 use sablewire_proto::{
-    CircuitTag, HtlcId, MAX_EXPIRY_TICKS, Side,
+    CircuitTag, HtlcId, MAX_EXPIRY_TICKS, MAX_SLOT_COUNT, Side,
     channel::Channel,
     onion::FailurePacket,
     wire::{PeerMessage, Reestablish, RemovalKind, RouteQueue, RouteTiming, Update},
@@ -134,9 +134,20 @@ impl Link {
             receiver_incarnation: self.peer_incarnation,
             max_invoice_time: self.peer_invoice_time,
         }));
+        self.send_plain_lock_onions(context, circuits);
         let channel = &self.channel;
         self.send_epoch_tags(context, Some(&channel.outgoing.proof.header.body), Some(&channel.incoming.release.body));
         context.outbox.push_durable(Output::Message { peer: self.peer(), message });
+    }
+
+    fn send_plain_lock_onions(&self, context: &mut Context, circuits: &CircuitMap) {
+        let htlcs = circuits.list_outgoing(self.scid());
+        let onions = htlcs.filter_map(|(key, outgoing)| Some((key.id, outgoing.get_retained_onion()?)));
+        let onions: Vec<_> = onions.take(MAX_SLOT_COUNT.into()).collect();
+        if !onions.is_empty() {
+            let message = PeerMessage::PlainLockOnions { scid: self.scid(), onions };
+            context.outbox.push_durable(Output::Message { peer: self.peer(), message });
+        }
     }
 
     /// Returns whether this node lacks updates of the sender of `message` that it has acknowledged or spent. It must
