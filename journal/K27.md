@@ -1,6 +1,6 @@
 # K27: an invoice with a plain lock was paid after it was reported `cancelled`
 
-**Found by** the fault campaign, in seeds 120535719 and 120563864 of `2e94297`. It is partly fixed.
+**Found by** the fault campaign, in seeds 120535719 and 120563864 of `2e94297`.
 
 **Cause.** A copy of a crashed node's files held an unsynced acceptance or `settleinvoice`. The original lacked it, and cancelled the invoice. After a missed
 grant the copy withdrew only the holds with an attempt lock.
@@ -19,7 +19,9 @@ The test is `invoice_is_not_cancelled_while_a_restored_disk_could_settle_it`, an
 **Cost.** `cancel` waits for the HTLC, normally one round trip. If that is lost, a cancelled or expired invoice stays `open` until the reservation
 ends: up to 512 ticks after the payer's expiry, or 7,500 ticks after a hostile payer's last request.
 
-**Remains.** A cancellation during a hidden rollback is K25. An invoice that settles by itself does not wait, or any payer could keep it payable. It has a plain lock
-only as the outgoing leg of a swap: `cancelled_invoice_that_settles_by_itself_is_not_paid_by_a_swap_leg`.
+**A third form.** An invoice that settles by itself does not wait, or any payer could keep it payable. It has a plain lock only as the outgoing leg of a swap. Its node has
+paid nothing for that HTLC, so `settleinvoice` no longer adopts one after a restore. `cancelled_invoice_that_settles_by_itself_is_not_paid_by_a_swap_leg` fails without that.
+
+**Remains.** A cancellation during a hidden rollback is K25.
 
 The test of the second form was not run without its fix.

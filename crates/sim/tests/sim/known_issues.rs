@@ -35,28 +35,6 @@ fn undelivered_payment_is_not_charged_by_another_invoice_with_its_hash() {
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn cancelled_invoice_that_settles_by_itself_is_not_paid_by_a_swap_leg() {
-    let mut world = start_line();
-    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
-    let payment_hash = invoice.payment_hash;
-    world.back_up_disk(B);
-    let options = PaymentOptions { max_expiry_tick: Some(EXPIRY), ..PaymentOptions::default() };
-    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
-    wait_until(&mut world, |world| get_totals(world, B).incoming_add_count == 1);
-    drop_messages(&mut world, A, B);
-    world.run_for(20);
-    cancel_invoice(&mut world, B, payment_hash);
-    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
-    restore_disk(&mut world, B, Restore::Backup, 0);
-    reconnect_hosts(&mut world, A, B);
-    world.run_for(2000);
-    _ = world.execute_command(B, |switch| switch.settle_invoice(&payment_hash, None));
-    world.run_for(2000);
-    assert!(!has_paid_amount(&world, A), "K27: the cancelled invoice is paid");
-}
-
-#[test]
 #[should_panic(expected = "K41:")]
 fn cheaters_registration_does_not_charge_a_cancelled_payment() {
     let mut world = start_line_with_registrant(|_| {});

@@ -1,6 +1,9 @@
-//! `settleinvoice` at a restored receiver that also forwards an HTLC with the plain lock of its invoice.
+//! `settleinvoice` at a restored receiver, whose invoice has an unknown outcome.
 
-use sablewire_api::{HoldAction::Wait, InvoiceStatus};
+use sablewire_api::{
+    HoldAction::{Settle, Wait},
+    InvoiceStatus, PaymentOptions,
+};
 use sablewire_proto::{Tick, invoice::Invoice};
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::World;
@@ -70,4 +73,26 @@ fn settle_command_is_unavailable_while_a_stale_channel_can_hide_its_htlc() {
     settle_swap_invoice(&mut world, B);
     assert_promises(&mut world);
     assert_gain(&world, D, -1);
+}
+
+#[test]
+fn cancelled_invoice_that_settles_by_itself_is_not_paid_by_a_swap_leg() {
+    let mut world = start_line();
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let payment_hash = invoice.payment_hash;
+    world.back_up_disk(B);
+    let options = PaymentOptions { max_expiry_tick: Some(EXPIRY), ..PaymentOptions::default() };
+    world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+    wait_until(&mut world, |world| get_totals(world, B).incoming_add_count == 1);
+    drop_messages(&mut world, A, B);
+    world.run_for(20);
+    cancel_invoice(&mut world, B, payment_hash);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    reconnect_hosts(&mut world, A, B);
+    world.run_for(2000);
+    _ = world.execute_command(B, |switch| switch.settle_invoice(&payment_hash, None));
+    world.run_for(2000);
+    assert_promises(&mut world);
+    assert_gain(&world, A, 0);
 }

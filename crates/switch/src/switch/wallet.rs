@@ -52,7 +52,8 @@ impl Switch {
             return Err(CommandError::InvalidArgument(format!("preimage is missing or does not match {payment_hash}")));
         };
         let view = record.to_view();
-        let is_unknown = record.state == InvoiceState::OutcomeUnknown;
+        // An invoice that settles by itself has paid for nothing, and its cancellation has not waited for an HTLC.
+        let is_unknown = record.state == InvoiceState::OutcomeUnknown && record.hold_action != HoldAction::Settle;
         let restored_keys = if is_unknown { self.adopt_swap_legs(&view) } else { Vec::new() };
         match record.state {
             InvoiceState::Accepted(key) => self.reveal_preimage(key, preimage)?,
