@@ -370,3 +370,36 @@ fn signature_from_after_a_rebuild_shows_a_rollback() {
         assert_eq!(get_invoice_status(&world, A, &invoice), InvoiceStatus::OutcomeUnknown);
     }
 }
+
+#[test]
+fn recovery_ends_if_a_backup_contradicts_a_restarted_channel() {
+    let later_payments = combine_cases([1, 3, 10], [Fail, Settle]);
+    for ((later_count, later_action), has_hold) in combine_cases(later_payments, [false, true]) {
+        let mut world = start_network(&[[A, B]], |config| config.is_checked = false);
+        for path in [[A, B], [B, A]].repeat(3) {
+            assert_route_is_usable(&mut world, &path);
+        }
+        if has_hold {
+            send_held_payment(&mut world, &[A, B], 30_000);
+        }
+        world.run_for(1000);
+        world.back_up_disk(B);
+        [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 0));
+        world.run_for(20_000);
+        let send_payments = |world: &mut World, count, action| {
+            for path in [[A, B], [B, A]].repeat(count) {
+                send_payment(world, &path, action, 0);
+                world.run_for(500);
+            }
+        };
+        send_payments(&mut world, later_count, later_action);
+        restore_disk(&mut world, B, Restore::Backup, 0);
+        world.run_for(60_000);
+        // Two histories of equal length differ only at the next update.
+        send_payments(&mut world, 1, Settle);
+        if is_open(&world, AB) {
+            [[A, B], [B, A]].iter().for_each(|path| assert_route_is_usable(&mut world, path));
+        }
+        wait_until(&mut world, |world| [A, B].iter().all(|node| !get_info(world, *node).is_stale));
+    }
+}

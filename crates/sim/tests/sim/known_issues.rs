@@ -193,26 +193,3 @@ fn swap_keeps_both_legs_after_its_invoice_is_lost() {
     world.run_for(10_000);
     assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
 }
-
-#[test]
-#[should_panic(expected = "K270:")]
-fn recovery_ends_if_a_backup_contradicts_a_restarted_channel() {
-    let mut world = start_network(&[[A, B]], |_| {});
-    for path in [[A, B], [B, A]].repeat(3) {
-        assert_route_is_usable(&mut world, &path);
-    }
-    world.run_for(1000);
-    world.back_up_disk(B);
-    [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 0));
-    world.run_for(20_000);
-    for path in [[A, B], [B, A]].repeat(10) {
-        send_payment(&mut world, &path, sablewire_api::HoldAction::Fail, 0);
-        world.run_for(500);
-    }
-    restore_disk(&mut world, B, Restore::Backup, 0);
-    world.run_for(20_000);
-    assert!(
-        !get_info(&world, B).is_stale || !is_open(&world, sablewire_proto::Scid(1)),
-        "K270: the channel stays blocked"
-    );
-}

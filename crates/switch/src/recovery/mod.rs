@@ -5,6 +5,6 @@ mod rebuild;
 mod state;
 
 pub(crate) use payout::{has_missed_dispute, is_loss_proven_by_payout, plan_payout};
-pub(crate) use rebuild::{Rebuild, is_loss_proven_by_peer, plan_rebuild};
+pub(crate) use rebuild::{Rebuild, RebuildError, is_loss_proven_by_peer, plan_rebuild};
 pub use state::DiskState;
 pub(crate) use state::{LostPeriod, Recovery, RecoveryRecord, ResultIndex};

@@ -26,6 +26,16 @@ pub(crate) struct Rebuild {
     pub settles: Vec<SettledHtlc>,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum RebuildError {
+    /// A later `Reestablish` can succeed.
+    #[error("{0}")]
+    Refused(&'static str),
+    /// The peer has signed two histories, so only the ledger can decide the channel.
+    #[error("the peer's proof {0} contradicts an earlier one")]
+    Forked(u64),
+}
+
 /// Returns `None` if the peer shows nothing that a retransmission cannot supply. An error ends the connection.
 pub(crate) fn plan_rebuild(
     context: &Context,
@@ -33,7 +43,7 @@ pub(crate) fn plan_rebuild(
     circuits: &CircuitMap,
     recovery: &Recovery,
     message: &Reestablish,
-) -> Result<Option<Rebuild>, &'static str> {
+) -> Result<Option<Rebuild>, RebuildError> {
     let (current, scid, side) = (link.channel(), link.scid(), link.info().side);
     let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
     let (has_newer_proof, has_newer_release) =
@@ -49,7 +59,7 @@ pub(crate) fn plan_rebuild(
         return Ok(None);
     }
     if !has_valid_evidence(context, link, message) {
-        return Err("the reestablish message has invalid evidence");
+        return Err(RebuildError::Refused("the reestablish message has invalid evidence"));
     }
     let (mut channel, mut settles) = (current.clone(), Vec::new());
     if has_newer_proof || has_abandoned_updates {
@@ -60,7 +70,7 @@ pub(crate) fn plan_rebuild(
                 && entry.registry.to_answer().is_none()
         });
         if added.any(|(key, entry)| outgoing.proof.find_htlc(key.id) != Some(&entry.htlc)) {
-            return Err("the peer shows a proof that lacks an HTLC which it may still claim");
+            return Err(RebuildError::Refused("the peer shows a proof that lacks an HTLC which it may still claim"));
         }
         channel.restore_outgoing_proof(outgoing.proof.clone());
     }
@@ -69,19 +79,19 @@ pub(crate) fn plan_rebuild(
     }
     if has_gap {
         if !is_successor(&current.incoming.proof, &incoming.proof) {
-            return Err("the peer's proof contradicts an earlier one");
+            return Err(RebuildError::Forked(incoming.sequence()));
         }
         let is_credible = is_loss_proven && !recovery.is_verified(scid);
         let release = is_credible.then_some(&incoming.release.body);
         let listed = message.recent_settles.as_deref().unwrap_or_default();
         let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];
-        settles = explain_gap(current, circuits, &incoming.proof, listed, release)?;
+        settles = explain_gap(current, circuits, &incoming.proof, listed, release).map_err(RebuildError::Refused)?;
         channel.incoming.proof = incoming.proof.clone();
     }
     if channel.incoming.release.body.sequence > channel.incoming.sequence()
         || !channel.is_funded(&channel.outgoing.proof, &channel.incoming.proof)
     {
-        return Err("the reestablish message has inconsistent evidence");
+        return Err(RebuildError::Refused("the reestablish message has inconsistent evidence"));
     }
     if channel.validate_outgoing_release(&outgoing.release.body) == Ok(Ordering::Next) {
         channel.apply_outgoing_release(outgoing.release.clone());

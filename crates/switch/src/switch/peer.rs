@@ -16,7 +16,7 @@ use crate::{
     codec::VerifiedMessage,
     link::{Link, Session},
     outbox::{Alert, Output},
-    recovery::{is_loss_proven_by_peer, plan_rebuild},
+    recovery::{RebuildError, is_loss_proven_by_peer, plan_rebuild},
 };
 
 impl Switch {
@@ -54,8 +54,7 @@ impl Switch {
         let previous_sequence = get_acknowledged_sequence(self);
         let was_in_doubt = self.state.links.find(scid).is_some_and(Link::may_be_rolled_back);
         if let Err(violation) = self.dispatch_message(verified) {
-            self.context.raise_alert(Alert::ProtocolViolation { scid, description: violation.to_string() });
-            self.freeze_link(scid, CloseReason::ProtocolViolation);
+            self.close_for_violation(scid, violation.to_string());
         }
         if was_in_doubt && !self.state.links.get(scid).may_be_rolled_back() {
             self.wake_all_orphans();
@@ -170,10 +169,13 @@ impl Switch {
         let shown_sequence = link.channel().outgoing.sequence();
         match plan_rebuild(&self.context, link, &self.state.circuits, &self.state.recovery, &message) {
             Ok(rebuild) => self.rebuild_channel(&message, rebuild),
-            Err(reason) => {
+            Err(error) => {
                 // The refusal can outlast the incoming leg of a swap. Openings and tags authenticate themselves.
                 self.register_lost_payments(scid, &message.received_settles);
-                return self.disconnect_peer(scid, reason);
+                return match error {
+                    RebuildError::Refused(reason) => self.disconnect_peer(scid, reason),
+                    RebuildError::Forked(_) => self.close_for_violation(scid, error.to_string()),
+                };
             }
         }
         self.repeat_invoice_times(scid);
@@ -272,6 +274,11 @@ impl Switch {
             self.fail_outgoing(HtlcKey { scid, id }, Some(packet));
         }
         Ok(())
+    }
+
+    fn close_for_violation(&mut self, scid: Scid, description: String) {
+        self.context.raise_alert(Alert::ProtocolViolation { scid, description });
+        self.freeze_link(scid, CloseReason::ProtocolViolation);
     }
 
     fn disconnect_peer(&mut self, scid: Scid, reason: &str) {
