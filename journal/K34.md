@@ -14,5 +14,6 @@ plain lock and no fulfill that such a payout pays.
 **Test.** `stale_closer_is_refunded_for_a_released_htlc_whose_lock_is_registered`, for a sender and a forwarder. It was not run without the fix.
 The checker now demands this refund.
 
-**Remains.** The payee refunds only if the paid proofs are older than its own. If it went down before the removal of the released HTLC arrived, it cannot
-tell the closer from an intact payer that never got the release.
+**A second form.** A payee that went down before the removal arrived could not tell the closer from an intact payer that never got the release. The ledger now keeps the closer's
+declaration that it is stale, and returns it with the payout. `stale_closer_is_refunded_by_a_payee_that_lacks_the_removal` fails without that. A closer whose rollback is hidden
+declares nothing, which is K25.

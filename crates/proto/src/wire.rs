@@ -236,6 +236,18 @@ pub enum PeerMessage {
         scid: Scid,
         onions: Vec<(HtlcId, OnionPacket)>,
     },
+    /// Needs no session, since its channel is closed.
+    RefundRequest(Box<RefundRequest>),
+}
+
+/// Sent to a node whose stale evidence alone has decided the payout of the channel `scid`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RefundRequest {
+    pub scid: Scid,
+    /// What the sender has received too little, net of both directions.
+    pub amount: Msat,
+    /// What the sender would have submitted. It bounds the refund.
+    pub evidence: ChannelEvidence,
 }
 
 fn serialize_update(update: &Update, writer: &mut impl io::Write) -> io::Result<()> {
@@ -271,6 +283,7 @@ impl PeerMessage {
             Self::Release { release, .. } => release.body.scid,
             Self::CloseSigned(agreement) => agreement.body.scid,
             Self::CarrierHeld(receipt) => receipt.body.scid,
+            Self::RefundRequest(request) => request.scid,
             Self::Superseded(_) => Scid::default(),
             Self::ExcessFailures { scid, .. } | Self::PlainLockOnions { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,

@@ -83,6 +83,7 @@ impl LedgerState {
             scid,
             peer_state: self.final_states.get(&(scid, side.opposite())).cloned().unwrap_or_default(),
             paid_proofs,
+            is_peer_stale: self.stale_submitters.contains(&(scid, side.opposite())),
             outgoing_tags: self.circuit_tags.get(&(scid, side)).cloned().unwrap_or_default(),
             registrations: lock_hashes.iter().filter_map(|lock_hash| self.get_registration(lock_hash)).collect(),
         })
@@ -169,7 +170,9 @@ impl LedgerState {
             account.deposit(payout);
             account.charge_fee(storage_fee);
         }
-        Side::BOTH.into_iter().for_each(|side| _ = self.stale_submitters.remove(&(scid, side)));
+        if has_submitted == [true; 2] || rule_set != RuleSet::Format4 {
+            Side::BOTH.into_iter().for_each(|side| _ = self.stale_submitters.remove(&(scid, side)));
+        }
         // A disputed channel left the graph when its dispute began.
         if self.disputes.remove(&scid).is_none() {
             self.publish_graph_update(GraphUpdate::RemoveChannel(scid));

@@ -330,6 +330,8 @@ pub struct PayoutAnswer {
     pub registrations: Vec<Registration>,
     /// The tags that the peer has submitted for this side's unpaid HTLCs, in ascending order of id.
     pub outgoing_tags: Vec<(HtlcId, CircuitTag)>,
+    /// Only the peer has submitted evidence, and has declared its disk stale.
+    pub is_peer_stale: bool,
 }
 
 /// Which of several processes with one seed runs the node.

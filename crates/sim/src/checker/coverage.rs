@@ -58,7 +58,7 @@ impl World {
             (Situation::MissedWindow, ledger.channels().filter(|channel| is_missed(channel.status)).count()),
             (
                 Situation::StalePayout,
-                ledger.channels().filter_map(|channel| checker.find_stale_closer(channel)).count(),
+                ledger.channels().filter_map(|channel| checker.find_stale_closer(self, channel)).count(),
             ),
         ] {
             coverage.add(situation, count as u64);

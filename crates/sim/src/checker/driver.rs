@@ -67,7 +67,9 @@ impl World {
         while self.get_checker_mut().violation.is_none() && self.now_ms() < deadline_ms {
             if !self.commit_if_drained() || self.has_pending_cancellation() {
                 busy_at_ms = self.now_ms();
-            } else if !self.has_accepted_invoice() || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS {
+            } else if !(self.has_accepted_invoice() || self.has_unanswered_close())
+                || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS
+            {
                 break;
             }
             for node in self.config.unfunded_nodes.clone() {
@@ -94,6 +96,13 @@ impl World {
                 && view
                     .htlc_expiry_tick
                     .is_some_and(|expiry| self.get_ledger_state().tick().ticks_since(expiry) < max_delay_ticks)
+        })
+    }
+
+    /// Returns whether a request for a refund can be in transit.
+    fn has_unanswered_close(&self) -> bool {
+        self.get_ledger_state().channels().any(|channel| {
+            matches!(channel.status, sablewire_proto::ledger::ChannelStatus::Closed { has_submitted, .. } if has_submitted.contains(&false))
         })
     }
 

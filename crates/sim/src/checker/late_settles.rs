@@ -88,7 +88,7 @@ impl Checker {
     }
 
     /// Returns the side by whose stale evidence alone the ledger has paid out `channel`, if it has.
-    pub(super) fn find_stale_closer(&self, channel: &ChannelRecord) -> Option<Side> {
+    pub(super) fn find_stale_closer(&self, world: &World, channel: &ChannelRecord) -> Option<Side> {
         let ChannelStatus::Closed { has_submitted, .. } = channel.status else { return None };
         let side = Side::BOTH.into_iter().find(|side| !has_submitted[side.opposite().index()])?;
         let [outgoing, incoming] = [side, side.opposite()].map(|payer| &self.directions[&(channel.scid, payer)]);
@@ -100,12 +100,21 @@ impl Checker {
                 .max()
                 .is_some_and(|sequence| sequence < direction.received_sequence)
                 || direction.submitted_evidence.iter().any(|copy| !direction.contains_header(&copy.proof.header.body))
+                || direction.submitted_evidence.iter().any(|copy| {
+                    let mut voided = direction
+                        .htlcs
+                        .iter()
+                        .filter(|record| record.is_released && record.is_registered_in_time(world));
+                    voided.any(|record| {
+                        copy.proof.htlcs.contains(&record.htlc) && !copy.release.body.contains(record.htlc.id)
+                    })
+                })
         };
         (self.has_lost_data(outgoing.payer) && (is_outdated(outgoing) || is_outdated(incoming))).then_some(side)
     }
 
-    /// Checks that the peer of the stale `closer` has returned what the payout gave it too much, and no more. Returns the
-    /// most that the peer has lost by missing the dispute window.
+    /// Checks that the stale `closer` and its peer have returned what the payout gave them too much, and no more. Returns
+    /// the most that the peer has lost by missing the dispute window.
     pub(super) fn check_refunds(
         &self,
         world: &World,
@@ -154,8 +163,9 @@ impl Checker {
             - sum_late_settles(outgoing);
         let (min_gain, max_gain) = (min_received - max_sent, max_received - min_sent);
         let has_refund = list_late_settles(world, incoming).any(LateSettle::is_refund);
+        let has_peer_lost_data = self.has_lost_data(incoming.payer);
         ensure!(
-            (gain >= min_gain || self.has_lost_data(incoming.payer)) && (gain <= max_gain || !has_refund),
+            (gain >= min_gain || has_peer_lost_data) && (gain <= max_gain || (has_peer_lost_data && !has_refund)),
             "refund",
             "node {} has gained {gain} msat on channel {}, expected {min_gain} to {max_gain}",
             outgoing.payer,

@@ -50,7 +50,7 @@ impl Checker {
     pub fn check_outcome(&mut self, world: &World) -> CheckResult {
         ensure!(world.is_drained(), "drain", "{}", describe_pending_work(world).join("; "));
         for record in world.get_ledger_state().channels() {
-            if let Some(closer) = self.find_stale_closer(record).filter(|_| self.is_reliable(record.scid)) {
+            if let Some(closer) = self.find_stale_closer(world, record).filter(|_| self.is_reliable(record.scid)) {
                 let (amount, peer) =
                     (self.check_refunds(world, record, closer)?, self.directions[&(record.scid, closer)].payee);
                 self.nodes[peer as usize].forfeited_amount += amount;

@@ -3,7 +3,7 @@
 
 use sablewire_api::{
     HoldAction::{Settle, Wait},
-    InvoiceStatus, PaymentOptions, PaymentStatus,
+    InvoiceStatus, PaymentOptions,
 };
 use sablewire_proto::Tick;
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
@@ -116,26 +116,6 @@ fn paid_invoice_is_not_cancelled_after_a_rollback_of_a_period_without_the_ledger
         _ = world.execute_command(B, |switch| switch.cancel_invoice(&invoice.payment_hash)).unwrap();
     }
     assert_ne!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled, "K25: the status is false");
-}
-
-#[test]
-#[should_panic(expected = "K31:")]
-fn close_with_an_old_release_costs_the_absent_peer_nothing() {
-    let mut world = start_line_with_registrant(|_| {});
-    let invoice = create_swap_invoice(&mut world, C, Wait);
-    pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
-    world.run_for(20);
-    world.back_up_disk(C);
-    cancel_invoice(&mut world, C, invoice.payment_hash);
-    wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
-    let outage_ms = get_dispute_window_ms(&world).max(EXPIRY.0 * TICK_MS) + 10_000;
-    world.inject_fault(B, Kill, outage_ms);
-    register_swap_preimage(&mut world);
-    restore_disk(&mut world, C, Restore::Backup, 0);
-    world.run_for(4000);
-    world.close_channel(C, BC, true);
-    world.run_for(outage_ms + 10_000);
-    assert!(!has_paid_amount(&world, B), "K31: the forwarder loses the amount");
 }
 
 fn pay_and_lose_both_disks(is_payer_cheating: bool) -> World {

@@ -1,9 +1,6 @@
 //! Expected failures, as in `known_issues`, for the remainders of partly fixed bugs after a lost disk.
 
-use sablewire_api::{
-    HoldAction::{Settle, Wait},
-    InvoiceStatus, PaymentStatus,
-};
+use sablewire_api::{HoldAction::Settle, InvoiceStatus, PaymentStatus};
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 
 use crate::support::*;
@@ -36,27 +33,6 @@ fn repeated_request_is_not_failed_after_a_clock_error_of_two_hours() {
     _ = pay_with_retries(&mut world, A, &invoice);
     world.run_for(15_000);
     assert_eq!(count_results(&world, PaymentStatus::Failed), 0, "K26: the status is false");
-}
-
-#[test]
-#[should_panic(expected = "K34:")]
-fn stale_closer_is_refunded_by_a_payee_that_lacks_the_removal() {
-    let mut world = start_line_with_registrant(|_| {});
-    let invoice = create_swap_invoice(&mut world, B, Wait);
-    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
-    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Accepted);
-    world.back_up_disk(A);
-    drop_messages(&mut world, A, B);
-    cancel_invoice(&mut world, B, invoice.payment_hash);
-    wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
-    let outage_ms = get_dispute_window_ms(&world).max(EXPIRY.0 * TICK_MS) + 10_000;
-    world.inject_fault(B, Kill, outage_ms);
-    register_swap_preimage(&mut world);
-    restore_disk(&mut world, A, Restore::Backup, 0);
-    world.run_for(4000);
-    world.close_channel(A, AB, true);
-    world.run_for(outage_ms + 10_000);
-    assert_eq!(compute_gain(&world, A), 0, "K34: the failed payment is not refunded");
 }
 
 #[test]

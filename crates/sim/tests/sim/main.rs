@@ -41,6 +41,7 @@ mod restored_swaps;
 mod results;
 mod routing;
 mod scenario;
+mod stale_closes;
 mod stalled_connections;
 mod support;
 mod swaps;

@@ -11,7 +11,10 @@ use sablewire_proto::{
 };
 
 use super::rebuild::{is_header_forgotten, select_funded_settles};
-use crate::link::Link;
+use crate::{
+    circuit::{CircuitMap, HtlcKey, IncomingHtlc, OutgoingState},
+    link::Link,
+};
 
 pub(crate) struct PayoutPlan {
     /// The HTLCs of the outgoing proof that the ledger used, in ascending order of id.
@@ -46,7 +49,13 @@ pub(crate) fn has_missed_dispute(link: &Link, is_stale: bool) -> bool {
 }
 
 /// `unmatched` is the sum of the peer's late settles for HTLCs of which this node has no record.
-pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: &PayoutAnswer) -> PayoutPlan {
+pub(crate) fn plan_payout(
+    link: &Link,
+    circuits: &CircuitMap,
+    is_stale: bool,
+    unmatched: i128,
+    answer: &PayoutAnswer,
+) -> PayoutPlan {
     let (channel, side, peer_state) = (link.channel(), link.info().side, &answer.peer_state);
     let ChannelStatus::Closed { payouts, .. } = link.info().record.status else { unreachable!("the link is closed") };
     let registrations: foldhash::HashMap<_, _> = answer
@@ -69,7 +78,7 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
 
     // Without paid proofs, an intact disk has the outgoing one, and a stale disk knows nothing.
     let own_proof = &channel.outgoing.proof;
-    let (header, outgoing_htlcs, paid_outgoing) = match paid_outgoing {
+    let (header, outgoing_htlcs, mut paid_outgoing) = match paid_outgoing {
         Some((proof, paid)) => (proof.header, proof.htlcs.clone(), paid),
         None if is_stale => (own_proof.header.body, Vec::new(), Vec::new()),
         None => {
@@ -85,12 +94,25 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
         - widen(known_proof.header.body.transferred);
 
     let has_missed_dispute = has_missed_dispute(link, is_stale);
+    let to_key = |id| HtlcKey { scid: link.scid(), id };
+    let is_failed = |settle: &SettledHtlc| {
+        channel.outgoing.release.body.contains(settle.id)
+            && circuits
+                .get_outgoing(to_key(settle.id))
+                .is_some_and(|htlc| matches!(htlc.state, OutgoingState::Failed(_)))
+    };
+    // An intact closer that never received the release has treated the HTLC as paid.
+    let is_released_htlc_paid =
+        paid_incoming.iter().flat_map(|(_, paid)| paid).any(|settle| channel.incoming.release.body.contains(settle.id));
     let is_peer_stale = has_missed_dispute
-        && (header.sequence < channel.acknowledged_sequence()
+        && ((answer.is_peer_stale && is_released_htlc_paid)
+            || paid_outgoing.iter().any(is_failed)
+            || header.sequence < channel.acknowledged_sequence()
             || paid_incoming.as_ref().is_some_and(|(proof, _)| proof.header.sequence < channel.incoming.sequence()));
     // What this node has signed away, and pays neither through the payout nor by repeating a settle.
     let mut shortfall = 0;
     if is_peer_stale {
+        paid_outgoing.retain(|settle| !is_failed(settle));
         let is_paid = |id| paid_outgoing.binary_search_by_key(&id, |settle| settle.id).is_ok();
         let repeated =
             link.settle_log().select_settles(&outgoing_htlcs).into_iter().filter(|settle| !is_paid(settle.id));
@@ -118,11 +140,15 @@ pub(crate) fn plan_payout(link: &Link, is_stale: bool, unmatched: i128, answer: 
                 && (known_proof.find_htlc(settle.id).is_none() || channel.incoming.release.body.contains(settle.id))
         });
     let max_overpayment = shortfall + unmatched + widen(ended.iter().map(|settle| settle.amount).sum());
-    // An owed HTLC that the ledger has paid is booked even if a stale proof omits other transfers.
-    let confirmed = owed.iter().filter(|settle| paid.binary_search_by_key(&settle.id, |other| other.id).is_ok());
-    let confirmed_amount: Msat = confirmed.map(|settle| settle.amount).sum();
+    // An owed HTLC that the ledger has paid, or this node has booked, counts even if a stale proof omits other transfers.
     let owed_amount: Msat = owed.iter().map(|settle| settle.amount).sum();
-    let claims = owed.into_iter().chain(paid).chain(peer_state.recent_updates.settles.iter().copied());
+    let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = owed.into_iter().partition(|settle: &SettledHtlc| {
+        paid.binary_search_by_key(&settle.id, |other| other.id).is_ok()
+            || (is_peer_stale && circuits.get_incoming(to_key(settle.id)).is_some_and(IncomingHtlc::is_paid))
+    });
+    let confirmed_amount: Msat = confirmed.iter().map(|settle| settle.amount).sum();
+    let listed = peer_state.recent_updates.settles.iter().copied();
+    let claims = confirmed.into_iter().chain(unconfirmed).chain(paid).chain(listed);
     let funds = gain + shortfall + unmatched;
     let available_amount = Msat(funds.try_into().unwrap_or(0)).max(confirmed_amount);
     let (settles, mut surplus) = select_funded_settles(known_proof, claims, available_amount);

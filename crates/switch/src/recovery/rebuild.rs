@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sablewire_proto::{
     MAX_PROOF_HTLC_COUNT, Msat, Side,
     channel::{Channel, Ordering},
-    proof::{DirectionEvidence, Proof, ProofHeader, Release, SettledHtlc},
+    proof::{ChannelEvidence, DirectionEvidence, Proof, ProofHeader, Release, SettledHtlc},
     wire::Reestablish,
 };
 
@@ -58,7 +58,7 @@ pub(crate) fn plan_rebuild(
     if !is_loss_proven && !has_gap && !has_abandoned_updates {
         return Ok(None);
     }
-    if !has_valid_evidence(context, link, message) {
+    if !has_valid_evidence(context, link, &message.evidence) {
         return Err(RebuildError::Refused("the reestablish message has invalid evidence"));
     }
     let (mut channel, mut settles) = (current.clone(), Vec::new());
@@ -102,7 +102,7 @@ pub(crate) fn plan_rebuild(
 
 /// Returns whether `message` shows this node's signature, from after its last rebuild, on something that `link` lacks.
 pub(crate) fn is_loss_proven_by_peer(context: &Context, link: &Link, message: &Reestablish) -> bool {
-    shows_new_loss(context, link, message) && has_valid_evidence(context, link, message)
+    shows_new_loss(context, link, message) && has_valid_evidence(context, link, &message.evidence)
 }
 
 fn shows_new_loss(context: &Context, link: &Link, message: &Reestablish) -> bool {
@@ -114,11 +114,11 @@ fn shows_new_loss(context: &Context, link: &Link, message: &Reestablish) -> bool
             && !link.precedes_epoch(context, Statement::Release(&incoming.release.body)))
 }
 
-fn has_valid_evidence(context: &Context, link: &Link, message: &Reestablish) -> bool {
+pub(crate) fn has_valid_evidence(context: &Context, link: &Link, evidence: &ChannelEvidence) -> bool {
     let (nodes, network_id) = (&link.info().record.nodes, &context.identity.network_id);
-    Side::BOTH.iter().all(|&payer| {
-        message.evidence[payer.index()].is_valid(link.scid(), payer, nodes, &*context.keyring, network_id)
-    })
+    Side::BOTH
+        .iter()
+        .all(|&payer| evidence[payer.index()].is_valid(link.scid(), payer, nodes, &*context.keyring, network_id))
 }
 
 /// Returns those of the peer's `claims` that `funds` pay for, and the remaining funds. A claim must name an HTLC of

@@ -81,7 +81,7 @@ impl Switch {
         let Self { context, submissions, .. } = self;
         let link = self.state.links.get(scid);
         match link.info().phase {
-            LinkPhase::PaidOut => {}
+            LinkPhase::PaidOut => self.advance_refund_request(scid),
             LinkPhase::Frozen(_) if link.is_closed() => {
                 submissions.cancel(&Purpose::Evidence(scid));
                 if self.ledger.is_ready() {

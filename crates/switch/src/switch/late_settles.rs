@@ -86,12 +86,12 @@ impl Switch {
                 continue;
             }
             self.state.accounting.increment(Counter::ReceivedLateSettle);
-            if self.state.links.find(settle.scid).is_none() {
+            if self.state.links.find(settle.scid).is_none() || self.count_overpayment(settle) {
                 continue;
             }
             if settle.is_refund() {
                 self.book_refund(settle);
-            } else if !self.count_overpayment(settle) {
+            } else {
                 self.apply_settle(settle.scid, settle.htlc);
             }
         }

@@ -72,6 +72,7 @@ impl Switch {
             LedgerEvent::Registry(answer) => self.handle_registry_answer(answer),
             LedgerEvent::Payout(answer) => {
                 self.book_payout(&answer);
+                self.pay_refund_request(&answer);
                 self.request_heartbeat();
             }
             LedgerEvent::GraphSnapshot(snapshot) => {

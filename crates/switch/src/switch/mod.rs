@@ -25,6 +25,7 @@ mod ownership;
 mod payout;
 mod peer;
 mod rebuild;
+mod refund_requests;
 mod restored_onions;
 mod results;
 mod stalled_connections;
@@ -39,7 +40,7 @@ pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;
 use sablewire_archive::Directory;
-use sablewire_proto::{HtlcId, InstanceId, NodeId, Scid, crypto::Keyring, onion::OnionPacket};
+use sablewire_proto::{HtlcId, InstanceId, NodeId, Scid, crypto::Keyring, onion::OnionPacket, wire::RefundRequest};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
@@ -92,6 +93,7 @@ pub struct Switch {
     lost_detachments: BTreeMap<Scid, Vec<HtlcId>>,
     /// What the peer of each unverified channel has sent for its next `Reestablish`.
     peer_onions: BTreeMap<Scid, BTreeMap<HtlcId, OnionPacket>>,
+    refund_requests: BTreeMap<Scid, Box<RefundRequest>>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
@@ -163,6 +165,7 @@ impl Switch {
             notice_times: BTreeMap::new(),
             lost_detachments: BTreeMap::new(),
             peer_onions: BTreeMap::new(),
+            refund_requests: BTreeMap::new(),
             predecessor_deadline: None,
             takeover_forwards: None,
             connection_stalls: BTreeMap::new(),

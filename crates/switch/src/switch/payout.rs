@@ -10,7 +10,7 @@ use sablewire_proto::{
 
 use super::Switch;
 use crate::{
-    circuit::{HtlcKey, OutgoingHtlc, Placement, Source},
+    circuit::{HtlcKey, OutgoingHtlc, Placement, Source, Successor},
     link::LinkPhase,
     payments::PaymentState,
     recovery::{LostPeriod, has_missed_dispute, is_loss_proven_by_payout, plan_payout},
@@ -32,8 +32,8 @@ impl Switch {
             self.record_unproven_loss(scid);
         }
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
-        let mut plan =
-            plan_payout(link, is_stale, self.state.recovery.get_overpayment(scid).unwrap_or_default(), answer);
+        let unmatched = self.state.recovery.get_overpayment(scid).unwrap_or_default();
+        let mut plan = plan_payout(link, &self.state.circuits, is_stale, unmatched, answer);
         // A stale payee may still register an HTLC that the payout lacks.
         let unanswered = self.state.circuits.list_outgoing(scid).filter(|(key, outgoing)| {
             key.id >= plan.next_outgoing_id && outgoing.is_undecided() && outgoing.registry.to_answer().is_none()
@@ -84,6 +84,9 @@ impl Switch {
         plan.settles.retain(|&SettledHtlc { id, .. }| {
             (!is_repeated && proof.find_htlc(id).is_none()) || circuits.get_incoming(HtlcKey { scid, id }).is_some()
         });
+        if may_lack_release {
+            plan.settles.iter().for_each(|settle| self.withdraw_plain_receipt(HtlcKey { scid, id: settle.id }));
+        }
         self.remove_incoming_htlcs(scid, plan.settles, |_| true);
         if !is_stale && !is_repeated {
             for fee in plan.upfront_fees {
@@ -99,6 +102,7 @@ impl Switch {
         self.state.recovery.set_overpayment(scid, plan.overpayment);
         self.refund_overpayment(scid, None);
         self.verify_if_caught_up(scid);
+        self.context.waits.wake(Task::Link(scid));
     }
 
     /// Books the peer's refund. It returns funds that a lost period had booked.
@@ -110,12 +114,12 @@ impl Switch {
         }
     }
 
-    /// Takes a late settle that a stale peer may have paid in the channel already. Returns false for any other.
-    pub(super) fn count_overpayment(&mut self, LateSettle { scid, htlc }: LateSettle) -> bool {
+    /// Takes a stale peer's refund, or its late settle that it may have paid in the channel already. Returns false for any other.
+    pub(super) fn count_overpayment(&mut self, settle @ LateSettle { scid, htlc }: LateSettle) -> bool {
         let (link, recovery) = (self.state.links.get(scid), &mut self.state.recovery);
         let (is_paid_out, previous) = (link.info().phase == LinkPhase::PaidOut, recovery.get_overpayment(scid));
         let is_counted = has_missed_dispute(link, recovery.is_channel_stale(scid))
-            && htlc.id < link.channel().incoming.proof.header.body.next_htlc_id
+            && (settle.is_refund() || htlc.id < link.channel().incoming.proof.header.body.next_htlc_id)
             && self.state.circuits.get_incoming(HtlcKey { scid, id: htlc.id }).is_none()
             && (previous.is_some() || !is_paid_out);
         if is_counted {
@@ -138,13 +142,30 @@ impl Switch {
         }
     }
 
-    /// Stores the refund as a detached HTLC, so that it is retried and reported like any late settle.
+    /// Marks the invoice of the paid HTLC `key` as unknown if another payment can have registered its lock. The lost period
+    /// may then have released it, and the peer requests a refund.
+    fn withdraw_plain_receipt(&mut self, key: HtlcKey) {
+        if let Some(incoming) = self.state.circuits.get_incoming(key)
+            && matches!(incoming.successor, Successor::Invoice { attempt_secret: None, .. })
+            && !incoming.is_paid()
+        {
+            self.mark_restored_hold_unknown(key);
+            self.orphan_incoming(key, None);
+        }
+    }
+
     fn refund_overpayment(&mut self, scid: Scid, cause: Option<HtlcId>) {
         if let Some(Ok(amount_msat @ 1..)) = self.state.recovery.get_overpayment(scid).map(u64::try_from) {
             self.state.recovery.set_overpayment(scid, Some(0));
+            self.add_refund(scid, cause, Msat(amount_msat));
+        }
+    }
+
+    /// Stores the refund as a detached HTLC, so that it is retried and reported like any late settle.
+    pub(super) fn add_refund(&mut self, scid: Scid, cause: Option<HtlcId>, amount: Msat) {
+        if amount > Msat::ZERO {
             let (id, opening) = (LateSettle::compute_refund_id(cause), Opening::plain(Preimage([0; 32])));
-            let refund = SettledHtlc { id, amount: Msat(amount_msat), expiry: Tick(0), opening };
-            self.add_late_settle(scid, refund);
+            self.add_late_settle(scid, SettledHtlc { id, amount, expiry: Tick(0), opening });
         }
     }
 }

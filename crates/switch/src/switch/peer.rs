@@ -36,6 +36,7 @@ impl Switch {
         self.state.links.set_connected(peer, false);
         for scid in self.state.links.list_peer_scids(&peer).to_vec() {
             self.state.links.get_mut(scid).end_session(&mut self.context);
+            self.refund_requests.remove(&scid);
             self.wake_link(scid);
         }
     }
@@ -104,6 +105,7 @@ impl Switch {
                 self.state.links.get_mut(scid).receive_excess_failures(failures)
             }
             (Some(_), PeerMessage::PlainLockOnions { onions, .. }) => self.receive_onions(scid, onions),
+            (Some(_), PeerMessage::RefundRequest(request)) => self.handle_refund_request(request),
             (Some(_), PeerMessage::QueryDetachmentTags { ids, .. }) => self.send_detachment_tags(scid, ids),
             (Some(_), PeerMessage::DetachmentTags { htlcs, .. }) => self.pay_lost_detachments(scid, htlcs),
             (Some(_), PeerMessage::EpochTags { tags, .. }) => self.state.links.get_mut(scid).receive_epoch_tags(*tags),

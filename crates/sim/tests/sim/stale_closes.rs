@@ -1,0 +1,132 @@
+//! Refunds after a restored node has force-closed, and its peer has missed the dispute window.
+
+use sablewire_api::{
+    HoldAction::{Fail, Settle, Wait},
+    InvoiceStatus, PaymentStatus,
+};
+use sablewire_proto::{Scid, wire::PeerMessage};
+use sablewire_scenario::{
+    FaultAction::{Kill, Pause},
+    NodeIndex,
+};
+use sablewire_sim::{Payload, World};
+
+use crate::support::*;
+
+/// Restores `closer`, force-closes the channel `scid`, and runs until `peer` returns after the payout.
+fn close_from_backup(world: &mut World, closer: NodeIndex, peer: NodeIndex, scid: Scid, restore: Restore) {
+    let outage_ms = get_dispute_window_ms(world).max(EXPIRY.0 * TICK_MS) + 20_000;
+    world.inject_fault(peer, Kill, outage_ms);
+    restore_disk(world, closer, restore, 0);
+    world.run_for(4000);
+    world.close_channel(closer, scid, true);
+    assert!(world.run_until(outage_ms, |world| world.find_switch(peer).is_some()) && is_closed(world, scid));
+}
+
+#[test]
+fn close_with_an_old_release_costs_the_absent_peer_nothing() {
+    for (restore, is_removal_acknowledged) in combine_cases(list_revealed_restores(), [false, true]) {
+        let mut world = start_line_with_registrant(|_| {});
+        let invoice = create_swap_invoice(&mut world, C, Wait);
+        pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+        world.run_for(20);
+        world.back_up_disk(C);
+        cancel_invoice(&mut world, C, invoice.payment_hash);
+        wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
+        if is_removal_acknowledged {
+            send_payment(&mut world, &[B, C], Fail, 0);
+        }
+        register_swap_preimage(&mut world);
+        close_from_backup(&mut world, C, B, BC, restore);
+        assert_promises(&mut world);
+        assert_gain(&world, C, 0);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::OutcomeUnknown);
+    }
+}
+
+#[test]
+fn stale_closer_repeats_its_lost_payments_once() {
+    for (restarted_node, delay_ms) in combine_cases([A, B], [0, 3, 10, 60, 250, 2000]) {
+        let mut world = start_network(&[[A, B]], |_| {});
+        world.back_up_disk(A);
+        [[A, B], [A, B], [A, B], [B, A]].iter().for_each(|path| assert_route_is_usable(&mut world, path));
+        close_from_backup(&mut world, A, B, AB, Restore::Backup);
+        world.run_for(delay_ms);
+        world.inject_fault(restarted_node, Kill, 0);
+        assert_promises(&mut world);
+        assert_gain(&world, B, 2);
+        assert_eq!(get_totals(&world, B).surplus_msat.0, 0);
+    }
+}
+
+#[test]
+fn paused_peer_requests_its_refund() {
+    let mut world = start_network(&[[A, B]], |_| {});
+    world.back_up_disk(A);
+    assert_route_is_usable(&mut world, &[A, B]);
+    let outage_ms = get_dispute_window_ms(&world) + 20_000;
+    world.inject_fault(B, Pause, outage_ms);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(4000);
+    world.close_channel(A, AB, true);
+    world.run_for(outage_ms);
+    assert_promises(&mut world);
+    assert_gain(&world, B, 1);
+}
+
+#[test]
+fn stale_closer_pays_an_owed_htlc_that_its_backup_lacks() {
+    let mut world = start_network(&[[A, B]], |_| {});
+    world.back_up_disk(A);
+    let invoice = send_held_payment(&mut world, &[A, B], 100);
+    drop_messages(&mut world, B, A);
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+    close_from_backup(&mut world, A, B, AB, Restore::Backup);
+    reconnect_hosts(&mut world, A, B);
+    assert_promises(&mut world);
+    assert_gain(&world, B, 1);
+}
+
+#[test]
+fn refund_is_limited_to_what_the_closer_has_signed() {
+    for (is_proof_forged, expected_count) in [(false, 1), (true, 0)] {
+        let mut world = start_network(&[[A, B]], |_| {});
+        world.mark_cheater(B);
+        world.back_up_disk(A);
+        assert_route_is_usable(&mut world, &[A, B]);
+        world.set_interceptor(move |_, envelope| {
+            if let Payload::Peer(PeerMessage::RefundRequest(request)) = &mut envelope.payload {
+                request.amount = DEPOSIT;
+                if is_proof_forged {
+                    request.evidence[0].proof.header.body.transferred = DEPOSIT;
+                }
+            }
+            true
+        });
+        close_from_backup(&mut world, A, B, AB, Restore::Backup);
+        world.run_for(10_000);
+        assert_late_settles(&world, B, expected_count);
+    }
+}
+
+#[test]
+fn stale_closer_is_refunded_by_a_payee_that_lacks_the_removal() {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Accepted);
+    world.back_up_disk(A);
+    drop_messages(&mut world, A, B);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    wait_for_status(&mut world, A, invoice.payment_hash, PaymentStatus::Failed);
+    let outage_ms = get_dispute_window_ms(&world).max(EXPIRY.0 * TICK_MS) + 10_000;
+    world.inject_fault(B, Kill, outage_ms);
+    register_swap_preimage(&mut world);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(4000);
+    world.close_channel(A, AB, true);
+    reconnect_hosts(&mut world, A, B);
+    world.run_for(outage_ms + 10_000);
+    assert_eq!(compute_gain(&world, A), 0);
+    assert_promises(&mut world);
+}
