@@ -12,15 +12,21 @@
 Until the sender returns, which no bound limits, R, F and the ledger see the same messages. In 1 the amount belongs to R, so `cancelled` would be false and `open`
 would admit a second payer. In 2 `settled` would be false. `accepted` is true in both. A cheating F that never answers gives the same two histories with intact disks.
 
-That proof covers only a sender that stays away, or a cheater. If the sender has returned, an intact F tells R. One that has lost its disk says nothing today, and that is not
-unavoidable: it could read the incoming HTLC from R's detachment tag, ask its own payer, and relay the notice. A model reviewer found this, and it was not attempted. There is
-no proof for a sender's own loss either.
+That proof covers only a sender that stays away, or a cheater. If the sender has returned, an intact F tells R.
+
+**Fix for a lost disk,** as a model reviewer proposed. The tag identifies the incoming HTLC, but it is a keyed hash and does not give its channel. F therefore asks every peer for the
+detached HTLCs that it may still pay. If none matches, and no settle has arrived by the next heartbeat, F sends the notice. It also queries the listed HTLCs, so that a payer with
+its own loss decides them. A sender that has lost its disk answers at once.
+
+**Cost.** Two kinds of message. While such an HTLC is undecided, about one query and one heartbeat a second.
+
+**Remains.** Any absent peer of F delays the notice. A sender whose channel has closed stays silent, because another of its backups can hold a settle that it would repeat.
 
 **Not impossible, and not built.** A ledger transaction by which R voids its own late settle would make `open` true in every history. In history 1 it
 would leave the amount of a `settled` payment with F, so it replaces a true status by lost funds.
 
 **What changed.** Such an invoice shows `detached_at_ms`, so that an application can apply a timeout of its own.
 
-**Tests.** `accepted_invoice_shows_when_its_htlc_was_detached`, and the expected failure `unpaid_invoice_does_not_stay_accepted`.
-
-The new directed tests were not run without the change.
+**Tests.** `unpaid_invoice_does_not_stay_accepted` fails without the fix, and `invoice_stays_accepted_while_its_sender_can_still_pay` guards against an early notice. The checker's
+exception is narrower. `unpaid_invoice_does_not_stay_accepted_while_another_peer_is_down` is the expected failure. `accepted_invoice_shows_when_its_htlc_was_detached` was not run
+without its change.

@@ -238,6 +238,14 @@ pub enum PeerMessage {
     },
     /// Needs no session, since its channel is closed.
     RefundRequest(Box<RefundRequest>),
+    /// Asks a payer which of its detached HTLCs it may still pay. The sender has lost their ids.
+    QueryPayableHtlcs {
+        scid: Scid,
+    },
+    PayableHtlcs {
+        scid: Scid,
+        htlcs: Vec<Htlc>,
+    },
 }
 
 /// Sent to a node whose stale evidence alone has decided the payout of the channel `scid`.
@@ -284,6 +292,7 @@ impl PeerMessage {
             Self::CloseSigned(agreement) => agreement.body.scid,
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::RefundRequest(request) => request.scid,
+            Self::QueryPayableHtlcs { scid } | Self::PayableHtlcs { scid, .. } => *scid,
             Self::Superseded(_) => Scid::default(),
             Self::ExcessFailures { scid, .. } | Self::PlainLockOnions { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,

@@ -317,7 +317,8 @@ impl Driver {
                         | LedgerEvent::Payout(_)
                         | LedgerEvent::GraphSnapshot(_)
                         | LedgerEvent::GraphUpdates { .. }
-                );
+                ) || (matches!(event, LedgerEvent::Heartbeat(_))
+                    && self.switch.awaits_former_peer());
                 if let Some(statement) = self.ledger.get_statement() {
                     self.switch.record_ledger_checkpoint(statement, &event);
                 }

@@ -55,13 +55,15 @@ impl Checker {
     }
 
     /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.
-    pub(super) fn may_lack_notice(&self, hop: Hop) -> bool {
-        self.list_route(hop).iter().any(|(direction, record)| {
-            !self.is_hop_reliable((direction, record))
-                || self.has_lost_writes(direction.payer, record.added_at_ms..=u64::MAX)
-                || self.nodes[direction.payer as usize].stale_start_ms >= Some(record.added_at_ms)
-                || self.nodes[direction.payer as usize].unrecovered_start_ms >= Some(record.added_at_ms)
-        })
+    pub(super) fn may_lack_notice(&self, world: &World, hop: Hop) -> bool {
+        let route = self.list_route(hop);
+        let (direction, first) = route[0];
+        let sender = &self.nodes[direction.payer as usize];
+        let has_sender_lost_record = self.has_lost_writes(direction.payer, first.added_at_ms..=u64::MAX)
+            || sender.stale_start_ms.max(sender.unrecovered_start_ms) >= Some(first.added_at_ms);
+        let status = world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status);
+        (has_sender_lost_record && matches!(status, Some(ChannelStatus::Closed { .. })))
+            || route.iter().any(|hop| !self.is_hop_reliable(*hop) || (hop.1.is_paid && self.has_lost_data(hop.0.payee)))
     }
 
     /// Returns whether `node` handled the invoice of `payment_hash` both before a rollback and before anything showed it.

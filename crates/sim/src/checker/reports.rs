@@ -200,7 +200,7 @@ impl Checker {
                             || records.iter().any(|hop @ (_, record)| {
                                 (record.is_fulfilled || self.claimed_locks.contains(&record.htlc.lock.hash))
                                     && !record.is_paid
-                                    && self.may_lack_notice(*hop)
+                                    && self.may_lack_notice(world, *hop)
                             })
                     }
                 };

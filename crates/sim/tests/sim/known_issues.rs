@@ -83,8 +83,8 @@ fn request_that_reaches_two_processes_is_one_payment() {
 
 #[test]
 #[should_panic(expected = "K24:")]
-fn unpaid_invoice_does_not_stay_accepted() {
-    let mut world = start_network(&[[A, B], [B, C]], |_| {});
+fn unpaid_invoice_does_not_stay_accepted_while_another_peer_is_down() {
+    let mut world = start_network(&[[A, B], [B, C], [B, D]], |_| {});
     let invoice = create_invoice(&mut world, C, build_request(Settle, 1000));
     pay_invoice(&mut world, &[A, B, C], &invoice, None);
     world.run_for(900);
@@ -92,6 +92,7 @@ fn unpaid_invoice_does_not_stay_accepted() {
     world.partition_hosts(C, LEDGER, 20_000);
     world.partition_hosts(B, LEDGER, 20_000);
     world.run_for(50_000);
+    world.inject_fault(D, Kill, 400_000);
     world.inject_fault(B, EmptyDisk, 0);
     world.run_for(300_000);
     assert_gain(&world, C, 0);

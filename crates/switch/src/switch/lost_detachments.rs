@@ -30,7 +30,7 @@ impl Switch {
 
     fn query_detachment_tags(&mut self, scid: Scid, ids: Vec<HtlcId>) {
         let peer = self.state.links.get(scid).peer();
-        if self.state.links.find_connection_mut(&peer).is_some() && !self.state.recovery.orphan_settles().is_empty() {
+        if self.state.links.find_connection_mut(&peer).is_some() {
             let message = PeerMessage::QueryDetachmentTags { scid, ids };
             self.context.outbox.push_immediate(Output::Message { peer, message });
         }
@@ -50,18 +50,26 @@ impl Switch {
         self.context.outbox.push_durable(Output::Message { peer, message });
     }
 
-    /// Pays each of `htlcs` whose tag names a paid incoming HTLC. The ledger ignores a late settle that it has applied before.
+    /// Pays each of `htlcs` whose tag names a paid incoming HTLC, and abandons those that nobody will pay for.
+    /// The ledger ignores a late settle that it has applied before.
     pub(super) fn pay_lost_detachments(&mut self, scid: Scid, htlcs: Vec<(Htlc, CircuitTag)>) {
         if !self.has_all_outgoing_records(scid) {
             return;
         }
+        let mut abandoned_ids = Vec::new();
         for (htlc, tag) in htlcs.into_iter().take(MAX_PROOF_HTLC_COUNT) {
-            let source = self.context.tag_keys.read_detachment_source(tag, scid, &htlc);
-            if self.state.circuits.get_outgoing(HtlcKey { scid, id: htlc.id }).is_none()
-                && let Some(opening) = self.state.recovery.take_orphan_settle(source, &htlc)
-            {
+            if self.state.circuits.get_outgoing(HtlcKey { scid, id: htlc.id }).is_some() {
+                continue;
+            }
+            let keys = &self.context.tag_keys;
+            // After a payout or a rebuild, the payee has the tag of the add.
+            let sources = [keys.read_detachment_source(tag, scid, &htlc), keys.read_source(tag, scid, &htlc)];
+            if let Some(opening) = self.state.recovery.take_orphan_settle(sources[0], &htlc) {
                 self.add_late_settle(scid, SettledHtlc::new(&htlc, opening));
+            } else if self.rule_out_sources(scid, &htlc, &sources) {
+                abandoned_ids.push(htlc.id);
             }
         }
+        self.send_notice(scid, abandoned_ids);
     }
 }

@@ -17,6 +17,7 @@ mod ledger;
 mod ledger_loss;
 mod legs;
 mod lost_detachments;
+mod lost_sources;
 mod notices;
 mod orphans;
 mod outgoing;
@@ -94,6 +95,7 @@ pub struct Switch {
     /// What the peer of each unverified channel has sent for its next `Reestablish`.
     peer_onions: BTreeMap<Scid, BTreeMap<HtlcId, OnionPacket>>,
     refund_requests: BTreeMap<Scid, Box<RefundRequest>>,
+    source_lists: BTreeMap<Scid, lost_sources::SourceList>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
@@ -166,6 +168,7 @@ impl Switch {
             lost_detachments: BTreeMap::new(),
             peer_onions: BTreeMap::new(),
             refund_requests: BTreeMap::new(),
+            source_lists: BTreeMap::new(),
             predecessor_deadline: None,
             takeover_forwards: None,
             connection_stalls: BTreeMap::new(),

@@ -4,7 +4,7 @@ use sablewire_proto::{HtlcId, MAX_PROOF_HTLC_COUNT, Scid, wire::PeerMessage};
 
 use super::Switch;
 use crate::{
-    circuit::{HtlcKey, Placement},
+    circuit::{HtlcKey, OutgoingHtlc, OutgoingState, Placement, Source},
     clock::NodeTime,
     link::LinkPhase,
     outbox::Output,
@@ -51,17 +51,51 @@ impl Switch {
     }
 
     /// Tells the payee which of `ids` this node will never pay. Returns those that a lost period may have detached.
-    pub(super) fn send_abandonment(&mut self, scid: Scid, mut ids: Vec<HtlcId>) -> Vec<HtlcId> {
-        let is_complete = self.has_all_outgoing_records(scid);
+    pub(super) fn send_abandonment(&mut self, scid: Scid, ids: Vec<HtlcId>) -> Vec<HtlcId> {
+        if !self.has_all_outgoing_records(scid) {
+            return Vec::new();
+        }
         let first_id = self.state.recovery.record().first_new_htlc_ids.get(&scid).copied().unwrap_or_default();
-        ids.truncate(MAX_PROOF_HTLC_COUNT);
-        ids.retain(|&id| is_complete && self.state.circuits.get_outgoing(HtlcKey { scid, id }).is_none());
-        let (lost_ids, ids): (Vec<_>, _) = ids.into_iter().partition(|id| *id < first_id);
+        let (mut abandoned_ids, mut lost_ids) = (Vec::new(), Vec::new());
+        for key in ids.into_iter().take(MAX_PROOF_HTLC_COUNT).map(|id| HtlcKey { scid, id }) {
+            if self.state.circuits.get_outgoing(key).is_some() {
+                abandoned_ids.extend(self.abandon_orphan(key).then_some(key.id));
+            } else if key.id < first_id {
+                lost_ids.push(key.id);
+            } else {
+                abandoned_ids.push(key.id);
+            }
+        }
+        self.send_notice(scid, abandoned_ids);
+        lost_ids
+    }
+
+    pub(super) fn send_notice(&mut self, scid: Scid, ids: Vec<HtlcId>) {
         let peer = self.state.links.get(scid).peer();
         if !ids.is_empty() && self.state.links.find_connection_mut(&peer).is_some() {
             self.context.outbox.push_durable(Output::Message { peer, message: PeerMessage::Abandoned { scid, ids } });
         }
-        lost_ids
+    }
+
+    /// Deletes the outgoing HTLC `key` if it is a detached orphan that nobody will pay for. Returns whether it is.
+    fn abandon_orphan(&mut self, key: HtlcKey) -> bool {
+        let Some(&OutgoingHtlc {
+            state: OutgoingState::Failed(_),
+            source: Source::Unknown,
+            placement: Placement::Detached,
+            htlc,
+            tag,
+            ..
+        }) = self.state.circuits.get_outgoing(key)
+        else {
+            return false;
+        };
+        let source = self.context.tag_keys.read_source(tag, key.scid, &htlc);
+        let is_abandoned = self.rule_out_sources(key.scid, &htlc, &[source]);
+        if is_abandoned {
+            self.delete_outgoing(key);
+        }
+        is_abandoned
     }
 
     /// The payer has no record of an HTLC that it has paid late either, so the notice waits for a later heartbeat.
@@ -76,6 +110,7 @@ impl Switch {
 
     /// Applies the notices from before `requested_at`, the time of the request for a heartbeat that has arrived.
     pub(super) fn apply_notices(&mut self, requested_at: NodeTime) {
+        self.confirm_source_lists(requested_at);
         for (key, time) in std::mem::take(&mut self.notice_times) {
             if time >= requested_at {
                 self.notice_times.insert(key, time);

@@ -106,6 +106,8 @@ impl Switch {
             }
             (Some(_), PeerMessage::PlainLockOnions { onions, .. }) => self.receive_onions(scid, onions),
             (Some(_), PeerMessage::RefundRequest(request)) => self.handle_refund_request(request),
+            (Some(_), PeerMessage::QueryPayableHtlcs { .. }) => self.send_payable_htlcs(scid),
+            (Some(_), PeerMessage::PayableHtlcs { htlcs, .. }) => self.handle_payable_htlcs(scid, &htlcs),
             (Some(_), PeerMessage::QueryDetachmentTags { ids, .. }) => self.send_detachment_tags(scid, ids),
             (Some(_), PeerMessage::DetachmentTags { htlcs, .. }) => self.pay_lost_detachments(scid, htlcs),
             (Some(_), PeerMessage::EpochTags { tags, .. }) => self.state.links.get_mut(scid).receive_epoch_tags(*tags),

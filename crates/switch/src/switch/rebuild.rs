@@ -281,6 +281,7 @@ impl Switch {
         let may_be_resumed = self.ledger.has_seen_clock_step();
         self.delay_rejected_swap_legs();
         self.withdraw_queued_claims();
+        self.source_lists.clear();
         let Self { context, state, .. } = self;
         // A memory snapshot also restores the entries that were created since the start.
         if may_be_resumed {

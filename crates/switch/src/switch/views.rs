@@ -90,7 +90,8 @@ impl Switch {
         for link in self.state.links.iter().filter(|_| self.get_grant().is_some()) {
             *peers.entry(link.peer()).or_default() |= link.info().record.status == ChannelStatus::Open
                 || self.state.circuits.get_counters(link.scid()).detached_incoming_count > 0
-                || self.may_be_underpaid(link.scid());
+                || self.may_be_underpaid(link.scid())
+                || self.awaits_source_list(link.scid());
         }
         peers
     }
