@@ -205,6 +205,9 @@ pub struct LateSettle {
 }
 
 impl LateSettle {
+    /// The id of the refund that pays the upfront fees of the adds that a payout lacks.
+    pub const FEE_REFUND_ID: HtlcId = HtlcId(u64::MAX - 1);
+
     /// Returns the id of a *refund*, a late settle that returns an overpayment. `cause` is the id of the peer's late
     /// settle that overpaid, or `None` for the payout. No channel lives to assign such an id to an HTLC.
     pub fn compute_refund_id(cause: Option<HtlcId>) -> HtlcId {

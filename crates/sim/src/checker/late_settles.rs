@@ -15,6 +15,11 @@ fn list_late_settles<'a>(world: &'a World, direction: &Direction) -> impl Iterat
     world.get_ledger_state().late_settles(payee).iter().filter(move |settle| settle.scid == scid)
 }
 
+pub(super) fn sum_fee_refunds(world: &World, direction: &Direction) -> Msat {
+    let refunds = list_late_settles(world, direction).filter(|settle| settle.htlc.id == LateSettle::FEE_REFUND_ID);
+    refunds.map(|settle| settle.htlc.amount).sum()
+}
+
 /// Sums the HTLCs of `proof` that were registered in time, except those that `direction` records as unpaid.
 fn sum_owed_forked_htlcs(world: &World, direction: &Direction, proof: &Proof) -> Msat {
     let owed = proof.htlcs.iter().filter(|htlc| {
@@ -64,8 +69,11 @@ impl Checker {
             }
         }
         for id in reliable_ids {
+            self.check_fee_refund(world, &self.directions[&id])?;
             let direction = self.get_direction_mut(id);
-            for settle in list_late_settles(world, direction) {
+            for settle in
+                list_late_settles(world, direction).filter(|settle| settle.htlc.id != LateSettle::FEE_REFUND_ID)
+            {
                 let record = direction
                     .find_htlc_mut(settle.htlc.id)
                     .filter(|record| record.htlc == settle.htlc.to_htlc() && !record.is_paid);
@@ -84,6 +92,21 @@ impl Checker {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// Checks that the payer of `direction` has paid the upfront fees that its payout lacks, if it has kept its data.
+    fn check_fee_refund(&self, world: &World, direction: &Direction) -> CheckResult {
+        let actual = sum_fee_refunds(world, direction);
+        let expected: Msat =
+            direction.htlcs.iter().filter(|record| record.is_void).map(|record| record.upfront_fee).sum();
+        ensure!(
+            actual == expected || (actual < expected && self.has_lost_data(direction.payer)),
+            "upfront fees",
+            "node {} has paid {actual} msat for the adds that the payout of channel {} lacks, expected {expected}",
+            direction.payer,
+            direction.scid
+        );
         Ok(())
     }
 

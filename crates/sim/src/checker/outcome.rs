@@ -11,7 +11,7 @@ use sablewire_proto::{
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
 
-use super::{CheckResult, Checker, Direction, HtlcRecord};
+use super::{CheckResult, Checker, Direction, HtlcRecord, late_settles::sum_fee_refunds};
 use crate::World;
 
 #[derive(Debug, Default, PartialEq)]
@@ -358,11 +358,12 @@ impl Checker {
                 .map(|(_, record)| record.upfront_fee)
                 .sum()
         };
-        let received_fees = sum_upfront_fees(&|direction, record| direction.payee == node && !record.is_void);
+        let incoming = self.directions.values().filter(|direction| direction.payee == node);
+        let received_fees = sum_upfront_fees(&|direction, record| direction.payee == node && !record.is_void)
+            + incoming.clone().map(|direction| sum_fee_refunds(world, direction)).sum();
         let sent_fees = sum_upfront_fees(&|direction, _| direction.payer == node);
         let (reported, expected) =
             (totals.upfront_fee_earned_msat + sent_fees, totals.upfront_fee_paid_msat + received_fees);
-        let incoming = self.directions.values().filter(|direction| direction.payee == node);
         let max_forked_fees: Msat = incoming.map(|direction| direction.forked_amount).sum();
         ensure!(
             (expected..=expected + max_forked_fees).contains(&reported),

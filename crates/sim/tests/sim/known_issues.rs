@@ -49,19 +49,6 @@ fn cheaters_registration_does_not_charge_a_cancelled_payment() {
 }
 
 #[test]
-#[should_panic(expected = "K7:")]
-fn upfront_fee_is_credited_although_its_payer_misses_the_dispute_window() {
-    let mut world = start_line();
-    drop_messages(&mut world, A, B);
-    send_payment(&mut world, &[A, B, C], Settle, 0);
-    world.inject_fault(A, Kill, get_dispute_window_ms(&world) + 1000);
-    reconnect_hosts(&mut world, A, B);
-    world.close_channel(B, AB, true);
-    world.run_for(get_dispute_window_ms(&world) + 10_000);
-    assert!(compute_gain(&world, B) > 0, "K7: the fee stays with its payer");
-}
-
-#[test]
 #[should_panic(expected = "K21:")]
 fn request_that_reaches_two_processes_is_one_payment() {
     let mut world = start_network(&[[A, B], [B, C]], |config| config.lease_ms = 500);

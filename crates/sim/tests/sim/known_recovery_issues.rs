@@ -19,6 +19,18 @@ fn forwarder_passes_on_a_settle_that_its_payer_no_longer_lists() {
 }
 
 #[test]
+#[should_panic(expected = "K7:")]
+fn upfront_fee_of_an_undelivered_add_survives_the_loss_of_its_payers_disk() {
+    let mut world = start_line();
+    drop_messages(&mut world, A, B);
+    send_payment(&mut world, &[A, B, C], Settle, 0);
+    world.inject_fault(A, EmptyDisk, 0);
+    reconnect_hosts(&mut world, A, B);
+    assert_promises(&mut world);
+    assert!(compute_gain(&world, B) > 0, "K7: the fee stays with its payer");
+}
+
+#[test]
 #[should_panic(expected = "K26:")]
 fn repeated_request_is_not_failed_after_a_clock_error_of_two_hours() {
     let mut world = start_line();

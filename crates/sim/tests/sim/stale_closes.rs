@@ -1,4 +1,4 @@
-//! Refunds after a restored node has force-closed, and its peer has missed the dispute window.
+//! Refunds after a node has force-closed, and its peer has missed the dispute window.
 
 use sablewire_api::{
     HoldAction::{Fail, Settle, Wait},
@@ -129,4 +129,20 @@ fn stale_closer_is_refunded_by_a_payee_that_lacks_the_removal() {
     world.run_for(outage_ms + 10_000);
     assert_eq!(compute_gain(&world, A), 0);
     assert_promises(&mut world);
+}
+
+#[test]
+fn upfront_fee_is_credited_although_its_payer_misses_the_dispute_window() {
+    let mut world = start_line();
+    world.allow_long_outages();
+    drop_messages(&mut world, A, B);
+    send_payment(&mut world, &[A, B, C], Settle, 0);
+    world.inject_fault(A, Kill, get_dispute_window_ms(&world) + 1000);
+    reconnect_hosts(&mut world, A, B);
+    world.close_channel(B, AB, true);
+    world.run_for(get_dispute_window_ms(&world) + 10_000);
+    assert_promises(&mut world);
+    let fee = get_totals(&world, A).upfront_fee_paid_msat;
+    assert!(fee.0 > 0);
+    assert_eq!((compute_gain(&world, B), get_totals(&world, B).upfront_fee_earned_msat), (fee.0.cast_signed(), fee));
 }

@@ -29,7 +29,9 @@ pub(crate) struct PayoutPlan {
     pub settles: Vec<SettledHtlc>,
     /// Of the adds that this node never received.
     pub upfront_fees: Vec<Msat>,
-    /// The rest of the gain, such as the upfront fees of own adds that never reached the peer.
+    /// The upfront fees of the own adds that the payout lacks, because this node missed the dispute window.
+    pub unpaid_fee: Msat,
+    /// The rest of the gain.
     pub surplus: Msat,
     /// Present if the ledger paid by the peer's stale evidence alone. See `RecoveryRecord::overpayments`.
     pub overpayment: Option<i128>,
@@ -161,6 +163,7 @@ pub(crate) fn plan_payout(
     }
     let own_adds = channel.unacknowledged_updates().iter().flat_map(|update| &update.delta.adds);
     let unpaid_fees = own_adds.filter(|add| add.htlc.id >= header.next_htlc_id).map(|add| add.upfront_fee);
+    let unpaid_fee: Msat = unpaid_fees.sum();
     let remaining_funds = funds - widen(confirmed_amount);
     let overpayment = is_peer_stale.then(|| remaining_funds.min(widen(surplus)).min(max_overpayment.max(0)));
     PayoutPlan {
@@ -170,11 +173,14 @@ pub(crate) fn plan_payout(
         paid_outgoing: paid_outgoing.iter().map(|settle| (settle.id, settle.opening)).collect(),
         settles,
         upfront_fees,
+        // `overpayment` includes it.
+        unpaid_fee: if has_missed_dispute && !is_peer_stale { unpaid_fee } else { Msat::ZERO },
         surplus: match overpayment {
             // A partial payment of an owed HTLC is no surplus.
             Some(_) if available_amount < owed_amount => Msat::ZERO,
             Some(overpayment) => surplus - Msat(overpayment.try_into().unwrap_or(0)),
-            None => surplus.saturating_add(unpaid_fees.sum()),
+            None if has_missed_dispute => surplus,
+            None => surplus.saturating_add(unpaid_fee),
         },
         overpayment,
         omitted_outgoing: omitted_outgoing.filter_map(find_owed).collect(),

@@ -89,25 +89,28 @@ impl Switch {
         }
         self.remove_incoming_htlcs(scid, plan.settles, |_| true);
         if !is_stale && !is_repeated {
-            for fee in plan.upfront_fees {
-                let event = ForwardEvent::new(ForwardStatus::LocalFailed, scid, fee, self.context.clock.wall_time());
-                self.state.accounting.book_forward(
-                    &mut self.context,
-                    ForwardEvent { refusal: Some(ForwardError::AddNotReceived), ..event },
-                );
-            }
+            plan.upfront_fees.into_iter().for_each(|fee| self.book_undelivered_add(scid, fee));
             self.state.accounting.book_surplus(plan.surplus);
         }
         self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
         self.state.recovery.set_overpayment(scid, plan.overpayment);
         self.refund_overpayment(scid, None);
+        self.add_refund(scid, LateSettle::FEE_REFUND_ID, plan.unpaid_fee);
         self.verify_if_caught_up(scid);
         self.context.waits.wake(Task::Link(scid));
     }
 
-    /// Books the peer's refund. It returns funds that a lost period had booked.
+    fn book_undelivered_add(&mut self, scid: Scid, fee: Msat) {
+        let event = ForwardEvent::new(ForwardStatus::LocalFailed, scid, fee, self.context.clock.wall_time());
+        let event = ForwardEvent { refusal: Some(ForwardError::AddNotReceived), ..event };
+        self.state.accounting.book_forward(&mut self.context, event);
+    }
+
+    /// Books the peer's refund. It pays upfront fees, or returns funds that a lost period had booked.
     pub(super) fn book_refund(&mut self, refund: LateSettle) {
-        if self.state.recovery.lost_period() == LostPeriod::default() {
+        if refund.htlc.id == LateSettle::FEE_REFUND_ID {
+            self.book_undelivered_add(refund.scid, refund.htlc.amount);
+        } else if self.state.recovery.lost_period() == LostPeriod::default() {
             self.state.accounting.book_surplus(refund.htlc.amount);
         } else {
             self.state.recovery.record_data_loss();
@@ -157,14 +160,14 @@ impl Switch {
     fn refund_overpayment(&mut self, scid: Scid, cause: Option<HtlcId>) {
         if let Some(Ok(amount_msat @ 1..)) = self.state.recovery.get_overpayment(scid).map(u64::try_from) {
             self.state.recovery.set_overpayment(scid, Some(0));
-            self.add_refund(scid, cause, Msat(amount_msat));
+            self.add_refund(scid, LateSettle::compute_refund_id(cause), Msat(amount_msat));
         }
     }
 
     /// Stores the refund as a detached HTLC, so that it is retried and reported like any late settle.
-    pub(super) fn add_refund(&mut self, scid: Scid, cause: Option<HtlcId>, amount: Msat) {
+    pub(super) fn add_refund(&mut self, scid: Scid, id: HtlcId, amount: Msat) {
         if amount > Msat::ZERO {
-            let (id, opening) = (LateSettle::compute_refund_id(cause), Opening::plain(Preimage([0; 32])));
+            let opening = Opening::plain(Preimage([0; 32]));
             self.add_late_settle(scid, SettledHtlc { id, amount, expiry: Tick(0), opening });
         }
     }

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 
 use sablewire_proto::{
     Msat, Scid,
-    ledger::{LedgerRequest, PayoutAnswer},
+    ledger::{LateSettle, LedgerRequest, PayoutAnswer},
     wire::{PeerMessage, RefundRequest},
 };
 
@@ -60,7 +60,7 @@ impl Switch {
         let Some(request) = self.find_refund_request(scid) else { return };
         let plan = plan_refund(self.state.links.get(scid), request, answer);
         plan.omitted_outgoing.into_iter().for_each(|settle| self.add_late_settle(scid, settle));
-        self.add_refund(scid, None, plan.amount);
+        self.add_refund(scid, LateSettle::compute_refund_id(None), plan.amount);
     }
 
     fn find_refund_request(&self, scid: Scid) -> Option<&RefundRequest> {
