@@ -224,3 +224,20 @@ fn repeated_request_is_not_failed_because_of_a_clock_error() {
         assert_result(&world, A, invoice.payment_hash, PaymentStatus::Pending, "outcome_unknown");
     }
 }
+
+#[test]
+fn retry_that_finds_its_own_expired_attempt_fails_after_a_restore() {
+    let mut world = start_network(&[[A, B], [B, C], [A, D], [D, C]], |_| {});
+    world.inject_fault(A, EmptyDisk, 0);
+    world.run_for(5000);
+    world.inject_fault(D, Kill, 7000);
+    world.run_for(6000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 500));
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+    world.inject_fault(B, Kill, 40_000);
+    world.partition_hosts(C, sablewire_sim::LEDGER, 30_000);
+    world.run_for(30_000);
+    assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "invoice_payment_pending");
+    assert_promises(&mut world);
+}

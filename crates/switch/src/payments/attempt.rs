@@ -207,7 +207,7 @@ impl ActivePayment {
         code: FailureCode,
     ) -> Step {
         let reason = code.as_str();
-        self.last_failure = Some(reason.into());
+        (self.last_failure, self.has_expired_attempt) = (Some(reason.into()), true);
         let scid = match attempt.hops.get(hop_index..) {
             Some([(scid, payee), _, ..]) => {
                 router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);

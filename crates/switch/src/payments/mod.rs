@@ -328,7 +328,9 @@ impl OutboundPayments {
             return self.take_step(context, lost_period, index, Step::Attempt);
         }
         // The other payment may be this node's own, under a forgotten idempotency key.
-        if matches!(failure.code, Some(FailureCode::InvoiceAlreadyPaid | FailureCode::InvoicePaymentPending))
+        let has_other_payment = failure.code == Some(FailureCode::InvoiceAlreadyPaid)
+            || (failure.code == Some(FailureCode::InvoicePaymentPending) && !active.has_expired_attempt);
+        if has_other_payment
             && failure.hop_index + 1 == attempt.hops.len()
             && may_predate_with_skew(&active.invoice, lost_period)
         {

@@ -69,6 +69,9 @@ pub(crate) struct ActivePayment {
     /// The incoming and the outgoing channel of each `PairCongested` failure, while the outgoing one is excluded.
     #[borsh(skip)]
     pub refused_pairs: Vec<(Scid, Scid)>,
+    /// The receiver may still hold an attempt that has expired.
+    #[borsh(skip)]
+    pub has_expired_attempt: bool,
 }
 
 /// The request's options, with their defaults applied.
@@ -148,6 +151,7 @@ impl ActivePayment {
             reservation_expiry: None,
             is_reservation_restored: false,
             refused_pairs: Vec::new(),
+            has_expired_attempt: false,
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);

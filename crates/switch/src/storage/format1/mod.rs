@@ -333,6 +333,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         reservation_expiry: None,
         is_reservation_restored: false,
         refused_pairs: Vec::new(),
+        has_expired_attempt: false,
         last_failure: active.last_failure,
         attempt: active.attempt.map(|old::Attempt { hops, secrets, success_fee }| Attempt {
             final_expiry: None,
