@@ -367,12 +367,9 @@ impl Checker {
         }
     }
 
-    /// Records the restored ids of `release` first, because a memory snapshot can precede the write of a committed release.
+    /// Records the restored ids of `release` first. They are on the disk, and no checked `Reestablish` need have shown them.
     fn check_sent_release(&mut self, world: &World, host: HostId, release: &Release) -> CheckResult {
-        if self.nodes[host.node as usize].is_memory_lost
-            && let Some(channel) =
-                world.find_host_switch(host).and_then(|switch| switch.find_channel_state(release.scid))
-        {
+        if let Some(channel) = world.find_host_switch(host).and_then(|switch| switch.find_channel_state(release.scid)) {
             let direction = &self.directions[&(release.scid, release.payer)];
             let mut restored_ids = direction.restored_release_ids.clone().unwrap_or_default();
             restored_ids.retain(|id| release.contains(*id));

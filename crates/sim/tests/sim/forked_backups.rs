@@ -403,3 +403,22 @@ fn recovery_ends_if_a_backup_contradicts_a_restarted_channel() {
         wait_until(&mut world, |world| [A, B].iter().all(|node| !get_info(world, *node).is_stale));
     }
 }
+
+/// B's backup and A's current proof have the same sequence, and different HTLCs with one id.
+#[test]
+fn payee_releases_nothing_of_a_proof_that_its_payer_has_replaced() {
+    let mut world = start_network(&[[A, B]], |_| {});
+    send_held_payment(&mut world, &[A, B], 30_000);
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.back_up_disk(B);
+    world.mark_channel_lost(AB);
+    [A, B].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 0));
+    world.run_for(2000);
+    send_held_payment(&mut world, &[A, B], 30_000);
+    wait_for_acknowledgement(&mut world, A, AB);
+    let messages = record_messages(&mut world, B, A);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(2000);
+    assert!(!messages.borrow().iter().any(|message| matches!(message, PeerMessage::Release { .. })));
+    assert!(!is_open(&world, AB));
+}

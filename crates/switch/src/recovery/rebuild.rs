@@ -55,11 +55,19 @@ pub(crate) fn plan_rebuild(
         && recovery.is_channel_stale(scid)
         && outgoing.proof.htlcs.is_empty()
         && (current.acknowledged_sequence()..current.outgoing.sequence()).contains(&outgoing.sequence());
-    if !is_loss_proven && !has_gap && !has_abandoned_updates {
+    // The peer adopts a stored proof that conflicts with an unacknowledged one. It cannot withdraw an acknowledged one.
+    let must_be_successor = has_gap
+        || (message.acknowledged_sequence >= current.incoming.sequence()
+            && incoming.proof.header.body != current.incoming.proof.header.body);
+    let is_forked = must_be_successor && !is_successor(&current.incoming.proof, &incoming.proof);
+    if !is_loss_proven && !has_gap && !has_abandoned_updates && !is_forked {
         return Ok(None);
     }
     if !has_valid_evidence(context, link, &message.evidence) {
         return Err(RebuildError::Refused("the reestablish message has invalid evidence"));
+    }
+    if is_forked {
+        return Err(RebuildError::Forked(incoming.sequence()));
     }
     let (mut channel, mut settles) = (current.clone(), Vec::new());
     if has_newer_proof || has_abandoned_updates {
@@ -78,9 +86,6 @@ pub(crate) fn plan_rebuild(
         channel.incoming.release = incoming.release.clone();
     }
     if has_gap {
-        if !is_successor(&current.incoming.proof, &incoming.proof) {
-            return Err(RebuildError::Forked(incoming.sequence()));
-        }
         let is_credible = is_loss_proven && !recovery.is_verified(scid);
         let release = is_credible.then_some(&incoming.release.body);
         let listed = message.recent_settles.as_deref().unwrap_or_default();
