@@ -172,6 +172,10 @@ impl Outbox {
         self.durable_sequence = self.durable_sequence.max(sequence);
     }
 
+    pub fn get_durable_sequence(&self) -> Sequence {
+        self.durable_sequence
+    }
+
     pub fn pop_output(&mut self) -> Option<Output> {
         if let Some(output) = self.immediate.pop_front() {
             return Some(output);

@@ -8,6 +8,7 @@ use sablewire_api::{
 use sablewire_proto::{Tick, ledger::LedgerEvent, wire::PeerMessage};
 use sablewire_scenario::FaultAction::{EmptyDisk, Isolate, Kill, Pause, PowerLoss};
 use sablewire_sim::{LEDGER, Payload};
+use sablewire_store::{Segment, Storage, Wal};
 
 use crate::support::*;
 
@@ -240,4 +241,34 @@ fn retry_that_finds_its_own_expired_attempt_fails_after_a_restore() {
     world.run_for(30_000);
     assert_result(&world, A, invoice.payment_hash, PaymentStatus::Failed, "invoice_payment_pending");
     assert_promises(&mut world);
+}
+
+#[test]
+fn backup_after_a_restart_without_the_ledger_keeps_the_last_result() {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B], Settle, 0);
+    world.partition_hosts(A, LEDGER, 2000);
+    world.inject_fault(A, Kill, 0);
+    world.run_for(1000);
+    world.back_up_disk(A);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    assert_promises(&mut world);
+    assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+}
+
+#[test]
+fn stale_disk_keeps_the_durable_results_of_joined_records() {
+    let mut world = start_line();
+    let payment_hashes = [(); 3].map(|()| send_payment(&mut world, &[A, B], Settle, 0));
+    create_invoice(&mut world, A, build_request(Settle, 0));
+    world.back_up_disk(A);
+    restore_disk(&mut world, A, Restore::Backup, 100);
+    // The tail of a host daemon is recovered as one record.
+    let mut disk = world.get_disk(A).clone();
+    let (_, stored) = Wal::open_storage(disk.clone(), world.config.wal, 1).unwrap();
+    assert!(stored.snapshot.is_none() && stored.records.len() > 3);
+    [Segment::Even, Segment::Odd].into_iter().for_each(|segment| disk.truncate_segment(segment, 0).unwrap());
+    Wal::open_storage(disk, world.config.wal, 1).unwrap().0.append(&stored.records.concat()).unwrap();
+    assert_promises(&mut world);
+    assert_eq!(payment_hashes.map(|payment_hash| get_status(&world, A, payment_hash)), [PaymentStatus::Settled; 3]);
 }

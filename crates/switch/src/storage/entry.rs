@@ -110,4 +110,6 @@ pub(crate) enum Entry<'a> {
     DiskTokens(DiskTokenPair),
     /// Follows each `Outgoing` entry of an HTLC whose `onion` is retained.
     OutgoingOnion(HtlcKey, OnionPacket),
+    /// The records through this sequence were durable when this one was committed.
+    DurableSequence(u64),
 }

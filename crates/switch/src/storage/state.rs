@@ -65,6 +65,7 @@ impl State {
     pub fn load(
         context: &mut Context,
         result_directory: &Arc<dyn Directory>,
+        is_witnessed: bool,
         snapshot: Option<&[u8]>,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(Self, Option<NodeTime>), RecoveryError> {
@@ -91,18 +92,22 @@ impl State {
         };
         let mut decoder = Decoder { version: STORAGE_VERSION, migration: None, start_time: context.now() };
         let mut stored_time = None;
-        let last_results = RefCell::new(Vec::new());
+        let last_results = RefCell::new(Vec::<(u64, ResultIndex)>::new());
         let mut apply = |entry: Entry| {
+            let mut results = last_results.borrow_mut();
+            let sequence = state.accounting.totals().wal_record_count;
             match &entry {
                 Entry::Progress(time, _) => stored_time = Some(*time),
+                // One frame can hold many records.
+                Entry::DurableSequence(durable_sequence) => results.retain(|(sequence, _)| sequence > durable_sequence),
                 Entry::Invoice(record) if record.state == InvoiceState::Cancelled => {
-                    last_results.borrow_mut().push(ResultIndex::CancelledInvoice(record.index))
+                    results.push((sequence, ResultIndex::CancelledInvoice(record.index)))
                 }
                 Entry::Incoming(key, Some(incoming)) if matches!(incoming.successor, Successor::Invoice { .. }) => {
-                    last_results.borrow_mut().push(ResultIndex::Hold(*key))
+                    results.push((sequence, ResultIndex::Hold(*key)))
                 }
                 Entry::Payment(record) if record.active().is_none() => {
-                    last_results.borrow_mut().push(ResultIndex::Payment(record.index))
+                    results.push((sequence, ResultIndex::Payment(record.index)))
                 }
                 _ => {}
             }
@@ -123,7 +128,10 @@ impl State {
         state.write_changes(Sequence::default(), |_| ());
         context.outbox.resume_after(Sequence(state.accounting.totals().wal_record_count));
         format2::assign_tags(context, &mut state);
-        results.into_iter().for_each(|result| state.recovery.add_last_result(result));
+        // A witness shows that the disk is the original, which has every record.
+        if !is_witnessed || state.recovery.follows_rollback() {
+            results.into_iter().for_each(|(_, result)| state.recovery.add_last_result(result));
+        }
         Ok((state, stored_time))
     }
 
@@ -208,7 +216,7 @@ impl State {
     }
 
     /// Encodes and clears the changes since the last record. Returns `None` if there are none.
-    pub fn take_record(&mut self, now: NodeTime) -> Option<Vec<u8>> {
+    pub fn take_record(&mut self, now: NodeTime, durable_sequence: Sequence) -> Option<Vec<u8>> {
         if !self.has_changes() {
             self.links.drain_changes(Sequence::default(), |_, _, _| ());
             return None;
@@ -217,6 +225,7 @@ impl State {
         let mut record = Vec::with_capacity(self.last_record_bytes + RECORD_CAPACITY_BYTES);
         append_entry(&mut record, Entry::Version(STORAGE_VERSION));
         append_entry(&mut record, Entry::Progress(now, self.accounting.encode_totals()));
+        append_entry(&mut record, Entry::DurableSequence(durable_sequence.0));
         self.write_changes(Sequence(self.accounting.totals().wal_record_count), |entry| {
             append_entry(&mut record, entry)
         });
@@ -402,6 +411,7 @@ impl State {
             Entry::DiskTokens(pair) => self.ownership.disk_tokens.restore_pair(pair),
             Entry::LedgerCheckpoint(statement) => self.ledger_checkpoint.set_statement(&statement, false),
             Entry::ReceivedSettles(record) => self.received_settles.restore_record(record),
+            Entry::DurableSequence(_) => {}
         }
         Ok(())
     }

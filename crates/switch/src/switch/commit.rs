@@ -92,7 +92,7 @@ impl Switch {
             if self.state.has_changes() {
                 self.state.ownership.disk_tokens.replace_token(&mut self.context);
             }
-            let record = self.state.take_record(now);
+            let record = self.state.take_record(now, self.context.outbox.get_durable_sequence());
             self.commit_deadline = None;
             Commit { sequence: self.context.outbox.end_commit(record.is_some()), record }
         } else {

@@ -140,7 +140,8 @@ impl Switch {
             config,
             keyring,
         };
-        let (mut state, stored_time) = State::load(&mut context, &result_directory, snapshot, records)?;
+        let (mut state, stored_time) =
+            State::load(&mut context, &result_directory, has_predecessor_ended, snapshot, records)?;
         context.clock = Clock::new(time, stored_time);
         context.clock.stored_record_time.0 = results::compute_record_bounds(&state).created_at_ms;
         state.apply_settings(&context, state.tick_ms());
