@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub waits: WaitQueue,
     /// Every channel has been verified since the start, so none can reveal a rollback any more.
     pub is_disk_verified: bool,
+    /// A hidden rollback can have dropped a reservation that has not ended yet. Each heartbeat updates it.
+    pub may_lack_reservations: bool,
     /// Until then, the ledger gives the node to no other process.
     pub lease_end: NodeTime,
 }

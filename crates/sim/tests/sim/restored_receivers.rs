@@ -96,3 +96,41 @@ fn cancelled_invoice_that_settles_by_itself_is_not_paid_by_a_swap_leg() {
     assert_promises(&mut world);
     assert_gain(&world, A, 0);
 }
+
+/// Returns an invoice of B that expires after 1 s, and that a hidden rollback has returned to `open`. A is down.
+fn roll_back_open_invoice(is_reserved: bool, outage_ms: u64) -> (World, Invoice) {
+    let mut world = start_line();
+    let mut request = build_request(Wait, 0);
+    (request.payment_hash, request.expiry_ms) = (Some(SWAP_PREIMAGE.compute_hash()), Some(1000));
+    let invoice = create_invoice(&mut world, B, request);
+    world.back_up_disk(B);
+    if is_reserved {
+        pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+        wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Accepted);
+    }
+    world.inject_fault(A, Kill, outage_ms);
+    restore_disk(&mut world, B, Restore::HiddenRollback, 0);
+    (world, invoice)
+}
+
+#[test]
+fn invoice_is_not_cancelled_while_a_rollback_can_hide_its_reservation() {
+    let (mut world, invoice) = roll_back_open_invoice(true, 5000);
+    world.run_for(500);
+    cancel_invoice(&mut world, B, invoice.payment_hash);
+    world.run_for(4000);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Open);
+    world.run_for(3000);
+    settle_swap_invoice(&mut world, B);
+    assert_promises(&mut world);
+    assert_gain(&world, B, 1);
+}
+
+#[test]
+fn cancellation_after_a_reboot_waits_until_the_peers_answer_or_a_reservation_would_end() {
+    for (outage_ms, timeout_ms) in [(5000, 20_000), (600_000, 200_000)] {
+        let (mut world, invoice) = roll_back_open_invoice(false, outage_ms);
+        world.run_for(timeout_ms);
+        assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Cancelled);
+    }
+}

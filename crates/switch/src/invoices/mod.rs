@@ -10,7 +10,7 @@ use record::{LockTerms, ReservationState};
 use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PaymentHash, PaymentSecret, Preimage,
+    LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Preimage, Tick,
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
     lock::{LockKind, Reservation},
     onion::FailureCode,
@@ -132,11 +132,15 @@ impl InvoiceRegistry {
 
     /// Cancels the open invoice `index`. If a plain lock can still arrive, that HTLC or the reservation must end first.
     pub fn cancel_open_invoice(&mut self, context: &mut Context, index: u64) {
-        let record = self.history.get_mut(index).expect("an open invoice is in memory");
-        if record.awaits_plain_lock(context.ticks.confirmed_tick)
-            && let LockTerms::Reserved { state, .. } = &mut record.lock_terms
-        {
-            *state = ReservationState::Cancelled;
+        let record = self.history.get(index).expect("an open invoice is in memory");
+        if self.may_receive_plain_lock(context, record) {
+            let reservation = match record.lock_terms {
+                LockTerms::Reserved { reservation, .. } => reservation,
+                _ => Reservation { payer_id: PayerId([0; _]), expiry: Tick(0) },
+            };
+            let requested_kind = record.lock_terms.get_requested_kind();
+            self.history.get_mut(index).expect("an open invoice is in memory").lock_terms =
+                LockTerms::Reserved { requested_kind, reservation, state: ReservationState::Cancelled };
             self.expire_invoice(context, index);
         } else {
             self.set_state(context, index, InvoiceState::Cancelled);
@@ -196,7 +200,7 @@ impl InvoiceRegistry {
         let record = self.history.get(index).expect("an open invoice is in memory");
         if !record.is_cancellation_due(context.clock.wall_time()) {
             schedule_expiry(context, record);
-        } else if record.awaits_plain_lock(context.ticks.confirmed_tick) {
+        } else if self.may_receive_plain_lock(context, record) {
             self.expired_indices.insert(index);
         } else if context.has_lease() {
             self.set_state(context, index, InvoiceState::Cancelled);
@@ -204,6 +208,14 @@ impl InvoiceRegistry {
             self.expired_indices.insert(index);
             context.waits.wake(Task::Heartbeat);
         }
+    }
+
+    /// Returns whether the invoice `record` has an unused reservation, or is made from a hash and a rollback can hide one.
+    fn may_receive_plain_lock(&self, context: &Context, record: &InvoiceRecord) -> bool {
+        record.awaits_plain_lock(context.ticks.confirmed_tick)
+            || (context.may_lack_reservations
+                && record.preimage.is_none()
+                && record.index < self.history.first_new_index())
     }
 
     /// Call it when a heartbeat has renewed the lease.

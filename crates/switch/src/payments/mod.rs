@@ -13,6 +13,7 @@ use std::{
 };
 
 pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
+pub(crate) use reservation::compute_reservation_expiry;
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
 use sablewire_archive::Directory;
 use sablewire_proto::{
@@ -27,7 +28,6 @@ use sablewire_routing::{AttemptOutcome, Router};
 
 use self::{
     attempt::{MAX_ATTEMPT_COUNT, Step, UNAVAILABLE_RETRY_DELAY_MS},
-    reservation::compute_reservation_expiry,
     send_window::SendWindow,
 };
 use crate::{

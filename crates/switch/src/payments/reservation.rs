@@ -12,7 +12,7 @@ use crate::{context::Context, recovery::LostPeriod};
 const RESERVATION_MARGIN_TICKS: u64 = 256;
 
 /// The rounding hides `first_hop_expiry`, and so the length of the route, from the receiver.
-pub(super) fn compute_reservation_expiry(first_hop_expiry: Tick) -> Tick {
+pub(crate) fn compute_reservation_expiry(first_hop_expiry: Tick) -> Tick {
     Tick((first_hop_expiry.0 / RESERVATION_MARGIN_TICKS + 2).saturating_mul(RESERVATION_MARGIN_TICKS))
 }
 

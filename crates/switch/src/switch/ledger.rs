@@ -180,6 +180,7 @@ impl Switch {
         }
         self.bound_predecessors();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
+        self.review_lost_reservations();
         self.state.invoices.cancel_expired_invoices(&mut self.context);
         self.apply_notices(NodeTime(requested_at.0));
         if !was_synced {

@@ -41,7 +41,9 @@ pub use ownership::{ConnectError, ExitReason};
 use rand::Rng;
 pub use results::ArchiveId;
 use sablewire_archive::Directory;
-use sablewire_proto::{HtlcId, InstanceId, NodeId, Scid, crypto::Keyring, onion::OnionPacket, wire::RefundRequest};
+use sablewire_proto::{
+    HtlcId, InstanceId, NodeId, Scid, Tick, crypto::Keyring, onion::OnionPacket, wire::RefundRequest,
+};
 use sablewire_routing::{Graph, Router};
 
 use crate::{
@@ -96,6 +98,8 @@ pub struct Switch {
     peer_onions: BTreeMap<Scid, BTreeMap<HtlcId, OnionPacket>>,
     refund_requests: BTreeMap<Scid, Box<RefundRequest>>,
     source_lists: BTreeMap<Scid, lost_sources::SourceList>,
+    /// The HTLC of a reservation from before the start has expired by then.
+    reservation_deadline: Option<Tick>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
@@ -136,6 +140,7 @@ impl Switch {
             outbox: Default::default(),
             waits: Default::default(),
             is_disk_verified: false,
+            may_lack_reservations: true,
             identity,
             config,
             keyring,
@@ -170,6 +175,7 @@ impl Switch {
             peer_onions: BTreeMap::new(),
             refund_requests: BTreeMap::new(),
             source_lists: BTreeMap::new(),
+            reservation_deadline: None,
             predecessor_deadline: None,
             takeover_forwards: None,
             connection_stalls: BTreeMap::new(),

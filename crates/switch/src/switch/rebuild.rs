@@ -1,7 +1,7 @@
 //! Marks the disk as stale, and carries out the rebuild of a channel that `recovery` plans.
 
 use sablewire_proto::{
-    CircuitTag, HtlcId, Scid, Tick,
+    CircuitTag, HtlcId, MAX_EXPIRY_TICKS, Scid, Tick,
     lock::LockKind,
     onion::{FailureCode, OnionPacket},
     proof::{DirectionEvidence, Htlc, SettledHtlc},
@@ -18,7 +18,7 @@ use crate::{
     invoices::InvoiceState,
     link::LinkPhase,
     outbox::Alert,
-    payments::{MAX_CLOCK_SKEW_MS, PaymentState},
+    payments::{MAX_CLOCK_SKEW_MS, PaymentState, compute_reservation_expiry},
     recovery::{DiskState, LostPeriod, Rebuild, ResultIndex},
 };
 
@@ -259,12 +259,21 @@ impl Switch {
         }
     }
 
+    /// Call it after each heartbeat.
+    pub(super) fn review_lost_reservations(&mut self) {
+        let tick = self.context.ticks.confirmed_tick;
+        let deadline = compute_reservation_expiry(tick.saturating_add(MAX_EXPIRY_TICKS));
+        self.context.may_lack_reservations &= tick < *self.reservation_deadline.get_or_insert(deadline)
+            && !self.state.recovery.unwitnessed_scids().is_empty();
+    }
+
     /// Drops what was kept in case a channel shows a loss, once none can.
     pub(super) fn finish_recovery(&mut self) {
         let Self { context, state, .. } = self;
         if state.recovery.is_complete() {
             state.recovery.prune_orphan_settles(|hash| state.circuits.find_orphans(hash).next().is_some());
             if !std::mem::replace(&mut context.is_disk_verified, true) {
+                context.may_lack_reservations = false;
                 state.invoices.confirm_results();
                 state.payments.confirm_results();
             }
