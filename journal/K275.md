@@ -16,4 +16,5 @@ The holds of the process test `undone_channel_is_closed_and_its_payment_fails` a
 
 **Cost.** A forward into an undone channel fails only at its expiry.
 
-**Remainder.** By reading, a forwarder that has also lost the circuit with its own disk still releases the incoming HTLC early.
+**A second form.** A forwarder that had also lost its disk knew neither the circuit nor the channel, and released the incoming HTLC early. On a ledger that has accepted a loss,
+an incoming orphan now waits until its expiry. `lost_forward_into_an_undone_channel_waits_for_the_registry` fails without that.

@@ -129,3 +129,25 @@ fn forward_into_an_undone_channel_waits_for_the_registry() {
         wait_until(&mut world, |world| get_info(world, B).pending_htlc_count == 0);
     }
 }
+
+#[test]
+fn lost_forward_into_an_undone_channel_waits_for_the_registry() {
+    for (action, status) in [(HoldAction::Settle, PaymentStatus::Settled), (HoldAction::Fail, PaymentStatus::Failed)] {
+        let mut world = start_network(&[[A, B], [B, C], [C, D]], |config| config.is_checked = false);
+        let payment_hash = send_payment(&mut world, &[A, B, C, D], action, 10_000);
+        world.partition_hosts(B, C, 300_000);
+        world.partition_hosts(A, B, 3000);
+        world.set_interceptor(|_, envelope| {
+            if let Payload::Event(LedgerEvent::Channels(records)) = &mut envelope.payload {
+                records.retain(|record| record.scid != BC);
+            }
+            true
+        });
+        world.inject_fault(B, FaultAction::EmptyDisk, 0);
+        wait_until(&mut world, |world| is_synced(world, B));
+        world.execute_command(B, |switch| deliver_event(switch, 1, LedgerEvent::Channels(Vec::new()))).unwrap();
+        wait_until(&mut world, |world| get_status(world, A, payment_hash) != PaymentStatus::Pending);
+        assert_eq!(get_status(&world, A, payment_hash), status);
+        wait_until(&mut world, |world| get_info(world, B).pending_htlc_count == 0);
+    }
+}

@@ -32,9 +32,13 @@ impl Switch {
         self.state.ledger_checkpoint.set_statement(statement, is_record_required);
     }
 
+    pub(super) fn has_ledger_lost_blocks(&self) -> bool {
+        self.get_ledger_checkpoint().is_some_and(|statement| statement.body.reset_count > 0)
+    }
+
     /// Closes each stored channel whose open an accepted loss has undone. Call it after the ledger's list of channels.
     pub(super) fn close_undone_channels(&mut self) {
-        if self.get_ledger_checkpoint().is_some_and(|statement| statement.body.reset_count > 0) {
+        if self.has_ledger_lost_blocks() {
             let links = self.state.links.iter().filter(|link| {
                 let has_htlcs = || self.state.circuits.list_htlcs(link.scid()).next().is_some();
                 !link.is_listed() && (link.info().phase != LinkPhase::PaidOut || has_htlcs())

@@ -137,7 +137,8 @@ impl Switch {
     /// Returns the tick from which no outgoing HTLC that belongs to the orphan `incoming` can be claimed.
     pub(super) fn find_last_claim_tick(&self, incoming: &Htlc, offer: Option<&Offer>) -> Tick {
         let (circuits, latest_tick) = (&self.state.circuits, Tick(incoming.lock.expiry.0.saturating_sub(1)));
-        if !self.state.recovery.is_complete() {
+        // The successor can have used a channel that neither the disk nor the ledger has.
+        if !self.state.recovery.is_complete() || (offer.is_none() && self.has_ledger_lost_blocks()) {
             return offer.map_or(latest_tick, |offer| offer.lock.expiry.min(latest_tick));
         }
         let claimable = circuits.find_outgoing_orphans(incoming.lock.hash).filter(|&(expiry, key)| {
