@@ -18,5 +18,7 @@ Trusting the witness was rejected, because a power loss erases it. Ignoring all 
 
 **Cost.** Eight bytes in a `Reestablish`, and two kinds of stored entry: wire and storage version 4.
 
-**Remains.** The ledger's evidence has no date. A stale channel that is first found closed after the restart, without a `Reestablish` in that
-run, still starts a new lost period. So does any evidence for a restore under storage format 3.
+**A second form.** The ledger's evidence has no date, so a stale channel that was first found closed after a restart started a new lost period. The witness now rules that out
+unless a start since the restore had none. `payout_after_a_witnessed_restart_shows_no_new_loss` fails without that.
+
+**Remains.** The same after a crash with a reboot: `payout_after_a_reboot_shows_no_new_loss` is the expected failure.

@@ -1,9 +1,9 @@
 //! Expected failures, as in `known_issues`, for the remainders of partly fixed bugs after a lost disk.
 
 use sablewire_api::{HoldAction::Settle, InvoiceStatus, PaymentStatus};
-use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
+use sablewire_scenario::FaultAction::{EmptyDisk, Kill, PowerLoss};
 
-use crate::support::*;
+use crate::{restored_results::close_stale_channel_after_restart, support::*};
 
 #[test]
 #[should_panic(expected = "K23:")]
@@ -65,4 +65,10 @@ fn force_close_with_a_withheld_signature_shows_no_new_loss() {
     world.close_channel(B, AB, true);
     world.run_for(outage_ms);
     assert_eq!(get_invoice_status(&world, A, &invoice), InvoiceStatus::Open, "K40: the node restarts as stale");
+}
+
+#[test]
+#[should_panic(expected = "K93:")]
+fn payout_after_a_reboot_shows_no_new_loss() {
+    assert_eq!(close_stale_channel_after_restart(PowerLoss), InvoiceStatus::Open, "K93: the invoice is unknown");
 }

@@ -272,3 +272,25 @@ fn stale_disk_keeps_the_durable_results_of_joined_records() {
     assert_promises(&mut world);
     assert_eq!(payment_hashes.map(|payment_hash| get_status(&world, A, payment_hash)), [PaymentStatus::Settled; 3]);
 }
+
+/// Returns the status of an invoice from between a loss and a `restart`, after the close of a channel that was not rebuilt.
+pub fn close_stale_channel_after_restart(restart: sablewire_scenario::FaultAction) -> InvoiceStatus {
+    let mut world = start_network(&[[A, B]], |_| {});
+    assert_route_is_usable(&mut world, &[A, B]);
+    let outage_ms = get_dispute_window_ms(&world) + 20_000;
+    world.partition_hosts(A, B, outage_ms);
+    world.inject_fault(A, EmptyDisk, 0);
+    world.run_for(3000);
+    let invoice = create_invoice(&mut world, A, build_request(Settle, 0));
+    world.inject_fault(A, restart, 0);
+    world.run_for(3000);
+    world.close_channel(B, AB, true);
+    world.run_for(outage_ms);
+    assert_promises(&mut world);
+    get_invoice_status(&world, A, &invoice)
+}
+
+#[test]
+fn payout_after_a_witnessed_restart_shows_no_new_loss() {
+    assert_eq!(close_stale_channel_after_restart(Kill), InvoiceStatus::Open);
+}

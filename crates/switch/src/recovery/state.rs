@@ -156,9 +156,12 @@ impl Recovery {
     }
 
     /// Returns whether the stored lost period explains whatever the channel `scid` shows. A disk that was found stale in
-    /// an earlier run can have been rolled back again.
+    /// an earlier run can have been rolled back again, unless a witness has ruled that out at each start since.
     pub fn is_loss_known(&self, scid: Scid) -> bool {
-        self.is_channel_stale(scid) && (self.is_marked_since_start || self.unused_scids.contains(&scid))
+        self.is_channel_stale(scid)
+            && (self.is_marked_since_start
+                || self.unused_scids.contains(&scid)
+                || !self.unwitnessed_scids.contains(&scid))
     }
 
     /// Records that the channel `scid` has no signature from after the stored lost period.
@@ -187,7 +190,8 @@ impl Recovery {
     pub fn add_channel(&mut self, scid: Scid) {
         if !self.has_channel_list {
             self.unverified_scids.insert(scid);
-            self.is_record_changed |= self.has_started && self.unwitnessed_scids.insert(scid);
+            self.is_record_changed |=
+                self.has_started && !self.is_marked_since_start && self.unwitnessed_scids.insert(scid);
         }
         if self.record.is_channel_list_stale {
             self.record_mut().stale_scids.insert(scid);
@@ -240,6 +244,8 @@ impl Recovery {
     pub fn mark_stale(&mut self, lost_period: LostPeriod, may_be_new_node: bool) {
         let (stale_scids, is_channel_list_stale) = (self.unverified_scids.clone(), !self.has_channel_list);
         self.is_marked_since_start = true;
+        // `lost_period` covers every earlier rollback.
+        self.unwitnessed_scids.clear();
         let record = self.record_mut();
         record.first_new_htlc_ids.retain(|scid, _| !stale_scids.contains(scid));
         *record = RecoveryRecord { stale_scids, is_channel_list_stale, may_be_new_node, lost_period, ..take(record) };
