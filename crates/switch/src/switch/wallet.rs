@@ -63,7 +63,11 @@ impl Switch {
                     restored_keys.into_iter().map(|key| self.reveal_preimage(key, preimage)).collect();
                 results.into_iter().reduce(Result::or).expect("restored_keys is not empty")?
             }
-            _ if is_unknown && record.preimage.is_none() && self.state.recovery.is_stale() => {
+            _ if is_unknown
+                && record.preimage.is_none()
+                && record.accepted_at.is_none()
+                && self.state.recovery.is_stale() =>
+            {
                 return Err(CommandError::Unavailable(format!(
                     "a channel that has not been rebuilt since the restore may hold the HTLC of invoice {payment_hash}"
                 )));
