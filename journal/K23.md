@@ -15,3 +15,5 @@ A settle that arrives after the payee's query repeats the request at once: in se
 **Cost.** 16 bytes for each detachment, and two kinds of message in wire version 4.
 
 **Remains.** The forwarder keeps the amount if its upstream peer cannot list the settle: after 512 later ones, a cooperative close, a missed dispute window or its own loss. It does so too if the payee has lost the tag.
+
+The payee also lacks the tag if the detachment was only in the forwarder's final proof of a force-close, as in seed 810487494 of `5fd7b07`. The checker does not excuse that.

@@ -24,7 +24,8 @@ would shorten the exposed time to one interval, or one ledger outage, and would 
 B's disk and A's messages are equal. An intact C has the onion's tag and refuses it in 2, so B loses nothing more. If C has lost its disk too, or cheats, its messages are equal
 as well. Forwarding is right in 1, and pays twice in 2.
 
-This half has a remedy that was not built: B could refuse every forward until each onion of its lost period has expired. That takes 2,500 ticks after every restore, and it would
-not restore the balance.
+B could refuse the onions that may stem from its lost period, or change its onion key. Neither was built, because on paper neither saves B anything. B pays the second forward only if
+the second incoming HTLC is paid or owed. With a replay it pays twice and receives once, and with a refusal it pays once and receives nothing. The loss is the undone payment in both
+cases. A refusal would only spare A the second payment. That matters to an honest A whose own rollback is hidden, since a stale node erases its undelivered onions.
 
 **Tests.** The expected failures `payment_survives_the_loss_of_both_disks` and `cheater_cannot_undo_a_payment_to_a_lost_disk`.
