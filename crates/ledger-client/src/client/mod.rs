@@ -160,7 +160,13 @@ impl LedgerClient {
                     LedgerEvent::Ownership(_) | LedgerEvent::GrantedInstance(_) => {
                         session.outstanding_count = session.outstanding_count.saturating_sub(1);
                     }
-                    _ => {}
+                    LedgerEvent::Receipt { .. }
+                    | LedgerEvent::Payout(_)
+                    | LedgerEvent::ChannelRules(_)
+                    | LedgerEvent::GraphSnapshot(_)
+                    | LedgerEvent::GraphUpdates { .. } => {}
+                    // The others can be unsolicited, so they do not show that requests arrive.
+                    _ => return ClientEvent::Event(event),
                 }
                 session.response_deadline = Instant::now() + lease_duration + self.response_timeout;
                 ClientEvent::Event(event)
@@ -247,12 +253,26 @@ mod tests {
                 connection.writer.send_value(&0_u64).await.unwrap();
                 connection
             };
-            let (_connection, event) = tokio::join!(accept_session, client.receive_event());
+            let (mut connection, event) = tokio::join!(accept_session, client.receive_event());
             assert_eq!(event, ClientEvent::Connected);
             // The request fixes its deadline, so the test need not wait for `initial`.
             client.response_timeout = Duration::from_millis(10);
             client.send_request(&request);
             client.response_timeout = initial;
+            let get_deadline = |client: &LedgerClient| match &client.state {
+                ClientState::Connected(session) => Some(session.response_deadline),
+                _ => None,
+            };
+            let (expected_deadline, unsolicited_event) = (get_deadline(&client), LedgerEvent::Channels(Vec::new()));
+            connection
+                .writer
+                .send_value(&EventMessage { statement: None, event: unsolicited_event.clone() })
+                .await
+                .unwrap();
+            // The runtime notices the readable socket before the client can time out.
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            assert_eq!(client.receive_event().await, ClientEvent::Event(unsolicited_event));
+            assert_eq!(get_deadline(&client), expected_deadline, "an unsolicited event has deferred the timeout");
             let event = tokio::time::timeout(Duration::from_secs(60), client.receive_event()).await;
             assert_eq!((event, client.response_timeout), (Ok(ClientEvent::Disconnected), expected));
         }
