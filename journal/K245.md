@@ -22,5 +22,5 @@ each damaged segment.
 - **Symptom:** The report stayed too low if retention removed the segment before a header had its correction.
 - **Cause:** The recount needs the segment and the next header.
 - **Fix:** Retention keeps both as `.uncounted1` files, until the newest header counts every forward.
-- **Test:** `fee_report_counts_forwards_that_were_unreadable_when_retention_removed_them`. It fails without the fix.
+- **Test:** `fee_report_counts_forwards_that_were_unreadable_when_retention_removed_them`. It fails with the fix disabled.
 - **Cost:** A segment that was damaged for good before it was counted stays beyond the limits, and each report reads it.

@@ -33,5 +33,5 @@
 - **Symptom:** The standby's copy of a result file stayed damaged although the primary could read its own again.
 - **Cause:** A result file was sent once. A read error during that transfer was not reported in the same checkpoint.
 - **Fix:** It is reported, and the primary verifies such a file again at each checkpoint, and sends it once it is readable.
-- **Test:** `result_file_is_sent_again_after_a_transient_read_error`. It fails without the fix.
+- **Test:** `result_file_is_sent_again_after_a_transient_read_error`. It fails with the fix disabled.
 - **Cost:** Each checkpoint reads a damaged file up to its first bad block.

@@ -26,5 +26,5 @@ the fix, and it was then made stricter.
 - **Cause:** The restore removed every segment, and only a segment's header has the totals.
 - **Fix:** It first writes an empty segment with the last one's totals and the later settled forwards. The backup does not have the later
   failed ones, so the report is marked as incomplete if there were any.
-- **Test:** A new assertion in `backup_whose_compacted_files_cover_its_last_segment_is_restored_whole`. It fails without the fix.
+- **Test:** A new assertion in `backup_whose_compacted_files_cover_its_last_segment_is_restored_whole`. It fails with the fix disabled.
 - **Cost:** None.

@@ -122,3 +122,22 @@ fn raise_at_the_first_start_after_a_restore_on_a_new_machine_revokes_the_tokens(
     node.wait_until_synced();
     assert_eq!(node.request_transfer(&node.derive_admin_token(1)), 401);
 }
+
+/// K290.
+#[test]
+#[should_panic(expected = "the raise has revoked nothing")]
+fn raise_to_an_inherited_generation_at_an_upgrade_revokes_the_tokens() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    node.revoke_tokens(1);
+    node.set_config_value("api.token_generation", 0);
+    node.restart();
+    node.stop_process();
+    // Version 0.3.0 has written neither file.
+    for path in [node.directory.join("seed.token-generation"), node.config.data_directory.join("token-state")] {
+        fs::remove_file(path).unwrap();
+    }
+    node.set_config_value("api.token_generation", 1);
+    node.restart();
+    node.wait_until_synced();
+    assert_eq!(node.request_transfer(&node.derive_admin_token(1)), 401, "the raise has revoked nothing");
+}
