@@ -455,9 +455,14 @@ impl Model for StandbyModel {
             properties.push(Property::always("a member can get the node", |model: &Self, state: &State| {
                 state.machines.iter().enumerate().any(|(index, Machine { disk, process, .. })| {
                     let Process::Standby(follower) = process else { return true };
+                    // A standby with a withdrawal claims the node after its own update.
+                    let record = match follower.build_withdrawal_request(&state.record, 0) {
+                        Some(StandbyRequest::Update(update)) if state.record.accepts_update(&update) => update,
+                        _ => state.record.clone(),
+                    };
                     follower
-                        .handle_record(&state.record, 0)
-                        .is_some_and(|claim| model.is_granted(&state.record, index, claim, disk))
+                        .handle_record(&record, 0)
+                        .is_some_and(|claim| model.is_granted(&record, index, claim, disk))
                 })
             }));
         }
