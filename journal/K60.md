@@ -14,6 +14,6 @@
 Of 150,000 seeds from 700,000,000, one fails, by a rule that did not change: 700111821, a swap beside a second process, which is probably K29.
 
 **Failed attempt.** Forbidding `outcome_unknown` at every intact node failed 404 of 80,000 seeds, all with a cheater. In the one that was traced, the node had
-reported an unproven data loss on the cheater's channel. All of them concern an invoice with an add on such a channel.
+reported an unproven data loss on the cheater's channel.
 
 **Remainder.** The checker does not know the result of an HTLC on an unreliable channel, so it accepts either for its payment and its invoice.

@@ -113,3 +113,40 @@ fn payer_cannot_renew_its_reservation_after_a_data_loss() {
     assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Open);
     assert_promises(&mut world);
 }
+
+/// B pays an invoice of C with a plain lock before it has one of its own, so nobody registers that lock.
+fn pay_plain_lock_without_registration() -> World {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    pay_invoice(&mut world, &[B, C], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+    settle_swap_invoice(&mut world, C);
+    wait_for_status(&mut world, B, invoice.payment_hash, PaymentStatus::Settled);
+    world.run_for(1000);
+    assert_eq!(world.get_ledger_state().registrations().len(), 0);
+    world
+}
+
+/// The payment could be the outgoing leg of a swap from storage format 3.
+#[test]
+fn node_registers_the_plain_lock_that_its_lost_period_has_paid() {
+    let mut world = pay_plain_lock_without_registration();
+    world.inject_fault(B, EmptyDisk, 0);
+    assert_promises(&mut world);
+    assert_eq!(world.get_ledger_state().registrations().len(), 1);
+}
+
+/// The backup has the outgoing leg and lacks the invoice, and C cannot list that leg's settle.
+#[test]
+fn restored_node_claims_an_orphan_whose_preimage_it_has_paid_for() {
+    let mut world = pay_plain_lock_without_registration();
+    world.back_up_disk(B);
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Accepted);
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.inject_fault(C, Kill, 2 * EXPIRY.0 * TICK_MS);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    assert_promises(&mut world);
+    assert_gain(&world, B, 0);
+}
