@@ -140,6 +140,8 @@ fn node_registers_the_plain_lock_that_its_lost_period_has_paid() {
 #[test]
 fn restored_node_claims_an_orphan_whose_preimage_it_has_paid_for() {
     let mut world = pay_plain_lock_without_registration();
+    // A restore withdraws the result in the last record.
+    create_invoice(&mut world, B, build_request(Wait, 0));
     world.back_up_disk(B);
     let invoice = create_swap_invoice(&mut world, B, Wait);
     pay_invoice(&mut world, &[A, B], &invoice, Some(EXPIRY));
@@ -149,4 +151,17 @@ fn restored_node_claims_an_orphan_whose_preimage_it_has_paid_for() {
     restore_disk(&mut world, B, Restore::Backup, 0);
     assert_promises(&mut world);
     assert_gain(&world, B, 0);
+}
+
+#[test]
+fn plain_lock_of_a_cancelled_reservation_fails_at_once() {
+    let mut world = start_line();
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    world.set_link_conditions([A, B], 100, None);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Open);
+    world.run_for(3000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
+    assert_promises(&mut world);
 }
