@@ -4,5 +4,9 @@
 
 **Cause.** Their rules matter only in schedules that are too rare, or newer rules hide their effect from the checker.
 
-**Fix.** An entry can name a directed test, which must pass without the bug and fail with it. `planted_bugs.rs` has the schedules that no test had. Nine new
-bugs remove rules for reservations, decisions to pay, lost detachments and invoice times. A separate [model](../docs/model-check.md#reservations) checks reservations.
+**Fix.** An entry can name a directed test, which must pass without the bug and fail with it. `planted_bugs.rs` has the schedules that no test had. Fifteen new
+bugs remove rules for reservations, decisions to pay, lost detachments, invoice times, disk tokens and cancellations. A separate [model](../docs/model-check.md#reservations) checks reservations.
+
+`new-orphan-settle-pruned` had no effect below 65,536 unmatched settles, so it now also sets that limit to 0. No test exceeds the limit.
+
+**Runs.** At `1c86e50` the campaign caught 55 bugs within 14,000 seeds. At `0fbea2d` the directed tests caught their 24. `disk-token-sent-before-write` has not been run.

@@ -17,6 +17,8 @@ by `cargo fuzz`. No input took 20 s or 2 GiB, and no input from a peer, a client
 | `archive` | A panic for a filter shorter than a block | yes | It excludes no key | `empty_filter_excludes_no_key` |
 | `node_records`, `backup`, `ledger_storage` | 7 assertions about the recovered state | yes | None: [K299](K299.md) | |
 
+The 16 inputs of the fixed findings pass now. The targets were not fuzzed again after the fixes.
+
 **Cost.** A node with a `graph_file` reads its nodes, channels and costs once at its start. Other damage to that file, such as a wrong fee, is still not detected.
 
 **Not fuzzed.** HTTP, TLS and Noise framing, which libraries parse; the pipeline's line splitter and the API's router; the handshake's two fixed-size messages; the standby's
