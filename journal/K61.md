@@ -9,4 +9,6 @@ bugs remove rules for reservations, decisions to pay, lost detachments, invoice 
 
 `new-orphan-settle-pruned` had no effect below 65,536 unmatched settles, so it now also sets that limit to 0. No test exceeds the limit.
 
-**Runs.** At `1c86e50` the campaign caught 55 bugs within 14,000 seeds. At `0fbea2d` the directed tests caught their 24. `disk-token-sent-before-write` has not been run.
+**Runs.** At `1c86e50` the campaign caught 55 bugs within 14,000 seeds. At `0fbea2d` the directed tests caught their 24. At `78bf3a1` seed 0 catches `disk-token-sent-before-write`.
+
+**Remainder.** At `78bf3a1`, `unshown-successor-ignored` no longer fails its test, so `run.py` fails. Probably the newer rule that holds an orphan after a ledger's data loss hides it.
