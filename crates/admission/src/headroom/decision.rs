@@ -140,6 +140,13 @@ fn cover_price(
         collateral: compute_collateral_msat(stall) / (DELEGATED_SHARE * reputation_msat),
     };
 
+    // The earlier hops would forfeit the whole collateral, and the later ones only one payment.
+    if request.is_endorsed && !is_endorsed {
+        let stake_msat =
+            compute_collateral_msat(1.0).min(scoring::compute_max_stake_msat(context.config, price.allowance));
+        Rule::Collateral.check_reputation(0.0, stake_msat, scoring::NOMINAL_FEE_MSAT)?;
+    }
+
     let base_cost = price.allowance * expiry_factor;
     let cost = records.stall.min(MAX_ALLOWANCE_STALL) * base_cost;
     if cost <= compute_allowance(records.outgoing, decay) - exposure.allowance_cost {

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The remaining ticks above which a price grows in proportion.
-const REFERENCE_EXPIRY_TICKS: f64 = 300.0;
+pub(super) const REFERENCE_EXPIRY_TICKS: f64 = 300.0;
 const MAX_EXPIRY_FACTOR: f64 = 64.0;
 /// The longest expiry of a burst of HTLCs. A burst's limit starts to fall at half of it.
 const MAX_BURST_EXPIRY_TICKS: f64 = 1000.0;

@@ -1,5 +1,6 @@
 //! What a resolved HTLC earns or forfeits.
 
+use super::pricing::REFERENCE_EXPIRY_TICKS;
 use crate::{
     config::AdmissionConfig,
     decay::Decay,
@@ -11,7 +12,7 @@ use crate::{
 pub(crate) const ENDORSEMENT_RISK: f64 = 0.25;
 /// The reputation that a typical payment earns. Real fees would give the receivers behind a cheap channel none, and
 /// let one large payment outweigh a regular customer.
-const NOMINAL_FEE_MSAT: f64 = 1000.0;
+pub(super) const NOMINAL_FEE_MSAT: f64 = 1000.0;
 /// The part of it that a payment earns however slowly it settles.
 const MIN_PROMPTNESS: f64 = 0.25;
 /// The credit that a slow HTLC forfeits for each unit of allowance.
@@ -95,9 +96,12 @@ pub(crate) fn record_resolution(
             credit.update_value(decay, |credit| (credit - penalty).max(MIN_CREDIT));
         }
         Charge::Collateral { pair_msat, outgoing_msat, .. } => {
-            // A later hop may have removed the endorsement, so the holder of a fulfilled HTLC stakes only that payment.
-            let max_severity = if resolution.is_fulfilled { NOMINAL_FEE_MSAT / f64::from(outgoing_msat) } else { 1.0 };
-            let severity = severity.min(max_severity);
+            // A slow fulfill and a cancelled swap each forfeit at most one payment.
+            let is_fully_staked = grant.is_endorsed && !resolution.is_fulfilled;
+            let max_severity = if is_fully_staked { 1.0 } else { NOMINAL_FEE_MSAT / f64::from(outgoing_msat) };
+            // The collateral pays for a hold of `REFERENCE_EXPIRY_TICKS`, so a shorter one forfeits only its share.
+            let hold_share = resolution.hold_ms as f64 / (REFERENCE_EXPIRY_TICKS * f64::from(grant.tick_ms));
+            let severity = severity.min(max_severity).min(hold_share);
             if let Some(pair_fees) = reputation.pair_fees.get_mut(&pair) {
                 let penalty_msat = pair_fees.subtract_value(decay, severity * f64::from(pair_msat));
                 reputation.get_score_mut(pair.0).revenue.subtract_value(decay, penalty_msat);

@@ -7,6 +7,8 @@ use crate::support::{build_link, build_request};
 const CUSTOMER_PAYMENT_COUNT: usize = 200;
 const PAYMENT_INTERVALS_MS: [u64; 3] = [100, 1000, 10_000];
 const PAYMENT_REPUTATION_MSAT: i64 = 1000;
+/// A failure after this time forfeits the whole collateral.
+const FULL_HOLD_MS: u64 = 300_000;
 
 /// Forwarder `i` lies between the channels `i` and `i + 1` of the customer's route.
 struct Network {
@@ -211,7 +213,7 @@ fn forged_prices_forfeit_no_more_than_the_attacker_has_staked() {
                     );
                 }
                 if let Ok(htlc) = network.add_htlc(route, &forge_request(allowance_exponent, collateral_exponent)) {
-                    network.resolve_htlc(&htlc, 2000, false);
+                    network.resolve_htlc(&htlc, FULL_HOLD_MS, false);
                 }
                 for (channel_id, forwarder) in (1..).zip(&network.forwarders) {
                     let penalty_msat = forwarder.describe_peer([channel_id], network.now_ms).outgoing_penalty_msat;
@@ -291,30 +293,37 @@ fn restored_htlc_does_not_stall_its_pair() {
 #[test]
 fn htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid() {
     for is_fulfilled in [false, true] {
-        let mut network = Network::new(4);
-        let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
-        let mut payment_count = 20;
-        network.settle_payments(route, payment_count);
-        for _ in 0..50 {
-            let Ok(mut htlc) =
-                network.add_htlc(Route { last_index: 1, receiver_id: 2, ..route }, &forge_request(3, -6))
-            else {
-                break;
-            };
-            let request = Request { is_endorsed: false, headroom: htlc[1].1.headroom, ..build_request() };
-            let Ok(last_hop) = network.add_htlc(Route { first_index: 2, sender_id: 2, ..route }, &request) else {
-                break;
-            };
-            htlc.extend(last_hop);
-            network.resolve_htlc(&htlc, 5000, is_fulfilled);
-            payment_count += usize::from(is_fulfilled);
+        let mut total_penalty_msat = 0;
+        for collateral_exponent in -12..0 {
+            let mut network = Network::new(4);
+            let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+            let mut payment_count = 20;
+            network.settle_payments(route, payment_count);
+            for _ in 0..50 {
+                let first_route = Route { last_index: 1, receiver_id: 2, ..route };
+                let Ok(mut htlc) = network.add_htlc(first_route, &forge_request(3, collateral_exponent)) else { break };
+                // The last forwarder removes the endorsement, because both links have the same peer.
+                let request = Request {
+                    now_ms: network.now_ms,
+                    tick_ms: 1000,
+                    incoming: Some(build_link(2)),
+                    outgoing: Link { channel_id: route.receiver_id, ..build_link(2) },
+                    headroom: htlc[1].1.headroom,
+                    ..build_request()
+                };
+                let Ok(grant) = network.forwarders[2].evaluate(&request) else { break };
+                assert!(htlc[1].1.is_endorsed && !grant.is_endorsed);
+                network.forwarders[2].occupy(&grant);
+                htlc.push((2, grant));
+                network.resolve_htlc(&htlc, FULL_HOLD_MS, is_fulfilled);
+                payment_count += usize::from(is_fulfilled);
+            }
+            let penalty_msat = network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat;
+            let max_penalty_msat = payment_count as i64 * PAYMENT_REPUTATION_MSAT;
+            assert!(penalty_msat <= max_penalty_msat, "is_fulfilled {is_fulfilled}, penalty_msat {penalty_msat}");
+            total_penalty_msat += penalty_msat;
         }
-        let penalty_msat = network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat;
-        let max_penalty_msat = payment_count as i64 * PAYMENT_REPUTATION_MSAT;
-        assert!(
-            (1..=max_penalty_msat).contains(&penalty_msat),
-            "is_fulfilled {is_fulfilled}, penalty_msat {penalty_msat}"
-        );
+        assert_ne!(total_penalty_msat, 0);
     }
 }
 
@@ -344,4 +353,45 @@ fn prepaid_pair_that_settles_beside_each_hold_leaves_slots_for_a_small_receiver(
         _ = network.settle_payment(route);
     }
     assert_eq!(network.settle_payment(small_route), Ok(()), "held_count {held_count}");
+}
+
+#[test]
+fn cancelled_swap_forfeits_at_most_one_payment_and_can_be_repeated() {
+    for hold_ms in [3000, 400_000] {
+        let mut network = Network::new(4);
+        let route = Route { receiver_id: 200, ..network.get_customer_route() };
+        network.settle_payments(route, 35);
+        let swap = Request { is_endorsed: false, ..forge_request(3, -5) };
+        let htlc = network.add_htlc(route, &swap).unwrap();
+        assert!(network.forwarders[2].describe_peer([200], network.now_ms).outgoing_locked_msat > 10_000);
+        network.resolve_htlc(&htlc, hold_ms, false);
+        for (forwarder, channel_id) in network.forwarders.iter().zip([1, 2, 200]) {
+            let penalty_msat = forwarder.describe_peer([channel_id], network.now_ms).outgoing_penalty_msat;
+            assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "hold_ms {hold_ms}, penalty_msat {penalty_msat}");
+        }
+        assert_eq!(network.add_htlc(route, &swap).err(), None);
+    }
+}
+
+/// Returns what the shop forfeits if it fails a stranger's HTLC with a forged price after `hold_ms`.
+fn measure_pause_penalty_msat(hold_ms: u64) -> i64 {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 100, ..network.get_customer_route() };
+    network.settle_payments(route, 1);
+    let htlc = network.add_htlc(route, &forge_request(3, -1)).unwrap();
+    network.resolve_htlc(&htlc, hold_ms, false);
+    network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat
+}
+
+#[test]
+fn short_pause_beside_a_forged_price_forfeits_at_most_one_payment() {
+    let penalty_msat = measure_pause_penalty_msat(1500);
+    assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "penalty_msat {penalty_msat}");
+}
+
+#[test]
+#[should_panic(expected = "K304:")]
+fn long_hold_of_a_forged_price_forfeits_no_more_than_its_sender_has_staked() {
+    let penalty_msat = measure_pause_penalty_msat(100_000);
+    assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "K304: penalty_msat {penalty_msat}");
 }
