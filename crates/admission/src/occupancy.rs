@@ -15,6 +15,7 @@ pub(crate) struct Exposure {
     pub buckets: [Usage; 3],
     /// The same HTLCs, with only the part of each amount that lies in the liquidity reserve.
     pub reserve_buckets: [Usage; 3],
+    pub endorsed_count: f64,
     pub endorsed_fees_msat: f64,
     pub allowance_cost: f64,
     /// Locked collateral, or the in-flight risk of a BOLT policy.
@@ -45,6 +46,7 @@ impl Exposure {
         self.allowance_cost += sign * f64::from(allowance_cost);
         self.locked_msat += sign * f64::from(locked_msat);
         if grant.is_endorsed {
+            self.endorsed_count += sign;
             self.endorsed_fees_msat += sign * f64::from(grant.fee_msat);
         } else {
             self.unendorsed_locked_msat += sign * f64::from(locked_msat);

@@ -9,7 +9,7 @@ use crate::{config::PolicyKind, context::Context, headroom, usage::Usage};
 /// A peer's scores, after decay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeerReputation {
-    /// The incoming fees exceed the incoming penalty and risk, so the peer's endorsements can be passed on.
+    /// The incoming fees exceed the incoming penalty, so endorsements can pass. Other policies than `headroom` add the risk.
     pub is_in_good_standing: bool,
     /// Earned on HTLCs that came from the peer.
     pub incoming_fees_msat: i64,
@@ -71,7 +71,8 @@ pub(crate) fn describe_peer(
         view.allowance = view.allowance.max(headroom::compute_allowance(&score, decay));
         view.incoming_usage = view.incoming_usage + incoming.sum_usage();
     }
-    view.is_in_good_standing =
-        view.incoming_fees_msat > view.incoming_penalty_msat.saturating_add(view.incoming_risk_msat);
+    // `headroom` bounds the risk by the next HTLC's own fee, so any standing endorses an HTLC whose fee is low enough.
+    let risk_msat = if context.config.policy == PolicyKind::Headroom { 0 } else { view.incoming_risk_msat };
+    view.is_in_good_standing = view.incoming_fees_msat > view.incoming_penalty_msat.saturating_add(risk_msat);
     view
 }

@@ -32,7 +32,8 @@ const MAX_COLLATERAL_STALL: f64 = 32.0;
 const NEWCOMER_ALLOWANCE: f64 = 1.0;
 /// Collateral up to this part of a pair's reputation is small. A jam raises its own price beyond it.
 const SMALL_COLLATERAL_SHARE: f64 = 1.0 / 256.0;
-/// The senders behind a peer share its standing, so their pending fees count as at most this multiple of an HTLC's own.
+/// The senders behind a peer share its standing, so their pending fees count as at most this multiple of an HTLC's own,
+/// or as one such fee for each HTLC if that is more.
 const MAX_RISK_FACTOR: f64 = 256.0;
 
 /// The records of a request's pair of peers.
@@ -58,12 +59,11 @@ pub(crate) fn evaluate_forward(
         (describe_channel(context, request, &outgoing, decay), context.occupancy.pairs.get_exposure(pair));
     let fees_msat = context.reputation.pair_fees.get(&pair).map_or(0.0, |fees| fees.get_value(decay));
 
-    let endorsed_fees_msat =
-        context.occupancy.incoming.get_exposure(pair.0).endorsed_fees_msat + f64::from(grant.fee_msat);
+    let risk_msat = compute_risk_msat(&context.occupancy.incoming.get_exposure(pair.0), grant.fee_msat.into());
     let standing_msat = incoming.incoming_fees.get_value(decay) - incoming.incoming_penalty.get_value(decay);
     let is_endorsed = request.is_endorsed
         && request.incoming.is_some_and(|link| link.peer != request.outgoing.peer)
-        && standing_msat >= ENDORSEMENT_RISK * endorsed_fees_msat.min(MAX_RISK_FACTOR * f64::from(grant.fee_msat));
+        && standing_msat >= risk_msat;
 
     let pending = context.occupancy.get_pending_htlcs(pair);
     let usual_count = pricing::ROUTINE_DEVIATION_COUNT * channel.concurrency.sqrt();
@@ -82,6 +82,12 @@ pub(crate) fn evaluate_forward(
     let headroom = Headroom::new(passed_price.max(own_price), rank);
     let excess = Excess { burst_share: channel.compute_burst_share() as f32, reserve_msat };
     Ok(Grant { is_endorsed, headroom, bucket, charge, rank_classes, excess, ..grant })
+}
+
+/// Returns the standing that one more endorsed HTLC with `fee_msat` needs beside the pending ones of `incoming`.
+fn compute_risk_msat(incoming: &Exposure, fee_msat: f64) -> f64 {
+    let max_factor = MAX_RISK_FACTOR.max(incoming.endorsed_count + 1.0);
+    ENDORSEMENT_RISK * (incoming.endorsed_fees_msat + fee_msat).min(max_factor * fee_msat)
 }
 
 /// Keeps a receiver that holds this node's own payments from filling the first channel.

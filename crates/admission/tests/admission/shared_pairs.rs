@@ -373,6 +373,26 @@ fn cancelled_swap_forfeits_at_most_one_payment_and_can_be_repeated() {
     }
 }
 
+#[test]
+fn standing_bounds_the_number_of_endorsed_htlcs() {
+    let mut network = Network::new(2);
+    let route = Route { sender_id: 100, ..network.get_customer_route() };
+    network.settle_payments(route, 66);
+    let endorsed_count =
+        (0..400).filter(|_| network.add_htlc(route, &build_request()).unwrap()[0].1.is_endorsed).count();
+    assert!((260..=4 * 66).contains(&endorsed_count), "endorsed_count {endorsed_count}");
+}
+
+#[test]
+fn peer_whose_endorsement_passes_is_shown_in_good_standing() {
+    let mut network = Network::new(2);
+    for base_fee_msat in [799_000, 1000, 1000, 1000] {
+        let htlc = network.add_htlc(network.get_customer_route(), &Request { base_fee_msat, ..build_request() });
+        assert!(htlc.unwrap()[0].1.is_endorsed);
+        assert!(network.forwarders[0].describe_peer([0], network.now_ms).is_in_good_standing);
+    }
+}
+
 /// Returns what the shop forfeits if it fails a stranger's HTLC with a forged price after `hold_ms`.
 fn measure_pause_penalty_msat(hold_ms: u64) -> i64 {
     let mut network = Network::new(3);
