@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// Precedes an `Excess` whose `reserve_msat` is not 0. Any other is encoded as its `burst_share` alone, as in version
 /// 0.1.0. These bits are a NaN, which Borsh never writes.
 const RESERVE_TAG: u32 = u32::MAX;
+/// Replaces `RESERVE_TAG` if `is_liquidity_only` is set. It is also a NaN.
+const LIQUIDITY_ONLY_TAG: u32 = u32::MAX - 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Excess {
@@ -14,11 +16,15 @@ pub(crate) struct Excess {
     pub burst_share: f32,
     /// The part of the amount that lies in the liquidity reserve.
     pub reserve_msat: u64,
+    /// The HTLC has a price for its amount, and its slot is within the general limit.
+    pub is_liquidity_only: bool,
 }
 
 impl BorshSerialize for Excess {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.reserve_msat > 0 {
+        if self.is_liquidity_only {
+            (LIQUIDITY_ONLY_TAG, self.reserve_msat).serialize(writer)?;
+        } else if self.reserve_msat > 0 {
             (RESERVE_TAG, self.reserve_msat).serialize(writer)?;
         }
         self.burst_share.serialize(writer)
@@ -27,10 +33,11 @@ impl BorshSerialize for Excess {
 
 impl BorshDeserialize for Excess {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (reserve_msat, burst_share) = match u32::deserialize_reader(reader)? {
-            RESERVE_TAG => BorshDeserialize::deserialize_reader(reader)?,
+        let tag = u32::deserialize_reader(reader)?;
+        let (reserve_msat, burst_share) = match tag {
+            RESERVE_TAG | LIQUIDITY_ONLY_TAG => BorshDeserialize::deserialize_reader(reader)?,
             bits => (0, borsh::from_slice(&bits.to_le_bytes())?),
         };
-        Ok(Self { burst_share, reserve_msat })
+        Ok(Self { burst_share, reserve_msat, is_liquidity_only: tag == LIQUIDITY_ONLY_TAG })
     }
 }

@@ -13,7 +13,7 @@ use crate::{
 pub(crate) struct Exposure {
     /// Indexed by `Bucket`.
     pub buckets: [Usage; 3],
-    /// The same HTLCs, with only the part of each amount that lies in the liquidity reserve.
+    /// The same HTLCs, with only the slots and the parts of the amounts that lie in the reserve.
     pub reserve_buckets: [Usage; 3],
     pub endorsed_count: f64,
     pub endorsed_fees_msat: f64,
@@ -35,8 +35,10 @@ impl Exposure {
 
     fn apply_change(&mut self, change: Change, grant: &Grant) {
         let sign = if change == Change::Occupy { 1.0 } else { -1.0 };
-        self.buckets[grant.bucket as usize].apply_change(change, grant.amount_msat);
-        self.reserve_buckets[grant.bucket as usize].apply_change(change, grant.excess.reserve_msat);
+        self.buckets[grant.bucket as usize].apply_change(change, Usage::from_amount(grant.amount_msat));
+        let reserve_usage =
+            Usage { htlc_count: (!grant.excess.is_liquidity_only).into(), amount_msat: grant.excess.reserve_msat };
+        self.reserve_buckets[grant.bucket as usize].apply_change(change, reserve_usage);
         let (allowance_cost, locked_msat) = match grant.charge {
             Charge::None | Charge::Observed(_) => (0.0, 0.0),
             Charge::Allowance { cost } => (cost, 0.0),

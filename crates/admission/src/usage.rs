@@ -21,12 +21,12 @@ impl Usage {
         Self { htlc_count: 1, amount_msat }
     }
 
-    pub(crate) fn apply_change(&mut self, change: Change, amount_msat: u64) {
+    pub(crate) fn apply_change(&mut self, change: Change, other: Self) {
         *self = match change {
-            Change::Occupy => *self + Self::from_amount(amount_msat),
+            Change::Occupy => *self + other,
             Change::Release => Self {
-                htlc_count: self.htlc_count.saturating_sub(1),
-                amount_msat: self.amount_msat.saturating_sub(amount_msat),
+                htlc_count: self.htlc_count.saturating_sub(other.htlc_count),
+                amount_msat: self.amount_msat.saturating_sub(other.amount_msat),
             },
         };
     }

@@ -7,7 +7,6 @@ use super::{
 use crate::{
     context::Context,
     decay::Decay,
-    excess::Excess,
     occupancy::Exposure,
     refusal::{Refusal, Rule},
     reputation::ChannelScore,
@@ -71,16 +70,15 @@ pub(crate) fn evaluate_forward(
     let stall = progress.compute_stall(outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
     let collateral_stall = stall.max(progress.compute_backlog_factor(channel.concurrency + usual_count));
     let (pair_rank, rank_classes) = pending.find_rank(request, stall.min(MAX_RANK_STALL));
+    let pair_usage = pending.sum_usage_through(rank_classes);
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(1.0 / sender_share);
 
     let records =
         PairRecords { incoming: &incoming, outgoing: &outgoing, fees_msat, exposure, stall, collateral_stall };
     let (charge, passed_price) = cover_price(context, request, &records, is_endorsed, decay)?;
-    let (bucket, own_price, reserve_msat) =
-        channel.price_forward(is_endorsed, rank, pending.sum_usage_through(rank_classes))?;
+    let (bucket, own_price, excess) = channel.price_forward(is_endorsed, rank, pair_usage)?;
     let headroom = Headroom::new(passed_price.max(own_price), rank);
-    let excess = Excess { burst_share: channel.compute_burst_share() as f32, reserve_msat };
     Ok(Grant { is_endorsed, headroom, bucket, charge, rank_classes, excess, ..grant })
 }
 

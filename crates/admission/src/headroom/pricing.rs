@@ -5,6 +5,7 @@ use crate::{
     config::AdmissionConfig,
     decay::Decay,
     demand::MAX_PAYMENT_SHARE,
+    excess::Excess,
     occupancy::Exposure,
     refusal::{Refusal, Resource, Rule},
     reputation::ChannelScore,
@@ -221,7 +222,7 @@ impl Channel<'_> {
     }
 
     /// Returns the part of the channel that the HTLC takes beyond the configured general percentages.
-    pub fn compute_burst_share(&self) -> f64 {
+    fn compute_burst_share(&self) -> f64 {
         let (config, request, usage) = (self.config, self.request, self.exposure.sum_usage());
         let compute_share = |limit: u64, percent: u8, used: u64, required: u64| {
             let excess = used as f64 + required as f64 - limit as f64 * convert_percent(percent);
@@ -247,18 +248,18 @@ impl Channel<'_> {
         (bucket, self.scale_price(slots.compute_price(MAX_ROUTINE_RANK * slots.limit)))
     }
 
-    /// Also returns the part of the amount that lies in the reserve.
     /// `pair_usage` is what the pair holds at the HTLC's rank or a lower one.
     pub fn price_forward(
         &self,
         is_endorsed: bool,
         rank: Rank,
         pair_usage: Usage,
-    ) -> Result<(Bucket, Price, u64), Refusal> {
+    ) -> Result<(Bucket, Price, Excess), Refusal> {
+        let burst_share = self.compute_burst_share() as f32;
         let hold_limit_msat = self.compute_hold_limit_msat();
         let (slots, liquidity) = (self.describe_slots(), self.describe_liquidity(hold_limit_msat));
         if !slots.is_scarce() && !liquidity.is_scarce() {
-            return Ok((Bucket::General, Price::default(), 0));
+            return Ok((Bucket::General, Price::default(), Excess { burst_share, ..Excess::default() }));
         }
         self.check_hold(hold_limit_msat)?;
         let price = self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)));
@@ -273,7 +274,8 @@ impl Channel<'_> {
         }
         Rule::PairLimit.check_usage(pair_usage, self.request.amount_msat, pair_limit)?;
         self.check_amount(&liquidity)?;
-        Ok((select_reserve_bucket(is_endorsed), price, reserve_msat))
+        let excess = Excess { burst_share, reserve_msat, is_liquidity_only: !slots.is_scarce() };
+        Ok((select_reserve_bucket(is_endorsed), price, excess))
     }
 
     /// Beyond `hold_limit_msat`, only amounts like those of the regular demand pass, with a price.

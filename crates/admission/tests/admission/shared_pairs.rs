@@ -2,7 +2,7 @@
 
 use sablewire_admission::*;
 
-use crate::support::{build_link, build_request};
+use crate::support::{LIMIT_MSAT, build_link, build_request};
 
 const CUSTOMER_PAYMENT_COUNT: usize = 200;
 const PAYMENT_INTERVALS_MS: [u64; 3] = [100, 1000, 10_000];
@@ -414,4 +414,24 @@ fn short_pause_beside_a_forged_price_forfeits_at_most_one_payment() {
 fn long_hold_of_a_forged_price_forfeits_no_more_than_its_sender_has_staked() {
     let penalty_msat = measure_pause_penalty_msat(100_000);
     assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "K304: penalty_msat {penalty_msat}");
+}
+
+#[test]
+fn htlcs_with_only_a_liquidity_price_do_not_raise_the_slot_price() {
+    let [control_code, code] = [1, LIMIT_MSAT * 55 / 100].map(|amount_msat| {
+        let mut network = Network::new(2);
+        let route = Route { sender_id: 100, ..network.get_customer_route() };
+        let mut add_hold = |amount_msat| network.add_htlc(route, &Request { amount_msat, ..build_request() }).unwrap();
+        let first_hold = add_hold(amount_msat);
+        let tiny_holds: Vec<_> = (0..390).flat_map(|_| add_hold(1)).collect();
+        let grant = &tiny_holds[389].1;
+        assert_eq!(grant.bucket == Bucket::General, amount_msat == 1);
+        assert_eq!(borsh::from_slice::<Grant>(&borsh::to_vec(grant).unwrap()).unwrap(), *grant);
+        network.resolve_htlc(&first_hold, 0, false);
+        // The general limit for this expiry is 194 slots.
+        let request = Request { remaining_ticks: 1000, amount_msat: 1, ..build_request() };
+        network.add_htlc(network.get_customer_route(), &request).unwrap()[0].1.headroom.0[0]
+    });
+    assert_ne!(control_code, u8::MAX);
+    assert_eq!(code, control_code);
 }
