@@ -17,6 +17,7 @@ pub(crate) struct Exposure {
     pub reserve_buckets: [Usage; 3],
     pub endorsed_count: f64,
     pub endorsed_fees_msat: f64,
+    pub own_payment_count: f64,
     pub allowance_cost: f64,
     /// Locked collateral, or the in-flight risk of a BOLT policy.
     pub locked_msat: f64,
@@ -47,6 +48,9 @@ impl Exposure {
         };
         self.allowance_cost += sign * f64::from(allowance_cost);
         self.locked_msat += sign * f64::from(locked_msat);
+        if grant.incoming_channel_id.is_none() {
+            self.own_payment_count += sign;
+        }
         if grant.is_endorsed {
             self.endorsed_count += sign;
             self.endorsed_fees_msat += sign * f64::from(grant.fee_msat);

@@ -37,8 +37,9 @@ impl Progress {
     }
 
     /// Returns a factor that grows with the pending HTLCs beyond `usual_count`. Unlike a stall, no fulfill resets it.
-    pub fn compute_backlog_factor(&self, usual_count: f64) -> f64 {
-        (f64::from(self.pending_count) - usual_count) / BACKLOG_STEP_COUNT
+    /// `ranked_count` excludes the HTLCs of a higher rank, which belong to other senders.
+    pub fn compute_backlog_factor(&self, ranked_count: u32, usual_count: f64) -> f64 {
+        (f64::from(self.pending_count.min(ranked_count)) - usual_count) / BACKLOG_STEP_COUNT
     }
 
     /// Returns a factor from 1 that grows with the wait for a fulfill beyond `mean_hold_ms`, and with the unanswered

@@ -241,11 +241,13 @@ impl Channel<'_> {
         }
     }
 
-    /// Prices only the slots, because a node may spend its whole balance at once.
+    /// Prices only the slots, because a node may spend its whole balance at once. The rank counts only the node's own
+    /// pending payments, so forwards cannot take its discount.
     pub fn price_own_payment(&self) -> (Bucket, Price) {
         let (slots, is_endorsed) = (self.describe_slots(), self.request.is_endorsed);
         let bucket = if slots.is_scarce() { select_reserve_bucket(is_endorsed) } else { Bucket::General };
-        (bucket, self.scale_price(slots.compute_price(MAX_ROUTINE_RANK * slots.limit)))
+        let rank = MAX_ROUTINE_RANK * (self.exposure.own_payment_count + 1.0);
+        (bucket, self.scale_price(slots.compute_price(rank)))
     }
 
     /// `pair_usage` is what the pair holds at the HTLC's rank or a lower one.

@@ -435,3 +435,45 @@ fn htlcs_with_only_a_liquidity_price_do_not_raise_the_slot_price() {
     assert_ne!(control_code, u8::MAX);
     assert_eq!(code, control_code);
 }
+
+#[test]
+fn backlog_of_another_sender_does_not_multiply_a_customers_collateral() {
+    let mut network = Network::new(4);
+    let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+    network.settle_payments(route, 100);
+    (0..380).for_each(|_| drop(network.add_htlc(route, &build_request()).unwrap()));
+    // This ends the stalls.
+    network.settle_payments(network.get_customer_route(), 1);
+    assert_eq!(network.add_htlc(network.get_customer_route(), &forge_request(3, -6)).err(), None);
+}
+
+/// Returns the allowance codes of a customer's own payment and of a stranger's forward, on the customer's jammed channel.
+fn measure_allowance_codes() -> (u8, u8) {
+    let mut customer = Admission::new(AdmissionConfig::default(), Reputation::default());
+    let own_request = Request { incoming: None, outgoing: build_link(1), tick_ms: 1000, ..build_request() };
+    for _ in 0..500 {
+        let grant = customer.evaluate(&own_request).unwrap();
+        customer.occupy(&grant);
+        customer.resolve(&grant, &Resolution { now_ms: 0, hold_ms: 0, is_fulfilled: true, was_peer_offline: false });
+    }
+    let mut network = Network { forwarders: vec![customer], now_ms: 0 };
+    let [jam_route, route] = [100, 101].map(|sender_id| Route { sender_id, ..network.get_customer_route() });
+    network.settle_payments(route, 1);
+    (0..438).for_each(|_| drop(network.add_htlc(jam_route, &build_request()).unwrap()));
+    let own_code = network.forwarders[0].evaluate(&own_request).unwrap().headroom.0[0];
+    let forward_code = network.add_htlc(route, &build_request()).unwrap()[0].1.headroom.0[0];
+    (own_code, forward_code)
+}
+
+#[test]
+fn own_payment_keeps_a_low_price_beside_held_forwards() {
+    let (own_code, _) = measure_allowance_codes();
+    assert!(own_code >= forge_request(-1, 0).headroom.0[0], "own_code {own_code}");
+}
+
+#[test]
+#[should_panic(expected = "K302:")]
+fn stranger_with_one_payment_has_no_discount_on_a_customers_channel() {
+    let (own_code, forward_code) = measure_allowance_codes();
+    assert!(own_code > forward_code, "K302: own_code {own_code}, forward_code {forward_code}");
+}
