@@ -10,6 +10,8 @@ use sablewire_switch::{ReservationEvent, Switch};
 use crate::{history::get_known_outgoing_scid, limits::MAX_INCIDENT_COUNT};
 
 const WINDOW_MS: u64 = 10_000;
+/// The step by which a window slides.
+const INTERVAL_MS: u64 = 100;
 const MIN_CONGESTED_COUNT: u64 = 20;
 const MIN_FAILED_COUNT: u64 = 100;
 const SLOT_CHECK_INTERVAL_MS: u64 = 2000;
@@ -132,7 +134,7 @@ impl Incident {
 }
 
 #[derive(Default)]
-struct Window {
+struct Interval {
     started_at: Timestamp,
     settled_count: u64,
     failed_count: u64,
@@ -140,6 +142,27 @@ struct Window {
     congested_count: u64,
     /// The failures that no incident includes yet.
     unreported_counts: HashMap<Scid, FailureCounts>,
+}
+
+/// The intervals of one outgoing channel that overlap the last `WINDOW_MS`, oldest first.
+#[derive(Default)]
+struct Window(VecDeque<Interval>);
+
+impl Window {
+    /// Removes the expired intervals, and returns the one that contains `now`.
+    fn advance_time(&mut self, now: Timestamp) -> &mut Interval {
+        while self.0.front().is_some_and(|interval| now.ms_since(interval.started_at) >= WINDOW_MS + INTERVAL_MS) {
+            self.0.pop_front();
+        }
+        if self.0.back().is_none_or(|interval| now.ms_since(interval.started_at) >= INTERVAL_MS) {
+            self.0.push_back(Interval { started_at: now, ..Interval::default() });
+        }
+        self.0.back_mut().expect("an interval contains `now`")
+    }
+
+    fn sum_counts(&self, get_count: impl Fn(&Interval) -> u64) -> u64 {
+        self.0.iter().map(get_count).sum()
+    }
 }
 
 #[derive(Default)]
@@ -216,7 +239,7 @@ impl AttackDetector {
         if event.status == ForwardStatus::Settled
             && let Some(window) = self.windows.get_mut(&scid)
         {
-            window.settled_count += 1;
+            window.advance_time(now).settled_count += 1;
         }
         if !is_refused && !is_failed {
             return None;
@@ -233,21 +256,25 @@ impl AttackDetector {
         }
 
         let window = self.windows.entry(scid).or_default();
-        if now.ms_since(window.started_at) >= WINDOW_MS {
-            *window = Window { started_at: now, ..Window::default() };
-        }
-        window.failed_count += counts.failed_count;
-        window.congested_count += u64::from(is_refused || event.bucket.is_some_and(|bucket| bucket != Bucket::General));
-        window.unreported_counts.entry(event.incoming_scid).or_default().add_counts(counts);
-        let kind = if window.congested_count >= MIN_CONGESTED_COUNT {
+        let interval = window.advance_time(now);
+        interval.failed_count += counts.failed_count;
+        interval.congested_count +=
+            u64::from(is_refused || event.bucket.is_some_and(|bucket| bucket != Bucket::General));
+        interval.unreported_counts.entry(event.incoming_scid).or_default().add_counts(counts);
+        let min_failed_count = MIN_FAILED_COUNT.max(window.sum_counts(|interval| interval.settled_count));
+        let kind = if window.sum_counts(|interval| interval.congested_count) >= MIN_CONGESTED_COUNT {
             AlertKind::Congestion
-        } else if window.failed_count >= MIN_FAILED_COUNT.max(window.settled_count) {
+        } else if window.sum_counts(|interval| interval.failed_count) >= min_failed_count {
             AlertKind::FailureFlood
         } else {
             return None;
         };
 
-        let (started_at, counts_by_incoming_scid) = (window.started_at, std::mem::take(&mut window.unreported_counts));
+        let started_at = window.0[0].started_at;
+        let mut counts_by_incoming_scid = HashMap::<Scid, FailureCounts>::default();
+        for (incoming_scid, counts) in window.0.iter_mut().flat_map(|interval| interval.unreported_counts.drain()) {
+            counts_by_incoming_scid.entry(incoming_scid).or_default().add_counts(counts);
+        }
         self.merge_incident(Incident { started_at, ..Incident::new(scid, kind, now, counts_by_incoming_scid) })
     }
 
@@ -326,6 +353,24 @@ mod tests {
         ] {
             let kinds = record_events(&mut AttackDetector::default(), status, count, gap_ms);
             assert_eq!(kinds, expected, "{count} {status:?} events, {gap_ms} ms apart");
+        }
+    }
+
+    #[test]
+    fn earlier_failure_does_not_split_a_burst() {
+        for (bucket, threshold) in [(Bucket::Protected, MIN_CONGESTED_COUNT), (Bucket::General, MIN_FAILED_COUNT)] {
+            let mut detector = AttackDetector::default();
+            for (time_ms, count) in [(100_000, 1), (108_500, threshold / 2), (110_200, threshold / 2)] {
+                let event = ForwardEvent {
+                    outgoing_scid: Some(Scid(2)),
+                    bucket: Some(bucket),
+                    ..ForwardEvent::new(ForwardStatus::Failed, Scid(1), Msat::ZERO, Timestamp(time_ms))
+                };
+                (0..count).for_each(|_| drop(detector.record_event(&event)));
+            }
+            let counts: Vec<_> =
+                detector.incidents().map(|incident| incident.counts_by_incoming_scid[&Scid(1)].failed_count).collect();
+            assert_eq!(counts, [threshold], "{bucket:?}");
         }
     }
 
