@@ -72,7 +72,8 @@ impl Rule {
         if used_msat + required_msat <= limit_msat {
             return Ok(());
         }
-        let (required, used) = (required_msat.ceil() as u64, used_msat.ceil() as u64);
+        // `used` is rounded down like `limit`, so that rounding never takes it above `limit`.
+        let (required, used) = ((required_msat + used_msat.fract()).ceil() as u64, used_msat as u64);
         Err(Refusal { rule: self, resource: Resource::ReputationMsat, required, used, limit: limit_msat as u64 })
     }
 }
@@ -134,3 +135,16 @@ impl fmt::Display for Refusal {
 }
 
 impl std::error::Error for Refusal {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounding_keeps_used_within_limit_and_the_sum_above_it() {
+        for (used_msat, required_msat, limit_msat) in [(0.2, 0.2, 0.3), (0.9, 0.9, 1.5), (1e-9, 0.5, 0.0)] {
+            let refusal = Rule::Collateral.check_reputation(used_msat, required_msat, limit_msat).unwrap_err();
+            assert!((refusal.used..refusal.used + refusal.required).contains(&refusal.limit), "{refusal:?}");
+        }
+    }
+}

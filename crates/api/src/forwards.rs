@@ -40,7 +40,7 @@ pub enum ForwardError {
     InsufficientBalance { balance_msat: Msat, required_msat: Msat },
     #[error("all {slot_limit} slots of channel {scid} are in use")]
     SlotsFull { scid: Scid, slot_limit: u32 },
-    #[error("{required_msat} msat in flight would exceed max_in_flight_msat {limit_msat}")]
+    #[error("{required_msat} msat in flight or unsettled would exceed max_in_flight_msat {limit_msat}")]
     InFlightCapReached { required_msat: Msat, limit_msat: Msat },
     #[error("{unsettled_count} fulfilled HTLCs of the channel are unsettled, and the limit for this HTLC is {limit}")]
     SettlesOverdue { unsettled_count: u32, limit: u32 },

@@ -70,7 +70,7 @@ fn describe_remedy(error: &ForwardError) -> String {
         ),
         ForwardError::SlotsFull { scid, .. } => format!("one free slot on channel {scid}"),
         ForwardError::InFlightCapReached { required_msat, limit_msat } => format!(
-            "{} msat less in flight, or a max_in_flight_msat of at least {required_msat}",
+            "{} msat less in flight or unsettled, or a max_in_flight_msat of at least {required_msat}",
             required_msat.saturating_sub(limit_msat)
         ),
         ForwardError::SettlesOverdue { unsettled_count, limit } => {
