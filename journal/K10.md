@@ -46,3 +46,13 @@ that imitates it; see [the limits of any policy](admission-ranks.md#limits-of-an
 | The same | Half the newcomer's threshold, and twice the passed stall | -15 |
 | The same | A threshold of 4 | +5; `infrequent-one-pair-1x` -56 |
 | `forged-prices-1x`, the remainder of K141 | The new slot price | +5 on the fresh seeds, to 89% |
+
+**After K300 to K305.** We ran once on seeds 3101 to 3103, in a build that read K301's weight from the environment. The counts are as above.
+
+| runs that miss | 0.3.0 | before these fixes | after |
+| --- | ---: | ---: | ---: |
+| Unpaid | 27 | 25 | 25 |
+| Prepaid | 55 | 40 | 41 |
+| Peacetime | 21 | 23 | 24 |
+
+The three peacetime misses beyond 0.3.0 are in `peacetime-burst`, whose worst run keeps 99.1%. The mean of `forged-prices-1x` fell by 2 points.

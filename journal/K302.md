@@ -11,7 +11,7 @@
 **Cost.** A sender that forges high ranks for its first holds keeps those out of the backlog of its later ones.
 
 **An attempt that we did not keep.** We also counted a node's own payments in the share that ranks its forwards. That passed the test below.
-On seeds 1101 to 1103 of the suite it added two unpaid misses and one in peacetime, and removed one prepaid miss. Those cases' means fell by at most 0.3 points.
+On seeds 1101 to 1103 of the suite it added two unpaid misses and one in peacetime. Those cases' means fell by at most 0.3 points.
 
 **Remains.** A stranger with one payment has the whole discount on the channel of a node that forwards nothing else:
 `stranger_with_one_payment_has_no_discount_on_a_customers_channel` is expected to fail. By our reading, a few dozen such identities reach the remainder of [K140](K140.md).

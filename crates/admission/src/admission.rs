@@ -13,7 +13,7 @@ use crate::{
     occupancy::Occupancy,
     refusal::Refusal,
     reputation::Reputation,
-    types::{Charge, Grant, Link, Pair, Request, Resolution, Settlement},
+    types::{Charge, Grant, Link, Pair, Receipt, Request, Resolution, Settlement, clamp_tick_ms},
     usage::Change,
     views::{self, BucketUsage, PeerReputation},
 };
@@ -136,6 +136,16 @@ impl Admission {
         if let (PolicyKind::Headroom, Some(pair)) = (self.config.policy, self.find_pair(grant)) {
             let decay = self.config.build_decay(settlement.now_ms, grant.tick_ms);
             headroom::record_settlement(&self.config, &mut self.reputation, grant, pair, settlement, decay);
+        }
+    }
+
+    /// Reports a payment to this node, so that the receivers behind it cannot lock the reputation that it has earned.
+    pub fn record_receipt(&mut self, receipt: &Receipt) {
+        if self.config.policy == PolicyKind::Headroom {
+            let account_id = self.accounts.get_account_id(receipt.channel_id);
+            let decay = self.config.build_decay(receipt.now_ms, clamp_tick_ms(receipt.tick_ms));
+            headroom::record_receipt(&mut self.reputation, account_id, receipt.amount_msat, decay);
+            self.reputation.prune_scores(decay);
         }
     }
 

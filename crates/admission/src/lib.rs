@@ -78,7 +78,7 @@ pub use config::{AdmissionConfig, BoltConfig, PolicyKind};
 pub use refusal::{Refusal, Resource, Rule};
 pub use reputation::Reputation;
 pub use signal::Headroom;
-pub use types::{Bucket, Grant, Link, PeerId, Request, Resolution, Settlement};
+pub use types::{Bucket, Grant, Link, PeerId, Receipt, Request, Resolution, Settlement};
 pub use unsettled::{UnsettledCounts, UnsettledHtlcs};
 pub use usage::Usage;
 pub use views::{BucketUsage, PeerReputation};

@@ -13,6 +13,8 @@ use crate::{
 
 /// The most accounts, and the most pairs, with a score. Beyond it the lower half is dropped.
 const MAX_SCORE_COUNT: usize = 1 << 16;
+/// Stands for the node itself, in the pairs of the payments that it receives.
+pub(crate) const OWN_ACCOUNT_ID: u64 = u64::MAX;
 
 /// The durable scores of all accounts.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -54,6 +56,10 @@ impl Reputation {
 
     pub(crate) fn get_score_mut(&mut self, account_id: u64) -> &mut ChannelScore {
         self.channels.entry(account_id).or_default()
+    }
+
+    pub(crate) fn get_pair_fees_msat(&self, pair: Pair, decay: Decay) -> f64 {
+        self.pair_fees.get(&pair).map_or(0.0, |fees| fees.get_value(decay))
     }
 
     /// Moves the `headroom` scores of `channel_id` to `account_id`. Stored formats 1 and 2 have them by channel.

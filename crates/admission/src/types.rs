@@ -124,7 +124,7 @@ impl Grant {
             outgoing_channel_id: request.outgoing.channel_id,
             amount_msat: request.amount_msat,
             fee_msat: request.compute_fee_msat(request.amount_msat) as f32,
-            tick_ms: request.tick_ms.clamp(1, u32::MAX.into()) as u32,
+            tick_ms: clamp_tick_ms(request.tick_ms),
             balance_msat: request.balance_msat as f32,
             added_at_ms: request.now_ms,
             rank_classes: RankClasses::default(),
@@ -163,4 +163,17 @@ pub struct Settlement {
     pub is_paid: bool,
     /// The incoming peer was disconnected or unresponsive at some time during the delay.
     pub was_peer_offline: bool,
+}
+
+/// A settled payment to this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub now_ms: u64,
+    pub tick_ms: u64,
+    pub channel_id: u64,
+    pub amount_msat: u64,
+}
+
+pub(crate) fn clamp_tick_ms(tick_ms: u64) -> u32 {
+    tick_ms.clamp(1, u32::MAX.into()) as u32
 }

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, mem::take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{
-    self as admission, Admission, AdmissionConfig, Grant, Headroom, Reputation, Request, Resolution, Settlement,
+    self as admission, Admission, AdmissionConfig, Grant, Headroom, Receipt, Reputation, Request, Resolution,
+    Settlement,
 };
 use sablewire_api::{ForwardError, NEW_PEER_LIMIT_PREFIX, PeerLimits};
 use sablewire_proto::{
@@ -48,6 +49,7 @@ pub(crate) enum AdmissionEvent {
     SlotFreed(Grant, Resolution),
     SettlementObserved(Grant, Settlement),
     PeerLimitsSet(NodeId, PeerLimits),
+    PaymentReceived(Receipt),
 }
 
 /// The state of other components that a decision reads.
@@ -245,6 +247,7 @@ impl AdmissionControl {
             AdmissionEvent::SettlementObserved(grant, settlement) => {
                 self.admission.record_settlement(grant, settlement)
             }
+            AdmissionEvent::PaymentReceived(receipt) => self.admission.record_receipt(receipt),
             AdmissionEvent::PeerLimitsSet(peer, limits) if *limits == PeerLimits::default() => {
                 _ = self.peer_limits.remove(peer)
             }

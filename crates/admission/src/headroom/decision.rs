@@ -9,13 +9,15 @@ use crate::{
     decay::Decay,
     occupancy::Exposure,
     refusal::{Refusal, Rule},
-    reputation::ChannelScore,
+    reputation::{ChannelScore, OWN_ACCOUNT_ID},
     signal::{Headroom, Price},
     types::{Charge, Grant, Pair, Request},
 };
 
 /// The part of a pair's reputation that follows the outgoing channel's payments from all incoming channels.
 const OUTGOING_CHANNEL_WEIGHT: f64 = 0.5;
+/// The weight of a node's own receipts against its forwards, in the reputation of an incoming channel.
+const RECEIPT_WEIGHT: f64 = 0.5;
 /// The part of a pair's reputation that the next hop may divide among its own pairs.
 const DELEGATED_SHARE: f64 = 0.8;
 /// The part of a pair's reputation that unendorsed HTLCs may lock.
@@ -40,6 +42,8 @@ struct PairRecords<'a> {
     incoming: &'a ChannelScore,
     outgoing: &'a ChannelScore,
     fees_msat: f64,
+    /// What the payments that this node received from the incoming peer have earned there.
+    receipts_msat: f64,
     exposure: Exposure,
     stall: f64,
     /// At least `stall`. It also grows with the pair's backlog, which a settled payment does not reset.
@@ -56,7 +60,8 @@ pub(crate) fn evaluate_forward(
     let (incoming, outgoing) = (context.reputation.get_score(pair.0), context.reputation.get_score(pair.1));
     let (channel, exposure) =
         (describe_channel(context, request, &outgoing, decay), context.occupancy.pairs.get_exposure(pair));
-    let fees_msat = context.reputation.pair_fees.get(&pair).map_or(0.0, |fees| fees.get_value(decay));
+    let fees_msat = context.reputation.get_pair_fees_msat(pair, decay);
+    let receipts_msat = context.reputation.get_pair_fees_msat((pair.0, OWN_ACCOUNT_ID), decay);
 
     let risk_msat = compute_risk_msat(&context.occupancy.incoming.get_exposure(pair.0), grant.fee_msat.into());
     let standing_msat = incoming.incoming_fees.get_value(decay) - incoming.incoming_penalty.get_value(decay);
@@ -75,8 +80,15 @@ pub(crate) fn evaluate_forward(
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(1.0 / sender_share);
 
-    let records =
-        PairRecords { incoming: &incoming, outgoing: &outgoing, fees_msat, exposure, stall, collateral_stall };
+    let records = PairRecords {
+        incoming: &incoming,
+        outgoing: &outgoing,
+        fees_msat,
+        receipts_msat,
+        exposure,
+        stall,
+        collateral_stall,
+    };
     let (charge, passed_price) = cover_price(context, request, &records, is_endorsed, decay)?;
     let (bucket, own_price, excess) = channel.price_forward(is_endorsed, rank, pair_usage)?;
     let headroom = Headroom::new(passed_price.max(own_price), rank);
@@ -134,9 +146,11 @@ fn cover_price(
     let outgoing_share = (outgoing_fees_msat / context.reputation.total_fees.get_value(decay).max(1.0)).min(1.0);
     let reputation_msat =
         (1.0 - OUTGOING_CHANNEL_WEIGHT) * records.fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
+    // This is at least a third of what the previous hop counts. The sum would refuse more payments in peacetime.
+    let channel_msat = revenue_msat.max(RECEIPT_WEIGHT * records.receipts_msat);
     // No pair covers more than the whole revenue, so the bound only keeps the number finite.
     let compute_collateral_msat =
-        |stall: f64| (stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * revenue_msat;
+        |stall: f64| (stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * channel_msat;
     let expiry_factor = pricing::compute_expiry_factor(request);
     // At this bound, a price that no newcomer covers exceeds every allowance, so its whole collateral is locked.
     let max_passed_stall = MAX_ALLOWANCE_STALL * if is_endorsed { expiry_factor } else { 1.0 };

@@ -4,7 +4,7 @@ use super::pricing::REFERENCE_EXPIRY_TICKS;
 use crate::{
     config::AdmissionConfig,
     decay::Decay,
-    reputation::{ChannelScore, Reputation},
+    reputation::{ChannelScore, OWN_ACCOUNT_ID, Reputation},
     types::{Charge, Grant, Pair, Resolution, Settlement},
 };
 
@@ -62,6 +62,12 @@ fn build_jam_decay(decay: Decay) -> Decay {
 pub(crate) fn record_demand(reputation: &mut Reputation, grant: &Grant, account_id: u64, decay: Decay) {
     let demand = &mut reputation.get_score_mut(account_id).traffic.demand;
     demand.record_payments(1.0, grant.amount_msat as f64, grant.balance_msat.into(), decay);
+}
+
+/// Counts a payment that the node has received from `account_id`. That peer scores it together with the forwards.
+pub(crate) fn record_receipt(reputation: &mut Reputation, account_id: u64, amount_msat: u64, decay: Decay) {
+    let value_msat = reputation.typical_amount.record_payment(amount_msat, decay) * NOMINAL_FEE_MSAT;
+    reputation.pair_fees.entry((account_id, OWN_ACCOUNT_ID)).or_default().add_value(decay, value_msat);
 }
 
 pub(crate) fn record_resolution(

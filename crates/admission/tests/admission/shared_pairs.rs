@@ -416,6 +416,37 @@ fn long_hold_of_a_forged_price_forfeits_no_more_than_its_sender_has_staked() {
     assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "K304: penalty_msat {penalty_msat}");
 }
 
+/// Returns the most that a shop forfeits for one hold of a receiver behind it, which has had one payment.
+fn measure_shop_penalty_msat() -> i64 {
+    let measure_penalty_msat = |collateral_exponent| {
+        let mut network = Network::new(3);
+        let mut shop = Admission::new(AdmissionConfig::default(), Reputation::default());
+        let receipt = Receipt { now_ms: 0, tick_ms: 1000, channel_id: 2, amount_msat: build_request().amount_msat };
+        (0..CUSTOMER_PAYMENT_COUNT).for_each(|_| shop.record_receipt(&receipt));
+        network.forwarders.push(shop);
+        let route = Route { sender_id: 100, ..network.get_customer_route() };
+        network.settle_payments(route, 1);
+        if let Ok(htlc) = network.add_htlc(route, &forge_request(3, collateral_exponent)) {
+            network.resolve_htlc(&htlc, FULL_HOLD_MS, false);
+        }
+        network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat
+    };
+    (-16..0).map(measure_penalty_msat).max().unwrap()
+}
+
+#[test]
+fn receiver_behind_a_shop_costs_it_at_most_three_times_its_stake() {
+    let penalty_msat = measure_shop_penalty_msat();
+    assert!(penalty_msat <= 3 * PAYMENT_REPUTATION_MSAT, "penalty_msat {penalty_msat}");
+}
+
+#[test]
+#[should_panic(expected = "K301:")]
+fn receiver_behind_a_shop_costs_it_at_most_its_stake() {
+    let penalty_msat = measure_shop_penalty_msat();
+    assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "K301: penalty_msat {penalty_msat}");
+}
+
 #[test]
 fn htlcs_with_only_a_liquidity_price_do_not_raise_the_slot_price() {
     let [control_code, code] = [1, LIMIT_MSAT * 55 / 100].map(|amount_msat| {

@@ -1,6 +1,6 @@
 //! The transitions of an incoming HTLC. Fulfills and failures travel upstream through it, and payment downstream.
 
-use sablewire_admission::Settlement;
+use sablewire_admission::{Receipt, Settlement};
 use sablewire_api::{ForwardError, ForwardStatus};
 use sablewire_proto::{
     Scid, Tick,
@@ -151,6 +151,9 @@ impl Switch {
                 if self.state.invoices.settle_invoice(&mut self.context, lost_period, index) =>
             {
                 self.state.accounting.book_receipt(htlc.amount);
+                let (now_ms, tick_ms) = (self.context.now().0, self.context.ticks.tick_ms);
+                let receipt = Receipt { now_ms, tick_ms, channel_id: key.scid.0, amount_msat: htlc.amount.0 };
+                self.state.admission_control.log_event(AdmissionEvent::PaymentReceived(receipt));
             }
             (Successor::Carrier, _) => {}
             (Successor::Unknown { .. }, _) => self.credit_orphan(key.scid, SettledHtlc::new(&htlc, opening)),
