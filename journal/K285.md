@@ -12,7 +12,7 @@ application would pay the other leg. The invoice becomes `cancelled` when that H
 **Tests.** `cancelled_reservation_rejects_its_payment` and `cancelled_reservation_is_not_renewed` in the simulator. Both fail without the fix. The promise check bounds
 the answer `open` as it bounded the 503.
 
-**Cost.** `cancel` can answer `open`. One stored byte has a third value.
+**Cost.** `cancel` can answer 200 with `open`, so the promise that a 200 means `cancelled` is still broken. One stored byte has a third value.
 
 **Remains.** The status waits: `reserved_invoice_is_reported_as_cancelled_at_once` is expected to fail. A hostile payer can extend that to 7,500 ticks, and can exclude
 other payers until the invoice is cancelled or expires.

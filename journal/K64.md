@@ -4,7 +4,7 @@
 
 | id | subject | what holds | change |
 | --- | --- | --- | --- |
-| C1 | One idempotency key at two processes | It can give two payments | Open: K21 |
+| C1 | One idempotency key at two processes | It can give two payments | api.md. The bug is [K21](K21.md) |
 | C2 | `pay` and `outcome_unknown` | The call returns the `pending` payment | The client's docs. `examples/pay.py` exits with 4, not as for a failure |
 | C3 | Irreversible reloads | Lower limits need a restart. Only a revocation is irreversible | Code: [K162](K162.md) |
 | C4 | Upgrading a pair | One member at a time, only within a protocol version | standby.md |
