@@ -98,10 +98,11 @@ struct State {
     updates: BTreeSet<StandbyRecord>,
     machines: [Machine; 2],
     connections: BTreeMap<SessionId, Connection>,
-    /// Omits the records of a primary that lost its disk while no standby was in sync.
     confirmed_ids: BTreeSet<u8>,
     has_split_brain: bool,
     has_standby_lost_disk: bool,
+    /// The primary has lost its disk while `synced_session` was `None`, or an update to `None` was pending.
+    has_unsynced_primary_lost_disk: bool,
     budget: Budget,
 }
 
@@ -260,7 +261,7 @@ impl StandbyModel {
                 connection.acknowledged_sequence = Some(connection.sent_log.len() as u64);
             }
             (Step::JudgeAcquisition, Process::Candidate { claim, grant: grant @ None }) => {
-                if !self.is_granted(record, index, *claim, disk) {
+                if !self.is_granted(record, *claim, disk) {
                     disk.was_refused = true;
                     *process = start_process(index, disk);
                     return Some(());
@@ -296,7 +297,7 @@ impl StandbyModel {
                 if index != state.get_primary_index() {
                     state.has_standby_lost_disk = true;
                 } else if state.updates.iter().chain([&state.record]).any(|record| record.synced_session.is_none()) {
-                    state.confirmed_ids.clear();
+                    state.has_unsynced_primary_lost_disk = true;
                 }
             }
             _ => return None,
@@ -304,14 +305,14 @@ impl StandbyModel {
         Some(())
     }
 
-    fn is_granted(&self, record: &StandbyRecord, index: usize, claim: DiskClaim, disk: &Disk) -> bool {
+    fn is_granted(&self, record: &StandbyRecord, claim: DiskClaim, disk: &Disk) -> bool {
         let is_rule_removed = match claim {
             DiskClaim::Takeover(_) => self.has_mutation(Mutation::TakeOverWithoutFlag),
             DiskClaim::Stale => self.has_mutation(Mutation::GrantToStaleDisk),
             DiskClaim::Current | DiskClaim::Forced => self.has_mutation(Mutation::GrantToFormerPrimary),
         };
         let has_newest_grant = disk.incarnation == record.incarnation;
-        is_rule_removed || record.judge_claim(&create_member(index).address, claim, has_newest_grant).is_some()
+        is_rule_removed || record.judge_claim(claim, has_newest_grant).is_some()
     }
 
     /// Sends the primaries' requests, and confirms all that they may.
@@ -375,6 +376,7 @@ impl Model for StandbyModel {
             confirmed_ids: BTreeSet::new(),
             has_split_brain: false,
             has_standby_lost_disk: false,
+            has_unsynced_primary_lost_disk: false,
             budget: self.budget,
         }]
     }
@@ -453,16 +455,18 @@ impl Model for StandbyModel {
         }
         if self.mutation.is_none() {
             properties.push(Property::always("a member can get the node", |model: &Self, state: &State| {
-                state.machines.iter().enumerate().any(|(index, Machine { disk, process, .. })| {
+                // No disk provably has every confirmed record, so the pair waits for `DiskClaim::Forced`.
+                if state.has_unsynced_primary_lost_disk && state.record.synced_session.is_none() {
+                    return true;
+                }
+                state.machines.iter().any(|Machine { disk, process, .. }| {
                     let Process::Standby(follower) = process else { return true };
                     // A standby with a withdrawal claims the node after its own update.
                     let record = match follower.build_withdrawal_request(&state.record, 0) {
                         Some(StandbyRequest::Update(update)) if state.record.accepts_update(&update) => update,
                         _ => state.record.clone(),
                     };
-                    follower
-                        .handle_record(&record, 0)
-                        .is_some_and(|claim| model.is_granted(&record, index, claim, disk))
+                    follower.handle_record(&record, 0).is_some_and(|claim| model.is_granted(&record, claim, disk))
                 })
             }));
         }

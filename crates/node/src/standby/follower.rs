@@ -26,7 +26,7 @@ use super::{
     Pair,
     checkpoint_sender::list_mirrored_files,
     ledger::{RecordClient, RecordEvent},
-    membership::{Membership, read_proven_incarnation, write_proven_incarnation},
+    membership::{Membership, read_proven_incarnation, take_refused_version, write_proven_incarnation},
     messages::{
         Hello, MIRRORED_DIRECTORIES, PrimaryMessage, SessionStart, SettingsMessage, StandbyMessage, create_transport,
     },
@@ -61,6 +61,8 @@ struct Standby<'a> {
     start_time: Instant,
     /// Of the last grant to a joining member's directory, if that has provably lost no write.
     disk_incarnation: Option<u64>,
+    /// The version of the record at which the ledger refused the previous process.
+    refused_version: Option<u64>,
 }
 
 /// Returns the claim with which to start the node, or `None` after a stop request. The sockets and the WAL are then closed.
@@ -92,6 +94,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     reloader.tokens.issue_tokens(config.api.token_generation, has_all_revocations(&wal.witness))?;
     reloader.follow_settings(None)?;
     let disk_incarnation = read_proven_incarnation(&config.data_directory);
+    let refused_version = take_refused_version(&config.data_directory);
     // No request passes `Pair::admit_request`, so none needs a driver.
     let driver = DriverHandle { calls: mpsc::channel(1).0 };
     let api = Arc::new(Api::new(
@@ -119,6 +122,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         was_directory_empty,
         start_time: Instant::now(),
         disk_incarnation,
+        refused_version,
     };
 
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
@@ -266,8 +270,8 @@ impl Standby<'_> {
             self.pair.end_membership().context("cannot remove the membership file")?;
             return Ok(claim.or(Some(DiskClaim::Current)));
         }
-        // The ledger would accept this disk at the primary's address, although only the other member has records.
-        if membership.is_joining() {
+        // The ledger would refuse this disk, and each refusal restarts the process.
+        if membership.is_joining() || self.refused_version == Some(record.version) {
             return Ok(None);
         }
         Ok(claim.filter(|claim| !(membership.was_refused && matches!(claim, DiskClaim::Takeover(_)))))

@@ -19,6 +19,7 @@ use crate::{
 
 const FILE_NAME: &str = "membership";
 const INCARNATION_FILE_NAME: &str = "proven-incarnation";
+const REFUSAL_FILE_NAME: &str = "refused-version";
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
@@ -102,6 +103,21 @@ pub fn write_proven_incarnation(data_directory: &Path, incarnation: Option<u64>)
     let path = data_directory.join(INCARNATION_FILE_NAME);
     files::replace_private_file(&path, &encode_frame(&incarnation))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Tells the next process the `version` of the ledger's record at which the ledger has refused this directory.
+pub fn write_refused_version(data_directory: &Path, version: u64) -> anyhow::Result<()> {
+    let path = data_directory.join(REFUSAL_FILE_NAME);
+    files::replace_private_file(&path, &encode_frame(&version))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Removes the file, so that a later start asks the ledger again.
+pub fn take_refused_version(data_directory: &Path) -> Option<u64> {
+    let path = data_directory.join(REFUSAL_FILE_NAME);
+    let version = read_frame(&mut File::open(&path).ok()?).ok();
+    _ = fs::remove_file(path);
+    version
 }
 
 pub fn read_proven_incarnation(data_directory: &Path) -> Option<u64> {

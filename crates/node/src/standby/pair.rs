@@ -88,6 +88,8 @@ pub struct Pair {
     pub(super) may_be_rolled_back: AtomicBool,
     /// Another process at this member's address has kept the node.
     pub(super) is_second_copy: AtomicBool,
+    /// This process asks for the node with [`DiskClaim::Takeover`].
+    pub(super) is_takeover: AtomicBool,
     /// Set while the ledger's record has two other members, and this process has had neither a grant nor a contest.
     pub(super) reservation: Mutex<Option<ReservedForPair>>,
     pub(super) is_storage_stalled: AtomicBool,
@@ -140,6 +142,7 @@ impl Pair {
             is_member: is_member.into(),
             may_be_rolled_back: false.into(),
             is_second_copy: false.into(),
+            is_takeover: false.into(),
             reservation: Mutex::default(),
             is_storage_stalled: false.into(),
             may_replace_lost_disk: false.into(),
@@ -159,6 +162,7 @@ impl Pair {
             return Ok(Some(if self.get_membership().is_forced { DiskClaim::Forced } else { DiskClaim::Current }));
         }
         let claim = follow_primary(self, reloader, time)?;
+        self.is_takeover.store(matches!(claim, Some(DiskClaim::Takeover(_))), Relaxed);
         self.is_standby_host_down.store(false, Relaxed);
         let state = if self.is_member() { StandbyState::Disconnected } else { StandbyState::Absent };
         self.update_status(|status| (status.role, status.state) = (MemberRole::Candidate, state));

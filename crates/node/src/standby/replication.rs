@@ -8,6 +8,7 @@ use sablewire_switch::{Sequence, Switch};
 
 use super::{
     Pair,
+    membership::write_refused_version,
     pair::ReservedForPair,
     primary::{Command, PrimaryHandle},
     storage_probe::StorageProbe,
@@ -28,6 +29,8 @@ pub struct Replication {
     is_contested: bool,
     /// The ledger's record names another address as the primary.
     is_partner_primary: bool,
+    /// Of the last record from the ledger.
+    record_version: u64,
 }
 
 impl Replication {
@@ -42,6 +45,7 @@ impl Replication {
             error,
             is_contested: false,
             is_partner_primary: false,
+            record_version: 0,
         }
     }
 
@@ -105,6 +109,11 @@ impl Replication {
                 }
                 self.pair.is_second_copy.store(has_other_owner && !self.is_partner_primary, Relaxed);
                 self.pair.reservation.lock().unwrap().take_if(|_| has_other_owner);
+                // After a refused takeover, `DiskClaim::Current` can still succeed.
+                if !has_other_owner && !self.is_partner_primary && !self.pair.is_takeover.load(Relaxed) {
+                    let result = write_refused_version(&self.pair.get_config().data_directory, self.record_version);
+                    self.error = self.error.take().or(result.err());
+                }
                 // The connections stay open until the peers have heard of the new primary.
                 return !self.primary.as_ref().is_some_and(|primary| primary.is_handing_over());
             }
@@ -116,6 +125,7 @@ impl Replication {
 
     fn handle_standby_event(&mut self, event: &StandbyEvent, switch: &Switch) -> anyhow::Result<()> {
         if let StandbyEvent::Record(record) = event {
+            self.record_version = record.version;
             self.is_partner_primary = record.primary.address != self.pair.member.address;
             let standby = record.standby.as_ref().filter(|_| record.find_partner(&self.pair.member.address).is_none());
             *self.pair.reservation.lock().unwrap() =

@@ -92,7 +92,7 @@ impl LedgerState {
                 let has_ended = predecessor.is_some_and(|(_, has_ended)| *has_ended)
                     || acquisition.ended_instance_id == Some(previous.instance_id);
                 let record = self.get_standby_record(&node_id);
-                let Some(succession) = record.judge_claim(&acquisition.address, claim, predecessor.is_some()) else {
+                let Some(succession) = record.judge_claim(claim, predecessor.is_some()) else {
                     return Verdict::Refuse;
                 };
                 let (incarnation, is_takeover) = (previous.incarnation + 1, succession == Succession::Takeover);

@@ -103,18 +103,16 @@ impl StandbyRecord {
             && (update.standby.is_some() || update.synced_session.is_none())
     }
 
-    /// Returns `None` if the other member may have confirmed records that the process at `address` lacks.
+    /// Returns `None` if the other member may have confirmed records that the process with `claim` lacks.
     /// `has_newest_grant` says whether its disk lists the process of the newest grant.
-    pub fn judge_claim(&self, address: &str, claim: DiskClaim, has_newest_grant: bool) -> Option<Succession> {
+    pub fn judge_claim(&self, claim: DiskClaim, has_newest_grant: bool) -> Option<Succession> {
         let is_allowed = match claim {
             DiskClaim::Takeover(session) => {
                 return (self.synced_session == Some(session)).then_some(Succession::Takeover);
             }
             DiskClaim::Forced => true,
             DiskClaim::Current if has_newest_grant => true,
-            DiskClaim::Current | DiskClaim::Stale => {
-                self.standby.is_none() || (self.synced_session.is_none() && self.primary.address == address)
-            }
+            DiskClaim::Current | DiskClaim::Stale => self.standby.is_none(),
         };
         is_allowed.then_some(Succession::Ordinary)
     }

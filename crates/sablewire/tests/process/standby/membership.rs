@@ -7,7 +7,7 @@ use crate::{network::*, ownership::ledger_control::*, testbed::*};
 
 /// Fails if `member` asks for the node after it has read the ledger's record.
 #[track_caller]
-fn assert_remains_standby(member: &Node) {
+pub(super) fn assert_remains_standby(member: &Node) {
     let has_record = |status: &serde_json::Value| status["incarnation"].as_u64() > Some(0);
     let status = wait_for_value("the member has read the record", || member.get_standby_status(), has_record);
     for _ in 0..10 {
@@ -225,7 +225,26 @@ fn empty_replacement_with_the_standby_option_does_not_take_a_stopped_pair() {
 
 /// K307.
 #[test]
-#[should_panic(expected = "the empty member has taken the node")]
 fn empty_primary_does_not_take_a_stopped_pair() {
     assert_empty_primary_waits(&["node"]);
+}
+
+/// K307.
+#[test]
+fn restored_primary_of_a_stopped_pair_serves_only_after_a_promotion() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    let node = &mut chain.primary;
+    node.create_backup();
+    node.create_invoice();
+    chain.standby.stop_process();
+    node.wait_for_role("primary", "disconnected");
+    node.restore_backup();
+    node.spawn_process(&["node"]);
+    let is_decided = |status: &serde_json::Value| status["role"] == "primary" || status["role"] == "standby";
+    assert_eq!(wait_for_value("the ledger answers", || node.get_standby_status(), is_decided)["role"], "standby");
+    assert_remains_standby(node);
+    node.stop_process();
+    node.run_command(&["standby", "promote", "--accept-data-loss"]);
+    node.restart();
+    node.wait_for_channels(2);
 }

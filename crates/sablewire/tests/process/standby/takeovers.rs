@@ -129,6 +129,7 @@ fn standby_keeps_its_data_when_the_primary_has_lost_its_own() {
     chain.primary.wait_for_role("primary", "disconnected");
     chain.primary.delete_data();
     chain.standby.resume_process();
+    chain.primary.run_command(&["standby", "promote", "--accept-data-loss"]);
     chain.primary.spawn_process(&["node"]);
     chain.wait_until_in_sync();
     let mut paths = fs::read_dir(&chain.standby.config.data_directory).unwrap().map(|entry| entry.unwrap().path());

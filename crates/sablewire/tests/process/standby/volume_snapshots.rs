@@ -7,7 +7,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::support::PairedChain;
+use super::{membership::assert_remains_standby, support::PairedChain};
 use crate::{network::*, testbed::*};
 
 const HEARTBEAT_INTERVAL_MS: i64 = 100;
@@ -49,6 +49,16 @@ fn wait_for_exchange(node: &Node, payee: &Node) {
 
 #[test]
 fn rolled_back_primary_does_not_serve_after_both_members_have_rebooted() {
+    assert_rolled_back_primary_waits(true);
+}
+
+/// K307.
+#[test]
+fn rolled_back_primary_does_not_take_a_stopped_pair() {
+    assert_rolled_back_primary_waits(false);
+}
+
+fn assert_rolled_back_primary_waits(is_standby_in_sync: bool) {
     let mut chain = PairedChain::create(|node| {
         node.set_config_value("standby.failure_timeout_ms", 10_000);
         node.set_config_value("switch.heartbeat_interval_ms", HEARTBEAT_INTERVAL_MS);
@@ -59,8 +69,13 @@ fn rolled_back_primary_does_not_serve_after_both_members_have_rebooted() {
     let invoice = alice.create_invoice();
     assert_status(&primary.pay_invoice(&invoice), "settled");
     wait_for_exchange(primary, alice);
-    primary.pause_process();
-    standby.kill_process();
+    if is_standby_in_sync {
+        primary.pause_process();
+        standby.kill_process();
+    } else {
+        standby.stop_process();
+        primary.wait_for_role("primary", "disconnected");
+    }
     primary.kill_process();
     snapshot.restore_files();
 
@@ -70,6 +85,7 @@ fn rolled_back_primary_does_not_serve_after_both_members_have_rebooted() {
     let is_decided = |status: &serde_json::Value| status["role"] == "primary" || status["role"] == "standby";
     assert_eq!(wait_for_value("the ledger answers", || primary.get_standby_status(), is_decided)["role"], "standby");
     assert!(primary.process.as_ref().unwrap().read_log().contains("data_directory lacks a write"));
+    assert_remains_standby(primary);
     standby.run_command(&["standby", "promote", "--accept-data-loss"]);
     standby.restart_without_witness();
     standby.wait_for_role("primary", "in_sync");
