@@ -159,10 +159,7 @@ async fn assert_channels(admin: &AdminClient, channel_count: u64) {
 
 /// Waits for enough blocks that the WAL is compacted and the log is purged. Returns the last observed tick.
 async fn wait_for_compaction(admin: &AdminClient) -> Tick {
-    let start_tick = admin.get_status().await.unwrap().tick;
-    // The rate of blocks depends on the machine, so the timeout applies to each hundred.
-    for block_count in (100..=1000).step_by(100) {
-        wait_until(async || admin.get_status().await.unwrap().tick > start_tick.saturating_add(block_count)).await;
-    }
+    let target = admin.get_status().await.unwrap().tick.saturating_add(1000);
+    wait_until(async || admin.get_status().await.unwrap().tick > target).await;
     admin.get_status().await.unwrap().tick
 }
