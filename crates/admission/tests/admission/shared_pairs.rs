@@ -327,6 +327,47 @@ fn htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid(
     }
 }
 
+/// Checks what an honest peer forfeits for HTLCs that reach the last forwarder unendorsed, and end after `hold_ms`.
+fn assert_unendorsed_penalty_bound(hold_ms: u64) {
+    for is_fulfilled in [false, true] {
+        let mut network = Network::new(4);
+        let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+        let mut payment_count = 20;
+        network.settle_payments(route, payment_count);
+        for _ in 0..50 {
+            let Ok(mut htlc) =
+                network.add_htlc(Route { last_index: 1, receiver_id: 2, ..route }, &forge_request(3, -6))
+            else {
+                break;
+            };
+            let request = Request { is_endorsed: false, headroom: htlc[1].1.headroom, ..build_request() };
+            let Ok(last_hop) = network.add_htlc(Route { first_index: 2, sender_id: 2, ..route }, &request) else {
+                break;
+            };
+            htlc.extend(last_hop);
+            network.resolve_htlc(&htlc, hold_ms, is_fulfilled);
+            payment_count += usize::from(is_fulfilled);
+        }
+        let penalty_msat = network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat;
+        let max_penalty_msat = payment_count as i64 * PAYMENT_REPUTATION_MSAT;
+        assert!(
+            (1..=max_penalty_msat).contains(&penalty_msat),
+            "K265: hold_ms {hold_ms}, is_fulfilled {is_fulfilled}, penalty_msat {penalty_msat}"
+        );
+    }
+}
+
+#[test]
+fn short_holds_that_arrive_unendorsed_forfeit_no_more_than_the_attacker_has_paid() {
+    assert_unendorsed_penalty_bound(5000);
+}
+
+#[test]
+#[should_panic(expected = "K265:")]
+fn long_holds_that_arrive_unendorsed_forfeit_no_more_than_the_attacker_has_paid() {
+    assert_unendorsed_penalty_bound(FULL_HOLD_MS);
+}
+
 #[test]
 fn large_holds_do_not_use_up_the_standing_of_a_forwarder() {
     let mut network = Network::new(3);
