@@ -10,7 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     ClientError, Download, EventStream, Pipeline,
     connection::{ConnectionPool, load_tls_connector},
-    failover::MemberPools,
+    failover::{FAILOVER_TIMEOUT, MemberPools},
     pinning::load_pinned_connector,
 };
 use sablewire_api::*;
@@ -28,7 +28,7 @@ type Result<T> = std::result::Result<T, ClientError>;
 pub struct Client {
     /// Of the address that the client was created with.
     pool: Arc<ConnectionPool>,
-    members: Arc<MemberPools>,
+    pub(crate) members: Arc<MemberPools>,
 }
 
 impl Client {
@@ -230,7 +230,13 @@ impl Client {
 
     /// Returns the status of the former primary, once the standby has the node.
     pub async fn switch_over(&self) -> Result<StandbyStatus> {
-        self.post("/v1/standby/switchover", &serde_json::Map::new()).await
+        self.members.find_responsive_member().await?;
+        let request = |pool: Arc<ConnectionPool>| async move {
+            let body = OutgoingBody::Complete(Some(encode_line(&serde_json::Map::new())));
+            pool.request_json(Method::POST, "/v1/standby/switchover", body).await
+        };
+        // The requested takeover precedes the response.
+        self.members.send_request_with_grace(false, FAILOVER_TIMEOUT, request).await
     }
 
     /// Removes a standby that has been stopped.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{ClientError, connection::ConnectionPool};
 
 /// How long after the loss of a primary a request looks for the next one.
-const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a primary keeps a request for this long. Another member refuses it earlier.
 const MIN_ACCEPTED_DURATION: Duration = Duration::from_secs(1);
 /// Ends a request that a primary keeps accepting and failing.
@@ -66,16 +66,31 @@ impl MemberPools {
         is_idempotent: bool,
         request: impl Fn(Arc<ConnectionPool>) -> F,
     ) -> Result<T, ClientError> {
+        self.send_request_with_grace(is_idempotent, Duration::ZERO, request).await
+    }
+
+    /// Like [`Self::send_request`], but a superseded member can still answer during `takeover_grace`.
+    pub async fn send_request_with_grace<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        is_idempotent: bool,
+        takeover_grace: Duration,
+        request: impl Fn(Arc<ConnectionPool>) -> F,
+    ) -> Result<T, ClientError> {
         let (mut deadline, mut interruption, mut failover_count) = (None, None, 0);
         loop {
             let (pool, started_at) = (self.get_primary(), Instant::now());
+            let takeover = async {
+                let error = self.wait_for_takeover(&pool).await;
+                sleep(takeover_grace).await;
+                error
+            };
             let error = tokio::select! {
                 biased;
                 result = request(Arc::clone(&pool)) => match result {
                     Ok(value) => return Ok(value),
                     Err(error) => error,
                 },
-                error = self.wait_for_takeover(&pool) => error,
+                error = takeover => error,
             };
             let is_repeatable = match &error {
                 ClientError::NotConnected { .. } | ClientError::Api(ApiError { code: ErrorCode::NotPrimary, .. }) => {
@@ -217,6 +232,28 @@ mod tests {
         assert!(matches!(get_status(Arc::clone(&pool)).await, Err(ClientError::Api(_))));
         let status = timeout(TIMEOUT, MemberPools::new(pool, true).send_request(true, get_status)).await;
         assert_eq!(status.unwrap().unwrap().role, MemberRole::Primary);
+    }
+
+    #[tokio::test]
+    async fn switchover_waits_for_its_response_after_the_takeover() {
+        let [member, partner] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, partner_address] = [&member, &partner].map(|listener| listener.local_addr().unwrap());
+        let build_response = |role, incarnation| {
+            (200, serde_json::to_string(&StandbyStatus { role, incarnation, ..StandbyStatus::default() }).unwrap(), 0)
+        };
+        let client = Client::new(address, "");
+        let observer = client.clone();
+        let late_response = std::iter::once_with(move || {
+            while observer.members.get_primary().address != partner_address.to_string() {
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+            build_response(MemberRole::Standby, 2)
+        });
+        let responses = std::iter::once(build_response(MemberRole::Primary, 1)).chain(late_response);
+        serve_member(member, (partner_address, 1), responses);
+        serve_member(partner, (address, 2), std::iter::repeat(build_response(MemberRole::Primary, 2)));
+        client.get_standby_status().await.unwrap();
+        assert_eq!(timeout(TIMEOUT, client.switch_over()).await.unwrap().unwrap().incarnation, 2);
     }
 
     #[tokio::test]
