@@ -26,6 +26,17 @@ pub struct DiskTokenPair {
     pub newest: DiskToken,
 }
 
+impl DiskToken {
+    /// Stores the creating process's `incarnation` in the low 16 bits of the nonce.
+    pub fn new(counter: u64, incarnation: u64, random_bits: u64) -> Self {
+        Self { counter, nonce: (random_bits << u16::BITS) | u64::from(incarnation as u16) }
+    }
+
+    pub(super) fn matches_incarnation(&self, incarnation: u64) -> bool {
+        self.nonce as u16 == incarnation as u16
+    }
+}
+
 impl DiskTokenPair {
     /// Returns false if the ledger's `stored_token` proves that the disk lacks a durable write. A token from before
     /// `previous` only shows that the ledger has lost blocks.

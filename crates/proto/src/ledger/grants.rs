@@ -73,10 +73,14 @@ impl LedgerState {
         let [shown, stored] =
             [acquisition.newest_grant.as_ref(), self.get_grant(&node_id)].map(|grant| Some(grant?.body));
         let instance_id = acquisition.instance_id;
-        let has_token = acquisition.disk_tokens.matches_token(self.get_disk_token(&node_id));
+        let token = self.get_disk_token(&node_id);
+        let has_token = acquisition.disk_tokens.matches_token(token);
+        // A process adopts a predecessor's token only when it receives its grant.
+        let must_have_token =
+            |grant: NodeGrant| acquisition.was_granted || token.matches_incarnation(grant.incarnation);
         // Of equal elements, `max_by_key` returns the last.
         match shown.into_iter().chain(stored).max_by_key(|grant| grant.incarnation) {
-            Some(grant) if grant.instance_id == instance_id && !has_token => Verdict::Restart,
+            Some(grant) if grant.instance_id == instance_id && !has_token && must_have_token(grant) => Verdict::Restart,
             Some(grant) if grant.instance_id == instance_id && stored == Some(grant) => Verdict::Resume,
             Some(grant) if grant.instance_id == instance_id => Verdict::Issue { grant, must_await_lease: false },
             _ if acquisition.was_granted => Verdict::Refuse,

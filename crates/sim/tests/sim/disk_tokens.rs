@@ -168,6 +168,28 @@ fn restored_disk_is_not_stale_again_after_a_restart_without_the_ledger() {
 }
 
 #[test]
+fn restored_node_keeps_its_invoices_if_its_first_grant_is_lost() {
+    let mut world = start_network(&[[A, B]], |_| {});
+    world.back_up_disk(B);
+    create_invoice(&mut world, B, build_request(Settle, 0));
+    world.run_for(2 * EXCHANGE_TIMEOUT_MS);
+    let events = capture_messages(&mut world, |envelope| matches!(envelope.payload, Payload::Event(_)));
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(10);
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let node_id = world.plan.node_ids[B as usize];
+    wait_until(&mut world, |world| world.get_ledger_state().get_grant(&node_id).unwrap().body.incarnation == 2);
+    world.run_for(100);
+    assert!(!events.borrow().is_empty() && world.find_switch(B).unwrap().get_grant().is_none());
+    world.alerts.clear();
+    world.inject_fault(LEDGER, Kill, 0);
+    world.set_interceptor(|_, _| true);
+    wait_until(&mut world, |world| is_synced(world, B));
+    assert_eq!(world.find_switch(B).unwrap().get_grant().unwrap().body.incarnation, 2);
+    assert_disk_is_current(&mut world, &invoice);
+}
+
+#[test]
 fn node_exchanges_once_per_heartbeat_and_not_while_it_is_idle() {
     let mut world = start_line();
     let initial_counter = get_stored_counter(&world, B);

@@ -10,6 +10,8 @@ use crate::{context::Context, outbox::Output};
 #[derive(Default)]
 pub(crate) struct DiskTokenExchange {
     pair: DiskTokenPair,
+    /// The incarnation of this process, from its grant on.
+    incarnation: u64,
     is_changed: bool,
     /// A heartbeat has shown `pair.newest`.
     is_confirmed: bool,
@@ -29,7 +31,8 @@ impl DiskTokenExchange {
     }
 
     /// Adopts `missing_token`, and returns whether there was one. The same record must then mark the disk as stale.
-    pub fn handle_grant(&mut self) -> bool {
+    pub fn handle_grant(&mut self, incarnation: u64) -> bool {
+        self.incarnation = incarnation;
         // Two clones evict each other's connection, so this separates them even if both are idle.
         self.is_outdated = true;
         let Some(token) = self.missing_token.take() else { return false };
@@ -51,7 +54,7 @@ impl DiskTokenExchange {
     pub fn replace_token(&mut self, context: &mut Context) {
         if take(&mut self.is_confirmed) {
             let previous = self.pair.newest;
-            let newest = DiskToken { counter: previous.counter.saturating_add(1), nonce: context.rng.random() };
+            let newest = DiskToken::new(previous.counter.saturating_add(1), self.incarnation, context.rng.random());
             (self.pair, self.is_changed, self.is_outdated) = (DiskTokenPair { previous, newest }, true, false);
             self.send_pair(context);
         } else {

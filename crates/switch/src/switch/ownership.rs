@@ -94,7 +94,7 @@ impl Switch {
                     self.start_takeover_grace();
                 }
                 // The first process after a known loss expects to lack the token of its lost period.
-                let has_missed_write = self.state.ownership.disk_tokens.handle_grant()
+                let has_missed_write = self.state.ownership.disk_tokens.handle_grant(grant.body.incarnation)
                     && grant.body.incarnation > self.state.recovery.get_first_new_incarnation();
                 let has_missed_grant = self.state.ownership.record_grant(grant);
                 if has_missed_grant || has_missed_write {

@@ -7,7 +7,7 @@ const OTHER: ConnectionId = ConnectionId(11);
 const SESSION: SessionId = SessionId { incarnation: 1, index: 1 };
 
 fn create_token(counter: u64) -> DiskToken {
-    DiskToken { counter, nonce: counter }
+    DiskToken::new(counter, 1, counter)
 }
 
 fn create_pair(newest_counter: u64) -> DiskTokenPair {
