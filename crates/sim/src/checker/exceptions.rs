@@ -57,13 +57,20 @@ impl Checker {
     /// Returns whether the receiver of the unpaid last `hop` can lack the notice that nobody will pay it.
     pub(super) fn may_lack_notice(&self, world: &World, hop: Hop) -> bool {
         let route = self.list_route(hop);
+        let may_lack_record = |node: NodeIndex, htlc: &HtlcRecord| {
+            let record = &self.nodes[node as usize];
+            self.has_lost_writes(node, htlc.added_at_ms..=u64::MAX)
+                || record.stale_start_ms.max(record.unrecovered_start_ms) >= Some(htlc.added_at_ms)
+        };
         let (direction, first) = route[0];
-        let sender = &self.nodes[direction.payer as usize];
-        let has_sender_lost_record = self.has_lost_writes(direction.payer, first.added_at_ms..=u64::MAX)
-            || sender.stale_start_ms.max(sender.unrecovered_start_ms) >= Some(first.added_at_ms);
         let status = world.get_ledger_state().get_channel(direction.scid).map(|channel| channel.status);
-        (has_sender_lost_record && matches!(status, Some(ChannelStatus::Closed { .. })))
-            || route.iter().any(|hop| !self.is_hop_reliable(*hop) || (hop.1.is_paid && self.has_lost_data(hop.0.payee)))
+        (may_lack_record(direction.payer, first) && matches!(status, Some(ChannelStatus::Closed { .. })))
+            || route.iter().any(|&hop @ (direction, record)| {
+                !self.is_hop_reliable(hop)
+                    || (record.is_paid
+                        && self.has_lost_data(direction.payee)
+                        && may_lack_record(direction.payee, record))
+            })
     }
 
     /// Returns whether `node` handled the invoice of `payment_hash` both before a rollback and before anything showed it.

@@ -156,7 +156,8 @@ impl Checker {
             let unpaid = direction.htlcs.iter().filter(|record| {
                 let is_removed =
                     record.removal_sequence.is_some_and(|sequence| sequence <= direction.received_sequence);
-                !(record.is_paid || (is_removed && !record.is_detached))
+                let is_voided = record.is_released && !self.has_lost_data(direction.payer);
+                !(record.is_paid || is_voided || (is_removed && !record.is_detached))
             });
             let owed: Msat =
                 unpaid.filter(|record| record.is_registered_in_time(world)).map(|record| record.htlc.amount).sum();
