@@ -38,6 +38,10 @@ def is_cancellation_delayed(response: Response) -> bool:
     return response.status == 200 and response.body["status"] == "open"
 
 
+def is_cancellation_answered(response: Response) -> bool:
+    return 0 < response.status < 500 and not is_cancellation_delayed(response)
+
+
 @dataclass(frozen=True)
 class Payment:
     client: Client
@@ -76,7 +80,11 @@ class Payment:
         self.client.retry_request(self.receiver, f"{self.invoice_path}/settle", {})
 
     def cancel_invoice(self) -> None:
-        self.client.retry_request(self.receiver, f"{self.invoice_path}/cancel", {})
+        client, path = self.client, f"{self.invoice_path}/cancel"
+        client.wait_until(
+            lambda: is_cancellation_answered(client.send_request(self.receiver, path, {})),
+            f"a response to {path} from {self.receiver} with a status other than open",
+        )
 
     def cancel_reserved_invoice(self) -> None:
         """Repeat `cancel`. Its timeout starts once the invoice is not reserved, or the reservation must have ended."""
@@ -86,7 +94,7 @@ class Payment:
         while is_cancellation_delayed(response) and client.ledger_tick < end_tick:
             client.wait_for_tick(client.ledger_tick + 1)
             response = client.send_request(self.receiver, path, {})
-        if not 0 < response.status < 500:
+        if not is_cancellation_answered(response):
             self.cancel_invoice()
 
     def expect_status(self, status: str) -> None:
