@@ -24,7 +24,7 @@ did so for a restored receiver, in seed 450. Such a hold now becomes `outcome_un
 
 **Tests.** `cancellations` in the simulator. `registration_that_charges_the_sender_of_a_cancelled_hold_settles_its_invoice` and
 `forwarder_keeps_no_cancelled_payment_that_another_invoice_with_its_hash_has_charged` fail without the fix. The campaign and the promise check wait for the new timeouts before they judge an
-`accepted` invoice, and two directed tests have longer outages, to reach `cancelled`.
+unfulfilled hold after a fault or a close, and two directed tests have longer outages, to reach `cancelled`.
 
 **Cost.** Such a cancellation needs the ledger, and a notice and a heartbeat for each hop. If a node on the route is away or has lost data, it comes up to 512 ticks after the first hop's expiry.
 A hostile payer can make a forwarder keep the record of a failed plain lock, as it could that of a fulfilled HTLC.

@@ -31,6 +31,8 @@ class Client:
         self.payment_requests: dict[str, JsonObject] = {}  # By idempotency key.
         self.closed_channels: set[frozenset[str]] = set()  # Includes those that are still closing.
         self.departed_nodes: set[str] = set()  # They never start again.
+        # By machine, the payment hashes whose `settle` it has acknowledged since its last loss of a disk.
+        self.fulfilled_hashes: dict[str, set[str]] = {}
         self.is_stopping = threading.Event()
         self.samplers: list[threading.Thread] = []  # They end once `is_stopping` is set.
         self._tokens: dict[str, str] = {}
@@ -75,6 +77,8 @@ class Client:
             response = Response(0, repr(error))
         finally:
             connection.close()
+        if response.status == 200 and path.endswith("/settle"):
+            self.fulfilled_hashes.setdefault(machine.name, set()).add(response.body["payment_hash"])
         self.recorder.write_entry(
             "request",
             start_time=start_time,

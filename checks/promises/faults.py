@@ -111,6 +111,8 @@ def start_fault(client: Client, fault: Fault) -> None:
         data_directory = network.get_directory(fault.daemon) / "data"
         if fault.action != "kill":
             shutil.rmtree(data_directory)
+            if machine := network.machines.get(fault.daemon):
+                client.fulfilled_hashes.pop(machine.name, None)
         if fault.action == "stale_disk":
             shutil.copytree(data_directory.with_name("stale-data"), data_directory)
         if fault.action == "restored_disk":

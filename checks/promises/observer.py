@@ -75,10 +75,18 @@ def are_invoices_resolved(client: Client) -> bool:
 
 
 def wait_for_reservations(client: Client, stall_ticks: int = 0) -> None:
-    """Wait until no accepted invoice with a plain lock is within its reservation and `stall_ticks`."""
+    """Wait until no unfulfilled hold with a plain lock is within its reservation and `stall_ticks`.
+
+    Only a closed channel, or a fault since the last checkpoint, can make a cancellation wait for those.
+    """
+    entry_times = client.recorder.last_entry_times
+    has_fault = any(entry_times.get(kind, 0) > entry_times.get("checkpoint", 0) for kind in ("fault", "cut"))
+    if not (has_fault or client.closed_channels):
+        return
     delay_ticks = ROUTE_DELTA_TICKS + MAX_RESERVATION_MARGIN_TICKS + stall_ticks
     while any(
         (invoice["status"], invoice["lock_kind"]) == ("accepted", "plain")
+        and invoice["payment_hash"] not in client.fulfilled_hashes.get(client.network.machines[node].name, ())
         and client.ledger_tick < invoice["htlc_expiry_tick"] + delay_ticks
         for node in client.get_remaining_nodes()
         for invoice in client.fetch_list(node, "invoices")

@@ -12,6 +12,7 @@ JsonObject = dict[str, Any]
 
 class Recorder:
     def __init__(self, file: TextIO) -> None:
+        self.last_entry_times: dict[str, float] = {}  # By kind.
         self._file = file
         self._lock = threading.Lock()
         self._start_time = time.monotonic()
@@ -22,7 +23,8 @@ class Recorder:
 
     def write_entry(self, kind: str, **fields: object) -> None:
         with self._lock:
-            self._file.write(json.dumps({"kind": kind, "time": self.get_time(), **fields}) + "\n")
+            self.last_entry_times[kind] = entry_time = self.get_time()
+            self._file.write(json.dumps({"kind": kind, "time": entry_time, **fields}) + "\n")
 
     @contextmanager
     def record_interval(self, name: str) -> Iterator[None]:

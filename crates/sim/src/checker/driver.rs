@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use sablewire_api::InvoiceStatus;
-use sablewire_proto::{Msat, PaymentHash, Scid, Side};
+use sablewire_proto::{Msat, PaymentHash, Scid, Side, Tick, ledger::ChannelStatus};
 use sablewire_scenario::NodeIndex;
 use sablewire_switch::Switch;
 
@@ -18,6 +18,19 @@ const FUNDING_AMOUNT: Msat = Msat(1_000_000_000);
 const NOTICE_TIMEOUT_MS: u64 = 15_000;
 /// A reservation outlasts the last hop by the route's expiry deltas, and a margin of at most 512 ticks.
 const MAX_RESERVATION_LEAD_TICKS: u64 = 1024;
+
+impl Checker {
+    /// Returns whether the receiver `node` has fulfilled its HTLC of `payment_hash` and `expiry`, and has lost no write since the add.
+    fn has_stored_fulfill(&self, node: NodeIndex, payment_hash: PaymentHash, expiry: Tick) -> bool {
+        let Some(last_hops) = self.sent_last_hops.get(&(node, payment_hash)) else { return false };
+        self.list_htlcs().any(|(direction, record)| {
+            record.is_fulfilled
+                && (direction.payee, record.htlc.lock.expiry) == (node, expiry)
+                && last_hops.contains(&(direction.scid, record.htlc))
+                && !self.has_lost_writes(node, record.added_at_ms..=u64::MAX)
+        })
+    }
+}
 
 impl World {
     /// Exempts `node` from the promises. They still hold for its peers.
@@ -87,22 +100,31 @@ impl World {
         self.get_checker_mut().violation.clone().map_or(Ok(()), Err)
     }
 
-    /// Returns whether an accepted invoice with a plain lock can still reach the end of its reservation and stall timeout.
+    /// Returns whether an unfulfilled hold with a plain lock can still reach the end of its reservation and stall timeout.
+    /// Only a fault, a cheater or a close can make its cancellation wait for those.
     fn has_pending_cancellation(&self) -> bool {
+        let checker = self.checker.as_ref().expect("WorldConfig::is_checked is set");
+        if self.fault_count == 0
+            && self.list_nodes().all(|node| checker.is_honest(node))
+            && self.get_ledger_state().channels().all(|channel| channel.status == ChannelStatus::Open)
+        {
+            return false;
+        }
         let max_delay_ticks = MAX_RESERVATION_LEAD_TICKS + self.config.switch.get_detach_ticks();
-        let switches = self.list_nodes().filter_map(|node| self.find_switch(node));
-        switches.flat_map(|switch| switch.list_invoices(0)).any(|view| {
+        let switches = self.list_nodes().filter_map(|node| Some((node, self.find_switch(node)?)));
+        switches.flat_map(|(node, switch)| switch.list_invoices(0).map(move |view| (node, view))).any(|(node, view)| {
             (view.status, view.invoice.lock_kind) == (InvoiceStatus::Accepted, sablewire_proto::lock::LockKind::Plain)
-                && view
-                    .htlc_expiry_tick
-                    .is_some_and(|expiry| self.get_ledger_state().tick().ticks_since(expiry) < max_delay_ticks)
+                && view.htlc_expiry_tick.is_some_and(|expiry| {
+                    self.get_ledger_state().tick().ticks_since(expiry) < max_delay_ticks
+                        && !checker.has_stored_fulfill(node, view.invoice.payment_hash, expiry)
+                })
         })
     }
 
     /// Returns whether a request for a refund can be in transit.
     fn has_unanswered_close(&self) -> bool {
         self.get_ledger_state().channels().any(|channel| {
-            matches!(channel.status, sablewire_proto::ledger::ChannelStatus::Closed { has_submitted, .. } if has_submitted.contains(&false))
+            matches!(channel.status, ChannelStatus::Closed { has_submitted, .. } if has_submitted.contains(&false))
         })
     }
 
