@@ -320,8 +320,11 @@ impl LedgerService {
             self.events.extend(connections.map(|id| (id, LedgerEvent::TokenGeneration(*generation))));
         }
         for (node_id, record) in &block.standby_records {
-            let connections = self.ownership.list_connections(*node_id);
-            self.events.extend(connections.map(|id| (id, build_standby_event(record.clone()))));
+            for connection_id in self.ownership.list_connections(*node_id).collect::<Vec<_>>() {
+                // A member takes a record without a preceding generation for generation 0.
+                self.send_token_generation(connection_id, *node_id);
+                self.events.extend([(connection_id, build_standby_event(record.clone()))]);
+            }
         }
         for grant in &block.grants {
             // The new process compares its configuration with the published values once.

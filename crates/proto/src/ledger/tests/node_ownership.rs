@@ -246,3 +246,21 @@ fn token_generation_only_rises_and_precedes_the_answer_to_an_acquisition() {
     service.handle_request(ConnectionId(11), LedgerRequest::AcquireNode(Box::new(create_acquisition(2))));
     assert_eq!(service.poll_event(), Some((ConnectionId(11), LedgerEvent::TokenGeneration(2))));
 }
+
+#[test]
+fn token_generation_precedes_an_unrequested_standby_record() {
+    let Harness { mut service, .. } = Harness::new(0);
+    service.open_connection(ConnectionId(10), NODE_ID);
+    service.handle_request(ConnectionId(10), LedgerRequest::AcquireNode(Box::new(create_acquisition(1))));
+    assert_eq!(collect_answers(&mut service), [(10, Granted(1, 1))]);
+    service.handle_request(ConnectionId(10), LedgerRequest::RaiseTokenGeneration { generation: 2 });
+    let mut block = service.propose_grants().unwrap();
+    service.apply_block(&block);
+
+    service.open_connection(ConnectionId(11), NODE_ID);
+    block.token_generations.clear();
+    block.standby_records.extend([(NODE_ID, crate::ledger::StandbyRecord { version: 5, ..Default::default() })]);
+    service.apply_block(&block);
+    let first_event = std::iter::from_fn(|| service.poll_event()).find(|(id, _)| *id == ConnectionId(11));
+    assert_eq!(first_event, Some((ConnectionId(11), LedgerEvent::TokenGeneration(2))));
+}
