@@ -32,7 +32,7 @@ def detect_bug(is_control):
         primary, standby, settled_count, steps = "a", "a2", 1, []
 
         def send_payments(count):
-            global settled_count
+            nonlocal settled_count
             steps.append(f"pay {count}")
             with ThreadPoolExecutor(16) as pool:
                 settled_count += sum(
