@@ -48,7 +48,7 @@ def detect_bug(is_control):
             network.stop_process(standby), network.start_process(standby), network.wait_until_in_sync(standby, primary)
 
         def exchange_roles(is_kill=False):
-            global primary, standby
+            nonlocal primary, standby
             steps.append("kill" if is_kill else "switchover")
             if is_kill:
                 network.kill_process(primary), network.wait_until_synced(standby), network.start_process(primary)
