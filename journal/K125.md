@@ -17,6 +17,8 @@
   both state machines this is a stalled link. A restarted standby still needs the ledger: its WAL does not store the
   sequence of its last record, a new checkpoint needs a confirmed state, which needs the standby, and a copy of a
   cleanly stopped directory could present the continued session without its later records.
+- **Not attempted:** Those reasons are no proof, since two of them are choices of the design. A model reviewer proposed to store the
+  session and the sequence, and to resume after a restart that the witness confirms.
 - **Test:** `pair_serves_after_its_connection_closes_during_a_ledger_outage`. It fails without the fix. The simulator
   and the model do not reconnect.
 - **Cost:** One more copy of each record in the replication thread, not measured.

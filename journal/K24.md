@@ -20,7 +20,10 @@ its own loss decides them. A sender that has lost its disk answers at once.
 
 **Cost.** Two kinds of message. While such an HTLC is undecided, about one query and one heartbeat a second.
 
-**Remains.** Any absent peer of F delays the notice. A sender whose channel has closed stays silent, because another of its backups can hold a settle that it would repeat.
+**Remains.** Any absent peer of F delays the notice. The proof above does not cover a peer that is not on the route. A model reviewer proposed to encrypt the
+incoming channel in the tag, so that F asks only that peer. That changes the wire format, and was not attempted.
+
+A sender whose channel has closed stays silent, because another of its backups can hold a settle that it would repeat.
 
 **Not impossible, and not built.** A ledger transaction by which R voids its own late settle would make `open` true in every history. In history 1 it
 would leave the amount of a `settled` payment with F, so it replaces a true status by lost funds.

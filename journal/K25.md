@@ -20,5 +20,6 @@ no longer excuses a process that starts without the token. Tests of a hidden rol
 
 **Remains.** A lost period in which the ledger has stored no token: its writes fell within one heartbeat interval, or within a ledger outage. The
 node's disk and the ledger are then the same as after a crash at the time of the snapshot. Only a node that waited for the ledger before each
-output could exclude that, and it would stop with the ledger. A process that resumes from memory also serves its peers until it reaches the ledger,
+output could exclude that, and it would stop with the ledger. That is a cost and no proof: waiting for the token before each final result, while the ledger is
+reachable, would close the first of the two cases. It was not attempted. A process that resumes from memory also serves its peers until it reaches the ledger,
 so the loss of funds is still possible before the clock is corrected.

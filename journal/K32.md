@@ -28,4 +28,8 @@ B could refuse the onions that may stem from its lost period, or change its onio
 the second incoming HTLC is paid or owed. With a replay it pays twice and receives once, and with a refusal it pays once and receives nothing. The loss is the undone payment in both
 cases. A refusal would only spare A the second payment. That matters to an honest A whose own rollback is hidden, since a stale node erases its undelivered onions.
 
+**What this does not prove.** A model reviewer found that the argument on the balance holds only for payments within one heartbeat interval or a ledger outage,
+and that on the onion only for B's total. Older payments could be protected by summaries of the channels in the exchange of the [disk token](K77.md), and A by a new
+onion key after a loss. Neither was attempted.
+
 **Tests.** The expected failures `payment_survives_the_loss_of_both_disks` and `cheater_cannot_undo_a_payment_to_a_lost_disk`.
