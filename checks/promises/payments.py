@@ -67,7 +67,8 @@ class Payment:
             amount_msat=self.invoice_fields["amount_msat"],
             payment_hash=self.invoice_fields["payment_hash"],
             expiry_tick=self.request["expiry_tick"],
-            has_plain_lock=payment_class == "swap" or self.invoice_fields["lock_kind"] == "plain",
+            # An invoice of 0.1.0 has no `lock_kind`, and always a plain lock.
+            has_plain_lock=payment_class == "swap" or self.invoice_fields.get("lock_kind", "plain") == "plain",
         )
 
     def start_payment(self) -> None:
