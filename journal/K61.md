@@ -11,4 +11,7 @@ bugs remove rules for reservations, decisions to pay, lost detachments, invoice 
 
 **Runs.** At `1c86e50` the campaign caught 55 bugs within 14,000 seeds. At `0fbea2d` the directed tests caught their 24. At `78bf3a1` seed 0 catches `disk-token-sent-before-write`.
 
-**Remainder.** At `78bf3a1`, `unshown-successor-ignored` no longer fails its test, so `run.py` fails. Probably the newer rule that holds an orphan after a ledger's data loss hides it.
+At `78bf3a1`, `unshown-successor-ignored` no longer failed its test, because a newer rule holds every orphan after a ledger's data loss. Its rule is not redundant: in
+`forward_that_a_rebuild_drops_stays_pending_until_its_outgoing_expiry`, a cheater closes with a proof that a rebuild has dropped. With the bug, the forwarder loses the amount.
+
+**Remainder.** `new-orphan-settle-pruned` is caught only with the lower limit.

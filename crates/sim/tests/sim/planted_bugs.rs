@@ -4,9 +4,16 @@ use sablewire_api::{
     HoldAction::{Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::{Tick, wire::PeerMessage};
+use sablewire_proto::{
+    Tick,
+    ledger::{LedgerRequest, Operation},
+    wire::PeerMessage,
+};
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
-use sablewire_sim::{LEDGER, World};
+use sablewire_sim::{
+    LEDGER, Payload, World,
+    campaign::cheater::{register_preimages, submit_force_close},
+};
 
 use crate::support::*;
 
@@ -164,4 +171,37 @@ fn plain_lock_of_a_cancelled_reservation_fails_at_once() {
     world.run_for(3000);
     assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Failed);
     assert_promises(&mut world);
+}
+
+/// B's empty disk agrees to a close without the forward in its backup, of which C has kept the proof.
+#[test]
+fn forward_that_a_rebuild_drops_stays_pending_until_its_outgoing_expiry() {
+    let mut world = start_line();
+    world.mark_cheater(C);
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    stage_plain_lock(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+    drop_messages(&mut world, B, C);
+    wait_for_acknowledgement(&mut world, A, AB);
+    let mut evidence = sign_evidence(&world, C, BC);
+    evidence[0] = sign_evidence(&world, B, BC)[0].clone();
+    world.back_up_disk(B);
+    world.partition_hosts(A, B, 3000);
+    world.inject_fault(B, EmptyDisk, 0);
+    let agreements = capture_messages(&mut world, |envelope| {
+        matches!(&envelope.payload, Payload::Request(LedgerRequest::Submit(transaction))
+            if matches!(transaction.body.operation, Operation::CooperativeClose { .. }))
+    });
+    world.close_channel(C, BC, false);
+    wait_until(&mut world, |_| !agreements.borrow().is_empty());
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(10_000);
+    assert_eq!(get_channel(&world, B, BC).outgoing.proof.htlcs, []);
+
+    register_preimages(&mut world, C, [SWAP_PREIMAGE]);
+    world.run_for(1000);
+    submit_force_close(&mut world, C, evidence);
+    wait_until(&mut world, |world| is_closed(world, BC));
+    world.run_for(1000);
+    assert!(get_balance(&world, B, BC) <= DEPOSIT - AMOUNT);
+    assert!(get_balance(&world, B, AB) > DEPOSIT + AMOUNT);
 }
