@@ -13,3 +13,4 @@ next one sent the same messages.
 **Test.** `send_fails_while_the_outbox_is_full`, which queues 262,144 messages. Its earlier version showed the refusal of message 32,769.
 
 **Remains.** 64 MiB hold the retransmissions for about 250,000 unsettled HTLCs with one peer, which take over 60 full channels.
+The expected failure `outbox_holds_the_retransmitted_fulfills_of_200_full_channels` queues only the fulfills, of which 441,506 fit. The proofs take the rest.

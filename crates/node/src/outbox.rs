@@ -92,4 +92,18 @@ mod tests {
         connection.send([7; 32], 1).unwrap();
         assert_eq!(connection.outbox.take_messages().await, [[7; 32]]);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "K258:")]
+    async fn outbox_holds_the_retransmitted_fulfills_of_200_full_channels() {
+        use sablewire_proto::{HtlcId, Preimage, Scid, lock::Opening, wire::PeerMessage};
+
+        let connection =
+            ConnectionHandle::<crate::connection::QueuedMessage>::spawn(0, &runtime::Handle::current(), |_| async {});
+        let opening = Opening::plain(Preimage([0; 32]));
+        let message = PeerMessage::Fulfill { scid: Scid(1), id: HtlcId(0), opening, timing: None };
+        let (length, expected_count) = (borsh::object_length(&message).unwrap(), 200 * 4096);
+        let send_fulfill = |_: &usize| connection.send((tokio::time::Instant::now(), message.clone()), length).is_ok();
+        assert_eq!((0..expected_count).take_while(send_fulfill).count(), expected_count, "K258: the outbox is full");
+    }
 }

@@ -1,5 +1,7 @@
 //! Attacks on the accounts of honest forwarders that a customer shares with the attacker.
 
+mod known_issues;
+
 use sablewire_admission::*;
 
 use crate::support::{LIMIT_MSAT, build_link, build_request};

@@ -20,7 +20,7 @@ fn deliver_event(switch: &mut Switch, reset_count: u64, event: LedgerEvent) {
 }
 
 /// Connects `switch` to a ledger with `reset_count`, whose late settles for it have `htlc_ids`.
-fn deliver_late_settles(switch: &mut Switch, reset_count: u64, htlc_ids: &[u64]) {
+pub fn deliver_late_settles(switch: &mut Switch, reset_count: u64, htlc_ids: &[u64]) {
     let grant = LedgerEvent::Ownership(Ownership::Granted(switch.get_grant().unwrap().clone()));
     switch.handle_ledger_connected();
     deliver_event(switch, reset_count, grant);
@@ -37,7 +37,7 @@ fn deliver_late_settles(switch: &mut Switch, reset_count: u64, htlc_ids: &[u64])
 }
 
 /// Restarts `node`, drops the ledger's events until its list of channels, and returns that list.
-fn restart_without_channel_list(world: &mut World, node: NodeIndex) -> Vec<ChannelRecord> {
+pub fn restart_without_channel_list(world: &mut World, node: NodeIndex) -> Vec<ChannelRecord> {
     let events = capture_messages(world, move |envelope| {
         envelope.target == node
             && matches!(&envelope.payload, Payload::Event(event) if !matches!(event, LedgerEvent::Ownership(_)))

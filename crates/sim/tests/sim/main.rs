@@ -16,6 +16,8 @@ mod jamming;
 mod known_issues;
 mod known_payment_issues;
 mod known_recovery_issues;
+mod known_restore_issues;
+mod known_service_issues;
 mod late_settles;
 mod ledger_commands;
 mod ledger_data_loss;

@@ -247,7 +247,7 @@ fn unanswered_acquisitions_do_not_displace_an_unreceived_grant() {
 }
 
 /// Returns a line in which C is down, B to C is full, and B has missed the returned payment's add.
-fn start_full_line() -> (World, PaymentHash) {
+pub fn start_full_line() -> (World, PaymentHash) {
     let mut world = start_line();
     let policy = ChannelPolicy::default();
     let amount_msat = Msat(DEPOSIT.min(policy.max_in_flight_msat).0 * 6 / 10);

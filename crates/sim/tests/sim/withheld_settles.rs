@@ -1,7 +1,7 @@
 //! Senders that never settle their fulfilled HTLCs, on channels that they share with a customer.
 
 use sablewire_admission::AdmissionConfig;
-use sablewire_api::{InvoiceRequest, PaymentOptions};
+use sablewire_api::{HoldAction, InvoiceRequest, PaymentOptions, PaymentStatus};
 use sablewire_proto::{Msat, Scid, Tick, wire::PeerMessage};
 use sablewire_scenario::{FaultAction, NodeIndex};
 use sablewire_sim::{Payload, World, WorldConfig};
@@ -106,4 +106,21 @@ fn unsettled_htlcs_count_against_the_limits_of_an_unendorsed_htlc() {
 fn unsettled_htlcs_count_against_the_limits_of_an_endorsed_htlc() {
     let htlc_count = count_htlcs_after_withheld_settles(Msat(1), true);
     assert!(htlc_count <= 483, "K146: the channel has {htlc_count} HTLCs");
+}
+
+#[test]
+#[should_panic(expected = "K147:")]
+fn new_customer_passes_a_hub_whose_endorsed_senders_withhold_their_settles() {
+    let (mut world, senders, customer) = (start_hub_network(9), FIRST_SENDER..FIRST_SENDER + 8, FIRST_SENDER + 8);
+    senders.clone().for_each(|sender| pay_sink(&mut world, sender, 50, Msat(1), false));
+    withhold_settles(&mut world);
+    senders.cycle().take(24).for_each(|sender| pay_sink(&mut world, sender, 180, Msat(1), true));
+    assert!(count_htlcs(&world, B, BC) >= 2048);
+    world.set_interceptor(move |_, envelope| {
+        !(FIRST_SENDER..customer).contains(&envelope.target)
+            || !matches!(envelope.payload, Payload::Peer(PeerMessage::Fulfill { .. }))
+    });
+    assert_route_is_usable(&mut world, &CUSTOMER_PATH);
+    let payment_hash = send_payment(&mut world, &[customer, B, C, D], HoldAction::Settle, 0);
+    assert_eq!(get_status(&world, customer, payment_hash), PaymentStatus::Settled, "K147: the customer is refused");
 }

@@ -3,6 +3,7 @@
 mod commands;
 mod files;
 mod handovers;
+mod known_issues;
 mod membership;
 mod operation;
 mod revocation;
