@@ -24,3 +24,10 @@ each damaged segment.
 - **Fix:** Retention keeps both as `.uncounted1` files, until the newest header counts every forward.
 - **Test:** `fee_report_counts_forwards_that_were_unreadable_when_retention_removed_them`. It fails with the fix disabled.
 - **Cost:** A segment that was damaged for good before it was counted stays beyond the limits, and each report reads it.
+
+## A backup during the read error
+
+- **Found by:** A model reviewer, as a lead.
+- **Symptom:** A backup has no `.uncounted1` file, so the restored report was too low.
+- **Fix:** The header of the backup's last segment gets the corrections from those files. Forwards that are still unreadable then stay uncounted.
+- **Test:** The same test also restores a backup.

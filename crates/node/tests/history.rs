@@ -761,9 +761,12 @@ fn fee_report_counts_forwards_that_were_unreadable_when_retention_removed_them()
         apply_retention();
         let mut expected = ForwardTotals::default();
         (0..end_index).for_each(|index| expected.add_event(&create_event(index)));
-        let reader = HistoryReader::open(directory, end_index).unwrap();
-        let report = reader.compute_fee_report(TimeRange { start_ms: None, end_ms: None }).unwrap();
-        assert_eq!((report.is_complete, report.total), (true, expected));
+        let (backup, _) = copy_history(directory, || {});
+        for directory in [directory, backup.path()] {
+            let reader = HistoryReader::open(directory, end_index).unwrap();
+            let report = reader.compute_fee_report(TimeRange { start_ms: None, end_ms: None }).unwrap();
+            assert_eq!((report.is_complete, report.total), (true, expected));
+        }
     }
     assert_eq!(list_files(directory, ".uncounted1").len(), 0);
 }
@@ -809,4 +812,78 @@ fn superseded_failure_is_in_no_page_export_or_report() {
     let config = HistoryConfig { max_size_mib: 0, ..HistoryConfig::default() };
     HistoryWriter::open(directory.path(), config).unwrap().apply_retention().unwrap();
     assert_eq!(open_reader().compute_fee_report(TimeRange::default()).unwrap(), expected);
+}
+
+/// Before each new segment, some files are lost or return, as by a standby's repair. Bit `n` of a mask stands for segment `n`.
+#[test]
+fn reports_and_pages_are_exact_after_lost_segments_have_returned() {
+    for masks in (0..1 << 10).step_by(7).map(|bits: u64| [0, bits & 1, bits >> 1 & 3, bits >> 3 & 7, bits >> 6]) {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, end_index) = (&root.path().join("history"), 64 * masks.len() as u64);
+        for (segment_count, mask) in (0..).zip(masks) {
+            let lost_indices = (0..segment_count).filter(|index| mask >> index & 1 == 1).map(|index| 64 * index);
+            let paths =
+                lost_indices.map(|index| [directory, root.path()].map(|parent| get_segment_path(parent, index)));
+            paths.clone().for_each(|[path, lost_path]| fs::rename(path, lost_path).unwrap());
+            append_events(directory, 64 * segment_count..64 * (segment_count + 1));
+            paths.for_each(|[path, lost_path]| fs::rename(lost_path, path).unwrap());
+        }
+        let assert_report = |end_index: u64, start_ms: Option<u64>, end_ms: Option<u64>| {
+            let (range, mut expected) = (start_ms.unwrap_or(0)..end_ms.unwrap_or(u64::MAX), ForwardTotals::default());
+            let events = (0..end_index).map(create_event).filter(|event| range.contains(&event.resolved_at_ms.0));
+            events.for_each(|event| expected.add_event(&event));
+            let range = TimeRange { start_ms: start_ms.map(Timestamp), end_ms: end_ms.map(Timestamp) };
+            let report = HistoryReader::open(directory, end_index).unwrap().compute_fee_report(range).unwrap();
+            assert_eq!((report.is_complete, report.total), (true, expected), "{masks:?} {start_ms:?} {end_ms:?}");
+        };
+        for end_index in [end_index, end_index + 64] {
+            append_events(directory, end_index - 64..end_index);
+            for (start_ms, end_ms) in [(None, None), (Some(1001), None), (Some(1002), None), (None, Some(1002))] {
+                assert_report(end_index, start_ms, end_ms);
+                let (start_ms, end_ms) = (start_ms.map(Timestamp), end_ms.map(Timestamp));
+                let (status, reverse) = (Some(ForwardStatus::Failed), end_index % 128 == 0);
+                let query = ForwardQuery { start_ms, end_ms, status, reverse, limit: 1000, ..ForwardQuery::default() };
+                let mut indices = read_all_pages(directory, query.clone());
+                indices.sort_unstable();
+                let expected = Vec::from_iter((0..end_index).filter(|index| query.matches(&create_event(*index))));
+                assert_eq!(indices, expected, "{masks:?} {start_ms:?} {end_ms:?}");
+            }
+        }
+        let config = HistoryConfig { max_size_mib: 0, ..HistoryConfig::default() };
+        HistoryWriter::open(directory, config).unwrap().apply_retention().unwrap();
+        assert_report(end_index + 64, None, None);
+    }
+}
+
+#[test]
+fn fee_report_of_a_range_has_no_damaged_forward_from_before_it() {
+    let (directory, mut expected) = (tempfile::tempdir().unwrap(), ForwardTotals::default());
+    [0..84, 84..300].into_iter().for_each(|indices| append_events(directory.path(), indices));
+    flip_bit(directory.path(), 64, 1500);
+    (100..300).for_each(|index| expected.add_event(&create_event(index)));
+    let range = TimeRange { start_ms: Some(Timestamp(1001)), end_ms: None };
+    assert_eq!(HistoryReader::open(directory.path(), 300).unwrap().compute_fee_report(range).unwrap().total, expected);
+}
+
+#[test]
+fn compaction_hides_no_forward_that_the_next_header_omits() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, lost_path) = (&root.path().join("history"), root.path().join("lost"));
+    append_events(directory, 0..64);
+    fs::rename(get_segment_path(directory, 0), &lost_path).unwrap();
+    append_events(directory, 64..128);
+    fs::rename(lost_path, get_segment_path(directory, 0)).unwrap();
+    // It counts towards the size limit, which the compaction of one segment then meets.
+    fs::write(
+        directory.join("file.invalid"),
+        vec![0; (1 << 20) - 2 * get_segment_path(directory, 0).metadata().unwrap().len() as usize + 200],
+    )
+    .unwrap();
+    let config = HistoryConfig { max_size_mib: 1, ..HistoryConfig::default() };
+    HistoryWriter::open(directory, config).unwrap().apply_retention().unwrap();
+    assert_eq!(list_files(directory, ".settled1").len(), 1);
+    let (start_ms, status) = (Some(Timestamp(1000)), Some(ForwardStatus::Settled));
+    let query = ForwardQuery { start_ms, status, limit: 1000, ..ForwardQuery::default() };
+    let expected = Vec::from_iter((0..128).filter(|index| query.matches(&create_event(*index))));
+    assert_eq!(read_all_pages(directory, query), expected);
 }

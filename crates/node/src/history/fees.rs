@@ -6,8 +6,7 @@ use sablewire_api::{ChannelForwardTotals, FeeReport, ForwardQuery, ForwardTotals
 use sablewire_proto::{Msat, Timestamp};
 
 use super::{
-    corrections::{apply_corrections, find_corrections},
-    header::Corrections,
+    corrections::HeaderTotals,
     index::{RunSegments, SegmentIndex, ignore_damage},
     scan::Scan,
     summary::Summary,
@@ -16,8 +15,10 @@ use super::{
 /// The totals at one bound of a range.
 struct Bound {
     summary: Summary,
-    /// The earlier events that `summary` omits. `None` if the bound may lie within a gap.
+    /// The earlier events that `summary` omits. `None` if it counts too many.
     lost_count: Option<u64>,
+    /// The bound may lie within a gap.
+    is_at_gap: bool,
 }
 
 pub fn compute_fee_report(index: &SegmentIndex, range: TimeRange) -> io::Result<FeeReport> {
@@ -26,14 +27,13 @@ pub fn compute_fee_report(index: &SegmentIndex, range: TimeRange) -> io::Result<
 
 fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRange) -> io::Result<FeeReport> {
     let last_segment_index = index.first_indices.len().checked_sub(1).ok_or(io::ErrorKind::InvalidData)?;
-    let corrections = &find_corrections(index)?;
-    let (origin, end) =
-        (Bound { summary: Summary::default(), lost_count: Some(0) }, end_ms.unwrap_or(Timestamp(u64::MAX)));
+    let totals = &HeaderTotals::new(index);
+    let (origin, end) = (
+        Bound { summary: Summary::default(), lost_count: Some(0), is_at_gap: false },
+        end_ms.unwrap_or(Timestamp(u64::MAX)),
+    );
     if start_ms.or(end_ms).is_none() {
-        return Ok(build_report(
-            &[[origin, read_bound_in_segment(index, corrections, last_segment_index, end)?]],
-            true,
-        ));
+        return Ok(build_report(&[[origin, read_bound_in_segment(index, totals, last_segment_index, end)?]], true));
     }
     // The first header has the totals of all earlier events, but not of a part of them.
     let is_exact = !index.has_events_before_segments(start_ms.unwrap_or(end))?;
@@ -44,39 +44,36 @@ fn subtract_bounds(index: &SegmentIndex, TimeRange { start_ms, end_ms }: TimeRan
         scan.skip_segments();
         bounds.push(summarize_scan(&mut scan)?);
     } else if start_ms.is_none() {
-        bounds.push([origin, read_bound_at_header(index, corrections, 0)?]);
+        bounds.push([origin, read_bound_at_header(index, totals, 0)?]);
     }
     let start = start_ms.unwrap_or_default().min(end);
     for run in index.list_runs()? {
-        bounds.push([find_bound(index, corrections, &run, start)?, find_bound(index, corrections, &run, end)?]);
+        bounds.push([find_bound(index, totals, &run, start)?, find_bound(index, totals, &run, end)?]);
     }
     let is_saturated = |ForwardTotals { settled_msat, success_fee_msat, upfront_fee_msat, .. }| {
         [settled_msat, success_fee_msat, upfront_fee_msat].contains(&Msat(u64::MAX))
     };
-    if bounds.iter().any(|[_, end]| is_saturated(end.summary.total)) {
+    // If only `start` omits an event, the difference has it, although it precedes the range.
+    let is_too_high = |start: &Bound, end: &Bound| end.lost_count < start.lost_count;
+    if bounds.iter().any(|[start, end]| is_saturated(end.summary.total) || is_too_high(start, end)) {
         return sum_events(index, TimeRange { start_ms, end_ms });
     }
     Ok(build_report(&bounds, is_exact))
 }
 
-fn find_bound(
-    index: &SegmentIndex,
-    corrections: &Corrections,
-    run: &RunSegments,
-    time: Timestamp,
-) -> io::Result<Bound> {
+fn find_bound(index: &SegmentIndex, totals: &HeaderTotals, run: &RunSegments, time: Timestamp) -> io::Result<Bound> {
     if run.ended_at.is_some_and(|ended_at| ended_at < time) {
-        return read_bound_at_header(index, corrections, run.segments.end);
+        return read_bound_at_header(index, totals, run.segments.end);
     }
     match index.find_segments_before(run, time)? {
-        end if end == run.segments.start => read_bound_at_header(index, corrections, end),
-        end => read_bound_in_segment(index, corrections, end - 1, time),
+        end if end == run.segments.start => read_bound_at_header(index, totals, end),
+        end => read_bound_in_segment(index, totals, end - 1, time),
     }
 }
 
-fn read_bound_at_header(index: &SegmentIndex, corrections: &Corrections, segment_index: usize) -> io::Result<Bound> {
+fn read_bound_at_header(index: &SegmentIndex, totals: &HeaderTotals, segment_index: usize) -> io::Result<Bound> {
     let first_index = index.first_indices[segment_index];
-    let summary = apply_corrections(corrections, first_index, index.read_header(segment_index)?.summary);
+    let summary = totals.compute_summary(first_index, index.read_header(segment_index)?)?;
     Ok(build_bound(index, first_index, summary))
 }
 
@@ -87,26 +84,25 @@ fn build_bound(index: &SegmentIndex, next_index: u64, mut summary: Summary) -> B
     let mut superseded = Summary::default();
     superseded.add_events(&Vec::from_iter(events.map(|(_, event)| event.clone())));
     summary.combine_totals(&superseded, ForwardTotals::saturating_sub);
-    Bound { summary, lost_count }
+    Bound { summary, lost_count, is_at_gap: false }
 }
 
 fn read_bound_in_segment(
     index: &SegmentIndex,
-    corrections: &Corrections,
+    totals: &HeaderTotals,
     segment_index: usize,
     time: Timestamp,
 ) -> io::Result<Bound> {
     let (segment, gaps) = index.read_segment(segment_index)?;
     let header = segment.header.ok_or(io::ErrorKind::InvalidData)?;
-    let mut summary = apply_corrections(corrections, segment.first_index, header.summary);
+    let mut summary = totals.compute_summary(segment.first_index, header)?;
     let end_index = if index.superseded_events.is_some() { index.end_index } else { u64::MAX };
     let event_count = segment.events.partition_point(|event| event.resolved_at_ms < time && event.index < end_index);
     let events = &segment.events[..event_count];
     summary.add_events(events);
     let next_index = events.last().map_or(segment.first_index, |event| event.index + 1);
     let is_at_gap = gaps.iter().any(|gap| gap.indices.start == next_index);
-    let bound = build_bound(index, next_index, summary);
-    Ok(Bound { lost_count: bound.lost_count.filter(|_| !is_at_gap), ..bound })
+    Ok(Bound { is_at_gap, ..build_bound(index, next_index, summary) })
 }
 
 /// Needs no header. The result omits the events that retention has deleted.
@@ -122,7 +118,7 @@ fn summarize_scan(scan: &mut Scan) -> io::Result<[Bound; 2]> {
     while let Some(events) = scan.read_next_segment()? {
         summary.add_events(&events);
     }
-    Ok([Summary::default(), summary].map(|summary| Bound { summary, lost_count: Some(0) }))
+    Ok([Summary::default(), summary].map(|summary| Bound { summary, lost_count: Some(0), is_at_gap: false }))
 }
 
 fn build_report(bounds: &[[Bound; 2]], mut is_complete: bool) -> FeeReport {
@@ -130,6 +126,7 @@ fn build_report(bounds: &[[Bound; 2]], mut is_complete: bool) -> FeeReport {
     let (mut total, mut channels) = (zero, BTreeMap::new());
     for [start, end] in bounds {
         is_complete &= start.lost_count.is_some() && start.lost_count == end.lost_count;
+        is_complete &= !start.is_at_gap && !end.is_at_gap;
         total = total.saturating_add(end.summary.total.saturating_sub(start.summary.total));
         for &ChannelForwardTotals { scid, incoming, outgoing } in &end.summary.channels {
             let earlier = start.summary.get_channel(scid);

@@ -57,6 +57,11 @@ impl Header {
         self.max_resolved_at = events.iter().map(|event| event.resolved_at_ms).fold(self.max_resolved_at, Ord::max);
     }
 
+    /// Returns whether an event before `first_index` was unreadable or missing when the header, or one that it continues, was written.
+    pub fn omits_events(&self, first_index: u64) -> bool {
+        self.summary.total.get_count(None) < first_index
+    }
+
     /// Returns a lower bound on the times in the segment that starts at `first_index`.
     pub fn get_start_time(&self, first_index: u64) -> Timestamp {
         if first_index == self.run.first_index { self.run.started_at } else { self.summary.last_resolved_at }

@@ -34,7 +34,7 @@ pub struct SegmentIndex {
 /// The retained segments of one run.
 pub struct RunSegments {
     pub segments: Range<usize>,
-    /// `None` for the newest run.
+    /// `None` for the newest run, and if it is unknown.
     pub ended_at: Option<Timestamp>,
 }
 
@@ -71,7 +71,7 @@ impl SegmentIndex {
         }
         let Some(header) = ignore_damage(self.read_header(0))? else { return Ok(true) };
         // No header knows the times of lost events. They precede the next event.
-        if header.summary.total.get_count(None) < first_index {
+        if header.omits_events(first_index) {
             let events = self.read_segment(0)?.0.events;
             return Ok(events.first().is_none_or(|event| time <= event.resolved_at_ms.max(header.max_resolved_at)));
         }
@@ -117,7 +117,9 @@ impl SegmentIndex {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "a segment at the start of a run is missing"));
             }
             runs.push(RunSegments { segments: start..end, ended_at });
-            (end, ended_at) = (start, Some(run.previous_ended_at));
+            // The omitted events may be the last ones of the previous run.
+            let is_end_known = start > 0 && !self.read_header(start)?.omits_events(self.first_indices[start]);
+            (end, ended_at) = (start, is_end_known.then_some(run.previous_ended_at));
         }
         runs.reverse();
         Ok(runs)
@@ -126,7 +128,12 @@ impl SegmentIndex {
     /// Returns the end of the leading segments of `run` that can hold an event earlier than `time`.
     pub fn find_segments_before(&self, run: &RunSegments, time: Timestamp) -> io::Result<usize> {
         find_partition_point(run.segments.clone(), |index| {
-            Ok(self.read_header(index)?.get_start_time(self.first_indices[index]) < time)
+            let first_index = self.first_indices[index];
+            // The preceding segment can have later events than a header that omits some.
+            Ok(match segment::read_segment_start(&self.directory, first_index)? {
+                (header, Some(event)) if header.omits_events(first_index) => event.resolved_at_ms < time,
+                (header, _) => header.get_start_time(first_index) < time,
+            })
         })
     }
 

@@ -12,7 +12,7 @@ use super::{
     corrections::keep_uncounted_segment,
     layout::{DeletedPrefix, Layout, list_files},
     quarantine::{quarantine_file, sum_quarantined_bytes},
-    segment::{get_segment_path, list_segments, read_header, read_segment, read_segment_before},
+    segment::{get_segment_path, list_segments, read_header, read_segment, read_segment_before, read_segment_start},
 };
 use crate::config::HistoryConfig;
 
@@ -143,10 +143,14 @@ impl<'a> Retention<'a> {
 
     /// Without an intact header at `end_index`, a file has no age, and only the size limit removes it.
     fn read_segment_end(&self, end_index: u64) -> FileEnd {
-        let (max_resolved_at, running_time_ms) = read_header(self.directory, end_index)
-            .map_or((Timestamp(u64::MAX), self.running_time_ms), |header| {
-                (header.max_resolved_at, header.running_time_ms)
-            });
+        let (max_resolved_at, running_time_ms) = read_segment_start(self.directory, end_index).map_or(
+            (Timestamp(u64::MAX), self.running_time_ms),
+            |(header, event)| {
+                // A repair may have restored the events that the header omits. They precede its segment.
+                let start_time = event.filter(|_| header.omits_events(end_index)).map(|event| event.resolved_at_ms);
+                (header.max_resolved_at.max(start_time.unwrap_or_default()), header.running_time_ms)
+            },
+        );
         FileEnd { prefix: DeletedPrefix { end_index, max_resolved_at }, running_time_ms }
     }
 
@@ -220,7 +224,8 @@ impl<'a> Retention<'a> {
         header.indices.end = indices.end;
         header.lost_ranges.extend(lost_ranges);
         header.min_resolved_at = events.iter().map(|event| event.resolved_at_ms).fold(header.min_resolved_at, Ord::min);
-        header.max_resolved_at = end.prefix.max_resolved_at;
+        header.max_resolved_at =
+            events.iter().map(|event| event.resolved_at_ms).fold(end.prefix.max_resolved_at, Ord::max);
         header.running_times_ms[1] = end.running_time_ms;
 
         let first_index = header.indices.start;

@@ -6,6 +6,8 @@ use foldhash::HashMap;
 use sablewire_api::{ForwardEvent, ForwardQuery};
 
 use super::{
+    corrections::apply_corrections,
+    header::Header,
     index::{RunSegments, SegmentIndex, find_partition_point, ignore_damage},
     segment::Gap,
 };
@@ -20,7 +22,7 @@ pub struct Scan<'a> {
     /// The compacted files that remain. They precede all segments.
     compacted_files: Range<usize>,
     /// A cache of `count_candidates_before`.
-    candidate_counts: HashMap<usize, [u64; 2]>,
+    candidate_counts: HashMap<usize, Option<[u64; 2]>>,
 }
 
 fn select_by_time(index: &SegmentIndex, query: &ForwardQuery) -> io::Result<Vec<Range<usize>>> {
@@ -151,23 +153,24 @@ impl<'a> Scan<'a> {
             return Ok(true);
         }
         let (start, end) = (self.count_candidates_before(segments.start)?, self.count_candidates_before(segments.end)?);
-        Ok(end[0] > start[0] && end[1] > start[1])
+        Ok(start.zip(end).is_none_or(|(start, end)| end[0] > start[0] && end[1] > start[1]))
     }
 
     /// Counts the earlier events that match the status and the incoming channel, and the status and the outgoing one.
-    fn count_candidates_before(&mut self, segment_index: usize) -> io::Result<[u64; 2]> {
+    /// Returns `None` if the header omits events, since another header may omit other ones.
+    fn count_candidates_before(&mut self, segment_index: usize) -> io::Result<Option<[u64; 2]>> {
         if let Some(counts) = self.candidate_counts.get(&segment_index) {
             return Ok(*counts);
         }
-        let header = self.index.read_header(segment_index)?.summary;
-        // An event that was lost before a header counted it may have matched.
-        let lost_count = self.index.first_indices[segment_index].saturating_sub(header.total.get_count(None));
+        let Header { summary, corrections, .. } = self.index.read_header(segment_index)?;
+        let first_index = self.index.first_indices[segment_index];
+        let header = apply_corrections(&corrections, first_index, summary);
         let incoming = self.query.incoming_scid.map_or(header.total, |scid| header.get_channel(scid).incoming);
         let outgoing = self.query.outgoing_scid.map_or(header.total, |scid| header.get_channel(scid).outgoing);
         let status = self.query.status;
         let counts =
-            [incoming.get_count(status), outgoing.get_count(status) + header.unknown_outgoing.get_count(status)]
-                .map(|count| count + lost_count);
+            [incoming.get_count(status), outgoing.get_count(status) + header.unknown_outgoing.get_count(status)];
+        let counts = (header.total.get_count(None) == first_index).then_some(counts);
         self.candidate_counts.insert(segment_index, counts);
         Ok(counts)
     }

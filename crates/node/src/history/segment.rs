@@ -80,12 +80,18 @@ pub fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
 
 /// Fails with `InvalidData` if the header is damaged or belongs to another segment.
 pub fn read_header(directory: &Path, first_index: u64) -> io::Result<Header> {
+    Ok(read_segment_start(directory, first_index)?.0)
+}
+
+/// Like [`read_header`]. Also returns the first event, if it is intact.
+pub fn read_segment_start(directory: &Path, first_index: u64) -> io::Result<(Header, Option<ForwardEvent>)> {
     let path = get_segment_path(directory, first_index);
     let mut file = open_content(&path)?;
-    let header = read_frame(&mut file).ok().filter(|_| {
-        !matches!(read_frame::<Vec<ForwardEvent>>(&mut file).as_deref(), Ok([event, ..]) if event.index != first_index)
+    let start = read_frame(&mut file).ok().map(|header| {
+        (header, read_frame::<Vec<ForwardEvent>>(&mut file).ok().and_then(|events| events.into_iter().next()))
     });
-    header.ok_or_else(|| describe_file_error("read", &path)(io::ErrorKind::InvalidData.into()))
+    let start = start.filter(|(_, event)| event.as_ref().is_none_or(|event| event.index == first_index));
+    start.ok_or_else(|| describe_file_error("read", &path)(io::ErrorKind::InvalidData.into()))
 }
 
 pub fn read_segment(directory: &Path, first_index: u64) -> io::Result<Segment> {

@@ -7,7 +7,7 @@ use sablewire_api::{ChannelForwardTotals, ForwardError, ForwardEvent, ForwardTot
 use sablewire_proto::{Scid, Timestamp};
 
 /// The totals of every event before some position, including those that retention has deleted.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     /// Of the event just before the position.
     pub last_resolved_at: Timestamp,

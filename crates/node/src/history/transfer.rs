@@ -8,12 +8,15 @@ use sablewire_store::files;
 use super::{
     compacted::{CompactedFile, CompactedHeader, get_compacted_path},
     content::read_content,
+    corrections::find_corrections,
+    header::Header,
+    index::SegmentIndex,
     layout::{DeletedPrefix, Layout},
     power_loss::record_synced_position,
     retention::remove_obsolete_segment,
     segment::{Gap, HistoryPosition, Segment, get_segment_path, list_segments, read_segment},
 };
-use crate::frame::encode_frame;
+use crate::frame::{encode_frame, read_frame};
 
 pub enum HistoryPart {
     Segment { first_index: u64, content: Vec<u8> },
@@ -38,6 +41,15 @@ pub struct HistorySnapshot<'a> {
     last_segment: Option<Vec<u8>>,
 }
 
+/// Returns the segment `content` with the corrections that need the uncounted files of `directory`, which a backup lacks.
+fn add_corrections(directory: &Path, first_index: u64, mut content: &[u8]) -> Option<Vec<u8>> {
+    let header: Header = read_frame(&mut content).ok()?;
+    let mut index = SegmentIndex::open(directory, first_index).ok().filter(|_| header.omits_events(first_index))?;
+    index.first_indices.retain(|index| *index <= first_index);
+    index.read_header(index.first_indices.binary_search(&first_index).ok()?).ok()?;
+    Some([&encode_frame(&Header { corrections: find_corrections(&index).ok()?, ..header }), content].concat())
+}
+
 impl<'a> HistorySnapshot<'a> {
     /// The history's next index was `end_index` at `end_position`.
     pub fn open(directory: &'a Path, end_position: Option<HistoryPosition>, end_index: u64) -> io::Result<Self> {
@@ -46,6 +58,7 @@ impl<'a> HistorySnapshot<'a> {
             && let Some(mut content) = ignore_missing_file(read_content(&path))?
         {
             content.truncate(segment_length as usize);
+            let content = add_corrections(directory, segment_first_index, &content).unwrap_or(content);
             return Ok(Self { directory, prefix_end: segment_first_index, last_segment: Some(content) });
         }
         Ok(Self { directory, prefix_end: end_index, last_segment: None })

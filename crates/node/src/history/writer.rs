@@ -61,6 +61,43 @@ fn choose_segment_event_count(config: HistoryConfig) -> usize {
     EVENT_COUNT_PER_RETAINED_MIB * config.max_size_mib.clamp(1, 8) as usize
 }
 
+/// Returns a header for the segment `first_index` that continues the earlier segments of `directory`.
+pub(super) fn build_header(
+    directory: &Path,
+    first_index: u64,
+    started_at: Timestamp,
+    running_time_ms: u64,
+) -> io::Result<Header> {
+    // The newest segments, back to one whose header is intact.
+    let (mut segments, mut header) = (Vec::new(), None);
+    let mut end_index = first_index;
+    for index in list_segments(directory)?.into_iter().rev().filter(|index| *index < first_index) {
+        let mut segment = read_segment(directory, index)?;
+        // Events that were unreadable at a start can be in two segments.
+        segment.events.retain(|event| event.index < end_index);
+        end_index = segment.events.first().map_or(end_index, |event| event.index);
+        header = segment.header.take();
+        segments.push(segment);
+        if header.is_some() {
+            break;
+        }
+    }
+    let is_run_known = header.is_some() && segments.len() == 1;
+    let mut header = Header { running_time_ms, ..header.unwrap_or_default() };
+    segments.iter().rev().for_each(|segment| header.add_events(&segment.events));
+    if header.omits_events(first_index) {
+        let mut index = SegmentIndex::open(directory, first_index)?;
+        index.first_indices.retain(|index| *index < first_index);
+        header.corrections = find_corrections(&index)?;
+    }
+    let previous_ended_at = header.summary.last_resolved_at;
+    if !is_run_known || started_at < previous_ended_at {
+        let previous_segment_first_index = segments.first().map_or(0, |segment| segment.first_index);
+        header.run = Run { first_index, started_at, previous_segment_first_index, previous_ended_at };
+    }
+    Ok(header)
+}
+
 impl HistoryWriter {
     /// Opens or creates the history, and drops what a crash left incomplete.
     pub fn open(directory: &Path, config: HistoryConfig) -> io::Result<Self> {
@@ -202,33 +239,7 @@ impl HistoryWriter {
             previous.file.sync_data()?;
         }
         files::create_private_directory(&self.directory)?;
-        // The newest segments, back to one whose header is intact.
-        let (mut segments, mut header) = (Vec::new(), None);
-        let mut end_index = first_index;
-        for index in list_segments(&self.directory)?.into_iter().rev().filter(|index| *index < first_index) {
-            let mut segment = read_segment(&self.directory, index)?;
-            // Events that were unreadable at a start can be in two segments.
-            segment.events.retain(|event| event.index < end_index);
-            end_index = segment.events.first().map_or(end_index, |event| event.index);
-            header = segment.header.take();
-            segments.push(segment);
-            if header.is_some() {
-                break;
-            }
-        }
-        let is_run_known = header.is_some() && segments.len() == 1;
-        let mut header = Header { running_time_ms: self.running_time.read_ms(), ..header.unwrap_or_default() };
-        segments.iter().rev().for_each(|segment| header.add_events(&segment.events));
-        if header.summary.total.get_count(None) < first_index {
-            let mut index = SegmentIndex::open(&self.directory, first_index)?;
-            index.first_indices.retain(|index| *index < first_index);
-            header.corrections = find_corrections(&index)?;
-        }
-        let previous_ended_at = header.summary.last_resolved_at;
-        if !is_run_known || started_at < previous_ended_at {
-            let previous_segment_first_index = segments.first().map_or(0, |segment| segment.first_index);
-            header.run = Run { first_index, started_at, previous_segment_first_index, previous_ended_at };
-        }
+        let header = build_header(&self.directory, first_index, started_at, self.running_time.read_ms())?;
         // The header is durable before retention deletes the events that it summarizes. A segment of this name has none.
         let path = get_segment_path(&self.directory, first_index);
         files::replace_private_file(&path, &encode_frame(&header))?;
