@@ -34,7 +34,7 @@ pub(crate) use layout::DeletedPrefix;
 pub use power_loss::discard_unsynced_writes;
 pub(crate) use power_loss::{POSITION_FILE_NAME, record_synced_position};
 pub use reader::HistoryReader;
-pub(crate) use repair::{encode_forwards, restore_forwards};
+pub(crate) use repair::{encode_forwards, restore_forwards, restore_header};
 pub use segment::{HistoryPosition, get_history_directory, get_segment_path, list_segments};
 pub(crate) use summary::get_known_outgoing_scid;
 pub use transfer::{HistoryPart, HistorySnapshot, HistoryVerifier};

@@ -12,7 +12,9 @@ use super::{
     coverage::parse_first_index,
     layout::Layout,
     power_loss::record_synced_position,
+    running_time::RunningTime,
     segment::{self, Gap, HistoryPosition, Segment, get_segment_path, list_segments, read_header, read_segment},
+    writer::build_header,
 };
 
 /// An earlier version of a file.
@@ -75,6 +77,40 @@ pub fn restore_forwards(
     Ok(false)
 }
 
+/// Like [`restore_forwards`], for a damaged header of the file `name`.
+pub fn restore_header(
+    directory: &Path,
+    (path, name): (&Path, &str),
+    end_index: u64,
+    is_following: bool,
+) -> io::Result<bool> {
+    let Some(first_index) = parse_first_index(name).filter(|index| *index < end_index) else { return Ok(false) };
+    let is_segment = name.ends_with(segment::FILE_SUFFIX);
+    let is_intact = match is_segment {
+        true => read_header(directory, first_index).is_ok(),
+        false => CompactedHeader::read_file(directory, first_index).is_some(),
+    };
+    if is_intact || !directory.join(name).exists() {
+        return Ok(false);
+    }
+    let Layout { compacted_indices, segment_indices, .. } = Layout::read_directory(directory)?;
+    let next_index = compacted_indices.iter().chain(&segment_indices).find(|index| **index > first_index);
+    let content = read_content(path)?;
+    let source = Source::decode(first_index..end_index, name, &content);
+    if source.segment.header.is_some() && segment_indices.contains(&first_index) {
+        if is_following && next_index.is_none() {
+            return Ok(true);
+        }
+        source.repair_segment(directory, read_segment(directory, first_index)?, &[])?;
+    } else if !is_segment
+        && let Some(header) = CompactedFile::decode(first_index, &content).header
+        && next_index == Some(&header.indices.end)
+    {
+        source.repair_compacted_file(directory, header.indices, &[], segment_indices.first())?;
+    }
+    Ok(false)
+}
+
 /// Returns whether the compacted file that starts at `file_index` may cover the forward `index`.
 fn is_compacted(directory: &Path, file_index: Option<u64>, index: u64) -> bool {
     let header = file_index.map(|file_index| CompactedHeader::read_file(directory, file_index));
@@ -128,6 +164,13 @@ impl Source {
         }
         let header = self.segment.header.clone().filter(|_| self.segment.first_index == segment.first_index);
         segment.header = segment.header.or(header);
+        if let (None, Some(event)) = (&segment.header, segment.events.first()) {
+            // Retention takes the running time for the age of the preceding file, so it must not be too early.
+            let mut later_indices = list_segments(directory)?.into_iter().filter(|index| *index > segment.first_index);
+            let running_time_ms = (later_indices.find_map(|index| read_header(directory, index).ok()))
+                .map_or_else(|| RunningTime::load(directory).initial_ms, |header| header.running_time_ms);
+            segment.header = Some(build_header(directory, segment.first_index, event.resolved_at_ms, running_time_ms)?);
+        }
         let (segment_first_index, content) = (segment.first_index, segment.encode());
         files::replace_private_file(&get_segment_path(directory, segment_first_index), &content)?;
         if list_segments(directory)?.last() != Some(&segment_first_index) {

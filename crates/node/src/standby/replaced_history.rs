@@ -7,7 +7,7 @@ use sablewire_api::ForwardEvent;
 use sablewire_store::files;
 
 use super::{checkpoint_sender::list_mirrored_files, messages::HISTORY_DIRECTORY, preservation::build_replaced_path};
-use crate::history::{encode_forwards, get_history_directory, list_unique_forwards, restore_forwards};
+use crate::history::{encode_forwards, get_history_directory, list_unique_forwards, restore_forwards, restore_header};
 
 /// The inode, an `end_index` and the original name follow it. That index is the primary's next one: a former primary can have
 /// later forwards, which its successor never confirmed.
@@ -73,7 +73,9 @@ pub fn release_history_files(data_directory: &Path, is_following: bool) -> io::R
             events = list_missing_forwards(data_directory, &path, name)?;
         }
         if events.is_empty() {
-            fs::remove_file(path)?;
+            if !restore_header(&directory, (&path, name), end_index, is_following)? {
+                fs::remove_file(path)?;
+            }
             continue;
         }
         // Interrupted checkpoints can leave several versions of one file.

@@ -1,12 +1,12 @@
 use std::{ops::Range, path::PathBuf};
 
-use sablewire_api::{ForwardQuery, ForwardStatus};
+use sablewire_api::{ForwardQuery, ForwardStatus, TimeRange};
 use sablewire_proto::{Msat, Scid, Timestamp};
 
 use super::*;
 use crate::{
     config::HistoryConfig,
-    history::{HistoryReader, HistoryWriter},
+    history::{HistoryReader, HistorySnapshot, HistoryVerifier, HistoryWriter, get_segment_path},
 };
 
 const SETTLED_INTERVAL: u64 = 8;
@@ -86,4 +86,49 @@ fn takeover_has_every_settled_forward_that_either_member_had() {
         );
         assert_eq!(fs::read_dir(&standby).unwrap().count(), 1, "a file has moved to replaced.TIME");
     }
+}
+
+/// Asserts that a backup would have no warning, and that the fee report counts every forward.
+fn assert_history_is_intact(data_directory: &Path, end_index: u64) {
+    let (directory, mut verifier) = (get_history_directory(data_directory), HistoryVerifier::default());
+    let add_part = |part| {
+        verifier.add_part(&part);
+        Ok(())
+    };
+    HistorySnapshot::open(&directory, None, end_index).unwrap().read_parts(add_part).unwrap();
+    assert_eq!(verifier.describe_defects(end_index), [""; 0]);
+    let range = TimeRange { start_ms: None, end_ms: None };
+    let report = HistoryReader::open(&directory, end_index).unwrap().compute_fee_report(range).unwrap();
+    assert_eq!((report.is_complete, report.total.get_count(None)), (true, end_index));
+}
+
+#[test]
+fn headers_that_are_damaged_at_the_primary_are_restored() {
+    let root = tempfile::tempdir().unwrap();
+    append_events(root.path(), 0..20_000, 64);
+    let names = list_mirrored_files(root.path(), HISTORY_DIRECTORY).unwrap();
+    assert!(names.iter().any(|name| name.ends_with(".settled1")));
+    for name in names.iter().filter(|name| name.ends_with('1')) {
+        let path = root.path().join(name);
+        let mut content = fs::read(&path).unwrap();
+        content[20] ^= 1;
+        link_history_file(root.path(), name, 20_000).unwrap();
+        files::replace_private_file(&path, &content).unwrap();
+    }
+    [true, false].into_iter().for_each(|is_following| release_history_files(root.path(), is_following).unwrap());
+    assert_history_is_intact(root.path(), 20_000);
+}
+
+#[test]
+fn segment_that_is_restored_from_the_wal_has_a_header() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = get_history_directory(root.path());
+    append_events(root.path(), 0..20, 64);
+    let query = ForwardQuery { limit: 100, ..ForwardQuery::default() };
+    let events = HistoryReader::open(&directory, 20).unwrap().read_page(&query).unwrap().items;
+    fs::remove_file(get_segment_path(&directory, 0)).unwrap();
+    append_events(root.path(), 20..21, 64);
+    store_wal_forwards(root.path(), events, 21).unwrap();
+    release_history_files(root.path(), true).unwrap();
+    assert_history_is_intact(root.path(), 21);
 }
