@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -26,7 +26,7 @@ use crate::{
     frame::{encode_frame, read_frame},
     history::{DeletedPrefix, HistoryPart, HistoryPosition, HistorySnapshot, HistoryVerifier, get_history_directory},
     results::{BackupDirectory, ResultDirectory, write_result_files},
-    standby::SETTINGS_FILE_NAME,
+    standby::{EffectiveConfig, SETTINGS_FILE_NAME},
     token,
 };
 
@@ -81,6 +81,8 @@ pub struct BackupSummary {
     pub history_warnings: Vec<String>,
     #[serde(skip)]
     settings_toml: String,
+    #[serde(skip)]
+    inherited_settings_toml: String,
 }
 
 /// Passes the file to `write_chunk`, one history segment at a time. Returns a description of each defect of the history.
@@ -202,7 +204,8 @@ fn change_owner(path: &Path, owner: &fs::Metadata) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Fails if `config`, as that of `init --recover`, has a default retention limit where the backup has a higher one.
+/// Fails if `config`, as that of `init --recover`, has a default retention limit where the backup has a higher one, and the
+/// backup's inherited settings do not raise it.
 pub fn validate_restored_limits(config: &NodeConfig, summary: &BackupSummary) -> anyhow::Result<()> {
     let settings: toml::Table = summary.settings_toml.parse()?;
     let list_limits = |history: &HistoryConfig, switch: &SwitchConfig| {
@@ -214,12 +217,14 @@ pub fn validate_restored_limits(config: &NodeConfig, summary: &BackupSummary) ->
         ]
     };
     let defaults = list_limits(&HistoryConfig::default(), &SwitchConfig::default());
-    for (table, key, limit) in
-        list_limits(&config.history, &config.switch).into_iter().filter(|limit| defaults.contains(limit))
-    {
+    let effective = EffectiveConfig::new(PathBuf::new(), config.clone());
+    let effective = effective.predict_config(&summary.inherited_settings_toml).unwrap_or(effective.config);
+    let limits = list_limits(&config.history, &config.switch).into_iter();
+    let limits = limits.zip(list_limits(&effective.history, &effective.switch));
+    for ((table, key, limit), (_, _, effective_limit)) in limits.filter(|(limit, _)| defaults.contains(limit)) {
         let previous_limit = settings.get(table).and_then(|table| table.get(key)?.as_integer()).unwrap_or(0);
         ensure!(
-            previous_limit <= limit.into(),
+            previous_limit <= effective_limit.max(limit).into(),
             "{table}.{key} was {previous_limit} at the backup, and its default {limit} may delete restored records; set it in the configuration file"
         );
     }
@@ -260,7 +265,7 @@ fn read_backup(
     }
 
     let (mut history_segment_count, mut verifier) = (0, HistoryVerifier::default());
-    let mut settings_toml = String::new();
+    let (mut settings_toml, mut inherited_settings_toml) = Default::default();
     loop {
         let part = match read_frame(&mut reader)? {
             Entry::HistorySegment { first_index, content } => HistoryPart::Segment { first_index, content },
@@ -274,6 +279,7 @@ fn read_backup(
                 if let Some(directory) = output_directory {
                     files::replace_private_file(&directory.join(SETTINGS_FILE_NAME), &content)?;
                 }
+                inherited_settings_toml = String::from_utf8(content).unwrap_or_default();
                 continue;
             }
             Entry::EffectiveSettings(toml) => {
@@ -302,6 +308,7 @@ fn read_backup(
         pending_htlc_count: info.pending_htlc_count,
         history_segment_count,
         settings_toml,
+        inherited_settings_toml,
         result_file_count: switch.list_result_segments().count(),
         history_warnings: result_warnings
             .chain(switch.describe_result_loss())

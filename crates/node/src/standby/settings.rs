@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
+    fs,
     path::PathBuf,
 };
 
@@ -168,6 +168,12 @@ impl EffectiveConfig {
         }
         (self.config, self.revision_id) = (self.build_config(settings)?, rand::random());
         Ok(())
+    }
+
+    /// Returns the configuration at a start from a data directory whose stored settings are `text`.
+    pub fn predict_config(&self, text: &str) -> anyhow::Result<NodeConfig> {
+        let file = self.parse_file(text, &self.own_settings)?;
+        self.build_config(self.apply_file_edits(file, &self.own_settings)?)
     }
 
     /// Applies the reloadable edits in `file_config`, and returns the keys of the others. An error changes nothing.
@@ -420,11 +426,12 @@ impl EffectiveConfig {
 
     /// Returns the stored settings with the edits of `file_settings`.
     fn read_inherited_settings(&self, file_settings: &NodeSettings) -> anyhow::Result<NodeSettings> {
-        let Some(SettingsFile { inherited, replaced, partner_address, partner_settings, .. }) =
-            self.read_file(file_settings)?
-        else {
-            return Ok(file_settings.clone());
-        };
+        let file = self.read_file(file_settings)?;
+        file.map_or_else(|| Ok(file_settings.clone()), |file| self.apply_file_edits(file, file_settings))
+    }
+
+    fn apply_file_edits(&self, file: SettingsFile, file_settings: &NodeSettings) -> anyhow::Result<NodeSettings> {
+        let SettingsFile { inherited, replaced, partner_address, partner_settings, .. } = file;
         let is_partner = partner_address == Some(self.config.get_announced_address());
         let previous = if is_partner { partner_settings.as_ref().unwrap_or(&self.own_settings) } else { &replaced };
         apply_changes(&inherited, &list_changes(previous, file_settings)?)
@@ -440,14 +447,18 @@ impl EffectiveConfig {
         self.config.data_directory.join(FILE_NAME)
     }
 
-    /// Returns the stored file. Its `replaced` has those values of `file_settings` that are no edits of this member.
     fn read_file(&self, file_settings: &NodeSettings) -> anyhow::Result<Option<SettingsFile>> {
         if !self.has_stored_settings() {
             return Ok(None);
         }
         let path = self.get_path();
-        let file = fs::read_to_string(&path).and_then(|text| toml::from_str(&text).map_err(io::Error::other));
-        let mut file: SettingsFile = file.with_context(|| format!("cannot read {}", path.display()))?;
+        let file = fs::read_to_string(&path).map_err(Into::into).and_then(|text| self.parse_file(&text, file_settings));
+        file.map(Some).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// The result's `replaced` has those values of `file_settings` that are no edits of this member.
+    fn parse_file(&self, text: &str, file_settings: &NodeSettings) -> anyhow::Result<SettingsFile> {
+        let mut file: SettingsFile = toml::from_str(text)?;
         let keys = &file.unchecked_keys | &self.unchecked_keys;
         file.replaced = apply_changes(&file.replaced, &list_conflicting_edits(&file.replaced, file_settings, &keys)?)?;
         // At another address, the configuration file may be a version of either member's.
@@ -459,7 +470,7 @@ impl EffectiveConfig {
             partner_values.retain(|key, _| !partner_differences.contains_key(key));
             file.replaced = apply_changes(&file.replaced, &partner_values)?;
         }
-        Ok(Some(file))
+        Ok(file)
     }
 
     fn write_file(&mut self, inherited: NodeSettings, replaced: NodeSettings) -> anyhow::Result<()> {

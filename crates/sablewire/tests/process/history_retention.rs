@@ -98,5 +98,6 @@ fn restore_refuses_a_default_limit_below_that_of_the_backup() {
     node.set_config_value("history.max_age_days", default_age_days);
     assert_command_fails(&node.directory, &["restore", "node.backup"], 2, "history.max_age_days was");
     node.set_config_value("history.max_age_days", default_age_days + 1);
+    assert_command_fails(&node.directory, &["restore", "/dev/null"], 2, "is not a regular file");
     node.run_command(&["restore", "node.backup"]);
 }

@@ -22,6 +22,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let (config, seed) = arguments.config_file.load_with_seed()?;
     validate_restore_target(&config.data_directory).map_err(Failure::InvalidInput)?;
+    // It is verified before the data directory is created, and then read again.
+    if arguments.backup_file.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        let path = arguments.backup_file.display();
+        return Err(Failure::InvalidInput(anyhow::anyhow!(
+            "backup {path} is not a regular file; save it to one first"
+        )));
+    }
     verify_backup(&arguments.backup_file, &config, &seed)
         .and_then(|summary| validate_restored_limits(&config, &summary))
         .map_err(Failure::InvalidInput)?;

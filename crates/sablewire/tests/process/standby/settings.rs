@@ -257,3 +257,16 @@ fn assert_restore_creates_no_edits(port_offset: u16) {
     assert_eq!(chain.standby.get("/v1/getinfo")["alias"], "edited");
     assert_eq!(chain.standby.get("/v1/admission")["is_observe_only"], true);
 }
+
+#[test]
+fn restore_accepts_a_default_limit_that_the_other_member_has_raised() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.standby.set_config_value("history.max_age_days", 4000);
+    reload_config(&mut chain.standby);
+    chain.primary.create_backup();
+    chain.standby.stop_process();
+    chain.primary.restore_backup();
+    let path = chain.primary.config.data_directory.join("inherited-settings.toml");
+    let file: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    assert_eq!(file["inherited"]["history"]["max_age_days"].as_integer(), Some(4000));
+}
