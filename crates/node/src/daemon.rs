@@ -128,7 +128,7 @@ impl Daemon {
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
         let (mut switch, mut files) = recover_state(&config, environment, clock.read_time())
             .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
-        tokens.issue_tokens(config.api.token_generation, has_all_revocations(&files.wal.witness))?;
+        tokens.issue_tokens(config.api.token_generation, has_all_revocations(&files.wal.witness), pair.is_member())?;
         reloader.share_settings(&pair);
         switch.set_disk_claim(disk_claim);
         let is_disk_new = switch.is_awaiting_first_grant();

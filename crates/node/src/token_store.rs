@@ -36,7 +36,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct TokenRecord {
-    /// The highest `api.token_generation` that this member's file has had. A higher one revokes the current tokens.
+    /// The last `api.token_generation` of this member's file. A higher one revokes the current tokens.
     configured_generation: u32,
     /// False from a start with a data directory that may lack a revocation, until the ledger has answered.
     is_confirmed: bool,
@@ -81,18 +81,29 @@ impl TokenStore {
     }
 
     /// Reads and writes the data directory, which this process must have locked.
-    pub fn issue_tokens(&self, configured_generation: u32, is_disk_current: bool) -> anyhow::Result<()> {
+    pub fn issue_tokens(
+        &self,
+        configured_generation: u32,
+        is_disk_current: bool,
+        is_member: bool,
+    ) -> anyhow::Result<()> {
         let file = File::open(self.data_directory.join(RECORD_FILE_NAME));
         let stored_record = file.and_then(|mut file| read_frame(&mut file)).ok();
-        *self.stored_record.lock().unwrap() = stored_record;
-        let marked_generation = read_generation_marker(&self.seed_file).map(|marked| marked.min(configured_generation));
-        // A value without a known predecessor may be a raise. Only a directory of an earlier release has tokens without a record.
-        let is_upgrade = token::get_token_path(&self.data_directory, Scope::Admin).exists();
-        let previous_generation = (stored_record.map(|record| record.configured_generation).max(marked_generation))
-            .unwrap_or(if is_upgrade { configured_generation } else { 0 });
+        let stored_generation = token::read_generation(&self.data_directory);
+        // A takeover calls this again, with a `configured_generation` that may be older than the file.
+        let process_record = std::mem::replace(&mut *self.stored_record.lock().unwrap(), stored_record);
+        let previous_generation = process_record.map(|record| record.configured_generation).unwrap_or_else(|| {
+            // Only a directory of an earlier release has tokens without a record. A raise up to an inherited
+            // generation then looks like an unchanged file.
+            let is_upgrade =
+                stored_record.is_none() && token::get_token_path(&self.data_directory, Scope::Admin).exists();
+            let may_have_inherited = is_member || stored_generation > configured_generation;
+            let default_generation = if is_upgrade && !may_have_inherited { configured_generation } else { 0 };
+            self.find_previous_generation(stored_record, configured_generation).unwrap_or(default_generation)
+        });
         self.state.send_modify(|state| state.confirmation_deadline = Instant::now() + CONFIRMATION_TIMEOUT);
         self.update_state(|generation, record| {
-            *generation = token::read_generation(&self.data_directory).max(*generation);
+            *generation = stored_generation.max(*generation);
             *record = stored_record.unwrap_or(TokenRecord {
                 configured_generation,
                 is_confirmed: true,
@@ -107,6 +118,18 @@ impl TokenStore {
             tracing::warn!("api.token_generation {configured_generation} is revoked; using generation {generation}");
         }
         Ok(())
+    }
+
+    /// Returns the last known value of this machine's file, or `configured_generation` if that is lower.
+    fn find_previous_generation(&self, record: Option<TokenRecord>, configured_generation: u32) -> Option<u32> {
+        let marked_generation = read_generation_marker(&self.seed_file);
+        // A record moves with its data directory. A marker does not, but may be outdated if it is read-only.
+        let is_marker_current =
+            || marked_generation.is_some_and(|marked| write_generation_marker(&self.seed_file, marked).is_ok());
+        let recorded_generation = record.map(|record| record.configured_generation).filter(|&recorded| {
+            recorded <= configured_generation && Some(recorded) > marked_generation && !is_marker_current()
+        });
+        recorded_generation.or(marked_generation.map(|marked| marked.min(configured_generation)))
     }
 
     pub fn get_generation(&self) -> u32 {

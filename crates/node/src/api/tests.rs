@@ -28,7 +28,7 @@ fn create_api(directory: &Path, driver: DriverHandle) -> Api {
     let keyring = Arc::new(Keys::from_seed(&seed));
     let pair = crate::standby::Pair::open(&config, Arc::clone(&keyring), false).unwrap();
     let tokens = TokenStore::new(seed, directory.join("node.toml"), &config);
-    tokens.issue_tokens(0, true).unwrap();
+    tokens.issue_tokens(0, true, false).unwrap();
     Api::new(&config, keyring, tokens, None, driver, pair)
 }
 

@@ -91,7 +91,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         wal.close()?;
         (wal, _) = open_wal(&NodeConfig { host_directory: None, ..NodeConfig::clone(&config) })?;
     }
-    reloader.tokens.issue_tokens(config.api.token_generation, has_all_revocations(&wal.witness))?;
+    reloader.tokens.issue_tokens(config.api.token_generation, has_all_revocations(&wal.witness), true)?;
     reloader.follow_settings(None)?;
     let disk_incarnation = read_proven_incarnation(&config.data_directory);
     let refused_version = take_refused_version(&config.data_directory);

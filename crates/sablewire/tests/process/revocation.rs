@@ -27,6 +27,13 @@ impl Node {
         });
     }
 
+    /// Version 0.3.0 has written neither file.
+    pub fn remove_token_state(&self) {
+        for path in [self.directory.join("seed.token-generation"), self.config.data_directory.join("token-state")] {
+            fs::remove_file(path).unwrap();
+        }
+    }
+
     /// Returns the HTTP status.
     pub fn request_transfer(&self, token: &str) -> u16 {
         let transfer = json!({"node_id": "11".repeat(32), "amount_msat": 1000});
@@ -123,6 +130,48 @@ fn raise_at_the_first_start_after_a_restore_on_a_new_machine_revokes_the_tokens(
     assert_eq!(node.request_transfer(&node.derive_admin_token(1)), 401);
 }
 
+#[test]
+fn raise_revokes_the_tokens_although_the_data_directory_has_had_a_file_with_that_value() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    node.revoke_tokens(1);
+    let (marker_path, record_path) =
+        (node.directory.join("seed.token-generation"), node.config.data_directory.join("token-state"));
+    let record = fs::read(&record_path).unwrap();
+    for (is_new_machine, is_restart) in [(true, false), (false, false), (false, true)] {
+        if is_new_machine {
+            fs::remove_file(&marker_path).unwrap();
+        }
+        let token = node.read_token(Scope::Admin);
+        node.set_config_value("api.token_generation", 0);
+        node.restart();
+        node.wait_until_synced();
+        assert_eq!(node.request_transfer(&token), 200);
+        if is_restart {
+            node.stop_process();
+            fs::write(&record_path, &record).unwrap();
+            node.set_config_value("api.token_generation", 1);
+            node.restart();
+        } else {
+            node.revoke_tokens(1);
+        }
+        assert_eq!(node.request_transfer(&token), 401, "is_new_machine {is_new_machine}, is_restart {is_restart}");
+    }
+}
+
+#[test]
+fn upgrade_of_a_single_node_revokes_the_tokens_only_if_its_file_is_below_its_generation() {
+    let (_testbed, [mut node]) = Testbed::create_chain(["node"]);
+    node.revoke_tokens(2);
+    for (generation, expected_status) in [(2, 200), (0, 200), (1, 401)] {
+        node.stop_process();
+        node.remove_token_state();
+        node.set_config_value("api.token_generation", generation);
+        node.restart();
+        node.wait_until_synced();
+        assert_eq!(node.request_transfer(&node.derive_admin_token(2)), expected_status, "generation {generation}");
+    }
+}
+
 /// K290.
 #[test]
 #[should_panic(expected = "the raise has revoked nothing")]
@@ -132,10 +181,7 @@ fn raise_to_an_inherited_generation_at_an_upgrade_revokes_the_tokens() {
     node.set_config_value("api.token_generation", 0);
     node.restart();
     node.stop_process();
-    // Version 0.3.0 has written neither file.
-    for path in [node.directory.join("seed.token-generation"), node.config.data_directory.join("token-state")] {
-        fs::remove_file(path).unwrap();
-    }
+    node.remove_token_state();
     node.set_config_value("api.token_generation", 1);
     node.restart();
     node.wait_until_synced();

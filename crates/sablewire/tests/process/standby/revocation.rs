@@ -73,3 +73,19 @@ fn raise_at_a_member_that_has_missed_a_revocation_revokes_the_current_tokens() {
     chain.start_standby();
     assert_eq!(chain.primary.request_transfer(&chain.primary.derive_admin_token(4)), 200);
 }
+
+#[test]
+fn raise_to_the_inherited_generation_at_an_upgrade_revokes_the_tokens_once() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.primary.revoke_tokens(1);
+    chain.standby.wait_until_revoked(&chain.primary.derive_admin_token(0));
+    chain.standby.stop_process();
+    chain.standby.remove_token_state();
+    chain.standby.set_config_value("api.token_generation", 1);
+    for _ in 0..2 {
+        chain.start_standby();
+        let statuses =
+            [1, 2].map(|generation| chain.primary.request_transfer(&chain.primary.derive_admin_token(generation)));
+        assert_eq!(statuses, [401, 200]);
+    }
+}
