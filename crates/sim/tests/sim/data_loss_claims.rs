@@ -7,15 +7,20 @@ use sablewire_api::{
 use sablewire_proto::{
     HtlcId, LockHash, MAX_PROOF_HTLC_COUNT, Msat, PaymentHash, Scid, Tick,
     channel::Channel,
+    ledger::{LateSettle, Operation},
+    lock::Opening,
     onion::OnionPacket,
-    proof::{HashLock, Htlc, Release, Signed},
+    proof::{HashLock, Htlc, Release, SettledHtlc, Signed},
     wire::{Add, AddRouting, MAX_UPDATE_ADD_COUNT, PeerMessage, RemovalKind, Update},
 };
 use sablewire_scenario::{
     FaultAction::{EmptyDisk, Kill},
     NodeIndex,
 };
-use sablewire_sim::{Payload, World, campaign::cheater::forge_removal};
+use sablewire_sim::{
+    Payload, World,
+    campaign::cheater::{forge_removal, submit_force_close, submit_operation},
+};
 use sablewire_switch::Alert;
 
 use crate::support::*;
@@ -283,4 +288,34 @@ fn false_data_loss_claim_cannot_remove_an_accepted_hold() {
     world.run_for(1000);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Accepted);
     assert_eq!(get_channel(&world, B, AB).incoming.proof.htlcs.len(), 1);
+}
+
+/// A closes with a false acknowledgement, and then pays an HTLC that B never received, with the lock of B's open invoice.
+/// Returns the status of that invoice.
+fn pay_unknown_htlc_after_close(mut world: World) -> InvoiceStatus {
+    world.mark_cheater(A);
+    let invoice = create_swap_invoice(&mut world, B, Wait);
+    let evidence = sign_evidence(&world, B, AB);
+    submit_force_close(&mut world, A, evidence);
+    wait_until(&mut world, |world| is_closed(world, AB));
+    world.run_for(1000);
+    let htlc = SettledHtlc { id: HtlcId(1), amount: AMOUNT, expiry: EXPIRY, opening: Opening::plain(SWAP_PREIMAGE) };
+    submit_operation(&mut world, A, Operation::SettleLate(LateSettle { scid: AB, htlc }));
+    wait_until(&mut world, |world| get_totals(world, B).received_late_settle_count == 1);
+    get_invoice_status(&world, B, &invoice)
+}
+
+#[test]
+fn acknowledgement_beyond_the_paid_proof_shows_no_data_loss() {
+    let mut world = start_line();
+    assert_route_is_usable(&mut world, &[A, B]);
+    assert_eq!(pay_unknown_htlc_after_close(world), InvoiceStatus::Open);
+}
+
+#[test]
+#[should_panic(expected = "K319:")]
+fn false_data_loss_claim_and_a_late_settle_change_no_invoice() {
+    let mut world = start_line();
+    claim_false_data_loss(&mut world, AB);
+    assert_eq!(pay_unknown_htlc_after_close(world), InvoiceStatus::Open, "K319: the claim is believed");
 }

@@ -45,6 +45,14 @@ pub(crate) fn is_loss_proven_by_payout(link: &Link, answer: &PayoutAnswer) -> bo
         || answer.peer_state.received_release_rank > link.channel().incoming.release.body.rank()
 }
 
+/// Returns whether the peer's evidence claims that this node has acknowledged a proof that the disk lacks. A claim beyond the
+/// paid proof is false, because the peer would have submitted the acknowledged proof or a later one.
+pub(crate) fn is_loss_claimed_by_payout(link: &Link, answer: &PayoutAnswer) -> bool {
+    let paid_proof = answer.paid_proofs.as_ref().map(|proofs| &proofs[link.info().side.opposite().index()]);
+    let sequence = answer.peer_state.recent_updates.acknowledged_sequence;
+    sequence > link.channel().incoming.sequence() && paid_proof.is_none_or(|proof| sequence <= proof.header.sequence)
+}
+
 /// Returns whether the ledger has paid out without the evidence of this node, which has all data of the channel.
 pub(crate) fn has_missed_dispute(link: &Link, is_stale: bool) -> bool {
     link.is_closed() && !link.has_submitted() && !link.info().was_rebuilt && !is_stale

@@ -13,7 +13,7 @@ use crate::{
     circuit::{HtlcKey, OutgoingHtlc, Placement, Source, Successor},
     link::LinkPhase,
     payments::PaymentState,
-    recovery::{LostPeriod, has_missed_dispute, is_loss_proven_by_payout, plan_payout},
+    recovery::{LostPeriod, has_missed_dispute, is_loss_claimed_by_payout, is_loss_proven_by_payout, plan_payout},
     waits::{Deadline, Task},
 };
 
@@ -28,7 +28,7 @@ impl Switch {
         };
         if is_loss_proven_by_payout(link, answer) {
             self.record_data_loss(scid);
-        } else if answer.peer_state.recent_updates.acknowledged_sequence > link.channel().incoming.sequence() {
+        } else if is_loss_claimed_by_payout(link, answer) {
             self.record_unproven_loss(scid);
         }
         let (link, is_stale) = (self.state.links.get(scid), self.state.recovery.is_channel_stale(scid));
