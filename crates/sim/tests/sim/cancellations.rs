@@ -142,3 +142,42 @@ fn restored_hold_does_not_wait_for_a_notice_that_its_payer_has_lost() {
     assert_promises(&mut world);
     assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::OutcomeUnknown);
 }
+
+/// C restores a backup of its accepted invoice, and rebuilds its channel. The HTLC of the route D-A-B-C is still pending.
+fn restore_pending_hold() -> (World, Invoice) {
+    let mut world = start_line_with_registrant(|_| {});
+    let invoice = create_swap_invoice(&mut world, C, Wait);
+    pay_invoice(&mut world, &[D, A, B, C], &invoice, Some(HOLD_EXPIRY));
+    world.run_for(1000);
+    world.back_up_disk(C);
+    restore_disk(&mut world, C, Restore::Backup, 0);
+    world.run_for(1000);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Accepted);
+    (world, invoice)
+}
+
+#[test]
+fn restored_hold_is_cancelled_if_its_htlc_outlasts_the_rebuild() {
+    let (mut world, invoice) = restore_pending_hold();
+    cancel_invoice(&mut world, C, invoice.payment_hash);
+    assert!(world.run_until(900, |world| get_invoice_status(world, C, &invoice) != InvoiceStatus::Accepted));
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Cancelled);
+    assert_promises(&mut world);
+}
+
+/// The lost period may have revealed the preimage, so an unregistered lock does not rule out a settle.
+#[test]
+fn restored_hold_is_not_cancelled_without_the_notice() {
+    for has_restart in [false, true] {
+        let (mut world, invoice) = restore_pending_hold();
+        world.partition_hosts(D, A, PARTITION_MS);
+        cancel_invoice(&mut world, C, invoice.payment_hash);
+        world.run_for(500);
+        if has_restart {
+            world.inject_fault(C, Kill, 0);
+        }
+        wait_for_tick(&mut world, Tick(700));
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::OutcomeUnknown);
+        assert_promises(&mut world);
+    }
+}

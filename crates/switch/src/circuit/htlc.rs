@@ -125,6 +125,10 @@ pub(crate) struct IncomingHtlc {
     /// The record that holds the add. A fulfill acknowledges it, and so must not precede it.
     #[borsh(skip)]
     pub add_sequence: Sequence,
+    /// The HTLC is an unanswered or failed hold of a restored invoice, and was detached on a verified channel. No lost period
+    /// has therefore seen it end.
+    #[borsh(skip)]
+    pub is_detached_after_rebuild: bool,
     #[borsh(skip)]
     pub registry: RegistryProgress,
 }
@@ -202,6 +206,7 @@ impl IncomingHtlc {
             release_delay: ReleaseDelay::None,
             failed_event: None,
             add_sequence: Sequence::default(),
+            is_detached_after_rebuild: false,
             registry: RegistryProgress::Idle,
         }
     }

@@ -7,9 +7,10 @@ use sablewire_proto::Tick;
 
 use super::Switch;
 use crate::{
-    circuit::{HtlcKey, HtlcRef, IncomingState, Placement},
+    circuit::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, Placement},
     invoices::InvoiceState,
     resolver::Answer,
+    waits::{Deadline, Task},
 };
 
 impl Switch {
@@ -18,9 +19,13 @@ impl Switch {
     pub(super) fn cancel_expired_hold(&mut self, key: HtlcKey, answer_tick: Option<Tick>) {
         let Some((index, incoming)) = self.find_hold(key) else { return };
         if self.is_invoice_restored(index) {
-            // The lost period may have received the late settle, or have cancelled the invoice.
-            return if incoming.placement == Placement::Detached {
-                self.mark_restored_hold_unknown(key)
+            // The lost period may have revealed the preimage, so only the payer's notice rules out a settle. If it has seen
+            // the detachment, it may also have received the late settle, or have cancelled the invoice.
+            let deadline = self.find_route_expiry(index, incoming).filter(|_| incoming.is_detached_after_rebuild);
+            return match deadline.filter(|deadline| self.context.tick() < *deadline) {
+                Some(tick) => self.context.waits.schedule(Task::Htlc(HtlcRef::Incoming(key)), Deadline::Tick(tick)),
+                None if incoming.placement == Placement::Detached => self.mark_restored_hold_unknown(key),
+                None => {}
             };
         }
         let query_tick = match (self.find_registration_deadline(key), incoming.registry.to_answer()) {
@@ -33,6 +38,17 @@ impl Switch {
             (None, None) => incoming.htlc.lock.expiry,
         };
         self.ask_registry(HtlcRef::Incoming(key), query_tick);
+    }
+
+    /// Call it before an update detaches the HTLC `key`.
+    pub(super) fn record_hold_detachment(&mut self, key: HtlcKey) {
+        if let Some((index, incoming)) = self.find_hold(key)
+            && self.is_invoice_restored(index)
+            && self.state.recovery.is_verified(key.scid)
+            && incoming.opening().is_none()
+        {
+            self.state.circuits.update_incoming(key, |incoming| incoming.is_detached_after_rebuild = true);
+        }
     }
 
     /// Cancels the invoice of the HTLC `key` if the registry shows at `answer_tick` that no hop of its route is owed, or if
@@ -51,13 +67,18 @@ impl Switch {
     /// Returns `None` if only this node knows the preimage, or if the HTLC is owed and its payer has yet to remove it.
     pub(super) fn find_registration_deadline(&self, key: HtlcKey) -> Option<Tick> {
         let (index, incoming) = self.find_hold(key).filter(|(index, _)| !self.is_invoice_restored(*index))?;
-        let record = self.state.invoices.history().get(index).filter(|record| record.preimage.is_none())?;
         let has_ended = match incoming.placement {
             Placement::InChannel => {
                 matches!(incoming.state, IncomingState::Failed(_)) && incoming.registry.opening().is_none()
             }
             Placement::Detached => incoming.opening().is_none(),
         };
-        has_ended.then(|| incoming.htlc.lock.expiry.max(record.lock_terms.get_reservation_expiry()))
+        self.find_route_expiry(index, incoming).filter(|_| has_ended)
+    }
+
+    /// Returns the tick by which every hop before `incoming` has expired, if the invoice `index` was made from a hash.
+    fn find_route_expiry(&self, index: u64, incoming: &IncomingHtlc) -> Option<Tick> {
+        let record = self.state.invoices.history().get(index).filter(|record| record.preimage.is_none())?;
+        Some(incoming.htlc.lock.expiry.max(record.lock_terms.get_reservation_expiry()))
     }
 }

@@ -188,12 +188,15 @@ impl Switch {
         } else if let Successor::Invoice { index, .. } = incoming.successor {
             self.state.invoices.record_detachment(&self.context, index, key);
         }
+        let is_detached_after_rebuild = incoming.is_detached_after_rebuild;
         self.wake_outgoing_orphans(incoming.htlc.lock.hash);
         self.book_upfront_fee(key);
         self.state.accounting.increment(Counter::IncomingRemoval);
         self.state.circuits.update_incoming(key, |incoming| incoming.placement = Placement::Detached);
         self.context.schedule_after(Task::QueryDetached(key.scid), 0);
-        self.mark_restored_hold_unknown(key);
+        if !is_detached_after_rebuild {
+            self.mark_restored_hold_unknown(key);
+        }
         self.advance_incoming(key, None);
     }
 

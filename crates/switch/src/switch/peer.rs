@@ -230,6 +230,7 @@ impl Switch {
                 if let Some(&tag) = detachment_tags.next() {
                     self.state.circuits.update_incoming(key, |incoming| incoming.tag = tag);
                 }
+                self.record_hold_detachment(key);
                 self.detach_incoming(key)
             } else {
                 self.delete_incoming(key)
