@@ -4,7 +4,10 @@ use sablewire_api::{
     HoldAction::{Fail, Settle, Wait},
     InvoiceStatus, PaymentStatus,
 };
-use sablewire_proto::{Scid, wire::PeerMessage};
+use sablewire_proto::{
+    Scid,
+    wire::{PeerMessage, RefundRequest},
+};
 use sablewire_scenario::{
     FaultAction::{Kill, Pause},
     NodeIndex,
@@ -145,4 +148,85 @@ fn upfront_fee_is_credited_although_its_payer_misses_the_dispute_window() {
     let fee = get_totals(&world, A).upfront_fee_paid_msat;
     assert!(fee.0 > 0);
     assert_eq!((compute_gain(&world, B), get_totals(&world, B).upfront_fee_earned_msat), (fee.0.cast_signed(), fee));
+}
+
+/// Starts the route A-B-C. A force-close after a proven loss waits only 60 ticks for the peer.
+fn start_line_with_short_stall() -> World {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.max_stall_ticks = Some(60));
+    world.allow_long_outages();
+    world
+}
+
+#[test]
+fn stale_closer_passes_a_settle_on_to_its_absent_payee() {
+    let restarts = combine_cases([B, C], [0, 3, 10, 60, 250, 2000]);
+    for ((restarted_node, delay_ms), restore) in combine_cases(restarts, list_revealed_restores()) {
+        let mut world = start_line_with_short_stall();
+        world.back_up_disk(B);
+        let invoice = send_held_payment(&mut world, &[A, B, C], 100);
+        wait_for_decision(&mut world, A, invoice.payment_hash);
+        close_from_backup(&mut world, B, C, BC, restore);
+        world.run_for(delay_ms);
+        world.inject_fault(restarted_node, Kill, 0);
+        assert_promises(&mut world);
+        assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Settled);
+        assert_gain(&world, C, 1);
+    }
+}
+
+/// C has one proof in which the HTLC is pending, and a later one that settles it.
+#[test]
+fn absent_payee_cannot_collect_an_htlc_with_two_proofs() {
+    for is_pending_proof_first in [true, false] {
+        let mut world = start_line_with_short_stall();
+        world.mark_cheater(C);
+        world.back_up_disk(B);
+        let messages = record_messages(&mut world, B, C);
+        send_held_payment(&mut world, &[A, B, C], 100);
+        let pending_evidence = sign_evidence(&world, C, BC);
+        world.run_for(1000);
+        let mut evidence = [pending_evidence, sign_evidence(&world, C, BC)];
+        if !is_pending_proof_first {
+            evidence.reverse();
+        }
+        let added_htlc = messages.borrow().iter().find_map(|message| match message {
+            PeerMessage::Update(update) => Some((update.delta.adds[0].htlc, update.tags[0])),
+            _ => None,
+        });
+        capture_messages(&mut world, |envelope| {
+            matches!(envelope.payload, Payload::Peer(PeerMessage::RefundRequest(_)))
+        });
+        close_from_backup(&mut world, B, C, BC, Restore::Backup);
+        for evidence in evidence {
+            world.inject_fault(B, Kill, 0);
+            world.run_for(2000);
+            for message in [
+                PeerMessage::RefundRequest(Box::new(RefundRequest { scid: BC, amount: DEPOSIT, evidence })),
+                PeerMessage::DetachmentTags { scid: BC, htlcs: vec![added_htlc.unwrap()] },
+            ] {
+                let peer = world.plan.node_ids[C as usize];
+                world.execute_command(B, move |switch| {
+                    switch.handle_peer_message(switch.codec().verify(peer, message).unwrap())
+                });
+                world.run_for(1000);
+            }
+            assert_late_settles(&world, C, 1);
+        }
+    }
+}
+
+#[test]
+fn absent_payer_pays_a_plain_lock_that_the_stale_closer_has_forwarded() {
+    for restore in list_revealed_restores() {
+        let mut world = start_line_with_short_stall();
+        world.back_up_disk(B);
+        let invoice = create_swap_invoice(&mut world, C, Wait);
+        pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+        wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+        world.schedule_action(3000, |world| settle_swap_invoice(world, C));
+        close_from_backup(&mut world, B, A, AB, restore);
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+        assert_gain(&world, C, 1);
+    }
 }

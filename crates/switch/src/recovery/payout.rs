@@ -132,11 +132,12 @@ pub(crate) fn plan_payout(
             - repeated.map(|settle| widen(settle.amount)).sum::<i128>();
     }
     let omitted_outgoing = own_proof.htlcs.iter().filter(|htlc| {
-        // Another payment can have registered the plain lock of an add that never arrived.
-        let is_delivered = htlc.lock.hash.kind() == LockKind::Attempt || link.is_add_acknowledged(htlc.id);
+        // Another payment can have registered the plain lock of an add that never arrived. Only an intact peer's evidence
+        // shows that, because an acknowledgement can be lost on its way or in a restart.
+        let may_be_delivered = htlc.lock.hash.kind() == LockKind::Attempt || is_peer_stale || answer.is_peer_stale;
         has_missed_dispute
             && htlc.id >= header.next_htlc_id
-            && is_delivered
+            && (may_be_delivered || link.is_add_acknowledged(htlc.id))
             && !channel.outgoing.release.body.contains(htlc.id)
     });
 

@@ -3,7 +3,7 @@
 //! The peer gets at most what the same evidence would have gained it in the dispute window.
 
 use sablewire_proto::{
-    Msat, Side,
+    HtlcId, Msat, Side,
     ledger::{PaidProof, PayoutAnswer},
     proof::{Htlc, SettledHtlc},
     wire::RefundRequest,
@@ -11,16 +11,17 @@ use sablewire_proto::{
 
 use crate::link::Link;
 
-#[derive(Default)]
 pub(crate) struct RefundPlan {
     pub amount: Msat,
     /// The owed outgoing HTLCs that were added after the paid proof.
     pub omitted_outgoing: Vec<SettledHtlc>,
+    /// The first outgoing HTLC that the payout cannot have paid.
+    pub first_omitted_id: HtlcId,
 }
 
 /// `request.evidence` must be valid, and `answer` must cover the locks of its outgoing proof.
-pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutAnswer) -> RefundPlan {
-    let Some(paid_proofs) = &answer.paid_proofs else { return RefundPlan::default() };
+pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutAnswer) -> Option<RefundPlan> {
+    let paid_proofs = answer.paid_proofs.as_ref()?;
     let select_direction = |payer: Side| (&paid_proofs[payer.index()], &request.evidence[payer.index()]);
     let side = link.info().side;
     let [(paid_outgoing, outgoing), (paid_incoming, incoming)] = [side, side.opposite()].map(select_direction);
@@ -40,7 +41,11 @@ pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutA
         (htlc.id >= paid_outgoing.header.next_htlc_id && !outgoing.release.body.contains(htlc.id))
             .then(|| SettledHtlc::new(htlc, registration.opening))
     });
-    RefundPlan { amount: request.amount.min(unpaid_amount + released_amount), omitted_outgoing: omitted.collect() }
+    Some(RefundPlan {
+        amount: request.amount.min(unpaid_amount + released_amount),
+        omitted_outgoing: omitted.collect(),
+        first_omitted_id: paid_outgoing.header.next_htlc_id,
+    })
 }
 
 fn sum_paid_htlcs(proof: &PaidProof, is_counted: impl Fn(&Htlc) -> bool) -> Msat {

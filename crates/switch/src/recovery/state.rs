@@ -108,6 +108,8 @@ pub(crate) struct Recovery {
     /// hide their outgoing HTLCs, so only a later run, which verifies every channel again, may prune them.
     new_fingerprints: BTreeSet<Fingerprint>,
     orphan_settle_counts: BTreeMap<Scid, usize>,
+    /// For each channel whose refund request this process has answered, the first outgoing HTLC that its payout lacks.
+    first_omitted_ids: BTreeMap<Scid, HtlcId>,
     is_record_changed: bool,
     changed_fingerprints: Vec<Fingerprint>,
     /// The previous process has ended because a channel showed a rollback of its memory.
@@ -286,6 +288,15 @@ impl Recovery {
             self.record_mut().overpayments.remove(&scid);
             self.record.overpayments.extend(overpayment.map(|overpayment| (scid, overpayment)));
         }
+    }
+
+    pub fn get_first_omitted_id(&self, scid: Scid) -> Option<HtlcId> {
+        self.first_omitted_ids.get(&scid).copied()
+    }
+
+    pub fn set_first_omitted_id(&mut self, scid: Scid, id: Option<HtlcId>) {
+        self.first_omitted_ids.remove(&scid);
+        self.first_omitted_ids.extend(id.map(|id| (scid, id)));
     }
 
     pub fn add_orphan_settle(&mut self, scid: Scid, fingerprint: Fingerprint, settle: SettledHtlc) {

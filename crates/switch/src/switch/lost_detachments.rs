@@ -64,7 +64,11 @@ impl Switch {
             let keys = &self.context.tag_keys;
             // After a payout or a rebuild, the payee has the tag of the add.
             let sources = [keys.read_detachment_source(tag, scid, &htlc), keys.read_source(tag, scid, &htlc)];
-            if let Some(opening) = self.state.recovery.take_orphan_settle(sources[0], &htlc) {
+            // That tag does not show that the HTLC is unpaid.
+            let payable_sources = if self.is_omitted_from_payout(scid, &htlc) { &sources[..] } else { &sources[..1] };
+            let recovery = &mut self.state.recovery;
+            if let Some(opening) = payable_sources.iter().find_map(|source| recovery.take_orphan_settle(*source, &htlc))
+            {
                 self.add_late_settle(scid, SettledHtlc::new(&htlc, opening));
             } else if self.rule_out_sources(scid, &htlc, &sources) {
                 abandoned_ids.push(htlc.id);

@@ -92,6 +92,7 @@ impl Switch {
             plan.upfront_fees.into_iter().for_each(|fee| self.book_undelivered_add(scid, fee));
             self.state.accounting.book_surplus(plan.surplus);
         }
+        self.discard_unsubmitted_proofs(scid, plan.next_outgoing_id);
         self.state.links.get_mut(scid).set_phase(LinkPhase::PaidOut);
         self.state.recovery.set_overpayment(scid, plan.overpayment);
         self.refund_overpayment(scid, None);

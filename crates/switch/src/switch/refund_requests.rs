@@ -1,16 +1,21 @@
 //! Corrects a payout by a stale closer's evidence that has underpaid a peer which missed the dispute window.
+//!
+//! The peer can hold one proof in which an HTLC is pending, and a later one that settles it. The closer therefore stores the
+//! first evidence that has HTLCs beyond the paid proof as its channel, and answers no request with another proof.
 
 use std::collections::btree_map::Entry;
 
 use sablewire_proto::{
-    Msat, Scid,
+    HtlcId, Msat, Scid,
+    channel::Channel,
     ledger::{LateSettle, LedgerRequest, PayoutAnswer},
+    proof::Htlc,
     wire::{PeerMessage, RefundRequest},
 };
 
 use super::Switch;
 use crate::{
-    link::LinkPhase,
+    link::{Link, LinkPhase},
     outbox::Output,
     recovery::{has_valid_evidence, plan_refund},
     waits::Task,
@@ -58,14 +63,52 @@ impl Switch {
     pub(super) fn pay_refund_request(&mut self, answer: &PayoutAnswer) {
         let scid = answer.scid;
         let Some(request) = self.find_refund_request(scid) else { return };
-        let plan = plan_refund(self.state.links.get(scid), request, answer);
+        let link = self.state.links.get(scid);
+        let Some(plan) = plan_refund(link, request, answer) else { return };
+        let (stored, side) = (link.channel(), link.info().side);
+        let [outgoing, incoming] = [side, side.opposite()].map(|payer| &request.evidence[payer.index()]);
+        if stored.outgoing.proof.header.body.next_htlc_id > plan.first_omitted_id {
+            if outgoing.proof.header.body != stored.outgoing.proof.header.body {
+                return;
+            }
+        } else if outgoing.proof.header.body.next_htlc_id > plan.first_omitted_id {
+            let mut channel = Channel::new(scid, side, stored.deposits);
+            (channel.outgoing, channel.incoming) = (outgoing.clone(), incoming.clone());
+            if !channel.is_funded(&outgoing.proof, &incoming.proof) {
+                return;
+            }
+            self.state.links.get_mut(scid).replace_channel(channel);
+        }
+        self.state.recovery.set_first_omitted_id(scid, Some(plan.first_omitted_id));
         plan.omitted_outgoing.into_iter().for_each(|settle| self.add_late_settle(scid, settle));
         self.add_refund(scid, LateSettle::compute_refund_id(None), plan.amount);
+        self.repeat_detachment_queries();
+    }
+
+    /// Returns whether neither the payout of the channel `scid` nor a refund can have paid the outgoing `htlc`.
+    pub(super) fn is_omitted_from_payout(&self, scid: Scid, htlc: &Htlc) -> bool {
+        self.state.recovery.get_first_omitted_id(scid).is_some_and(|id| htlc.id >= id)
+            && self.state.links.get(scid).channel().outgoing.proof.find_htlc(htlc.id) == Some(htlc)
+    }
+
+    /// Drops the stored proofs of the closed channel `scid` if they are from another disk than the close, and have HTLCs
+    /// from `next_paid_id` on. They would pass for the evidence of an answered request.
+    pub(super) fn discard_unsubmitted_proofs(&mut self, scid: Scid, next_paid_id: HtlcId) {
+        // An undone payout can have set it.
+        self.state.recovery.set_first_omitted_id(scid, None);
+        let link = self.state.links.get_mut(scid);
+        let stored = link.channel();
+        if is_only_submitter(link) && stored.outgoing.proof.header.body.next_htlc_id > next_paid_id {
+            link.replace_channel(Channel::new(scid, stored.side, stored.deposits));
+        }
     }
 
     fn find_refund_request(&self, scid: Scid) -> Option<&RefundRequest> {
         let (request, link) = (self.refund_requests.get(&scid)?, self.state.links.get(scid));
-        (link.info().phase == LinkPhase::PaidOut && link.has_submitted() && !link.has_peer_submitted())
-            .then_some(request)
+        (link.info().phase == LinkPhase::PaidOut && is_only_submitter(link)).then_some(request)
     }
+}
+
+fn is_only_submitter(link: &Link) -> bool {
+    link.has_submitted() && !link.has_peer_submitted()
 }
