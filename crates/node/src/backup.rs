@@ -16,7 +16,7 @@ use sablewire_proto::{
     Msat, NodeId, Timestamp,
     crypto::{Keyring, Keys, Seed},
 };
-use sablewire_store::{SharedWal, WalOptions, files, witness::StaleReason};
+use sablewire_store::{SharedWal, WalOptions, files, load_context::run_with_loaded_path, witness::StaleReason};
 use sablewire_switch::{DiskState, Switch};
 use serde::Serialize;
 
@@ -124,7 +124,8 @@ pub(crate) fn write_backup(
 
 /// Checks that the file is complete and undamaged, that it is this node's, and that its state loads.
 pub fn verify_backup(path: &Path, config: &NodeConfig, seed: &Seed) -> anyhow::Result<BackupSummary> {
-    read_backup(path, config, seed, None).with_context(|| format!("backup {} is not usable", path.display()))
+    run_with_loaded_path(path, || read_backup(path, config, seed, None))
+        .with_context(|| format!("backup {} is not usable", path.display()))
 }
 
 /// Fails unless `data_directory` is missing, or has only what a new volume or an interrupted restore has.

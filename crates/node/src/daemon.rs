@@ -19,6 +19,7 @@ use sablewire_routing::Graph;
 use sablewire_store::{
     SharedWal, WalOptions,
     files::raise_descriptor_limit,
+    load_context::run_with_loaded_path,
     witness::{InstanceLock, StaleReason, Verdict, get_counter_directory},
 };
 use sablewire_switch::{DiskState, Environment, Switch, Time};
@@ -126,8 +127,9 @@ impl Daemon {
         let environment = Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), graph) };
         // At the first start only the graph file knows the node's channels.
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
-        let (mut switch, mut files) = recover_state(&config, environment, clock.read_time())
-            .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
+        let (mut switch, mut files) =
+            run_with_loaded_path(&config.data_directory, || recover_state(&config, environment, clock.read_time()))
+                .with_context(|| format!("cannot load data_directory {}", config.data_directory.display()))?;
         tokens.issue_tokens(config.api.token_generation, has_all_revocations(&files.wal.witness), pair.is_member())?;
         reloader.share_settings(&pair);
         switch.set_disk_claim(disk_claim);

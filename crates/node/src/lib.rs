@@ -44,6 +44,7 @@ pub use input::Generation;
 pub use logger::Logger;
 pub use results::get_result_directory;
 pub use sablewire_store::files;
+pub use sablewire_store::load_context::get_loaded_path;
 pub use sablewire_switch::ExitReason;
 pub use signal_mask::set_hangup_blocked;
 pub use token::{Scope, derive_token};

@@ -1,10 +1,15 @@
 //! The ways in which a command fails, and their exit statuses.
 
-use std::process::ExitCode;
+use std::{
+    panic,
+    process::{self, ExitCode},
+};
 
 use sablewire_audit::Audit;
 
 use crate::stderr::print_diagnostic;
+
+const INVALID_INPUT_STATUS: u8 = 2;
 
 pub type CommandResult<T = ()> = Result<T, Failure>;
 
@@ -29,12 +34,24 @@ impl Failure {
     pub fn report(self) -> ExitCode {
         let (exit_status, message) = match self {
             Self::AuditViolation => (1, "the audit found a safety violation".to_owned()),
-            Self::InvalidInput(error) => (2, format!("{error:#}")),
+            Self::InvalidInput(error) => (INVALID_INPUT_STATUS, format!("{error:#}")),
             Self::Incomplete(error) => (3, format!("{error:#}")),
         };
         print_diagnostic(format_args!("error: {message}"));
         ExitCode::from(exit_status)
     }
+}
+
+/// Makes an assertion that fails while stored data is loaded an error that names its path.
+pub fn install_panic_hook() {
+    let default_hook = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        let Some(path) = sablewire_node::get_loaded_path() else { return default_hook(panic) };
+        let cause = panic.payload_as_str().unwrap_or("an assertion has failed");
+        let location = panic.location().map(ToString::to_string).unwrap_or_default();
+        print_diagnostic(format_args!("error: the data in {} is inconsistent: {cause} ({location})", path.display()));
+        process::exit(INVALID_INPUT_STATUS.into())
+    }));
 }
 
 impl<E: Into<anyhow::Error>> From<E> for Failure {

@@ -36,6 +36,7 @@ fn ignore_file_size_signal() {
 // No async runtime exists here: each command builds the one that it needs, and a small node starts no thread.
 fn main() -> ExitCode {
     ignore_file_size_signal();
+    failure::install_panic_hook();
     init_process::emulate_default_signal_actions();
     let binding = sablewire_testnet::bind_to_supervisor().map_err(Into::into);
     match binding.and_then(|()| CommandLine::parse().command.run()) {

@@ -19,6 +19,7 @@ mod error;
 mod file_storage;
 pub mod files;
 mod frame;
+pub mod load_context;
 mod owner;
 mod recovery;
 pub mod shared;

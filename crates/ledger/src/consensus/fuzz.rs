@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use openraft::EntryPayload;
-use sablewire_proto::{crypto::Keys, ledger::LedgerService};
+use sablewire_proto::{
+    crypto::Keys,
+    ledger::{LedgerService, LedgerState},
+};
 
 use super::{fence::MessageHeader, image::Image, network::ReplicaRequest};
 
@@ -14,7 +17,10 @@ pub fn check_replica_input(parts: &[&[u8]]) {
     _ = postcard::from_bytes::<(MessageHeader, u64, ReplicaRequest)>(snapshot);
     let records = Vec::from_iter(records.iter().map(|record| record.to_vec()));
     let Ok(image) = Image::recover(snapshot, &records) else { return };
-    let Ok(state) = borsh::from_slice(&image.snapshot.state) else { return };
+    let Ok(state) = borsh::from_slice::<LedgerState>(&image.snapshot.state) else { return };
+    if state.find_missing_channel().is_some() {
+        return;
+    }
     let mut service = LedgerService::new(state, Arc::new(Keys::from_seed(&[0; 32])));
     for entry in image.entries.values() {
         if let EntryPayload::Normal(bytes) = &entry.payload {

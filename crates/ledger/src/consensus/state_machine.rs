@@ -39,7 +39,11 @@ impl SharedService {
     }
 
     fn load_state(&self, bytes: &[u8]) -> anyhow::Result<()> {
-        *self.lock() = LedgerService::new(borsh::from_slice(bytes)?, self.keyring.clone());
+        let state: LedgerState = borsh::from_slice(bytes)?;
+        if let Some(scid) = state.find_missing_channel() {
+            anyhow::bail!("the snapshot in data_directory is inconsistent: it lacks the record of channel {scid}");
+        }
+        *self.lock() = LedgerService::new(state, self.keyring.clone());
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use sablewire_proto::ledger::{DiskClaim, StandbyRecord, StandbyRequest};
 use sablewire_standby::{Follower, ReplicaState, Timeouts};
 use sablewire_store::{
     SharedWal,
+    load_context::run_with_loaded_path,
     witness::{StaleReason, Verdict},
 };
 use sablewire_switch::{DiskState, Environment, STORAGE_VERSION, Switch, Time};
@@ -76,7 +77,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
         let (environment, snapshot) = (environment.clone(), recovered.snapshot.as_deref());
         let recover_switch =
             || Switch::recover(environment, time, DiskState::Current, snapshot, &recovered.records).ok();
-        let switch = is_disk_proven.then(recover_switch).flatten();
+        let switch = is_disk_proven.then(|| run_with_loaded_path(&config.data_directory, recover_switch)).flatten();
         write_proven_incarnation(&config.data_directory, switch.map(|switch| switch.get_disk_incarnation()))?;
     }
     let is_empty = |name| list_mirrored_files(&config.data_directory, name).is_ok_and(|names| names.is_empty());

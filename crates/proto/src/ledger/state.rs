@@ -327,6 +327,17 @@ impl LedgerState {
         self.graph_version += 1;
     }
 
+    /// Returns an scid to which the state refers without having its record. No block removes a record.
+    pub fn find_missing_channel(&self) -> Option<Scid> {
+        let accounts = self.accounts.values();
+        (accounts.flat_map(|account| account.scids.iter().chain(account.opened_channels.values())))
+            .chain(self.disputes.keys())
+            .chain(self.payout_schedule.iter().map(|(_, scid)| scid))
+            .chain(self.late_settles.values().flatten().map(|settle| &settle.scid))
+            .find(|scid| !self.channels.contains_key(scid))
+            .copied()
+    }
+
     pub(super) fn insert_channel(&mut self, channel: ChannelRecord) {
         for node_id in channel.nodes {
             let account = self.accounts.entry(node_id).or_default();

@@ -11,9 +11,10 @@ use sablewire_node::{
     Scope, get_history_directory,
     history::{discard_unsynced_writes, get_segment_path, list_segments},
 };
+use sablewire_store::{Wal, WalOptions};
 use serde_json::json;
 
-use crate::network::*;
+use crate::{network::*, testbed::*};
 
 fn flip_bit(path: &Path, find_offset: impl FnOnce(&[u8]) -> usize) {
     let mut content = fs::read(path).unwrap();
@@ -251,4 +252,38 @@ fn http_1_0_download_reaches_its_content_length_only_without_damage() {
         }
         flip_bit(&list_history_files(&network.bob)[0].1, |content| content.len() - 1);
     }
+}
+
+/// The stored deposits are 0, so they cannot fund the stored proofs.
+#[test]
+fn inconsistent_data_with_valid_checksums_gives_an_error_that_names_its_path() {
+    let (_testbed, [mut alice, bob]) = Testbed::create_chain(["alice", "bob"]);
+    assert_status(&alice.pay_invoice(&bob.create_invoice()), "settled");
+    alice.create_backup();
+    alice.stop_process();
+    let clear_deposits = |bytes: &mut [u8]| {
+        for amount in [CAPACITY_MSAT, CAPACITY_MSAT / 2].map(u64::to_le_bytes) {
+            while let Some(offset) = bytes.windows(8).position(|window| window == amount) {
+                bytes[offset..offset + 8].fill(0);
+            }
+        }
+    };
+
+    let backup_path = alice.directory.join("node.backup");
+    let mut backup = fs::read(&backup_path).unwrap();
+    let (header, payload) = backup["sablewire backup 2\n".len()..].split_at_mut(8);
+    let payload = &mut payload[..u32::from_le_bytes(*header.first_chunk().unwrap()) as usize];
+    clear_deposits(payload);
+    header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    fs::write(backup_path, backup).unwrap();
+    assert_command_fails(&alice.directory, &["verifybackup", "node.backup"], 2, "node.backup is inconsistent");
+
+    let (_, mut recovered) = Wal::open(&alice.config.data_directory, WalOptions::default()).unwrap();
+    alice.delete_data();
+    let (mut wal, _) = Wal::open(&alice.config.data_directory, WalOptions::default()).unwrap();
+    recovered.snapshot.iter_mut().chain(&mut recovered.records).for_each(|bytes| clear_deposits(bytes));
+    recovered.snapshot.iter().for_each(|snapshot| wal.write_snapshot(snapshot).unwrap());
+    recovered.records.iter().for_each(|record| wal.append(record).unwrap());
+    drop(wal);
+    assert_command_fails(&alice.directory, &["node"], 2, "data is inconsistent");
 }

@@ -94,6 +94,7 @@ fn create_force_close(evidence: ChannelEvidence) -> Operation {
 
 /// Each node's connection id is its index.
 fn create_service(state: &LedgerState, keys: &[Keys]) -> LedgerService {
+    assert_eq!(state.find_missing_channel(), None);
     let mut service =
         LedgerService::new(borsh::from_slice(&encode(state)).unwrap(), Arc::new(Keys::from_seed(&LEDGER_SEED)));
     for (index, keys) in keys.iter().enumerate() {
@@ -230,4 +231,11 @@ impl Harness {
 #[track_caller]
 fn assert_rejected(receipt: Receipt, expected_text: &str) {
     assert!(matches!(&receipt, Receipt::Rejected(reason) if reason.contains(expected_text)), "{receipt:?}");
+}
+
+#[test]
+fn missing_record_of_a_listed_channel_is_found() {
+    let mut state: LedgerState = borsh::from_slice(&encode(Harness::new(2).service.state())).unwrap();
+    state.channels.remove(&SCID);
+    assert_eq!(state.find_missing_channel(), Some(SCID));
 }
