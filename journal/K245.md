@@ -30,4 +30,4 @@ each damaged segment.
 - **Found by:** A model reviewer, as a lead.
 - **Symptom:** A backup has no `.uncounted1` file, so the restored report was too low.
 - **Fix:** The header of the backup's last segment gets the corrections from those files. Forwards that are still unreadable then stay uncounted.
-- **Test:** The same test also restores a backup.
+- **Test:** The same test also restores a backup. It fails with the fix disabled.

@@ -19,6 +19,7 @@ The search for that assumption found four more faults, all without a warning exc
 retention take no time and no count from a header that omits forwards. A report whose start omits more than its end sums the forwards.
 
 **Tests.** `reports_and_pages_are_exact_after_lost_segments_have_returned` and `fee_report_of_a_range_has_no_damaged_forward_from_before_it`.
-Their reports fail without the fix, and the tester's script passes with it. `compaction_hides_no_forward_that_the_next_header_omits` has the third fault.
+Their reports fail without the fix, and the tester's script passes with it. `compaction_hides_no_forward_that_the_next_header_omits` has the third fault,
+and fails with its fix disabled.
 
 **Cost.** After a permanent loss that no header has counted, a filter reads every later segment. Each recount reads up to 32 more segments.

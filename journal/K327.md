@@ -10,7 +10,7 @@ After the deletion, `feereport` counted 1 of 21 settled forwards.
 **Fix.** It restores the header of a segment or a compacted file from its earlier version. A repaired segment without one gets a header that
 continues the earlier segments, as a new segment does.
 
-**Tests.** `headers_that_are_damaged_at_the_primary_are_restored` and `segment_that_is_restored_from_the_wal_has_a_header`. They were not run
-without the fix. Both cases of the tester's script failed before it, and pass.
+**Tests.** `headers_that_are_damaged_at_the_primary_are_restored` and `segment_that_is_restored_from_the_wal_has_a_header`. Both fail with
+the fix disabled, and both cases of the tester's script pass.
 
 **Cost.** One more read of a header for each replaced file.

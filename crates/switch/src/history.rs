@@ -278,7 +278,13 @@ impl<T: HistoryEntry> History<T> {
     }
 
     /// Returns `None` if no archive has the file `file_name`.
-    pub fn rebuild_file(&self, previous: &Self, file_name: &str, writer: &mut dyn Write) -> Option<io::Result<()>> {
+    pub fn rebuild_file(
+        &self,
+        previous: &Self,
+        file_name: &str,
+        get_resolved_at: fn(&T) -> Option<Timestamp>,
+        writer: &mut dyn Write,
+    ) -> Option<io::Result<()>> {
         ResultClass::ALL.into_iter().find_map(|class| {
             let archive = self.get_archive(class);
             let segment = archive.segments().iter().find(|segment| segment.file_name() == file_name)?;
@@ -288,6 +294,7 @@ impl<T: HistoryEntry> History<T> {
                 previous_records: entries.map(encode_record).collect(),
                 is_unarchived: &|index| self.entries.contains_key(&index),
                 list_keys: |value| encode_record(&decode_entry::<T>(value)).keys,
+                get_resolved_at_ms: &|value| get_resolved_at(&decode_entry(value)).unwrap_or_default().0,
             };
             Some(archive.rebuild_segment(segment, &input, writer))
         })

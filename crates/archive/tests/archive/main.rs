@@ -258,6 +258,7 @@ fn assert_files_are_rebuilt(known_count: u64) {
         previous_records: (140..known_count).map(build_record).collect(),
         is_unarchived: &|index| index >= 400,
         list_keys: |value| vec![value[..8].into(), SHARED_KEY.into()],
+        get_resolved_at_ms: &|_| 0,
     };
     for (segment_index, segment) in archive.segments().iter().enumerate() {
         let expected = directory.list_files()[segment.file_name()].clone();
@@ -282,4 +283,39 @@ fn damaged_file_is_rebuilt_from_an_earlier_state() {
 #[should_panic(expected = "the earlier state lacks some of its records")]
 fn damaged_block_is_rebuilt_from_a_state_that_has_a_part_of_it() {
     assert_files_are_rebuilt(150);
+}
+
+/// The records of the three batches have interleaved indices, as concurrent payments have.
+#[test]
+fn several_damaged_files_are_rebuilt_from_one_state() {
+    let (directory, mut archive) = create_archive();
+    let previous_archive = &create_archive().1;
+    for batch_index in 0..3 {
+        let job = archive.start_batch((batch_index..300).step_by(3).map(build_record).collect());
+        archive.finish_job(job.run());
+    }
+    // Each file is intact, has a damaged block, or is missing.
+    for (damage_kinds, known_count) in
+        (0..27).flat_map(|kinds| [2, 3].map(|count| ([kinds % 3, kinds / 3 % 3, kinds / 9], count)))
+    {
+        let input = RebuildInput {
+            previous_archive,
+            previous_records: (0..300).filter(|index| index % 3 < known_count).map(build_record).collect(),
+            is_unarchived: &|_| false,
+            list_keys: |value| vec![value[..8].into(), SHARED_KEY.into()],
+            get_resolved_at_ms: &|value| u64::from_le_bytes(*value.first_chunk().unwrap()) % 3,
+        };
+        let (damaged_directory, files) = (Arc::new(MemoryDirectory::default()), directory.list_files());
+        for ((name, content), kind) in files.iter().zip(damage_kinds).filter(|(_, kind)| *kind < 2) {
+            let mut content = content.to_vec();
+            content[5000] ^= kind;
+            damaged_directory.write_file(name, &mut |writer| writer.write_all(&content)).unwrap();
+        }
+        let damaged = open_archive(damaged_directory, archive.build_manifest());
+        for segment in &damaged.segments()[..known_count as usize] {
+            let mut actual = Vec::new();
+            damaged.rebuild_segment(segment, &input, &mut actual).unwrap();
+            assert!(actual == *files[segment.file_name()], "{} with {damage_kinds:?}", segment.file_name());
+        }
+    }
 }

@@ -77,11 +77,21 @@ impl Switch {
 
     /// Writes the original content of the damaged result file `file_name`, with the records of the earlier state `previous`.
     pub fn rebuild_result_file(&self, previous: &Self, file_name: &str, writer: &mut dyn Write) -> io::Result<()> {
-        (self.state.invoices.history().rebuild_file(previous.state.invoices.history(), file_name, writer))
-            .or_else(|| {
-                self.state.payments.history().rebuild_file(previous.state.payments.history(), file_name, writer)
-            })
-            .unwrap_or(Err(io::ErrorKind::NotFound.into()))
+        (self.state.invoices.history().rebuild_file(
+            previous.state.invoices.history(),
+            file_name,
+            |record| record.resolved_at,
+            writer,
+        ))
+        .or_else(|| {
+            self.state.payments.history().rebuild_file(
+                previous.state.payments.history(),
+                file_name,
+                |record| record.resolved_at,
+                writer,
+            )
+        })
+        .unwrap_or(Err(io::ErrorKind::NotFound.into()))
     }
 
     /// Describes the loss of unexpired results whose file is no longer among [`Self::list_result_segments`].
