@@ -3,6 +3,7 @@
 import argparse
 import http.client
 import json
+import sys
 import time
 import urllib.error
 import urllib.request
@@ -59,7 +60,10 @@ class Node:
                     return json.load(response)
             except (OSError, http.client.HTTPException) as error:
                 if isinstance(error, urllib.error.HTTPError) and error.code < 500:
-                    raise ApiError(json.load(error)["message"]) from error
+                    message = json.load(error)["message"]
+                    if last_error is None:
+                        raise ApiError(message) from error
+                    raise ConnectionError(f"an earlier try may have had an effect: {message}") from error
                 last_error = error
                 time.sleep(1)
         raise ConnectionError(f"no answer from {self.url}") from last_error
@@ -77,7 +81,13 @@ def main() -> int:
     sender = Node(arguments.sender_url, arguments.sender_token_file)
     receiver = Node(arguments.receiver_url, arguments.receiver_token_file)
     invoice = receiver.create_invoice(arguments.amount_msat)
-    payment = sender.pay_invoice(invoice, idempotency_key=str(uuid.uuid4()))
+    idempotency_key = str(uuid.uuid4())
+    print(f"paying {invoice} with idempotency_key {idempotency_key}", file=sys.stderr)
+    try:
+        payment = sender.pay_invoice(invoice, idempotency_key)
+    except ConnectionError as error:
+        print(f"the outcome is unknown; repeat the request with that key: {error}", file=sys.stderr)
+        return 4
     print(json.dumps(payment, indent=2))
     # A payment stays pending only if a data loss hides its result. It may have been paid.
     return {"settled": 0, "failed": 3, "pending": 4}[payment["status"]]

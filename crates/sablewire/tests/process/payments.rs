@@ -1,13 +1,18 @@
 //! The lifecycle of channels and payments through the command line and the API.
 
-use std::process::Command;
+use std::{
+    io::{self, Write},
+    net::TcpListener,
+    process::Command,
+    thread,
+};
 
 use sablewire_api::*;
 use sablewire_proto::Msat;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::network::*;
+use crate::{network::*, testbed::Testbed};
 
 #[test]
 fn opening_paying_and_closing_gives_exact_ledger_balances() {
@@ -142,6 +147,29 @@ fn python_example_pays_an_invoice() {
     assert!(output.status.success(), "{output:?}");
     network.wait_until_drained();
     assert_eq!(network.carol.get("/v1/getinfo")["totals"]["received_msat"], 25_000);
+}
+
+/// The sender drops the first request, and refuses the token of the second.
+#[test]
+#[ignore = "needs python3; .ci/run includes it"]
+fn python_example_reports_an_unknown_outcome_with_its_key() {
+    let (_testbed, [receiver]) = Testbed::create_chain(["receiver"]);
+    let sender = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = Command::new("python3");
+    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/pay.py"));
+    for address in [sender.local_addr().unwrap(), receiver.config.api.listen_address] {
+        command.arg(format!("http://{address}")).arg(receiver.config.data_directory.join("admin.token"));
+    }
+    thread::spawn(move || {
+        drop(sender.accept());
+        let (mut stream, _) = sender.accept().unwrap();
+        let response = b"HTTP/1.1 401 Unauthorized\r\nContent-Length: 14\r\n\r\n{\"message\":\"\"}";
+        stream.write_all(response).unwrap();
+        _ = io::copy(&mut stream, &mut io::sink());
+    });
+    let output = command.arg("25000").output().unwrap();
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("with idempotency_key "), "{output:?}");
 }
 
 #[tokio::test]
