@@ -19,3 +19,7 @@ to 1 s for the ledger. Until it has answered, also across restarts, all but quer
 
 **Remains.** Until a recovered node first reaches the ledger, a revoked token can query it, create invoices and stop it. The node cannot tell that
 token from a valid one, a new node must serve before its ledger runs, and its restored data predates the revocation.
+
+This is an argument, and no code was tried for it. Take a backup, a revocation and a lost machine, or the same without the revocation. The restored
+node has the same disk in both, and hears nothing, so it treats the token alike. It could refuse every token until the ledger answers. After any
+reboot in a ledger outage, no operator could then see why the node waits, or drain it. The permitted requests move no funds.

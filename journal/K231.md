@@ -14,3 +14,6 @@
 
 **Remains.** By reading: if a node revokes on a second machine, the original directory still matches the counter of the first machine until
 that reboots.
+
+No code was tried for it. The original directory and its counter are the same as after a plain restart during a ledger outage, so the node cannot tell
+the two apart. It could only refuse to spend after every restart until the ledger answers, which would stop the payments of intact nodes in an outage.

@@ -7,6 +7,8 @@
   may have 1,024 in all. Freeing old logs was rejected: the daemon cannot tell a lost directory from one whose node is
   down, and would delete confirmed records. The limit of 1,024 therefore remains, with the expected-failure test
   `empty_abandoned_tails_lock_no_user_out`.
+- **Empty logs:** They cannot be freed either, by reading. A node that finds its log missing cannot tell that from a daemon that has lost
+  records, and starts as stale. With a finite disk, some limit on logs must therefore exist.
 - **Test:** `only_large_abandoned_tails_lock_their_user_out`. It was not run without the fix.
 - **Cost:** A user's logs can take 12 GiB instead of 8.
 

@@ -21,3 +21,8 @@ know its predecessor's submissions, whose clients got no answer, so a 503 still 
 **Cost.** One scan of the outbox for each transfer or open.
 
 The remainder has the expected failure `transfer_is_not_executed_after_a_restarted_node_has_refused_its_repeat`, in the simulator.
+
+**Why it remains.** This is an argument, and no code was tried. A submission is not stored. In one history the ledger holds the first request, and
+the node is killed and restarts without the ledger. In the other, that request never arrived. The node has the same disk and inputs in both, so it
+answers the repeat alike. Only two designs avoid the 503: a stored submission, which changes the WAL's format, or no 503 for any request with a
+key, which a member that is not the primary cannot offer. The transfer is executed once, and a later repeat gets its result.
