@@ -144,7 +144,7 @@ impl Admission {
         if self.config.policy == PolicyKind::Headroom {
             let account_id = self.accounts.get_account_id(receipt.channel_id);
             let decay = self.config.build_decay(receipt.now_ms, clamp_tick_ms(receipt.tick_ms));
-            headroom::record_receipt(&mut self.reputation, account_id, receipt.amount_msat, decay);
+            headroom::record_receipt(&mut self.reputation, account_id, decay);
             self.reputation.prune_scores(decay);
         }
     }

@@ -64,10 +64,10 @@ pub(crate) fn record_demand(reputation: &mut Reputation, grant: &Grant, account_
     demand.record_payments(1.0, grant.amount_msat as f64, grant.balance_msat.into(), decay);
 }
 
-/// Counts a payment that the node has received from `account_id`. That peer scores it together with the forwards.
-pub(crate) fn record_receipt(reputation: &mut Reputation, account_id: u64, amount_msat: u64, decay: Decay) {
-    let value_msat = reputation.typical_amount.record_payment(amount_msat, decay) * NOMINAL_FEE_MSAT;
-    reputation.pair_fees.entry((account_id, OWN_ACCOUNT_ID)).or_default().add_value(decay, value_msat);
+/// Counts a payment that the node has received from `account_id`. That peer scores it together with the forwards,
+/// by a typical amount that this node does not know, so it counts with the most that a payment can earn.
+pub(crate) fn record_receipt(reputation: &mut Reputation, account_id: u64, decay: Decay) {
+    reputation.pair_fees.entry((account_id, OWN_ACCOUNT_ID)).or_default().add_value(decay, NOMINAL_FEE_MSAT);
 }
 
 pub(crate) fn record_resolution(

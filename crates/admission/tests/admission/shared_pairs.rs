@@ -460,15 +460,19 @@ fn long_hold_of_a_forged_price_forfeits_no_more_than_its_sender_has_staked() {
 }
 
 /// Returns the most that a shop forfeits for one hold of a receiver behind it, which has had one payment.
-fn measure_shop_penalty_msat() -> i64 {
+/// The shop first receives 8 payments of `other_amount_msat` from another peer.
+fn measure_shop_penalty_msat(other_amount_msat: u64) -> i64 {
     let measure_penalty_msat = |collateral_exponent| {
         let mut network = Network::new(3);
         let mut shop = Admission::new(AdmissionConfig::default(), Reputation::default());
         let receipt = Receipt { now_ms: 0, tick_ms: 1000, channel_id: 2, amount_msat: build_request().amount_msat };
+        (0..8)
+            .for_each(|_| shop.record_receipt(&Receipt { channel_id: 50, amount_msat: other_amount_msat, ..receipt }));
         (0..CUSTOMER_PAYMENT_COUNT).for_each(|_| shop.record_receipt(&receipt));
         network.forwarders.push(shop);
-        let route = Route { sender_id: 100, ..network.get_customer_route() };
-        network.settle_payments(route, 1);
+        let route = Route { receiver_id: 200, ..network.get_customer_route() };
+        let htlc = network.add_htlc(route, &Request { amount_msat: other_amount_msat, ..build_request() }).unwrap();
+        network.resolve_htlc(&htlc, 0, true);
         if let Ok(htlc) = network.add_htlc(route, &forge_request(3, collateral_exponent)) {
             network.resolve_htlc(&htlc, FULL_HOLD_MS, false);
         }
@@ -479,14 +483,27 @@ fn measure_shop_penalty_msat() -> i64 {
 
 #[test]
 fn receiver_behind_a_shop_costs_it_at_most_three_times_its_stake() {
-    let penalty_msat = measure_shop_penalty_msat();
-    assert!(penalty_msat <= 3 * PAYMENT_REPUTATION_MSAT, "penalty_msat {penalty_msat}");
+    for amount_msat in [1, 1000].map(|factor| factor * build_request().amount_msat) {
+        let penalty_msat = measure_shop_penalty_msat(amount_msat);
+        assert!(penalty_msat <= 3 * PAYMENT_REPUTATION_MSAT, "amount_msat {amount_msat}, penalty_msat {penalty_msat}");
+    }
+}
+
+#[test]
+fn large_receipts_do_not_lower_the_reputation_of_forwards() {
+    let mut forwarder = Admission::new(AdmissionConfig::default(), Reputation::default());
+    let receipt = Receipt { now_ms: 0, tick_ms: 1000, channel_id: 50, amount_msat: 1000 * build_request().amount_msat };
+    (0..8).for_each(|_| forwarder.record_receipt(&receipt));
+    let mut network = Network { forwarders: vec![forwarder], now_ms: 0 };
+    network.settle_payments(network.get_customer_route(), 10);
+    let payment_count = network.forwarders[0].count_payments(1, network.now_ms);
+    assert!(payment_count > 9.9, "payment_count {payment_count}");
 }
 
 #[test]
 #[should_panic(expected = "K301:")]
 fn receiver_behind_a_shop_costs_it_at_most_its_stake() {
-    let penalty_msat = measure_shop_penalty_msat();
+    let penalty_msat = measure_shop_penalty_msat(build_request().amount_msat);
     assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "K301: penalty_msat {penalty_msat}");
 }
 
