@@ -4,7 +4,7 @@ use crate::usage::Change;
 
 /// Added to the mean hold before a wait counts as a stall.
 const STALL_TOLERANCE_MS: f64 = 10.0;
-/// The pending HTLCs beyond the usual ones that add 1 to the backlog factor.
+/// The pending HTLCs beyond the usual ones that add 1 to the backlog factor of an idle channel.
 const BACKLOG_STEP_COUNT: f64 = 8.0;
 
 /// Counts a set of pending HTLCs of one pair.
@@ -36,10 +36,12 @@ impl Progress {
         self.unanswered_count = 0;
     }
 
-    /// Returns a factor that grows with the pending HTLCs beyond `usual_count`. Unlike a stall, no fulfill resets it.
-    /// `ranked_count` excludes the HTLCs of a higher rank, which belong to other senders.
-    pub fn compute_backlog_factor(&self, ranked_count: u32, usual_count: f64) -> f64 {
-        (f64::from(self.pending_count.min(ranked_count)) - usual_count) / BACKLOG_STEP_COUNT
+    /// Returns a factor that grows with the pending HTLCs beyond `concurrency + usual_count`. Unlike a stall, no
+    /// fulfill resets it. `ranked_count` excludes the HTLCs of a higher rank, which belong to other senders.
+    /// `concurrency` lags seconds behind a burst that settles, so the step grows with it.
+    pub fn compute_backlog_factor(&self, ranked_count: u32, concurrency: f64, usual_count: f64) -> f64 {
+        let excess_count = f64::from(self.pending_count.min(ranked_count)) - (concurrency + usual_count);
+        excess_count / BACKLOG_STEP_COUNT / (1.0 + concurrency)
     }
 
     /// Returns a factor from 1 that grows with the wait for a fulfill beyond `mean_hold_ms`, and with the unanswered

@@ -75,7 +75,7 @@ pub(crate) fn evaluate_forward(
     let stall = progress.compute_stall(outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
     let (pair_rank, rank_classes) = pending.find_rank(request, stall.min(MAX_RANK_STALL));
     let pair_usage = pending.sum_usage_through(rank_classes);
-    let backlog_factor = progress.compute_backlog_factor(pair_usage.htlc_count, channel.concurrency + usual_count);
+    let backlog_factor = progress.compute_backlog_factor(pair_usage.htlc_count, channel.concurrency, usual_count);
     let collateral_stall = stall.max(backlog_factor);
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(1.0 / sender_share);

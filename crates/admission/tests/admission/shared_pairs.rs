@@ -568,3 +568,18 @@ fn stranger_with_one_payment_has_no_discount_on_a_customers_channel() {
     let (own_code, forward_code) = measure_allowance_codes();
     assert!(own_code > forward_code, "K302: own_code {own_code}, forward_code {forward_code}");
 }
+
+#[test]
+fn backlog_of_a_burst_that_settles_does_not_multiply_its_collateral() {
+    const HOLD_MS: u64 = 2000;
+    let mut network = Network::new(2);
+    let route = Route { receiver_id: 200, ..network.get_customer_route() };
+    network.settle_payments(network.get_customer_route(), 3 * CUSTOMER_PAYMENT_COUNT);
+    let htlcs: Vec<_> = (0..400).map(|_| network.add_htlc(route, &build_request()).unwrap()).collect();
+    network.now_ms += HOLD_MS - 400;
+    htlcs[..50].iter().for_each(|htlc| network.resolve_htlc(htlc, HOLD_MS, true));
+    (0..50).for_each(|_| drop(network.add_htlc(route, &build_request()).unwrap()));
+    for index in 0..10 {
+        assert_eq!(network.add_htlc(route, &forge_request(1, -8)).err(), None, "index {index}");
+    }
+}
