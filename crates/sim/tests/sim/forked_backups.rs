@@ -422,3 +422,34 @@ fn payee_releases_nothing_of_a_proof_that_its_payer_has_replaced() {
     assert!(!messages.borrow().iter().any(|message| matches!(message, PeerMessage::Release { .. })));
     assert!(!is_open(&world, AB));
 }
+
+/// The connection ends in the cycle in which B's `Reestablish` verifies the restored channel, and B then submits the agreement.
+#[test]
+fn close_by_the_agreement_of_a_lost_period_causes_no_restart() {
+    let mut world = start_line();
+    world.back_up_disk(A);
+    capture_messages(&mut world, |envelope| {
+        envelope.source == A && matches!(envelope.payload, Payload::Request(LedgerRequest::Submit(_)))
+    });
+    world.close_channel(A, AB, false);
+    world.run_for(100);
+    let messages = capture_messages(&mut world, |envelope| {
+        (envelope.source, envelope.target) == (B, A) && matches!(envelope.payload, Payload::Peer(_))
+    });
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(1000);
+    let invoice = create_invoice(&mut world, A, build_request(Settle, 0));
+    let reestablish = messages.take().into_iter().find_map(|payload| match payload {
+        Payload::Peer(message @ PeerMessage::Reestablish(_)) => Some(message),
+        _ => None,
+    });
+    let peer = world.plan.node_ids[B as usize];
+    world.execute_command(A, move |switch| {
+        switch.handle_peer_message(switch.codec().verify(peer, reestablish.unwrap()).unwrap());
+        switch.handle_peer_disconnected(peer);
+    });
+    wait_until(&mut world, |world| is_closed(world, AB));
+    reconnect_hosts(&mut world, A, B);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, A, &invoice), InvoiceStatus::Open);
+}

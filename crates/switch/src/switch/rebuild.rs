@@ -157,7 +157,10 @@ impl Switch {
         if !self.state.recovery.is_verified(scid) && (link.has_caught_up() || link.info().phase == LinkPhase::PaidOut) {
             if self.state.recovery.is_channel_stale(scid) {
                 self.context.outbox.require_commit();
+                // A verified channel must not lack the agreement of its lost period, even if the session ends in this cycle.
+                self.state.links.get_mut(scid).advance_cooperative_close(&mut self.context);
             }
+            let link = self.state.links.get(scid);
             // A payout does not show how far a lost period went.
             let next_id = if link.is_closed() {
                 HtlcId(u64::MAX)
