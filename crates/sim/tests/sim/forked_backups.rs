@@ -423,6 +423,24 @@ fn payee_releases_nothing_of_a_proof_that_its_payer_has_replaced() {
     assert!(!is_open(&world, AB));
 }
 
+/// B's proof has the sequence 2, which the abandoned fork reaches or exceeds.
+#[test]
+fn close_with_an_abandoned_fork_costs_the_absent_peer_nothing() {
+    for add_count in [1, 2, 3] {
+        let (mut world, _) = start_fork(add_count);
+        assert_route_is_usable(&mut world, &[A, B]);
+        let outage_ms = get_dispute_window_ms(&world) + 20_000;
+        world.inject_fault(B, Kill, outage_ms);
+        world.inject_fault(A, StaleDisk, 0);
+        world.run_for(1000);
+        world.close_channel(A, AB, true);
+        world.run_for(outage_ms + 5000);
+        assert!(is_closed(&world, AB));
+        assert!(compute_gain(&world, B) >= AMOUNT.0.cast_signed(), "add_count {add_count}");
+        assert_promises(&mut world);
+    }
+}
+
 /// The connection ends in the cycle in which B's `Reestablish` verifies the restored channel, and B then submits the agreement.
 #[test]
 fn close_by_the_agreement_of_a_lost_period_causes_no_restart() {

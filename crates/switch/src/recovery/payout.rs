@@ -10,7 +10,7 @@ use sablewire_proto::{
     proof::{Htlc, SettledHtlc},
 };
 
-use super::rebuild::{is_header_forgotten, select_funded_settles};
+use super::rebuild::{is_header_forgotten, is_successor, select_funded_settles};
 use crate::{
     circuit::{CircuitMap, HtlcKey, IncomingHtlc, OutgoingState},
     link::Link,
@@ -118,7 +118,10 @@ pub(crate) fn plan_payout(
         && ((answer.is_peer_stale && is_released_htlc_paid)
             || paid_outgoing.iter().any(is_failed)
             || header.sequence < channel.acknowledged_sequence()
-            || paid_incoming.as_ref().is_some_and(|(proof, _)| proof.header.sequence < channel.incoming.sequence()));
+            // The proof of an abandoned fork can have any sequence.
+            || paid_incoming.as_ref().is_some_and(|(proof, _)| {
+                proof.header != known_proof.header.body && !is_successor(known_proof, &proof.header, &proof.htlcs)
+            }));
     // What this node has signed away, and pays neither through the payout nor by repeating a settle.
     let mut shortfall = 0;
     if is_peer_stale {

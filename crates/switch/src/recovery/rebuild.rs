@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sablewire_proto::{
     MAX_PROOF_HTLC_COUNT, Msat, Side,
     channel::{Channel, Ordering},
-    proof::{ChannelEvidence, DirectionEvidence, Proof, ProofHeader, Release, SettledHtlc},
+    proof::{ChannelEvidence, DirectionEvidence, Htlc, Proof, ProofHeader, Release, SettledHtlc},
     wire::Reestablish,
 };
 
@@ -59,7 +59,8 @@ pub(crate) fn plan_rebuild(
     let must_be_successor = has_gap
         || (message.acknowledged_sequence >= current.incoming.sequence()
             && incoming.proof.header.body != current.incoming.proof.header.body);
-    let is_forked = must_be_successor && !is_successor(&current.incoming.proof, &incoming.proof);
+    let is_forked =
+        must_be_successor && !is_successor(&current.incoming.proof, &incoming.proof.header.body, &incoming.proof.htlcs);
     if !is_loss_proven && !has_gap && !has_abandoned_updates && !is_forked {
         return Ok(None);
     }
@@ -194,14 +195,11 @@ fn is_release_forgotten(current: &Channel, shown: &DirectionEvidence) -> bool {
             .any(|&id| known.proof.find_htlc(id).is_some() && !known.release.body.contains(id))
 }
 
-/// Returns whether some series of updates can lead from `previous` to `proof`.
-fn is_successor(previous: &Proof, proof: &Proof) -> bool {
-    let (previous_header, header) = (&previous.header.body, &proof.header.body);
+/// Returns whether some series of updates can lead from `previous` to the proof with `header` and `htlcs`.
+pub(super) fn is_successor(previous: &Proof, header: &ProofHeader, htlcs: &[Htlc]) -> bool {
+    let previous_header = &previous.header.body;
     (previous_header.sequence + 1..u64::MAX / 2).contains(&header.sequence)
         && header.transferred >= previous_header.transferred
         && header.next_htlc_id >= previous_header.next_htlc_id
-        && proof
-            .htlcs
-            .iter()
-            .all(|htlc| htlc.id >= previous_header.next_htlc_id || previous.find_htlc(htlc.id) == Some(htlc))
+        && htlcs.iter().all(|htlc| htlc.id >= previous_header.next_htlc_id || previous.find_htlc(htlc.id) == Some(htlc))
 }
