@@ -5,7 +5,7 @@ use sablewire_api::{
     InvoiceStatus, PaymentStatus,
 };
 use sablewire_proto::{
-    Scid,
+    Scid, Tick,
     wire::{PeerMessage, RefundRequest},
 };
 use sablewire_scenario::{
@@ -227,6 +227,32 @@ fn absent_payer_pays_a_plain_lock_that_the_stale_closer_has_forwarded() {
         close_from_backup(&mut world, B, A, AB, restore);
         assert_promises(&mut world);
         assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+        assert_gain(&world, C, 1);
+    }
+}
+
+/// A has no acknowledgement of its add, and decides to pay by the registry's answer before it misses the dispute window.
+#[test]
+fn absent_payer_repeats_the_settle_of_an_unacknowledged_add() {
+    for is_plain in [false, true] {
+        let mut world = start_line_with_short_stall();
+        world.back_up_disk(B);
+        let invoice = if is_plain {
+            create_swap_invoice(&mut world, C, Wait)
+        } else {
+            create_invoice(&mut world, C, build_request(Wait, 0))
+        };
+        pay_invoice(&mut world, &[A, B, C], &invoice, Some(Tick(200)));
+        wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+        drop_messages(&mut world, B, A);
+        let (payment_hash, preimage) = (invoice.payment_hash, is_plain.then_some(SWAP_PREIMAGE));
+        world.execute_command(C, move |switch| switch.settle_invoice(&payment_hash, preimage).unwrap());
+        wait_for_status(&mut world, A, payment_hash, PaymentStatus::Settled);
+        world.run_for(1000);
+        close_from_backup(&mut world, B, A, AB, Restore::Backup);
+        reconnect_hosts(&mut world, A, B);
+        assert_promises(&mut world);
+        assert!(compute_gain(&world, B) > 0);
         assert_gain(&world, C, 1);
     }
 }

@@ -114,8 +114,13 @@ pub(crate) fn plan_payout(
     // An intact closer that never received the release has treated the HTLC as paid.
     let is_released_htlc_paid =
         paid_incoming.iter().flat_map(|(_, paid)| paid).any(|settle| channel.incoming.release.body.contains(settle.id));
+    // The registry can decide an HTLC whose add is unacknowledged. Only a delivered attempt lock can be opened.
+    let is_settled_htlc_omitted = link.settle_log().list_settles().iter().any(|settle| {
+        settle.id >= header.next_htlc_id && (answer.is_peer_stale || settle.opening.attempt_secret.is_some())
+    });
     let is_peer_stale = has_missed_dispute
         && ((answer.is_peer_stale && is_released_htlc_paid)
+            || is_settled_htlc_omitted
             || paid_outgoing.iter().any(is_failed)
             || header.sequence < channel.acknowledged_sequence()
             // The proof of an abandoned fork can have any sequence.
