@@ -256,3 +256,23 @@ fn absent_payer_repeats_the_settle_of_an_unacknowledged_add() {
         assert_gain(&world, C, 1);
     }
 }
+
+/// B has seen no fulfill, and books the payout before it learns that its outgoing HTLC is owed.
+#[test]
+fn paused_forwarder_keeps_the_settle_of_an_htlc_that_the_payout_omits() {
+    let mut world = start_line();
+    world.allow_long_outages();
+    world.back_up_disk(A);
+    send_held_payment(&mut world, &[A, B, C], 100);
+    drop_messages(&mut world, C, B);
+    let outage_ms = get_dispute_window_ms(&world) + 20_000;
+    world.inject_fault(B, Pause, outage_ms);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(4000);
+    world.close_channel(A, AB, true);
+    world.run_for(outage_ms);
+    reconnect_hosts(&mut world, B, C);
+    assert_promises(&mut world);
+    assert!(compute_gain(&world, B) > 0);
+    assert_gain(&world, C, 1);
+}

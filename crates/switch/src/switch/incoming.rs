@@ -263,7 +263,7 @@ impl Switch {
                 .state
                 .circuits
                 .find_successor(key, incoming)
-                .is_some_and(|(_, outgoing)| outgoing.may_be_paid_upstream()),
+                .is_some_and(|(_, outgoing)| outgoing.is_undecided() || outgoing.may_be_paid_upstream()),
             Successor::Invoice { index, .. } => incoming.opening().is_some() || self.is_invoice_restored(index),
             Successor::Prepaid { .. } => true,
             Successor::None | Successor::Unknown { .. } | Successor::Carrier => false,
