@@ -1,22 +1,22 @@
-# K21: one idempotency key gives two payments
+# K21: one idempotency key gave two payments
 
-**Found** as a documented limit, and shown in the simulator. It is open.
+**Found** as a documented limit, and shown in the simulator. It is partly fixed.
 
-**Cause.** A recovered node takes a key that its disk lacks for an unused one.
+**Cause.** A recovered node took a key that its disk lacked for an unused one. It paid a second upfront fee, or paid an invoice for which that key had been reported as `failed`.
 
-**Test.** `request_that_reaches_two_processes_is_one_payment` is expected to fail.
+**Fix.** After a known loss, an unknown key gives 409 if its invoice precedes the first grant after that loss. A request without a key still pays. A keyed payment that was accepted before
+the grant revealed the loss becomes `outcome_unknown` without an attempt.
 
-**Unfinished attempt.** The first process after a loss stored the time of its grant, and gave 409 for an unknown key with an older invoice. A request
-without a key still paid. That test then passed. But ending the keyed payments from before the grant caused a panic in 2 of at most 300 seeds,
-probably through their withheld failures, and two process tests failed. Nothing shows that the approach cannot work.
+Nothing new is stored. The first process raises the `max_invoice_time` of [K26](K26.md) to the time of its grant. A peer or a wrong clock can put that value in the future, so a process never
+refuses an invoice that is newer than its own grant. `LostPeriod::end` does not serve: while one channel is stale, every restart extends it.
 
-[K21.patch](K21.patch) is that attempt, plus one line in `resolve_payment` that removes the payment's withheld failure. That line and the rebased patch
-have not been compiled or run. Left to do:
+**Tests.** The simulator's module `lost_keys`, whose `request_that_reaches_two_processes_is_one_payment` was the expected failure. Two process tests and the promise check now require the 409, and
+then repeat the request without a key. The campaign's client does the same. Of seeds 920,000,000 to 920,099,999, two failed, both without a disk fault and with the symptom of [K319](K319.md), which that build still had.
 
-1. Run the seeds that panicked, 780000143 and 780000197, and then at least 30,000 seeds.
-2. `restored_sender_never_reports_a_paid_invoice_as_failed` and `two_processes_of_a_sender_never_report_a_paid_key_as_failed` get the new 409. Make them
-   require it, and repeat the request without a key.
-3. Run the patch's edit of `checks/promises`, which has never run: the scenario `outages` and the restore phase.
-4. Regenerate the fixture of format 4, which gains `Entry::LostKeyTime`, and update the README and the CHANGELOG.
+**Cost.** A first request is refused too if its invoice precedes the grant, or seems to because the receiver's clock is behind. If the node's clock was ahead at that grant, then until that time
+its failures are `outcome_unknown`, and each restart refuses the keys of earlier invoices. A peer with a stale channel can cause the same for an hour.
 
-Even then, a key can give two payments if its invoice is newer than the second process's grant, or looks so by a clock error.
+**Earlier attempt.** It had a stored entry of its own. It panicked in 2 of 300 seeds, which stopped once `resolve_payment` removed a payment's withheld failure.
+
+**Remains.** A key gives two payments if its invoice is newer than the grant and the request also reaches the superseded process, or if a clock error makes the invoice look newer. The receiver accepts
+one of them. `request_that_also_reaches_a_superseded_process_is_one_payment` is the expected failure. A loss that a node recovered from before the upgrade has no stored time.

@@ -10,7 +10,7 @@ from close_phases import close_channels, start_close
 from faults import PROCESS_ACTIONS, Fault, end_fault, inject_faults, start_fault
 from load import MIXED_CLASSES, generate_load
 from observer import is_network_idle, record_checkpoint, record_exports
-from payments import MANUAL_HOLD, hold_payments, prepare_payment, start_accepted_hold
+from payments import MANUAL_HOLD, hold_payments, prepare_payment, repeat_request, start_accepted_hold
 from phases import is_route_usable, open_channels
 from topology import HONEST_PAIRS, HUBS, LEDGER, LONG_EXPIRY_TICKS, NODES, ROUTE_DELTA_TICKS
 
@@ -77,8 +77,7 @@ def run_repeat_phase(client: Client, generator: random.Random) -> None:
         if offline_node:
             start_fault(client, Fault("kill", offline_node))
         request = {**payment.request, "expiry_tick": client.ledger_tick + LONG_EXPIRY_TICKS}
-        response = client.fetch_json(RESTORED_NODE, "/v1/payments", request)
-        client.recorder.write_entry("repeat", key=request["idempotency_key"], response=response)
+        repeat_request(client, RESTORED_NODE, request)
         if offline_node:
             end_fault(client, Fault("kill", offline_node))
         client.wait_until(partial(is_network_idle, client), "an idle network after a repeated request")

@@ -227,3 +227,14 @@ def run_payment(client: Client, payment_class: str, sender: str, receiver: str, 
     payment.complete_payment()
     if payment_class != "quick_jam":
         client.retry_request(receiver, payment.invoice_path)
+
+
+def repeat_request(client: Client, sender: str, request: JsonObject) -> None:
+    """Repeat `request` at the restored `sender`, which must refuse a key that it has lost. Then omit that key."""
+    key = request["idempotency_key"]
+    if client.retry_request(sender, f"/v1/payments/{key}").status == 404:
+        response = client.retry_request(sender, "/v1/payments", request)
+        if response.status != 409:
+            raise RuntimeError(f"{sender} did not refuse the lost idempotency_key {key}: {response.body}")
+        request = {name: value for name, value in request.items() if name != "idempotency_key"}
+    client.recorder.write_entry("repeat", key=key, response=client.fetch_json(sender, "/v1/payments", request))

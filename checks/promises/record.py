@@ -84,6 +84,7 @@ class Record:
         self.intents_by_hash = {intent["payment_hash"]: intent for intent in reversed(self.intents)}
         self.hops = {intent["key"]: compute_hops(intent["route"], intent["amount_msat"]) for intent in self.intents}
         self.successful_requests = [request for request in self.entries["request"] if request["status"] == 200]
+        self._rename_repeats()
         ledger_queries = [query for query in self.entries["ledger"] if query["response"]]
         self.ledger_samples = [query for query in ledger_queries if query["arguments"] == ["status"]]
         self.accounts: dict[str, JsonObject] = {
@@ -103,7 +104,10 @@ class Record:
             if request["path"].startswith("/v1/payments") and "items" not in request["response"]:
                 if self.is_restored_view(request, request["response"]):
                     continue
-                key = request["body"]["idempotency_key"] if request["body"] else request["path"].split("/")[3]
+                if request["body"]:
+                    key = request["body"].get("idempotency_key", request["response"]["idempotency_key"])
+                else:
+                    key = request["path"].split("/")[3]
                 self.payment_requests[key].append(request)
             elif request["path"].startswith("/v1/invoices/"):
                 self.invoice_requests[request["path"].split("/")[3]].append(request)
@@ -131,6 +135,17 @@ class Record:
         """Return whether the node lost its disk between the intent of the payment or invoice `view` and `entry`."""
         intent_time = self.intents_by_hash.get(view["payment_hash"], entry)["time"]
         return any(intent_time < time < entry["time"] for time in self.get_disk_fault_times(entry["node"]))
+
+    def _rename_repeats(self) -> None:
+        """Replace the generated key of each repeated payment with the lost key, by which the checks find its intent."""
+        keys = {repeat["response"]["idempotency_key"]: repeat["key"] for repeat in self.entries["repeat"]}
+        views = [event["data"] for event in self.entries["event"] if event["type"] == "payment"]
+        views += [repeat["response"] for repeat in self.entries["repeat"]]
+        for request in self.successful_requests:
+            if request["path"].startswith("/v1/payments"):
+                views += request["response"].get("items", [request["response"]])
+        for view in views:
+            view["idempotency_key"] = keys.get(view["idempotency_key"], view["idempotency_key"])
 
     def _find_unrevealed_holds(self) -> set[str]:
         """Return the hashes of the holds that wait for a settle request, and had none that can have succeeded."""

@@ -8,7 +8,7 @@ from client import Client
 from faults import DISK_ACTIONS, Fault, copy_disks, end_fault, find_leader, start_fault
 from load import HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, generate_load
 from observer import is_network_idle
-from payments import hold_payments, run_payment
+from payments import hold_payments, repeat_request, run_payment
 from topology import HONEST_PAIRS, LONG_EXPIRY_TICKS
 
 # These nodes neither pay nor receive during the restores, so their true state is that of the checkpoint `backups`.
@@ -87,8 +87,6 @@ def run_restore_phase(client: Client, generator: random.Random) -> None:
     client.wait_until(partial(is_network_idle, client), "an idle network after the restores")
     for key in (payment["idempotency_key"] for payment in settled[-10:]):
         request = {**client.payment_requests[key], "expiry_tick": client.ledger_tick + LONG_EXPIRY_TICKS}
-        client.recorder.write_entry(
-            "repeat", key=key, response=client.retry_request("alice", "/v1/payments", request).body
-        )
+        repeat_request(client, "alice", request)
     with generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS):
         time.sleep(2)

@@ -21,13 +21,13 @@ fn restored_sender_never_reports_a_paid_invoice_as_failed() {
         lose_data(&mut sender);
         sender.restart();
         sender.wait_for_channels(1);
-        let payment = sender.pay_invoice(&invoice);
+        let payment = sender.repeat_lost_payment(&invoice);
         assert_ne!(payment["status"], "failed", "{payment}");
 
         receiver.restart();
         forwarder.wait_for_channels(2);
         receiver.wait_for_channels(1);
-        let payment = sender.pay_invoice(&invoice);
+        let payment = sender.repeat_lost_payment(&invoice);
         assert_ne!(payment["status"], "failed", "{payment}");
         forwarder.wait_for_htlc_count(0);
         receiver.wait_for_htlc_count(0);
@@ -115,4 +115,14 @@ fn ledger_reveals_an_old_copy_of_a_stopped_node_on_another_machine() {
 #[test]
 fn paid_invoice_is_unknown_after_the_files_were_overwritten_in_place() {
     assert_rollback_is_detected(Node::kill_process, Node::kill_process, Node::restart);
+}
+
+#[test]
+fn new_node_pays_an_invoice_from_before_its_first_start_under_a_key() {
+    let (testbed, mut nodes) = Testbed::create(["sender", "receiver"]);
+    nodes[1].restart();
+    nodes[1].wait_until_synced();
+    let invoice = nodes[1].create_invoice();
+    testbed.start_chain(&mut nodes);
+    assert_status(&nodes[0].pay_invoice(&invoice), "settled");
 }

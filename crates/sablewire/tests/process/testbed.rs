@@ -8,6 +8,7 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process};
+use sablewire_node::Scope;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -288,6 +289,15 @@ impl Node {
     pub fn pay_invoice(&self, invoice: &TestInvoice) -> Value {
         self.start_payment(invoice, json!({}));
         self.wait_for_payment(invoice)
+    }
+
+    /// Requires that the key of `invoice`, which a data loss has dropped, is refused. Returns the result without a key.
+    #[track_caller]
+    pub fn repeat_lost_payment(&self, invoice: &TestInvoice) -> Value {
+        let request = json!({"invoice": invoice.text, "idempotency_key": invoice.payment_hash}).to_string();
+        let (status, body) = self.send_request(&self.read_token(Scope::Admin), "POST", "/v1/payments", &request);
+        assert_eq!(status, 409, "{body}");
+        self.post("/v1/payments", json!({"invoice": invoice.text}))
     }
 }
 

@@ -50,22 +50,24 @@ fn cheaters_registration_does_not_charge_a_cancelled_payment() {
 
 #[test]
 #[should_panic(expected = "K21:")]
-fn request_that_reaches_two_processes_is_one_payment() {
-    let mut world = start_network(&[[A, B], [B, C]], |config| config.lease_ms = 500);
-    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
-    let send_request = |world: &mut World| {
-        let options = PaymentOptions { idempotency_key: Some("order".into()), ..PaymentOptions::default() };
-        _ = world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options)).unwrap();
-        world.run_for(3000);
-    };
-    world.partition_hosts(A, LEDGER, 2000);
-    let copy = world.start_second_copy(A, 2000).unwrap();
-    send_request(&mut world);
-    assert_gain(&world, C, 1);
+fn request_that_also_reaches_a_superseded_process_is_one_payment() {
+    let mut world = start_line();
+    let original = world.get_primary(A);
+    [A, B].into_iter().for_each(|node| world.partition_hosts(node, LEDGER, 5000));
+    let copy = world.start_second_copy(A, 60_000).unwrap();
+    world.partition_machines(copy, world.get_primary(B), 5000);
+    world.run_for(1000);
     assert_eq!(world.get_primary(A), copy);
-    let first_gain = compute_gain(&world, A);
-    send_request(&mut world);
-    assert_eq!(compute_gain(&world, A), first_gain, "K21: the second process pays for another attempt");
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let is_started = [original, copy].map(|host| {
+        let options = PaymentOptions { idempotency_key: Some("order".into()), ..PaymentOptions::default() };
+        let invoice = invoice.clone();
+        let result = world.execute_logged_command(host, |switch| switch.send_payment(invoice, options)).unwrap();
+        world.run_for(1000);
+        assert_gain(&world, C, 1);
+        result.is_ok()
+    });
+    assert_eq!(is_started, [true, false], "K21: the second process starts another payment");
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod late_settles;
 mod ledger_commands;
 mod ledger_data_loss;
 mod ledger_outages;
+mod lost_keys;
 mod lost_notices;
 mod mass_events;
 mod model_traces;

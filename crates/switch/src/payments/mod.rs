@@ -184,7 +184,8 @@ impl OutboundPayments {
     ) -> PaymentView {
         let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
         let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| {
-            let mut keys = (index..).map(|number| format!("{payment_hash}-generated-{number}"));
+            let mut keys =
+                (index..).map(|number| format!("{}{number}", record::format_generated_key_prefix(payment_hash)));
             keys.find(|key| self.find_by_key(key).is_none()).expect("the keys in use are finite")
         });
         let active = ActivePayment::new(invoice, options);
@@ -382,6 +383,7 @@ impl OutboundPayments {
 
     /// Gives an active payment its final `state`.
     pub fn resolve_payment(&mut self, context: &mut Context, index: u64, state: PaymentState) {
+        self.withheld_failures.remove(&index);
         let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };
         (record.state, record.resolved_at) = (state, Some(context.clock.wall_time()));
         context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));

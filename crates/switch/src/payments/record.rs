@@ -178,7 +178,15 @@ impl ActivePayment {
     }
 }
 
+pub(super) fn format_generated_key_prefix(payment_hash: PaymentHash) -> String {
+    format!("{payment_hash}-generated-")
+}
+
 impl PaymentRecord {
+    pub fn has_generated_key(&self) -> bool {
+        self.idempotency_key.starts_with(&format_generated_key_prefix(self.payment_hash))
+    }
+
     pub fn active(&self) -> Option<&ActivePayment> {
         if let PaymentState::Active(active) = &self.state { Some(active) } else { None }
     }

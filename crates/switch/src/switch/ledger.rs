@@ -179,6 +179,7 @@ impl Switch {
             state.recovery.confirm_new_node();
         }
         self.bound_predecessors();
+        self.store_grant_time();
         self.state.payments.report_withheld_failures(&mut self.context, self.state.recovery.lost_period());
         self.review_lost_reservations();
         self.state.invoices.cancel_expired_invoices(&mut self.context);

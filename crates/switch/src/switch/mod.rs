@@ -17,6 +17,7 @@ mod ledger;
 mod ledger_loss;
 mod legs;
 mod lost_detachments;
+mod lost_keys;
 mod lost_sources;
 mod notices;
 mod orphans;
@@ -102,6 +103,9 @@ pub struct Switch {
     reservation_deadline: Option<Tick>,
     /// Until then, a process that this one has superseded may use the channels whose peers do not know it.
     predecessor_deadline: Option<NodeTime>,
+    /// The time of this process's first grant.
+    granted_at: Option<NodeTime>,
+    is_grant_time_stored: bool,
     /// The forwards that wait for a peer's first session. `None` except shortly after a takeover.
     takeover_forwards: Option<Vec<HtlcKey>>,
     connection_stalls: BTreeMap<NodeId, stalled_connections::ConnectionStall>,
@@ -177,6 +181,8 @@ impl Switch {
             source_lists: BTreeMap::new(),
             reservation_deadline: None,
             predecessor_deadline: None,
+            granted_at: None,
+            is_grant_time_stored: false,
             takeover_forwards: None,
             connection_stalls: BTreeMap::new(),
             exit_reason: None,

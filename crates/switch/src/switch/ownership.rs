@@ -93,6 +93,7 @@ impl Switch {
                 if let DiskClaim::Takeover(_) = std::mem::take(&mut self.state.ownership.disk_claim) {
                     self.start_takeover_grace();
                 }
+                self.granted_at.get_or_insert(self.context.now());
                 // The first process after a known loss expects to lack the token of its lost period.
                 let has_missed_write = self.state.ownership.disk_tokens.handle_grant(grant.body.incarnation)
                     && grant.body.incarnation > self.state.recovery.get_first_new_incarnation();
@@ -109,10 +110,12 @@ impl Switch {
                     };
                     self.report_stale_disk(evidence.into());
                     self.withdraw_statements();
+                    self.withdraw_keyed_payments();
                 }
                 if has_missed_grant {
                     self.withdraw_acceptances();
                 }
+                self.store_grant_time();
                 self.state.recovery.take_last_results();
                 self.ledger.subscribe(&mut self.context, self.state.received_settles.get_next_index());
                 self.submissions.set_connected(&mut self.context, true);

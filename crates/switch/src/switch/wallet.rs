@@ -128,6 +128,10 @@ impl Switch {
         if state.admission_control.is_draining() {
             return Err(CommandError::Unavailable("the node is draining".into()));
         }
+        if options.idempotency_key.is_some() {
+            self.check_unknown_key(&invoice)?;
+        }
+        let state = &mut self.state;
         Ok(state.payments.create_payment(&mut self.context, state.recovery.lost_period(), invoice, options))
     }
 

@@ -170,7 +170,10 @@ fn two_processes_of_a_sender_never_report_a_paid_key_as_failed() {
     copy.wait_for_channels(1);
     invoices.extend([receiver.create_invoice(), receiver.create_invoice()]);
     try_payment(&original, &invoices[2]);
-    for invoice in &invoices {
+    for invoice in &invoices[..2] {
+        assert_ne!(copy.repeat_lost_payment(invoice)["status"], "failed");
+    }
+    for invoice in &invoices[2..] {
         copy.pay_invoice(invoice);
     }
     try_payment(&original, &invoices[3]);
