@@ -22,7 +22,10 @@ pub use host_log::HostLog;
 pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::ChannelState;
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
-use sablewire_proto::{Scid, Timestamp, ledger::LedgerEvent};
+use sablewire_proto::{
+    Scid, Timestamp,
+    ledger::{LedgerEvent, LedgerRequest, StandbyRequest},
+};
 use sablewire_store::StoreError;
 use sablewire_switch::{ExitReason, Sequence, Switch};
 pub use storage::{DataFiles, Storage};
@@ -307,6 +310,18 @@ impl Driver {
         }
         self.receipts.observe_event(&event);
         match event {
+            ClientEvent::Connected if self.storage.replication.defer_acquisition(&self.switch) => {
+                // The second answer follows the record. Only that request has a timeout.
+                self.ledger.send_request(&LedgerRequest::Standby(Box::new(StandbyRequest::Query)));
+                self.ledger.send_request(&LedgerRequest::QueryGrantedInstance);
+            }
+            ClientEvent::Event(LedgerEvent::GrantedInstance(_))
+                if self.storage.replication.is_acquisition_deferred() =>
+            {
+                if self.storage.replication.resume_acquisition() {
+                    self.switch.handle_ledger_connected();
+                }
+            }
             ClientEvent::Connected => self.switch.handle_ledger_connected(),
             ClientEvent::Disconnected => self.switch.handle_ledger_disconnected(),
             ClientEvent::Event(event) if !self.storage.replication.observe_event(&event, &self.switch) => {}

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use sablewire_api::MemberRole;
 use sablewire_proto::ledger::{LedgerEvent, NodeGrant, Ownership, StandbyEvent};
-use sablewire_switch::{Sequence, Switch};
+use sablewire_switch::{ExitReason, Sequence, Switch};
 
 use super::{
     Pair,
@@ -31,6 +31,10 @@ pub struct Replication {
     is_partner_primary: bool,
     /// Of the last record from the ledger.
     record_version: u64,
+    /// See [`Self::defer_acquisition`].
+    is_acquisition_deferred: bool,
+    /// The last record shows a later grant to another address, and no standby.
+    is_removed: bool,
 }
 
 impl Replication {
@@ -46,6 +50,8 @@ impl Replication {
             is_contested: false,
             is_partner_primary: false,
             record_version: 0,
+            is_acquisition_deferred: false,
+            is_removed: false,
         }
     }
 
@@ -91,6 +97,31 @@ impl Replication {
         }
     }
 
+    /// Call it at each connection to the ledger. Returns whether `switch` must not ask for the node before the ledger's record is
+    /// known. After `standby remove`, the ledger would grant it to a former primary, whose disk lacks the other member's records.
+    pub fn defer_acquisition(&mut self, switch: &Switch) -> bool {
+        let membership = self.pair.get_membership();
+        self.is_acquisition_deferred = switch.get_grant().is_none()
+            && membership.lineage > 0
+            && !membership.is_forced
+            && !self.pair.is_takeover.load(Relaxed);
+        self.is_acquisition_deferred
+    }
+
+    pub fn is_acquisition_deferred(&self) -> bool {
+        self.is_acquisition_deferred
+    }
+
+    /// Returns whether the switch may ask for the node. Otherwise the process ends, and becomes a standby.
+    pub fn resume_acquisition(&mut self) -> bool {
+        self.is_acquisition_deferred = false;
+        if self.is_removed {
+            tracing::warn!("another member has had the node since this one, and may have newer data");
+            self.error.get_or_insert(ExitReason::Superseded.into());
+        }
+        !self.is_removed
+    }
+
     /// Call it before `switch` gets `event`. Returns whether it should get it.
     pub fn observe_event(&mut self, event: &LedgerEvent, switch: &Switch) -> bool {
         let result = match event {
@@ -127,6 +158,9 @@ impl Replication {
         if let StandbyEvent::Record(record) = event {
             self.record_version = record.version;
             self.is_partner_primary = record.primary.address != self.pair.member.address;
+            self.is_removed = self.is_partner_primary
+                && record.standby.is_none()
+                && record.incarnation > switch.get_disk_incarnation();
             let standby = record.standby.as_ref().filter(|_| record.find_partner(&self.pair.member.address).is_none());
             *self.pair.reservation.lock().unwrap() =
                 standby.map(|standby| ReservedForPair(record.primary.address.clone(), standby.address.clone()));

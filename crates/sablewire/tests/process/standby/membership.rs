@@ -83,6 +83,26 @@ fn former_primary_keeps_its_data_after_a_promotion_and_its_removal() {
 }
 
 #[test]
+fn removed_former_primary_does_not_take_the_node_with_its_old_data() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.primary.kill_process();
+    chain.wait_for_takeover();
+    chain.primary.remove_standby();
+    let invoice = chain.primary.create_invoice();
+    chain.primary.stop_process();
+    chain.standby.spawn_process(&["node"]);
+    let is_decided = |status: &serde_json::Value| status["role"] == "primary" || status["role"] == "standby";
+    assert_eq!(
+        wait_for_value("the ledger answers", || chain.standby.get_standby_status(), is_decided)["role"],
+        "standby"
+    );
+    assert_remains_standby(&chain.standby);
+    chain.primary.restart();
+    chain.wait_until_in_sync();
+    assert_status(&chain.primary.get_invoice(&invoice), "open");
+}
+
+#[test]
 fn standby_option_does_not_undo_a_removal() {
     let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 2000));
     chain.start_standby();
