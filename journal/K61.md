@@ -14,4 +14,7 @@ bugs remove rules for reservations, decisions to pay, lost detachments, invoice 
 At `78bf3a1`, `unshown-successor-ignored` no longer failed its test, because a newer rule holds every orphan after a ledger's data loss. Its rule is not redundant: in
 `forward_that_a_rebuild_drops_stays_pending_until_its_outgoing_expiry`, a cheater closes with a proof that a rebuild has dropped. With the bug, the forwarder loses the amount.
 
+At `826230a2` the campaign caught 55 bugs within 13,000 seeds and the directed tests their 24, but `forgotten-fulfill-ignored` survived 100,000 seeds. By reading, the fix of
+[K41](K41.md) hides it: the HTLC is then detached instead of removed, so a late settle still pays it. The entry now names the test that requires the HTLC to stay in its channel.
+
 **Remainder.** `new-orphan-settle-pruned` is caught only with the lower limit.
