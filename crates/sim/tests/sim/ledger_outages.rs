@@ -60,6 +60,31 @@ fn disconnected_receiver_reveals_no_preimage_that_may_have_expired() {
 }
 
 #[test]
+fn hold_settles_after_its_estimated_deadline_has_passed_in_a_pause_of_the_ledger() {
+    for action in [HoldAction::Wait, HoldAction::Settle] {
+        let mut world = start_line();
+        let invoice = create_invoice(&mut world, B, build_request(action, 110 * TICK_MS));
+        world.run_for(100);
+        let expiry = world.get_ledger_state().tick().saturating_add(100);
+        pay_invoice(&mut world, &[A, B], &invoice, Some(expiry));
+        wait_for_tick(&mut world, Tick(expiry.0 - 30));
+        world.inject_fault(LEDGER, Pause, 120 * TICK_MS);
+        world.run_for(110 * TICK_MS);
+        if action == HoldAction::Wait {
+            let settle_invoice = |world: &mut sablewire_sim::World| {
+                world.execute_command(B, |switch| switch.settle_invoice(&invoice.payment_hash, None)).unwrap()
+            };
+            let result = settle_invoice(&mut world);
+            assert!(matches!(result, Err(CommandError::Unavailable(_))), "{result:?}");
+            wait_for_tick(&mut world, Tick(expiry.0 - 20));
+            settle_invoice(&mut world).unwrap();
+        }
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Settled);
+    }
+}
+
+#[test]
 fn disconnected_forwarder_refuses_an_expired_htlc() {
     let mut world = start_line();
     let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));

@@ -320,12 +320,18 @@ impl Switch {
                     "the HTLC expires at tick {expiry}, too soon to be claimed, and the ledger may already have its preimage"
                 )));
             }
-            // A release would void a registration by the other leg of a swap, so the expiry decides the HTLC.
-            return Err(CommandError::Conflict(format!("the HTLC expires at tick {expiry}, too soon to be claimed")));
+            // The estimate overtakes a paused ledger, so only the ledger's answer makes the refusal final.
+            if is_too_late(self.context.ticks.confirmed_tick) {
+                // A release would void a registration by the other leg of a swap, so the expiry decides the HTLC.
+                return Err(CommandError::Conflict(format!(
+                    "the HTLC expires at tick {expiry}, too soon to be claimed"
+                )));
+            }
         }
         if is_too_late(self.context.estimate_latest_tick()) {
+            self.request_heartbeat();
             return Err(CommandError::Unavailable(format!(
-                "the ledger is unreachable, and may have reached the HTLC's expiry at tick {expiry}"
+                "the ledger has not reported its tick, and may have reached the HTLC's expiry at tick {expiry}"
             )));
         }
         self.fulfill_incoming(key, Opening { preimage, attempt_secret });
