@@ -289,7 +289,8 @@ impl<'a> ExactSearch<'a, '_> {
             && bounds.debit.allows(node, htlc.compute_debit().0)
             && (self.query.compute_fee(htlc) <= self.query.max_fee || !self.enforces(Limit::Fee))
             && bounds.expiry.allows(node, htlc.expiry_ticks)
-            && (node != self.source || htlc.compute_debit() <= self.compute_max_debit(candidate.edge))
+            && (node != self.source
+                || self.query.compute_required_balance(htlc) <= self.compute_max_debit(candidate.edge))
             && (label.htlc.amount <= candidate.edge.max_amount() || !self.enforces(Limit::ChannelMaximum))
             && self.trace_candidates(labels, label_index).all(|hop| hop.payee != node);
         let (cost, next) = (label.cost + candidate.cost, Some((candidate_index, label_index)));

@@ -13,7 +13,7 @@ pub struct RouteQuery<'a> {
     pub now: Timestamp,
     /// The limit on the sum of all success fees and upfront fees.
     pub max_fee: Msat,
-    /// How often `max_fee` must cover the upfront fees.
+    /// How often `max_fee` and the first hop's balance must cover the upfront fees.
     pub upfront_fee_count: u64,
     pub max_hop_count: usize,
     /// The limit on each forwarder's `upfront_fee_ppm`.
@@ -69,6 +69,11 @@ impl RouteQuery<'_> {
     /// Returns the fees of `htlc` that count against `max_fee`.
     pub fn compute_fee(&self, htlc: HtlcTerms) -> Msat {
         (htlc.amount - self.amount).saturating_add(Msat(htlc.upfront_fee.0.saturating_mul(self.upfront_fee_count)))
+    }
+
+    /// Returns the balance that the source needs to send `htlc`, with `upfront_fee_count` upfront fees.
+    pub(crate) fn compute_required_balance(&self, htlc: HtlcTerms) -> Msat {
+        self.amount.saturating_add(self.compute_fee(htlc))
     }
 
     /// Returns a query that has only the protocol's limits.

@@ -69,7 +69,7 @@ pub(crate) fn price_path(graph: &GraphOverlay, query: &RouteQuery, path: &Path) 
 /// Prices a path that is not empty. The error is the first limit that it violates.
 pub(crate) fn check_path(graph: &GraphOverlay, query: &RouteQuery, path: &Path) -> Result<Vec<RouteHop>, Limit> {
     let route = price_path(graph, query, path).ok_or(Limit::Connectivity)?;
-    let debit = route[0].htlc.compute_debit();
+    let debit = query.compute_required_balance(route[0].htlc);
     let violations = [
         (Limit::HopCount, route.len() > query.max_hop_count),
         (Limit::Balance, (query.get_spendable_balance)(route[0].scid).is_none_or(|balance| debit > balance)),

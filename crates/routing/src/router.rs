@@ -142,7 +142,8 @@ impl Router {
                 let (scid, policy) = (Scid(edge.scid), edge.to_policy());
                 let is_usable = policy.max_htlc_count > 0
                     && (policy.min_htlc_msat..=edge.max_amount()).contains(&htlc.amount)
-                    && (payer != indices[0] || (query.get_spendable_balance)(scid) >= Some(htlc.compute_debit()));
+                    && (payer != indices[0]
+                        || (query.get_spendable_balance)(scid) >= Some(query.compute_required_balance(htlc)));
                 let failed_at = self.liquidity.find_failure_time(query.now, (scid, payer), query.amount.0 as f32);
                 (!is_usable, failed_at, policy.compute_success_fee(htlc.amount), scid)
             };

@@ -107,7 +107,11 @@ fn evaluate_path(query: &RouteQuery, path: &[Hop]) -> Result<Vec<HtlcTerms>, Lim
     }
     checks.extend([
         (Limit::HopCount, path.len() <= query.max_hop_count),
-        (Limit::Balance, amount + upfront_fee <= (query.get_spendable_balance)(path[0].0.scid).unwrap()),
+        (
+            Limit::Balance,
+            amount + Msat(upfront_fee.0 * query.upfront_fee_count)
+                <= (query.get_spendable_balance)(path[0].0.scid).unwrap(),
+        ),
         (Limit::Expiry, expiry_ticks <= max_ticks),
         (Limit::Fee, amount + Msat(upfront_fee.0 * query.upfront_fee_count) - query.amount <= query.max_fee),
     ]);

@@ -234,3 +234,27 @@ fn fee_limit_of_a_plain_lock_counts_each_routes_own_upfront_fee_twice() {
     assert_promises(&mut world);
     assert_settled(&world.resolved_payments[0].2, 1);
 }
+
+#[test]
+fn plain_lock_is_reserved_only_if_the_balance_covers_both_upfront_fees() {
+    let policy = ChannelPolicy { base_fee_msat: Msat(1000), upfront_fee_ppm: 100_000, ..build_policy(0, 40) };
+    for (has_route, shortfall_msat) in combine_cases([false, true], [0, 1]) {
+        let mut world = start_with_policies(&[([A, B], policy), ([B, C], policy)]);
+        let balance = world.find_switch(A).unwrap().list_channels().next().unwrap().local_balance_msat;
+        let invoice = create_invoice(
+            &mut world,
+            C,
+            InvoiceRequest {
+                amount_msat: balance - Msat(1000 + 2 * 100) + Msat(shortfall_msat),
+                payment_hash: Some(SWAP_PREIMAGE.compute_hash()),
+                ..build_request(HoldAction::Wait, 0)
+            },
+        );
+        let options = if has_route { build_options(&world, &[A, B, C], None) } else { PaymentOptions::default() };
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+        world.run_for(2000);
+        let expected = if shortfall_msat == 0 { (PaymentStatus::Pending, 200) } else { (PaymentStatus::Failed, 0) };
+        let view = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
+        assert_eq!((view.status, view.upfront_fee_msat.0), expected, "{view:?}");
+    }
+}

@@ -261,6 +261,10 @@ impl OutboundPayments {
                 // The peers have not verified the disk that holds the grant.
                 Some(_) if has_used_attempts && can_delay => Err(Step::RetryLater),
                 Some(_) if has_used_attempts => Err(Step::Fail(FailureCode::NodeUnavailable.as_str())),
+                // The router does not enforce the balance on a given route.
+                Some(_) if route.lacks_balance_for_reservation(context, links) => {
+                    Err(Step::Fail(FailureCode::InsufficientBalance.as_str()))
+                }
                 reservation => active.build_attempt(context, route, reservation),
             }
         });

@@ -25,6 +25,16 @@ pub(crate) struct PricedRoute {
     pub attempt_secret: AttemptSecret,
 }
 
+impl PricedRoute {
+    /// Returns whether the first hop is usable, and cannot pay the upfront fee of a reservation and then the HTLC.
+    pub(super) fn lacks_balance_for_reservation(&self, context: &Context, links: &LinkTable) -> bool {
+        let required_balance = self.amount.saturating_add(self.upfront_fee).saturating_add(self.upfront_fee);
+        links.find(self.hops[0].scid).is_some_and(|link| {
+            link.is_usable(context.now()) && link.compute_balance_after_removals() < required_balance
+        })
+    }
+}
+
 pub(super) struct RoutePlanner<'a> {
     pub context: &'a Context,
     pub links: &'a LinkTable,
