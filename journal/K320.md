@@ -8,8 +8,8 @@ transferred funds. A rollback of the file had the same effect.
 **Cause.** `data/token-state` kept the highest value of any file that had used the directory.
 
 **Fix.** A start stores the file's value even if it is lower. `seed.token-generation`, which stays on its machine, outranks the record if it is writable.
+[K337](K337.md) has narrowed that.
 
 **Test.** `raise_revokes_the_tokens_although_the_data_directory_has_had_a_file_with_that_value`. It fails without the fix.
 
-**Cost.** A file that is lowered for one start and then raised again revokes the tokens. So does each start of a member that shares its seed file with
-one whose value is lower.
+**Cost.** A file that is lowered for one start and then raised again revokes the tokens.

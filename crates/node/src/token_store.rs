@@ -99,7 +99,12 @@ impl TokenStore {
                 stored_record.is_none() && token::get_token_path(&self.data_directory, Scope::Admin).exists();
             let may_have_inherited = is_member || stored_generation > configured_generation;
             let default_generation = if is_upgrade && !may_have_inherited { configured_generation } else { 0 };
-            self.find_previous_generation(stored_record, configured_generation).unwrap_or(default_generation)
+            // The record of a directory that has stayed on this machine has the last value of this file.
+            (stored_record
+                .filter(|_| is_disk_current)
+                .map(|record| record.configured_generation.min(configured_generation)))
+            .or_else(|| self.find_previous_generation(stored_record, configured_generation, is_member))
+            .unwrap_or(default_generation)
         });
         self.state.send_modify(|state| state.confirmation_deadline = Instant::now() + CONFIRMATION_TIMEOUT);
         self.update_state(|generation, record| {
@@ -121,11 +126,19 @@ impl TokenStore {
     }
 
     /// Returns the last known value of this machine's file, or `configured_generation` if that is lower.
-    fn find_previous_generation(&self, record: Option<TokenRecord>, configured_generation: u32) -> Option<u32> {
+    fn find_previous_generation(
+        &self,
+        record: Option<TokenRecord>,
+        configured_generation: u32,
+        is_member: bool,
+    ) -> Option<u32> {
         let marked_generation = read_generation_marker(&self.seed_file);
-        // A record moves with its data directory. A marker does not, but may be outdated if it is read-only.
-        let is_marker_current =
-            || marked_generation.is_some_and(|marked| write_generation_marker(&self.seed_file, marked).is_ok());
+        // A record moves with its data directory. A marker does not, but may be outdated if it is read-only, and
+        // may be the other member's if both have one `seed_file`.
+        let is_marker_current = || {
+            !is_member
+                && marked_generation.is_some_and(|marked| write_generation_marker(&self.seed_file, marked).is_ok())
+        };
         let recorded_generation = record.map(|record| record.configured_generation).filter(|&recorded| {
             recorded <= configured_generation && Some(recorded) > marked_generation && !is_marker_current()
         });

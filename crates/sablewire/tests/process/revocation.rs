@@ -150,7 +150,8 @@ fn raise_revokes_the_tokens_although_the_data_directory_has_had_a_file_with_that
             node.stop_process();
             fs::write(&record_path, &record).unwrap();
             node.set_config_value("api.token_generation", 1);
-            node.restart();
+            node.restart_without_witness();
+            node.wait_until_synced();
         } else {
             node.revoke_tokens(1);
         }

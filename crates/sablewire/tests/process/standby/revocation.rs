@@ -89,3 +89,25 @@ fn raise_to_the_inherited_generation_at_an_upgrade_revokes_the_tokens_once() {
         assert_eq!(statuses, [401, 200]);
     }
 }
+
+#[test]
+fn members_with_one_seed_file_revoke_the_tokens_only_at_a_raise() {
+    let mut chain = PairedChain::create(|bob| bob.set_config_value("standby.failure_timeout_ms", 5000));
+    chain.standby.set_config_value("seed_file", chain.primary.config.seed_file.to_str().unwrap());
+    chain.start_standby();
+    chain.primary.revoke_tokens(1);
+    chain.standby.stop_process();
+    chain.start_standby();
+    chain.primary.stop_process();
+    chain.wait_for_takeover();
+    chain.start_standby();
+    let token = chain.primary.derive_admin_token(1);
+    assert_eq!(chain.primary.request_transfer(&token), 200);
+
+    // The other member has now written the marker, with the value 1.
+    chain.primary.stop_process();
+    chain.wait_for_takeover();
+    chain.standby.set_config_value("api.token_generation", 1);
+    chain.start_standby();
+    chain.primary.wait_until_revoked(&token);
+}
