@@ -84,6 +84,8 @@ pub struct Pair {
     /// `None` while the data directory has no such file.
     membership: Mutex<Option<Membership>>,
     is_member: AtomicBool,
+    /// At the start, the marker showed that this machine has had a session or a grant as a member.
+    pub(super) has_member_marker: bool,
     /// The witness could not prove that the data directory has all its writes, as after a power loss.
     pub(super) may_be_rolled_back: AtomicBool,
     /// Another process at this member's address has kept the node.
@@ -140,6 +142,7 @@ impl Pair {
             config: Arc::new(config.clone()),
             membership: Mutex::new(membership),
             is_member: is_member.into(),
+            has_member_marker: fs::read(&marker_path).is_ok_and(|content| content.is_empty()),
             may_be_rolled_back: false.into(),
             is_second_copy: false.into(),
             is_takeover: false.into(),

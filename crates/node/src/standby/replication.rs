@@ -98,11 +98,12 @@ impl Replication {
     }
 
     /// Call it at each connection to the ledger. Returns whether `switch` must not ask for the node before the ledger's record is
-    /// known. After `standby remove`, the ledger would grant it to a former primary, whose disk lacks the other member's records.
+    /// known. After `standby remove`, the ledger would grant it to the removed member, whose disk lacks the other member's records.
     pub fn defer_acquisition(&mut self, switch: &Switch) -> bool {
         let membership = self.pair.get_membership();
         self.is_acquisition_deferred = switch.get_grant().is_none()
-            && membership.lineage > 0
+            && self.pair.is_member()
+            && (membership.lineage > 0 || self.pair.has_member_marker)
             && !membership.is_forced
             && !self.pair.is_takeover.load(Relaxed);
         self.is_acquisition_deferred

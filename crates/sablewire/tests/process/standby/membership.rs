@@ -84,12 +84,22 @@ fn former_primary_keeps_its_data_after_a_promotion_and_its_removal() {
 
 #[test]
 fn removed_former_primary_does_not_take_the_node_with_its_old_data() {
+    assert_removed_member_waits(|_| {});
+}
+
+#[test]
+fn removed_member_does_not_take_the_node_with_a_new_disk() {
+    assert_removed_member_waits(Node::delete_data);
+}
+
+fn assert_removed_member_waits(change_member: fn(&mut Node)) {
     let mut chain = PairedChain::start_with_long_timeout();
     chain.primary.kill_process();
     chain.wait_for_takeover();
     chain.primary.remove_standby();
     let invoice = chain.primary.create_invoice();
     chain.primary.stop_process();
+    change_member(&mut chain.standby);
     chain.standby.spawn_process(&["node"]);
     let is_decided = |status: &serde_json::Value| status["role"] == "primary" || status["role"] == "standby";
     assert_eq!(
