@@ -47,7 +47,10 @@ pub fn install_panic_hook() {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         let Some(path) = sablewire_node::get_loaded_path() else { return default_hook(panic) };
-        let cause = panic.payload_as_str().unwrap_or("an assertion has failed");
+        let payload = panic.payload();
+        let cause = (payload.downcast_ref::<&str>().copied())
+            .or_else(|| payload.downcast_ref::<String>().map(String::as_str))
+            .unwrap_or("an assertion has failed");
         let location = panic.location().map(ToString::to_string).unwrap_or_default();
         print_diagnostic(format_args!("error: the data in {} is inconsistent: {cause} ({location})", path.display()));
         process::exit(INVALID_INPUT_STATUS.into())
