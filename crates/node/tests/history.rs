@@ -843,7 +843,7 @@ fn reports_and_pages_are_exact_after_lost_segments_have_returned() {
                 let (start_ms, end_ms) = (start_ms.map(Timestamp), end_ms.map(Timestamp));
                 let (status, reverse) = (Some(ForwardStatus::Failed), end_index % 128 == 0);
                 let query = ForwardQuery { start_ms, end_ms, status, reverse, limit: 1000, ..ForwardQuery::default() };
-                let mut indices = read_all_pages(directory, query.clone());
+                let mut indices = read_all_pages(directory, query);
                 indices.sort_unstable();
                 let expected = Vec::from_iter((0..end_index).filter(|index| query.matches(&create_event(*index))));
                 assert_eq!(indices, expected, "{masks:?} {start_ms:?} {end_ms:?}");
