@@ -14,6 +14,8 @@ that reputation passes whatever is locked.
 **Cost.** Collateral accumulates fully only above an allowance price of 4. With 483 small HTLCs, a pair can lock up to 1.9 times its reputation.
 
 **Rejected on paper.** Raising the passed allowance price once half is locked refuses small receivers beside any prepaid sink.
-Scaling the passed collateral by the sender's share lets a receiver lock all of a small sender's pair.
 
-**Remains.** Each new identity can still lock one payment's reputation, against HTLCs above 1/256.
+**Remains.** Each new identity could still lock one payment's reputation, and 300 of them refused a customer's high price. Since [K304](K304.md) that also needs the sender's stake.
+That fix opened a dearer attack. A sender and a receiver with 1,500 payments each on other routes, where the honest senders have 2,200, lock a pair's whole limit. Beside a jam of 445 slots,
+its customer is then refused: `attacker_that_has_prepaid_on_other_routes_leaves_collateral_for_a_customer` is expected to fail. Without that fix they locked 30% of it.
+With 600 payments each, or a jam of 430 slots, the customer passed.

@@ -12,7 +12,13 @@ slowly instead. A slow fulfill therefore forfeits at most one payment's reputati
 
 **Cost.** A swap that locks collateral during a jam, and then fails, costs its receiver that collateral.
 
-**Regression.** Since [K303](K303.md), an unendorsed HTLC forfeits at most one payment's reputation, and only a forwarder that removes the endorsement itself refuses
-a high stake. If the HTLCs reach the last forwarder already unendorsed and fail after 300 s, an honest peer forfeits 37,974 msat for the attacker's 20,000:
-`long_holds_that_arrive_unendorsed_forfeit_no_more_than_the_attacker_has_paid`, an expected failure. The original holds of 5 s pass. The test clears
-the endorsement itself, and the case was not run on processes. No fix was attempted.
+**Regression.** Since [K303](K303.md), an unendorsed HTLC forfeits at most one payment's reputation. If the HTLCs reached the last forwarder already unendorsed and
+failed after 300 s, an honest peer forfeited 37,974 msat for the attacker's 20,000: `long_holds_that_arrive_unendorsed_forfeit_no_more_than_the_attacker_has_paid`.
+That test now passes unchanged, because a forged price needs its sender's stake; see [K304](K304.md), whose remainder applies here too.
+
+That test clears the endorsement itself, as a node of 0.3.0 can. A current node removes it only in its policy, and then refuses a stake above one payment.
+`long_holds_forfeit_no_more_than_the_attacker_has_paid_wherever_a_forwarder_removes_the_endorsement` shows that for each forwarder of 3 to 6 hops. It passed
+before this fix too, and failed without that refusal. Neither case was run on processes.
+
+**Attempts that we did not keep.** Both pass the first test. If an unendorsed failure forfeits everything again, a swap that is cancelled after 400 s costs 7,344 msat, which is K303.
+If no HTLC forfeits more than one payment, `prepaid_sink_locks_and_forfeits_only_its_own_reputation` fails: a prepaid jam could be repeated almost free.

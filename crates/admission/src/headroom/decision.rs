@@ -18,7 +18,7 @@ use crate::{
 const OUTGOING_CHANNEL_WEIGHT: f64 = 0.5;
 /// The weight of a node's own receipts against its forwards, in the reputation of an incoming channel.
 const RECEIPT_WEIGHT: f64 = 0.5;
-/// The part of a pair's reputation that the next hop may divide among its own pairs.
+/// The part of an outgoing channel's reputation that the next hop may divide among its own pairs.
 const DELEGATED_SHARE: f64 = 0.8;
 /// The part of a pair's reputation that unendorsed HTLCs may lock.
 const UNENDORSED_SHARE: f64 = 0.5;
@@ -154,9 +154,12 @@ fn cover_price(
     let expiry_factor = pricing::compute_expiry_factor(request);
     // At this bound, a price that no newcomer covers exceeds every allowance, so its whole collateral is locked.
     let max_passed_stall = MAX_ALLOWANCE_STALL * if is_endorsed { expiry_factor } else { 1.0 };
+    // The next hop applies the passed fraction to all that this node forwards to it. A fraction of a small pair's
+    // reputation would there lock and forfeit more than the sender has staked here.
+    let delegated_msat = DELEGATED_SHARE * reputation_msat.max(outgoing_fees_msat);
     let compute_passed_price = |stall: f64| Price {
         allowance: stall.min(max_passed_stall) * price.allowance,
-        collateral: compute_collateral_msat(stall) / (DELEGATED_SHARE * reputation_msat),
+        collateral: compute_collateral_msat(stall) / delegated_msat,
     };
 
     // The earlier hops would forfeit the whole collateral, and the later ones only one payment.

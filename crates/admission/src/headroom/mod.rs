@@ -2,10 +2,10 @@
 //!
 //! Each hop ranks an HTLC by how much its sender already holds. A congested channel puts a price on it, lower for a
 //! low rank, and every later hop covers that price from the account of its pair of peers: a small allowance, or
-//! collateral out of the pair's reputation. A hop passes on the fraction of the pair's reputation that it locked, and
-//! the next hop locks the same fraction of everything that arrived over that channel. So a receiver can lock, or
-//! forfeit, only the reputation that its own payments earned at each hop, however many honest nodes lie between it
-//! and the congested channel.
+//! collateral out of the pair's reputation. A hop passes on the fraction of the outgoing channel's reputation that it
+//! locked, and the next hop locks the same fraction of everything that arrived over that channel. So a receiver can
+//! lock, or forfeit, only as much reputation at each hop as it has earned itself, however many honest nodes lie between
+//! it and the congested channel. A forged price also needs the reputation of its sender.
 
 mod decision;
 mod pricing;

@@ -44,12 +44,25 @@ impl Network {
     }
 
     fn add_htlc(&mut self, route: Route, template: &Request) -> Result<Htlc, Refusal> {
+        self.add_looped_htlc(route, template, None)
+    }
+
+    /// Both links of the forwarder `loop_index` have the same peer, so it removes the endorsement.
+    fn add_looped_htlc(
+        &mut self,
+        route: Route,
+        template: &Request,
+        loop_index: Option<usize>,
+    ) -> Result<Htlc, Refusal> {
         self.now_ms += 1;
         let (mut request, mut htlc) = (Request { now_ms: self.now_ms, tick_ms: 1000, ..template.clone() }, Htlc::new());
         for index in route.first_index..=route.last_index {
             let incoming_id = if index == route.first_index { route.sender_id } else { index as u64 };
             let outgoing_id = if index == route.last_index { route.receiver_id } else { index as u64 + 1 };
             (request.incoming, request.outgoing) = (Some(build_link(incoming_id)), build_link(outgoing_id));
+            if loop_index == Some(index) {
+                request.outgoing.peer = build_link(incoming_id).peer;
+            }
             let grant = self.forwarders[index].evaluate(&request)?;
             (request.is_endorsed, request.headroom) = (grant.is_endorsed, grant.headroom);
             htlc.push((index, grant));
@@ -329,6 +342,34 @@ fn htlcs_that_lose_their_endorsement_forfeit_no_more_than_the_attacker_has_paid(
     }
 }
 
+#[test]
+fn long_holds_forfeit_no_more_than_the_attacker_has_paid_wherever_a_forwarder_removes_the_endorsement() {
+    for hop_count in 3..=6 {
+        for loop_index in 1..hop_count - 1 {
+            let mut max_penalty_msat = 0;
+            for collateral_exponent in -12..0 {
+                let mut network = Network::new(hop_count);
+                let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+                network.settle_payments(route, 20);
+                let request = forge_request(3, collateral_exponent);
+                for _ in 0..200 {
+                    let Ok(htlc) = network.add_looped_htlc(route, &request, Some(loop_index)) else { break };
+                    assert!(htlc.iter().all(|(index, grant)| grant.is_endorsed == (*index < loop_index)));
+                    network.resolve_htlc(&htlc, FULL_HOLD_MS, false);
+                }
+                for (channel_id, forwarder) in (1..).zip(&network.forwarders[..route.last_index]) {
+                    let penalty_msat = forwarder.describe_peer([channel_id], network.now_ms).outgoing_penalty_msat;
+                    max_penalty_msat = max_penalty_msat.max(penalty_msat);
+                }
+            }
+            assert!(
+                (1..=20 * PAYMENT_REPUTATION_MSAT).contains(&max_penalty_msat),
+                "{hop_count} hops, loop_index {loop_index}, max_penalty_msat {max_penalty_msat}"
+            );
+        }
+    }
+}
+
 /// Checks what an honest peer forfeits for HTLCs that reach the last forwarder unendorsed, and end after `hold_ms`.
 fn assert_unendorsed_penalty_bound(hold_ms: u64) {
     for is_fulfilled in [false, true] {
@@ -354,7 +395,7 @@ fn assert_unendorsed_penalty_bound(hold_ms: u64) {
         let max_penalty_msat = payment_count as i64 * PAYMENT_REPUTATION_MSAT;
         assert!(
             (1..=max_penalty_msat).contains(&penalty_msat),
-            "K265: hold_ms {hold_ms}, is_fulfilled {is_fulfilled}, penalty_msat {penalty_msat}"
+            "hold_ms {hold_ms}, is_fulfilled {is_fulfilled}, penalty_msat {penalty_msat}"
         );
     }
 }
@@ -365,7 +406,6 @@ fn short_holds_that_arrive_unendorsed_forfeit_no_more_than_the_attacker_has_paid
 }
 
 #[test]
-#[should_panic(expected = "K265:")]
 fn long_holds_that_arrive_unendorsed_forfeit_no_more_than_the_attacker_has_paid() {
     assert_unendorsed_penalty_bound(FULL_HOLD_MS);
 }
@@ -453,10 +493,9 @@ fn short_pause_beside_a_forged_price_forfeits_at_most_one_payment() {
 }
 
 #[test]
-#[should_panic(expected = "K304:")]
 fn long_hold_of_a_forged_price_forfeits_no_more_than_its_sender_has_staked() {
     let penalty_msat = measure_pause_penalty_msat(100_000);
-    assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "K304: penalty_msat {penalty_msat}");
+    assert!(penalty_msat <= PAYMENT_REPUTATION_MSAT, "penalty_msat {penalty_msat}");
 }
 
 /// Returns the most that a shop forfeits for one hold of a receiver behind it, which has had one payment.
@@ -582,4 +621,23 @@ fn backlog_of_a_burst_that_settles_does_not_multiply_its_collateral() {
     for index in 0..10 {
         assert_eq!(network.add_htlc(route, &forge_request(1, -8)).err(), None, "index {index}");
     }
+}
+
+#[test]
+fn forged_prices_to_new_receivers_leave_collateral_for_a_customers_high_price() {
+    let (mut network, request) = (Network::new(4), forge_request(3, -6));
+    let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+    network.settle_payments(Route { last_index: 0, ..route }, 100);
+    network.settle_payments(route, 1);
+    let control = network.add_htlc(network.get_customer_route(), &request).unwrap();
+    network.resolve_htlc(&control, 0, true);
+    let mut receiver_id = 300;
+    for forged_request in (-24..-7).rev().map(|collateral_exponent| forge_request(0, collateral_exponent)) {
+        while receiver_id < 600 && network.add_htlc(Route { receiver_id, ..route }, &forged_request).is_ok() {
+            receiver_id += 1;
+        }
+    }
+    // This ends the stalls.
+    network.settle_payments(network.get_customer_route(), 1);
+    assert_eq!(network.add_htlc(network.get_customer_route(), &request).err(), None);
 }

@@ -5,33 +5,13 @@ use super::*;
 #[test]
 #[should_panic(expected = "K140:")]
 fn stalled_forwarders_admit_a_customers_htlc_with_a_high_price() {
-    let (mut network, request) = (Network::new(4), forge_request(3, -6));
+    let (mut network, request) = (Network::new(4), forge_request(3, -5));
     let route = network.fund_holders();
     let control = network.add_htlc(network.get_customer_route(), &request).unwrap();
     network.resolve_htlc(&control, 0, true);
     network.stall_route(route);
     network.now_ms += 1000;
     assert_eq!(network.add_htlc(network.get_customer_route(), &request).err(), None, "K140: the customer is refused");
-}
-
-#[test]
-#[should_panic(expected = "K141:")]
-fn forged_prices_to_new_receivers_leave_collateral_for_a_customers_high_price() {
-    let (mut network, request) = (Network::new(4), forge_request(3, -6));
-    let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
-    network.settle_payments(Route { last_index: 0, ..route }, 100);
-    network.settle_payments(route, 1);
-    let control = network.add_htlc(network.get_customer_route(), &request).unwrap();
-    network.resolve_htlc(&control, 0, true);
-    let mut receiver_id = 300;
-    for forged_request in (-24..-7).rev().map(|collateral_exponent| forge_request(0, collateral_exponent)) {
-        while receiver_id < 600 && network.add_htlc(Route { receiver_id, ..route }, &forged_request).is_ok() {
-            receiver_id += 1;
-        }
-    }
-    // This ends the stalls.
-    network.settle_payments(network.get_customer_route(), 1);
-    assert_eq!(network.add_htlc(network.get_customer_route(), &request).err(), None, "K141: the customer is refused");
 }
 
 #[test]
@@ -84,4 +64,39 @@ fn prepaid_receiver_cannot_repeat_a_jam_of_large_unendorsed_htlcs() {
     });
     assert_ne!(reserve_counts[0], 0);
     assert!(reserve_counts[4] < reserve_counts[0], "K303: each jam has {reserve_counts:?} HTLCs in the reserve");
+}
+
+#[test]
+#[should_panic(expected = "K304:")]
+fn stall_does_not_multiply_what_a_forged_price_forfeits() {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 100, ..network.get_customer_route() };
+    network.settle_payments(route, 1);
+    network.add_htlc(route, &build_request()).unwrap();
+    network.now_ms += 1000;
+    if let Ok(htlc) = network.add_htlc(route, &forge_request(3, -5)) {
+        network.resolve_htlc(&htlc, FULL_HOLD_MS, false);
+    }
+    let penalty_msat = network.forwarders[1].describe_peer([2], network.now_ms).outgoing_penalty_msat;
+    assert!(penalty_msat <= 2 * PAYMENT_REPUTATION_MSAT, "K304: penalty_msat {penalty_msat}");
+}
+
+#[test]
+#[should_panic(expected = "K141:")]
+fn attacker_that_has_prepaid_on_other_routes_leaves_collateral_for_a_customer() {
+    let mut network = Network::new(4);
+    let route = Route { sender_id: 100, receiver_id: 200, ..network.get_customer_route() };
+    let [first_route, last_route] =
+        [Route { last_index: 1, receiver_id: 50, ..route }, Route { sender_id: 101, first_index: 1, ..route }];
+    network.settle_payments(Route { sender_id: 7, ..first_route }, 2000);
+    network.settle_payments(Route { receiver_id: 300, ..last_route }, 2000);
+    network.settle_payments(last_route, 1500);
+    network.settle_payments(Route { receiver_id: 51, ..first_route }, 1500);
+    network.jam_channel(0, 445);
+    for code in (50..100).step_by(2) {
+        _ = network.add_htlc(route, &Request { headroom: Headroom([24, code, u8::MAX, u8::MAX]), ..build_request() });
+        _ = network.settle_payment(route);
+    }
+    (400..440).for_each(|receiver_id| drop(network.add_htlc(Route { receiver_id, ..route }, &build_request())));
+    assert_eq!(network.settle_payment(network.get_customer_route()), Ok(()), "K141: the customer is refused");
 }
