@@ -8,7 +8,7 @@
 | Any sender's backlog multiplied everyone's collateral, at each hop | The backlog omits HTLCs of a higher rank | `backlog_of_another_sender_does_not_multiply_a_customers_collateral` |
 | The holder covered its prices with the shop's reputation | See [K301](K301.md) | |
 
-**Cost.** A sender that forges high ranks for its first holds keeps those out of the backlog of its later ones.
+**Cost.** A sender that forges high ranks for its first holds kept those out of the backlog of its later ones, which became [K336](K336.md).
 
 **An attempt that we did not keep.** We also counted a node's own payments in the share that ranks its forwards. That passed the test below.
 On seeds 1101 to 1103 of the suite it added two unpaid misses and one in peacetime. Those cases' means fell by at most 0.3 points.

@@ -3,7 +3,8 @@
 //! A rank orders HTLCs as weighted fair queueing would. It is the load that a channel would carry if every sender held
 //! as much, in proportion to its reputation, as this HTLC's sender does. So senders with the share `s` of the
 //! reputation hold about `s * r` at ranks up to `r`, however many identities they use. Each hop checks the received
-//! rank against its own records, so forging one gains nothing.
+//! rank against its own records, so forging a lower one gains nothing. A higher one hides an HTLC from its sender's
+//! later ones, so the pair limit and the backlog also have bounds that ignore ranks.
 
 use crate::{
     signal::Rank,

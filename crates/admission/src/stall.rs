@@ -37,10 +37,10 @@ impl Progress {
     }
 
     /// Returns a factor that grows with the pending HTLCs beyond `concurrency + usual_count`. Unlike a stall, no
-    /// fulfill resets it. `ranked_count` excludes the HTLCs of a higher rank, which belong to other senders.
+    /// fulfill resets it. At most `max_count` of them count, because the others belong to other senders.
     /// `concurrency` lags seconds behind a burst that settles, so the step grows with it.
-    pub fn compute_backlog_factor(&self, ranked_count: u32, concurrency: f64, usual_count: f64) -> f64 {
-        let excess_count = f64::from(self.pending_count.min(ranked_count)) - (concurrency + usual_count);
+    pub fn compute_backlog_factor(&self, max_count: u32, concurrency: f64, usual_count: f64) -> f64 {
+        let excess_count = f64::from(self.pending_count.min(max_count)) - (concurrency + usual_count);
         excess_count / BACKLOG_STEP_COUNT / (1.0 + concurrency)
     }
 

@@ -29,6 +29,8 @@ const MIN_SENDER_SHARE: f64 = 1.0 / 4096.0;
 const MAX_RANK_STALL: f64 = 16.0;
 const MAX_ALLOWANCE_STALL: f64 = 4.0;
 const MAX_COLLATERAL_STALL: f64 = 32.0;
+/// In a backlog, a pair's locks count as this many HTLCs for each multiple of the new HTLC's collateral.
+const LOCKED_BACKLOG_WEIGHT: f64 = 2.0;
 /// Any new identity covers this allowance price.
 const NEWCOMER_ALLOWANCE: f64 = 1.0;
 /// Collateral up to this part of a pair's reputation is small. A jam raises its own price beyond it.
@@ -42,8 +44,8 @@ struct PairRecords<'a> {
     incoming: &'a ChannelScore,
     outgoing: &'a ChannelScore,
     fees_msat: f64,
-    /// What the payments that this node received from the incoming peer have earned there.
-    receipts_msat: f64,
+    /// The reputation that has arrived from the incoming peer. A received collateral price is a fraction of it.
+    channel_msat: f64,
     exposure: Exposure,
     stall: f64,
     /// At least `stall`. It also grows with the pair's backlog, which a settled payment does not reset.
@@ -62,6 +64,8 @@ pub(crate) fn evaluate_forward(
         (describe_channel(context, request, &outgoing, decay), context.occupancy.pairs.get_exposure(pair));
     let fees_msat = context.reputation.get_pair_fees_msat(pair, decay);
     let receipts_msat = context.reputation.get_pair_fees_msat((pair.0, OWN_ACCOUNT_ID), decay);
+    // This is at least a third of what the previous hop counts. The sum would refuse more payments in peacetime.
+    let channel_msat = incoming.revenue.get_value(decay).max(1.0).max(RECEIPT_WEIGHT * receipts_msat);
 
     let risk_msat = compute_risk_msat(&context.occupancy.incoming.get_exposure(pair.0), grant.fee_msat.into());
     let standing_msat = incoming.incoming_fees.get_value(decay) - incoming.incoming_penalty.get_value(decay);
@@ -75,7 +79,11 @@ pub(crate) fn evaluate_forward(
     let stall = progress.compute_stall(outgoing.traffic.mean_hold_ms, usual_count, request.now_ms);
     let (pair_rank, rank_classes) = pending.find_rank(request, stall.min(MAX_RANK_STALL));
     let pair_usage = pending.sum_usage_through(rank_classes);
-    let backlog_factor = progress.compute_backlog_factor(pair_usage.htlc_count, channel.concurrency, usual_count);
+    // A sender can hide its earlier HTLCs behind higher ranks, but not the collateral that they lock.
+    let collateral_msat = request.headroom.decode_price().collateral * channel_msat;
+    let locked_count = (LOCKED_BACKLOG_WEIGHT * exposure.locked_msat / collateral_msat) as u32;
+    let backlog_factor =
+        progress.compute_backlog_factor(pair_usage.htlc_count.max(locked_count), channel.concurrency, usual_count);
     let collateral_stall = stall.max(backlog_factor);
     let sender_share = (fees_msat / outgoing.outgoing_fees.get_value(decay).max(1.0)).clamp(MIN_SENDER_SHARE, 1.0);
     let rank = pair_rank.scale(1.0 / sender_share);
@@ -84,13 +92,14 @@ pub(crate) fn evaluate_forward(
         incoming: &incoming,
         outgoing: &outgoing,
         fees_msat,
-        receipts_msat,
+        channel_msat,
         exposure,
         stall,
         collateral_stall,
     };
     let (charge, passed_price) = cover_price(context, request, &records, is_endorsed, decay)?;
-    let (bucket, own_price, excess) = channel.price_forward(is_endorsed, rank, pair_usage)?;
+    let (bucket, own_price, excess) =
+        channel.price_forward(is_endorsed, rank, pair_usage, exposure.sum_priced_usage(), sender_share)?;
     let headroom = Headroom::new(passed_price.max(own_price), rank);
     Ok(Grant { is_endorsed, headroom, bucket, charge, rank_classes, excess, ..grant })
 }
@@ -146,11 +155,9 @@ fn cover_price(
     let outgoing_share = (outgoing_fees_msat / context.reputation.total_fees.get_value(decay).max(1.0)).min(1.0);
     let reputation_msat =
         (1.0 - OUTGOING_CHANNEL_WEIGHT) * records.fees_msat + OUTGOING_CHANNEL_WEIGHT * outgoing_share * revenue_msat;
-    // This is at least a third of what the previous hop counts. The sum would refuse more payments in peacetime.
-    let channel_msat = revenue_msat.max(RECEIPT_WEIGHT * records.receipts_msat);
     // No pair covers more than the whole revenue, so the bound only keeps the number finite.
     let compute_collateral_msat =
-        |stall: f64| (stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * channel_msat;
+        |stall: f64| (stall.min(MAX_COLLATERAL_STALL) * price.collateral).min(2.0) * records.channel_msat;
     let expiry_factor = pricing::compute_expiry_factor(request);
     // At this bound, a price that no newcomer covers exceeds every allowance, so its whole collateral is locked.
     let max_passed_stall = MAX_ALLOWANCE_STALL * if is_endorsed { expiry_factor } else { 1.0 };

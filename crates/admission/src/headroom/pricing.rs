@@ -84,6 +84,10 @@ impl Capacity {
         self.compute_excess() > 0.0
     }
 
+    fn compute_reserve(&self) -> f64 {
+        self.limit - self.general_limit
+    }
+
     fn compute_free(&self) -> f64 {
         (self.limit - self.used).max(self.required)
     }
@@ -124,7 +128,7 @@ impl Capacity {
         if !self.is_scarce() || self.is_routine(rank) {
             return [f64::INFINITY; 2];
         }
-        let (free, reserve) = (self.compute_free(), self.limit - self.general_limit);
+        let (free, reserve) = (self.compute_free(), self.compute_reserve());
         let is_nearly_full = free - self.required < NEARLY_FULL_SHARE * reserve;
         [(CONGESTION_SHARE * reserve).ceil(), if is_nearly_full { free + self.required } else { f64::INFINITY }]
     }
@@ -250,12 +254,15 @@ impl Channel<'_> {
         (bucket, self.scale_price(slots.compute_price(rank)))
     }
 
-    /// `pair_usage` is what the pair holds at the HTLC's rank or a lower one.
+    /// `pair_usage` is what the pair holds at the HTLC's rank or a lower one, and `reserve_usage` what it holds in the
+    /// reserve at any rank. `sender_share` is the pair's share of the channel's reputation.
     pub fn price_forward(
         &self,
         is_endorsed: bool,
         rank: Rank,
         pair_usage: Usage,
+        reserve_usage: Usage,
+        sender_share: f64,
     ) -> Result<(Bucket, Price, Excess), Refusal> {
         let burst_share = self.compute_burst_share() as f32;
         let hold_limit_msat = self.compute_hold_limit_msat();
@@ -275,6 +282,12 @@ impl Channel<'_> {
             Rule::CongestionBucket.check_usage(usage, reserve_msat, congestion_limit)?;
         }
         Rule::PairLimit.check_usage(pair_usage, self.request.amount_msat, pair_limit)?;
+        // Ranks can be forged, so they excuse at most the pair's share of the reserve.
+        let excess_usage = Usage {
+            htlc_count: (f64::from(reserve_usage.htlc_count) - sender_share * slots.compute_reserve()) as u32,
+            amount_msat: (reserve_usage.amount_msat as f64 - sender_share * liquidity.compute_reserve()) as u64,
+        };
+        Rule::PairLimit.check_usage(excess_usage, self.request.amount_msat, pair_limit)?;
         self.check_amount(&liquidity)?;
         let excess = Excess { burst_share, reserve_msat, is_liquidity_only: !slots.is_scarce() };
         Ok((select_reserve_bucket(is_endorsed), price, excess))
@@ -293,7 +306,7 @@ impl Channel<'_> {
 
     /// Keeps a few large HTLCs from taking the end of the reserve when the peer ignores prices.
     fn check_amount(&self, liquidity: &Capacity) -> Result<(), Refusal> {
-        let min_free_msat = NEARLY_FULL_SHARE * (liquidity.limit - liquidity.general_limit);
+        let min_free_msat = NEARLY_FULL_SHARE * liquidity.compute_reserve();
         let max_usual_msat = USUAL_AMOUNT_FACTOR * self.score.traffic.compute_large_amount_msat();
         let limit = (liquidity.compute_free() - min_free_msat).max(max_usual_msat) as u64;
         let required = self.request.amount_msat;

@@ -641,3 +641,43 @@ fn forged_prices_to_new_receivers_leave_collateral_for_a_customers_high_price() 
     network.settle_payments(network.get_customer_route(), 1);
     assert_eq!(network.add_htlc(network.get_customer_route(), &request).err(), None);
 }
+
+/// Returns the used slots of the first forwarder's channel after one prepaid pair has jammed its reserve, with descending
+/// slot ranks if `is_forged`. The peer of the forwarder `last_index` holds the HTLCs.
+fn jam_with_ranks(last_index: usize, payment_count: usize, is_forged: bool) -> u32 {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 100, first_index: 0, last_index, receiver_id: [1, 200][last_index] };
+    network.settle_payments(route, payment_count);
+    let filler_route = Route { sender_id: 101, receiver_id: 201, ..network.get_customer_route() };
+    (0..400).for_each(|_| drop(network.add_htlc(filler_route, &build_request()).unwrap()));
+    let mut free_count: u8 = 83;
+    while free_count > 0 {
+        // This ends the pair's stall.
+        if let Ok(htlc) = network.add_htlc(route, &Request { amount_msat: 1000, ..build_request() }) {
+            network.resolve_htlc(&htlc, 0, true);
+        }
+        let rank_class = if is_forged { 2 + free_count.min(12 + free_count.saturating_sub(7) / 6) } else { 0 };
+        let headroom = Headroom([u8::MAX, u8::MAX, u8::MAX - 8 * rank_class, u8::MAX]);
+        if network.add_htlc(route, &Request { headroom, ..build_request() }).is_err() {
+            break;
+        }
+        free_count -= 1;
+    }
+    483 - u32::from(free_count)
+}
+
+#[test]
+fn forged_ranks_do_not_hide_a_pair_from_the_pair_limit() {
+    for payment_count in [25, CUSTOMER_PAYMENT_COUNT] {
+        let [control_count, slot_count] = [false, true].map(|is_forged| jam_with_ranks(0, payment_count, is_forged));
+        assert_eq!((control_count, slot_count), (471, 471), "payment_count {payment_count}");
+    }
+}
+
+#[test]
+fn forged_ranks_do_not_hide_a_pair_from_the_backlog_factor() {
+    for payment_count in [CUSTOMER_PAYMENT_COUNT, 300] {
+        let [control_count, slot_count] = [false, true].map(|is_forged| jam_with_ranks(1, payment_count, is_forged));
+        assert!(slot_count <= control_count, "payment_count {payment_count}: {slot_count} for {control_count}");
+    }
+}
