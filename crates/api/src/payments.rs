@@ -17,7 +17,7 @@ pub struct PaymentOptions {
     /// The limit on success and upfront fees together. The default is 1% of the amount plus 50,000 msat.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fee_limit_msat: Option<Msat>,
-    /// The default is true unless the invoice announces a hold of more than one second.
+    /// The default is true unless the invoice has a plain lock or announces a hold of more than one second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub endorsed: Option<bool>,
     /// The last hop's expiry. That of a swap's outgoing leg can be earlier.

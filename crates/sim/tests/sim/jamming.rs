@@ -1,8 +1,8 @@
 //! Reputation across a peer's channels, and the operator's limits on forwards, under default settings.
 
 use sablewire_admission::AdmissionConfig;
-use sablewire_api::{HoldAction, InvoiceRequest, PaymentStatus};
-use sablewire_proto::{Msat, PaymentHash};
+use sablewire_api::{HoldAction, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus};
+use sablewire_proto::{Msat, PaymentHash, wire::PeerMessage};
 use sablewire_scenario::{FaultAction::Kill, NodeIndex};
 use sablewire_sim::World;
 use sablewire_switch::config::SwitchConfig;
@@ -84,5 +84,25 @@ fn max_forward_expiry_limits_forwards_and_not_own_payments() {
     for (path, hold_ms) in [(&[A, B, C][..], 378_000), (&[B, C], 2_000_000)] {
         let payment_hash = start_hold(&mut world, path, AMOUNT, hold_ms);
         assert_eq!(get_status(&world, path[0], payment_hash), PaymentStatus::Pending, "{path:?}");
+    }
+}
+
+#[test]
+fn swap_that_announces_no_hold_is_endorsed_only_on_request() {
+    for endorsed in [None, Some(true)] {
+        let mut world = start_shop_network(|_| {});
+        let messages = record_messages(&mut world, A, B);
+        let invoice = create_swap_invoice(&mut world, C, HoldAction::Wait);
+        let options = PaymentOptions { endorsed, ..build_options(&world, &[A, B, C], None) };
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+        wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+        let mut flags = Vec::new();
+        for message in messages.take() {
+            if let PeerMessage::Update(update) = message {
+                flags.extend(update.routing.iter().map(|routing| routing.is_endorsed));
+            }
+        }
+        // The first add is the reservation.
+        assert_eq!(flags, [endorsed.is_some(); 2], "endorsed {endorsed:?}");
     }
 }

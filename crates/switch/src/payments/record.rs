@@ -132,9 +132,11 @@ pub(crate) struct Attempt {
 
 impl ActivePayment {
     pub fn new(invoice: Invoice, options: PaymentOptions) -> Self {
+        // An invoice with a plain lock waits for its application, whatever hold it announces.
+        let is_prompt = invoice.lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
         let terms = PaymentTerms {
             fee_limit: options.fee_limit_msat.unwrap_or(DEFAULT_BASE_FEE_LIMIT + Msat(invoice.amount_msat.0 / 100)),
-            is_endorsed: options.endorsed.unwrap_or(invoice.hold_ms <= MAX_ENDORSED_HOLD_MS),
+            is_endorsed: options.endorsed.unwrap_or(is_prompt),
             expiry: options.expiry_tick.map_or(ExpiryTerms::Default, ExpiryTerms::Final),
             route: options.route,
             max_attempt_count: options.max_attempt_count.unwrap_or(DEFAULT_ATTEMPT_COUNT),

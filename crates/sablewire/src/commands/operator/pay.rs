@@ -14,7 +14,7 @@ pub struct Arguments {
     /// The limit on success and upfront fees together [default: 1% of the amount plus 50000].
     #[arg(long)]
     fee_limit_msat: Option<Msat>,
-    /// Whether to endorse the payment [default: true, unless the invoice announces a long hold].
+    /// Whether to endorse the payment [default: true, unless the invoice is a swap's or announces a long hold].
     #[arg(long)]
     endorsed: Option<bool>,
     /// The comma-separated node ids after this node. The route is attempted once.

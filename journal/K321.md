@@ -1,0 +1,13 @@
+# K321: a swap with default options is endorsed
+
+**Found** by a model tester, with `default_swap_forfeits_reputation.py`. One cancelled swap cost its receiver 32% of its reputation, and the repeat was refused. 0.3.0 has it too.
+
+**Cause.** An invoice that is created from a `payment_hash` waits for its application, but announces no hold. The payer endorsed it, and [K303](K303.md) bounds only unendorsed HTLCs.
+
+**Fix.** A payment of an invoice with a plain lock is unendorsed by default.
+
+**Test.** `swap_that_announces_no_hold_is_endorsed_only_on_request` failed without the fix.
+
+**Cost.** Such a payment has no protection under a jam unless its sender endorses it. That includes the invoices of releases without attempt locks.
+
+**Not changed.** A receiver that asks for a hold with the action `wait` announces its `duration_ms`. If it understates that, it forfeits like any slow receiver.
