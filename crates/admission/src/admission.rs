@@ -98,6 +98,15 @@ impl Admission {
         }
     }
 
+    /// Returns the [`Resolution::hold_ms`] of a reservation that took `hold_ms`. A granted reservation ends as a failure,
+    /// but has the grace period of a fulfill. It is not exempt, because any sender can mark an HTLC as one.
+    pub fn convert_reservation_hold_ms(&self, hold_ms: u64) -> u64 {
+        if self.config.policy != PolicyKind::Headroom {
+            return hold_ms;
+        }
+        hold_ms.saturating_sub(headroom::compute_grace_difference_ms(&self.config))
+    }
+
     /// Ends a pending HTLC, exactly once for each `occupy`. Deterministic, so that a log replay repeats it.
     pub fn resolve(&mut self, grant: &Grant, resolution: &Resolution) {
         self.apply_change(Change::Release, grant);

@@ -70,6 +70,11 @@ pub(crate) fn record_receipt(reputation: &mut Reputation, account_id: u64, decay
     reputation.pair_fees.entry((account_id, OWN_ACCOUNT_ID)).or_default().add_value(decay, NOMINAL_FEE_MSAT);
 }
 
+/// Returns how much longer the grace period of a fulfill is at least than that of a failure.
+pub(crate) fn compute_grace_difference_ms(config: &AdmissionConfig) -> u64 {
+    ((1.0 - FAILURE_GRACE_PERIODS) * config.resolution_period_ms as f64) as u64
+}
+
 pub(crate) fn record_resolution(
     config: &AdmissionConfig,
     reputation: &mut Reputation,

@@ -1,9 +1,12 @@
 //! Reputation across a peer's channels, and the operator's limits on forwards, under default settings.
 
-use sablewire_admission::AdmissionConfig;
+use sablewire_admission::{AdmissionConfig, Headroom};
 use sablewire_api::{HoldAction, InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus};
 use sablewire_proto::{Msat, PaymentHash, wire::PeerMessage};
-use sablewire_scenario::{FaultAction::Kill, NodeIndex};
+use sablewire_scenario::{
+    FaultAction::{Kill, Pause},
+    NodeIndex,
+};
 use sablewire_sim::World;
 use sablewire_switch::config::SwitchConfig;
 
@@ -104,5 +107,22 @@ fn swap_that_announces_no_hold_is_endorsed_only_on_request() {
         }
         // The first add is the reservation.
         assert_eq!(flags, [endorsed.is_some(); 2], "endorsed {endorsed:?}");
+    }
+}
+
+#[test]
+fn reservation_has_the_grace_period_of_a_fulfill() {
+    for (pause_ms, is_penalized) in [(600, false), (1500, true)] {
+        let mut world = start_shop_network(|_| {});
+        let invoice = create_swap_invoice(&mut world, C, HoldAction::Wait);
+        // An allowance price of 1/2.
+        let headroom = Some(Headroom([56, 128, u8::MAX, u8::MAX]));
+        let options = PaymentOptions { headroom, ..build_options(&world, &[A, B, C], None) };
+        world.inject_fault(C, Pause, pause_ms);
+        world.execute_command(A, |switch| switch.send_payment(invoice.clone(), options).unwrap());
+        world.run_for(2000);
+        let switch = world.find_switch(B).unwrap();
+        let allowance = switch.admission().describe_peer([BC.0], switch.admission_time_ms()).allowance;
+        assert_eq!(allowance < 1.0, is_penalized, "pause_ms {pause_ms}, allowance {allowance}");
     }
 }

@@ -174,9 +174,13 @@ impl Switch {
         };
         let now = self.context.now();
         if let Some(grant) = outgoing.grant.clone() {
+            let mut hold_ms = self.context.clock.measure_uptime_since(outgoing.added_at);
+            if !is_fulfilled && outgoing.htlc.lock.hash.is_reservation() {
+                hold_ms = self.admission().convert_reservation_hold_ms(hold_ms);
+            }
             let resolution = Resolution {
                 now_ms: now.0,
-                hold_ms: self.context.clock.measure_uptime_since(outgoing.added_at),
+                hold_ms,
                 is_fulfilled,
                 was_peer_offline: self.state.links.get(key.scid).was_offline_since(outgoing.added_at, now),
             };
