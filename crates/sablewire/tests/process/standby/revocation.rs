@@ -3,7 +3,7 @@
 use sablewire_node::Scope;
 
 use super::support::PairedChain;
-use crate::{ownership::ledger_control::kill_ledger, reload::send_hangup};
+use crate::{network::*, ownership::ledger_control::kill_ledger, reload::send_hangup, testbed::*};
 
 #[test]
 fn each_raise_revokes_the_tokens_by_a_restart_after_a_takeover_and_at_the_standby() {
@@ -110,4 +110,24 @@ fn members_with_one_seed_file_revoke_the_tokens_only_at_a_raise() {
     chain.standby.set_config_value("api.token_generation", 1);
     chain.start_standby();
     chain.primary.wait_until_revoked(&token);
+}
+
+/// K337.
+#[test]
+#[should_panic(expected = "the raise has revoked nothing")]
+fn raise_at_the_first_start_of_a_member_with_the_record_of_the_other_revokes_the_tokens() {
+    let mut chain = PairedChain::start_with_long_timeout();
+    chain.primary.revoke_tokens(1);
+    chain.standby.stop_process();
+    let [source, target] =
+        [&chain.primary, &chain.standby].map(|member| member.config.data_directory.join("token-state"));
+    std::fs::copy(source, target).unwrap();
+    chain.standby.set_config_value("api.token_generation", 1);
+    let directory = &chain.standby.directory;
+    let mut command = create_command(directory, &["node"]);
+    command.env(WITNESS_DIRECTORY_VARIABLE, directory.join("witness"));
+    chain.standby.process = Some(Process::spawn(command, directory.join("node.log")));
+    chain.wait_until_in_sync();
+    let status = chain.primary.request_transfer(&chain.primary.derive_admin_token(1));
+    assert_eq!(status, 401, "the raise has revoked nothing");
 }
