@@ -56,3 +56,21 @@ that imitates it; see [the limits of any policy](admission-ranks.md#limits-of-an
 | Peacetime | 21 | 23 | 24 |
 
 The three peacetime misses beyond 0.3.0 are in `peacetime-burst`, whose worst run keeps 99.1%. The mean of `forged-prices-1x` fell by 2 points.
+
+**After K321, K322, K324, K335, K336 and the second fix of K304.** We tuned on seeds 3101 to 3103, and then ran the final code once on seeds 4101 to 4103.
+
+| runs that miss | 0.3.0 | final |
+| --- | ---: | ---: |
+| Unpaid | 27 | 25 |
+| Prepaid | 49 | 35 |
+| Peacetime | 18 | 19 |
+
+So peacetime still has one miss more than 0.3.0. `peacetime-burst` has none, `peacetime-30-slots` one fewer, and `peacetime-small-cap` one more, by one payment in a run.
+In one run of `peacetime-init-large-payments`, the refusal of [K303](K303.md) stopped one payment of 16: it lost its endorsement with a stake of 1,143 msat. We did not tune after this run.
+
+The promise's group keeps under 90% in 16 of 414 unpaid jams and 44 of 504 prepaid ones, all of kinds in the table of attempts above. Two more attempts, on seeds 3101 to 3103:
+
+| kind | attempt | result |
+| --- | --- | --- |
+| `forged-prices-1x`, `stalled-forwarders-1x` | A backlog factor of a half to a sixth | -2 and -1 |
+| `forged-prices-1x` | The sender's stake bounds a forged price, as in [K304](K304.md) | -0.5, and 7 misses for 5. We kept it for K265 and K304 |

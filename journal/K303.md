@@ -9,7 +9,7 @@ refuses the HTLC if the earlier hops have staked more than that.
 
 **Test.** `cancelled_swap_forfeits_at_most_one_payment_and_can_be_repeated` failed without the fix.
 K265's test cleared the endorsement itself, between two forwarders. It now has a forwarder remove it, tries 12 prices, and fails without the new refusal.
-The earlier scenario is a separate test, and [fails with long holds](K265.md).
+The earlier scenario is a separate test, which [failed with long holds](K265.md) until the second fix of K304.
 
 **Cost.** A prepaid receiver repeats an unendorsed jam of a few large HTLCs almost free, as in 0.3.0. It gets at most half of the reserve.
 A payment with a high price is refused where it loses its endorsement. It can still be sent unendorsed.
