@@ -244,6 +244,26 @@ fn retry_that_finds_its_own_expired_attempt_fails_after_a_restore() {
 }
 
 #[test]
+fn expired_attempt_does_not_hide_a_lost_payment_on_a_stale_channel() {
+    let mut world = start_network(&[[A, B], [B, C], [A, D], [D, C], [A, E], [E, C]], |_| {});
+    world.back_up_disk(A);
+    world.step_wall_clock(C, 60_000);
+    let invoice = create_invoice(&mut world, C, build_request(Wait, 0));
+    pay_invoice(&mut world, &[A, B, C], &invoice, Some(Tick(2200)));
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Accepted);
+    world.partition_hosts(A, B, 100_000);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(58_000);
+    world.partition_hosts(A, E, 7000);
+    world.run_for(6000);
+    world.inject_fault(D, Pause, 30_000);
+    pay_with_retries(&mut world, A, &invoice).unwrap();
+    world.run_for(30_000);
+    assert_eq!(world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap().attempt_count, 2);
+    assert_result(&world, A, invoice.payment_hash, PaymentStatus::Pending, OUTCOME_UNKNOWN);
+}
+
+#[test]
 fn backup_after_a_restart_without_the_ledger_keeps_the_last_result() {
     let mut world = start_line();
     let payment_hash = send_payment(&mut world, &[A, B], Settle, 0);

@@ -332,9 +332,11 @@ impl OutboundPayments {
             active.reservation_expiry = Some(compute_reservation_expiry(lock.expiry));
             return self.take_step(context, lost_period, index, Step::Attempt);
         }
+        // Only the peers' `max_invoice_time` tells an expired attempt from a payment of the lost period.
+        let may_be_expired_attempt = active.has_expired_attempt && context.is_disk_verified;
         // The other payment may be this node's own, under a forgotten idempotency key.
         let has_other_payment = failure.code == Some(FailureCode::InvoiceAlreadyPaid)
-            || (failure.code == Some(FailureCode::InvoicePaymentPending) && !active.has_expired_attempt);
+            || (failure.code == Some(FailureCode::InvoicePaymentPending) && !may_be_expired_attempt);
         if has_other_payment
             && failure.hop_index + 1 == attempt.hops.len()
             && may_predate_with_skew(&active.invoice, lost_period)
