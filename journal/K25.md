@@ -23,3 +23,6 @@ node's disk and the ledger are then the same as after a crash at the time of the
 output could exclude that, and it would stop with the ledger. That is a cost and no proof: waiting for the token before each final result, while the ledger is
 reachable, would close the first of the two cases. It was not attempted. A process that resumes from memory also serves its peers until it reaches the ledger,
 so the loss of funds is still possible before the clock is corrected.
+
+**Seed 730052105** of `5fd7b07` was traced, and belongs here and not to K26. A sender reported `failed` for an expired HTLC, and its disk was rolled back to a time when that HTLC was pending. Its grant showed no
+missing token. It received the payee's late fulfill 26 ms before another channel revealed the loss, and paid. The trace does not show on which side of that moment the settle was signed. The seed was not turned into a directed test.

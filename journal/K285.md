@@ -16,3 +16,6 @@ the answer `open` as it bounded the 503.
 
 **Remains.** The status waits: `reserved_invoice_is_reported_as_cancelled_at_once` is expected to fail. A hostile payer can extend that to 7,500 ticks, and can exclude
 other payers until the invoice is cancelled or expires.
+
+**Attempt to restore the promise.** With `cancel` reporting `cancelled` at once, `invoice_is_not_cancelled_while_a_restored_disk_could_settle_it` fails: the invoice is reported as `cancelled`, and paid after a restore.
+That change was run and removed. The other promised answers were only reasoned about. A 503 must have no effect, so the payer could again renew its reservation or pay. `accepted` would report an HTLC that has not arrived, on which an application pays the other leg.

@@ -3,7 +3,7 @@
 
 use sablewire_api::{
     HoldAction::{Settle, Wait},
-    InvoiceStatus, PaymentOptions,
+    InvoiceRequest, InvoiceStatus, PaymentOptions,
 };
 use sablewire_proto::Tick;
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
@@ -161,5 +161,23 @@ fn swap_keeps_both_legs_after_its_invoice_is_lost() {
     world.run_for(100);
     _ = world.execute_command(C, |switch| switch.settle_invoice(&outgoing_invoice.payment_hash, Some(SWAP_PREIMAGE)));
     world.run_for(10_000);
+    assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
+}
+
+#[test]
+#[should_panic(expected = "K29:")]
+fn swap_keeps_both_legs_while_a_stale_channel_hides_its_incoming_leg() {
+    let mut world = start_line();
+    world.back_up_disk(B);
+    let outgoing_invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let request = InvoiceRequest { payment_hash: Some(outgoing_invoice.payment_hash), ..build_request(Wait, 0) };
+    let incoming_invoice = create_invoice(&mut world, B, request);
+    pay_invoice(&mut world, &[A, B], &incoming_invoice, Some(Tick(300)));
+    wait_until(&mut world, |world| get_invoice_status(world, B, &incoming_invoice) == InvoiceStatus::Accepted);
+    world.partition_hosts(A, B, 400 * TICK_MS);
+    restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(1000);
+    pay_invoice(&mut world, &[B, C], &outgoing_invoice, None);
+    wait_for_tick(&mut world, Tick(600));
     assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
 }
