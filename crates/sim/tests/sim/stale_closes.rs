@@ -276,3 +276,35 @@ fn paused_forwarder_keeps_the_settle_of_an_htlc_that_the_payout_omits() {
     assert!(compute_gain(&world, B) > 0);
     assert_gain(&world, C, 1);
 }
+
+/// The payout precedes the expiry, so the payee can still register. A retransmits its add unless it `is_acknowledged`.
+#[test]
+fn stale_closer_holds_an_incoming_htlc_whose_successor_its_payout_can_omit() {
+    for (is_acknowledged, partition_ms) in combine_cases([false, true], [0, 15_000]) {
+        let mut world = start_network(&[[A, B], [B, C]], |config| {
+            (config.switch.max_stall_ticks, config.ledger.dispute_window_ticks) = (Some(60), 100);
+        });
+        world.allow_long_outages();
+        world.back_up_disk(B);
+        // C books the payout only after the expiry of its own HTLC.
+        send_held_payment(&mut world, &[C, B], 40_000);
+        let invoice = create_invoice(&mut world, C, build_request(Wait, 0));
+        pay_invoice(&mut world, &[A, B, C], &invoice, Some(EXPIRY));
+        world.run_for(20);
+        if is_acknowledged {
+            wait_for_acknowledgement(&mut world, A, AB);
+        }
+        world.inject_fault(C, Kill, 20_000);
+        world.partition_hosts(A, B, partition_ms);
+        restore_disk(&mut world, B, Restore::Backup, 0);
+        world.run_for(1000);
+        world.close_channel(B, BC, true);
+        world.run_for(21_000);
+        assert!(is_closed(&world, BC));
+        let payment_hash = invoice.payment_hash;
+        world.execute_command(C, move |switch| switch.settle_invoice(&payment_hash, None).unwrap());
+        assert_promises(&mut world);
+        assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
+        assert_gain(&world, C, 1);
+    }
+}

@@ -137,8 +137,9 @@ impl Switch {
     /// Returns the tick from which no outgoing HTLC that belongs to the orphan `incoming` can be claimed.
     pub(super) fn find_last_claim_tick(&self, incoming: &Htlc, offer: Option<&Offer>) -> Tick {
         let (circuits, latest_tick) = (&self.state.circuits, Tick(incoming.lock.expiry.0.saturating_sub(1)));
-        // The successor can have used a channel that neither the disk nor the ledger has.
-        if !self.state.recovery.is_complete() || (offer.is_none() && self.has_ledger_lost_blocks()) {
+        // The successor can have used a channel that neither the disk nor the ledger has, or whose payout lacks it.
+        let may_be_hidden = || self.has_ledger_lost_blocks() || self.may_payout_omit_successor(incoming);
+        if !self.state.recovery.is_complete() || (offer.is_none() && may_be_hidden()) {
             return offer.map_or(latest_tick, |offer| offer.lock.expiry.min(latest_tick));
         }
         let claimable = circuits.find_outgoing_orphans(incoming.lock.hash).filter(|&(expiry, key)| {

@@ -6,9 +6,9 @@
 use std::collections::btree_map::Entry;
 
 use sablewire_proto::{
-    HtlcId, Msat, Scid,
+    HtlcId, MAX_EXPIRY_TICKS, Msat, Scid,
     channel::Channel,
-    ledger::{LateSettle, LedgerRequest, PayoutAnswer},
+    ledger::{ChannelStatus, LateSettle, LedgerRequest, PayoutAnswer},
     proof::Htlc,
     wire::{PeerMessage, RefundRequest},
 };
@@ -89,6 +89,18 @@ impl Switch {
     pub(super) fn is_omitted_from_payout(&self, scid: Scid, htlc: &Htlc) -> bool {
         self.state.recovery.get_first_omitted_id(scid).is_some_and(|id| htlc.id >= id)
             && self.state.links.get(scid).channel().outgoing.proof.find_htlc(htlc.id) == Some(htlc)
+    }
+
+    /// Returns whether a payout by this node's stale evidence alone can lack the successor of the orphan `incoming`. Its
+    /// payee can still register that HTLC, and then request its payment.
+    pub(super) fn may_payout_omit_successor(&self, incoming: &Htlc) -> bool {
+        let first_new_ids = &self.state.recovery.record().first_new_htlc_ids;
+        let unrebuilt = first_new_ids.iter().filter(|(_, id)| **id == HtlcId(u64::MAX));
+        unrebuilt.filter_map(|(scid, _)| self.state.links.find(*scid)).any(|link| {
+            is_only_submitter(link)
+                && matches!(link.info().record.status, ChannelStatus::Closed { tick, .. }
+                    if incoming.lock.expiry.ticks_since(tick) <= 2 * MAX_EXPIRY_TICKS)
+        })
     }
 
     /// Drops the stored proofs of the closed channel `scid` if they are from another disk than the close, and have HTLCs
