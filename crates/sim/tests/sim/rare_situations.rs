@@ -59,14 +59,15 @@ fn settle_late_without_funds(max_htlc_count: u16) -> World {
     world
 }
 
-/// A has received a payment since its backup, and B is down for the whole dispute window.
+/// A has received two payments since its backup, and B is down for the whole dispute window. B has stored the acknowledgement
+/// of the first settle, which it therefore pays by a refund.
 fn close_with_stale_evidence() -> World {
     let mut world = start_network(&[[A, B]], |config| {
         (config.switch.max_stall_ticks, config.ledger.dispute_window_ticks) = (Some(60), 100);
     });
     world.allow_long_outages();
     world.back_up_disk(A);
-    assert_route_is_usable(&mut world, &[B, A]);
+    (0..2).for_each(|_| assert_route_is_usable(&mut world, &[B, A]));
     world.run_for(1000);
     world.inject_fault(B, Kill, 30_000);
     restore_disk(&mut world, A, Restore::Backup, 0);

@@ -12,7 +12,7 @@ use sablewire_scenario::{
     FaultAction::{Kill, Pause},
     NodeIndex,
 };
-use sablewire_sim::{Payload, World};
+use sablewire_sim::{LEDGER, Payload, World};
 
 use crate::support::*;
 
@@ -307,4 +307,22 @@ fn stale_closer_holds_an_incoming_htlc_whose_successor_its_payout_can_omit() {
         assert_eq!(get_status(&world, A, payment_hash), PaymentStatus::Settled);
         assert_gain(&world, C, 1);
     }
+}
+
+/// A's settle does not reach B, and C is down beyond the expiry.
+#[test]
+fn undelivered_settle_of_an_absent_payer_reaches_the_receiver() {
+    let mut world = start_line_with_short_stall();
+    world.back_up_disk(B);
+    let invoice = send_held_payment(&mut world, &[A, B, C], 100);
+    drop_messages(&mut world, A, B);
+    wait_for_decision(&mut world, A, invoice.payment_hash);
+    world.inject_fault(C, Kill, (EXPIRY.0 + 200) * TICK_MS);
+    world.partition_hosts(A, LEDGER, 1000);
+    world.run_for(100);
+    close_from_backup(&mut world, B, A, AB, Restore::Backup);
+    reconnect_hosts(&mut world, A, B);
+    assert_promises(&mut world);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Settled);
+    assert_gain(&world, C, 1);
 }

@@ -25,6 +25,8 @@ pub(crate) struct PayoutPlan {
     pub paid_outgoing: Vec<(HtlcId, Opening)>,
     /// The owed HTLCs that the payout lacks, because it has neither this node's proof nor a current copy of it.
     pub omitted_outgoing: Vec<SettledHtlc>,
+    /// The signed settles of HTLCs that a stale peer's payout lacks, which that peer may never have received.
+    pub undelivered_settles: Vec<SettledHtlc>,
     /// The incoming HTLCs that the payout contains, beyond what this node's own incoming proof has transferred.
     pub settles: Vec<SettledHtlc>,
     /// Of the adds that this node never received.
@@ -128,8 +130,13 @@ pub(crate) fn plan_payout(
                 proof.header != known_proof.header.body && !is_successor(known_proof, &proof.header, &proof.htlcs)
             }));
     // What this node has signed away, and pays neither through the payout nor by repeating a settle.
-    let mut shortfall = 0;
+    let (mut shortfall, mut undelivered_settles) = (0, Vec::new());
     if is_peer_stale {
+        // A refund has no opening, which the peer needs to pay the next hop. A settle from storage format 1 has no amount.
+        undelivered_settles = link.settle_log().list_settles();
+        undelivered_settles.retain(|settle| {
+            settle.id >= header.next_htlc_id && settle.amount > Msat::ZERO && link.has_unacknowledged_removal(settle.id)
+        });
         paid_outgoing.retain(|settle| !is_failed(settle));
         let is_paid = |id| paid_outgoing.binary_search_by_key(&id, |settle| settle.id).is_ok();
         let repeated =
@@ -137,7 +144,7 @@ pub(crate) fn plan_payout(
         let owed = paid_outgoing.iter().filter(|settle| own_proof.find_htlc(settle.id).is_some());
         shortfall = widen(own_proof.header.body.transferred) + owed.map(|settle| widen(settle.amount)).sum::<i128>()
             - sent
-            - repeated.map(|settle| widen(settle.amount)).sum::<i128>();
+            - repeated.chain(undelivered_settles.iter().copied()).map(|settle| widen(settle.amount)).sum::<i128>();
     }
     let omitted_outgoing = own_proof.htlcs.iter().filter(|htlc| {
         // Another payment can have registered the plain lock of an add that never arrived. Only an intact peer's evidence
@@ -188,6 +195,7 @@ pub(crate) fn plan_payout(
         next_outgoing_id: header.next_htlc_id,
         is_own_proof_paid: answer.paid_proofs.is_some() && header == own_proof.header.body,
         paid_outgoing: paid_outgoing.iter().map(|settle| (settle.id, settle.opening)).collect(),
+        undelivered_settles,
         settles,
         upfront_fees,
         // `overpayment` includes it.

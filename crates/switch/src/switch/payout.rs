@@ -74,6 +74,7 @@ impl Switch {
         plan.omitted_outgoing
             .iter()
             .for_each(|settle| self.settle_outgoing(HtlcKey { scid, id: settle.id }, settle.opening));
+        plan.undelivered_settles.into_iter().for_each(|settle| self.add_late_settle(scid, settle));
         self.collect_outgoing(scid, |_, _| true)
             .into_iter()
             .for_each(|htlc| self.detach_outgoing(HtlcKey { scid, id: htlc.id }));
