@@ -103,7 +103,12 @@ impl LoadGenerator {
         {
             return Ok(invoices[invoice_index].clone());
         }
-        let (_, invoices) = Box::pin(self.create_invoices(batch.receiver, &[batch.row_indices[invoice_index]])).await;
+        self.create_row_invoice(batch.row_indices[invoice_index]).await
+    }
+
+    pub(super) async fn create_row_invoice(&self, row_index: usize) -> Result<Invoice, String> {
+        let receiver = self.scenario.payments[row_index].receiver;
+        let (_, invoices) = Box::pin(self.create_invoices(receiver, &[row_index])).await;
         Ok(invoices?.swap_remove(0))
     }
 

@@ -19,6 +19,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 enum RowError {
     /// The sender has certainly not started the payment.
     NotStarted(String),
+    /// The first request got 409, as it does for an invoice from before the sender's recovery. It has the `failure_reason`.
+    Conflict(String),
     /// The sender may have started the payment, and then lost its disk.
     HistoryLost,
 }
@@ -41,13 +43,22 @@ impl LoadGenerator {
             }
             let invoice = self.obtain_invoice(batch, invoice_index).await.map_err(RowError::NotStarted)?;
             payment_hash = Some(invoice.payment_hash);
-            self.pay_invoice(row_index, invoice).await
+            match self.pay_invoice(row_index, invoice).await {
+                Err(RowError::Conflict(_)) => {
+                    let invoice = self.create_row_invoice(row_index).await.map_err(RowError::NotStarted)?;
+                    payment_hash = Some(invoice.payment_hash);
+                    self.pay_invoice(row_index, invoice).await
+                }
+                result => result,
+            }
         }
         .await;
         let latency_ms = clock.get_time_ms() - payment.time_ms;
         let result = match outcome {
             Ok(view) => PaymentResult::from_view(&view, latency_ms),
-            Err(RowError::NotStarted(reason)) => PaymentResult::not_started(&reason, latency_ms),
+            Err(RowError::NotStarted(reason) | RowError::Conflict(reason)) => {
+                PaymentResult::not_started(&reason, latency_ms)
+            }
             Err(RowError::HistoryLost) => PaymentResult::unknown(),
         };
         RowRecord { row_index, result, payment_hash }
@@ -77,7 +88,9 @@ impl LoadGenerator {
                 Err(error) if error.may_have_executed() => may_have_started = true,
                 // A sender that knows the key returns the payment, so a final refusal also covers earlier requests.
                 Err(ClientError::Api(error)) if !may_have_started || error.code != ErrorCode::Unavailable => {
-                    return Err(RowError::NotStarted(format!("payment_refused: {error}")));
+                    let is_conflict = !may_have_started && error.code == ErrorCode::Conflict;
+                    let reason = format!("payment_refused: {error}");
+                    return Err(if is_conflict { RowError::Conflict(reason) } else { RowError::NotStarted(reason) });
                 }
                 Err(_) if !may_have_started => return Err(RowError::NotStarted(SENDER_DOWN_REASON.to_owned())),
                 Err(_) => {}
