@@ -9,5 +9,6 @@
 **Test.** `swap_that_announces_no_hold_is_endorsed_only_on_request` failed without the fix.
 
 **Cost.** Such a payment has no protection under a jam unless its sender endorses it. That includes the invoices of releases without attempt locks.
+It can also lock only half as much: the script's swap of 75% of a balance passes and forfeits about one payment, but those of 78% and 82% are now refused.
 
 **Not changed.** A receiver that asks for a hold with the action `wait` announces its `duration_ms`. If it understates that, it forfeits like any slow receiver.

@@ -9,7 +9,7 @@ locked collateral over that of the new HTLC. K302's sender, whose holds lock not
 
 **Tests.** `forged_ranks_do_not_hide_a_pair_from_the_pair_limit` and `forged_ranks_do_not_hide_a_pair_from_the_backlog_factor` both failed without the fix.
 
-**Cost.** A forwarder with a small share that carries a jam into the last 15% of the reserve is refused there, with its customers. The mean of `hold-at-peer-1x` fell from 99.4% to 98.8%
-on seeds 3101 to 3103. A customer at a high price locks up to a quarter of what others have locked in its pair.
+**Cost.** A forwarder with a small share that carries a jam into the end of the reserve is refused there, with its customers; see [K341](K341.md).
+A customer at a high price locks up to a quarter of what others have locked in its pair.
 
 **Remains.** By our reading, a few endorsed sender identities still take the last slots if the target's own peer holds the jam, as in 0.3.0. That peer can also simply fail the customers' payments.

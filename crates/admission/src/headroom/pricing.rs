@@ -37,6 +37,10 @@ const CONGESTION_SHARE: f64 = 0.5;
 /// Once less than this part of the reserve is free, a pair may hold no more than is free, and only usual amounts pass.
 const NEARLY_FULL_SHARE: f64 = 0.15;
 
+/// Once less than this part is free, a pair's limit also counts its HTLCs of higher ranks. A sender that forges no rank
+/// stops earlier, and so leaves room for the other senders of its pair.
+const UNRANKED_LIMIT_SHARE: f64 = NEARLY_FULL_SHARE / 2.0;
+
 /// The allowance that a slot costs, and the smallest amount, when half of that reserve is in use.
 const ALLOWANCE_PER_SLOT: f64 = 1.0;
 const ALLOWANCE_PER_AMOUNT: f64 = 2.5;
@@ -123,14 +127,16 @@ impl Capacity {
         }
     }
 
-    /// Returns the most that the unendorsed HTLCs may hold, and the most that one pair may hold.
-    fn compute_hard_limits(&self, rank: f64) -> [f64; 2] {
+    /// Returns the most that the unendorsed HTLCs may hold, and the most that one pair may hold: up to `rank`, and at
+    /// any rank beyond its share of the reserve.
+    fn compute_hard_limits(&self, rank: f64) -> [f64; 3] {
         if !self.is_scarce() || self.is_routine(rank) {
-            return [f64::INFINITY; 2];
+            return [f64::INFINITY; 3];
         }
         let (free, reserve) = (self.compute_free(), self.compute_reserve());
-        let is_nearly_full = free - self.required < NEARLY_FULL_SHARE * reserve;
-        [(CONGESTION_SHARE * reserve).ceil(), if is_nearly_full { free + self.required } else { f64::INFINITY }]
+        let [pair_limit, unranked_limit] = [NEARLY_FULL_SHARE, UNRANKED_LIMIT_SHARE]
+            .map(|share| if free - self.required < share * reserve { free + self.required } else { f64::INFINITY });
+        [(CONGESTION_SHARE * reserve).ceil(), pair_limit, unranked_limit]
     }
 }
 
@@ -274,8 +280,8 @@ impl Channel<'_> {
         let price = self.scale_price(slots.compute_price(rank.slots).max(liquidity.compute_price(rank.liquidity)));
         let (slot_limits, limits_msat) =
             (slots.compute_hard_limits(rank.slots), liquidity.compute_hard_limits(rank.liquidity));
-        let [congestion_limit, pair_limit] =
-            [0, 1].map(|index| Usage { htlc_count: slot_limits[index] as u32, amount_msat: limits_msat[index] as u64 });
+        let [congestion_limit, pair_limit, unranked_limit] = [0, 1, 2]
+            .map(|index| Usage { htlc_count: slot_limits[index] as u32, amount_msat: limits_msat[index] as u64 });
         let reserve_msat = liquidity.compute_excess() as u64;
         if !is_endorsed {
             let usage = self.exposure.reserve_buckets[Bucket::Congestion as usize];
@@ -287,7 +293,7 @@ impl Channel<'_> {
             htlc_count: (f64::from(reserve_usage.htlc_count) - sender_share * slots.compute_reserve()) as u32,
             amount_msat: (reserve_usage.amount_msat as f64 - sender_share * liquidity.compute_reserve()) as u64,
         };
-        Rule::PairLimit.check_usage(excess_usage, self.request.amount_msat, pair_limit)?;
+        Rule::PairLimit.check_usage(excess_usage, self.request.amount_msat, unranked_limit)?;
         self.check_amount(&liquidity)?;
         let excess = Excess { burst_share, reserve_msat, is_liquidity_only: !slots.is_scarce() };
         Ok((select_reserve_bucket(is_endorsed), price, excess))

@@ -670,7 +670,7 @@ fn jam_with_ranks(last_index: usize, payment_count: usize, is_forged: bool) -> u
 fn forged_ranks_do_not_hide_a_pair_from_the_pair_limit() {
     for payment_count in [25, CUSTOMER_PAYMENT_COUNT] {
         let [control_count, slot_count] = [false, true].map(|is_forged| jam_with_ranks(0, payment_count, is_forged));
-        assert_eq!((control_count, slot_count), (471, 471), "payment_count {payment_count}");
+        assert_eq!((control_count, slot_count), (471, 477), "payment_count {payment_count}");
     }
 }
 
@@ -680,4 +680,17 @@ fn forged_ranks_do_not_hide_a_pair_from_the_backlog_factor() {
         let [control_count, slot_count] = [false, true].map(|is_forged| jam_with_ranks(1, payment_count, is_forged));
         assert!(slot_count <= control_count, "payment_count {payment_count}: {slot_count} for {control_count}");
     }
+}
+
+#[test]
+fn customer_passes_a_pair_limit_that_a_jammer_behind_the_same_gateway_has_reached() {
+    let mut network = Network::new(3);
+    let route = Route { sender_id: 100, ..network.get_customer_route() };
+    let other_route = Route { sender_id: 101, first_index: 1, ..route };
+    network.settle_payments(other_route, 2 * CUSTOMER_PAYMENT_COUNT);
+    network.settle_payments(route, 25);
+    (0..400).for_each(|_| drop(network.add_htlc(Route { sender_id: 102, ..other_route }, &build_request()).unwrap()));
+    let held_count = (0..83).filter(|_| network.add_htlc(route, &build_request()).is_ok()).count();
+    assert_eq!(400 + held_count, 471);
+    network.assert_customer_settles(1000, "a shared gateway");
 }

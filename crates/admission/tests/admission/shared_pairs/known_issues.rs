@@ -100,3 +100,14 @@ fn attacker_that_has_prepaid_on_other_routes_leaves_collateral_for_a_customer() 
     (400..440).for_each(|receiver_id| drop(network.add_htlc(Route { receiver_id, ..route }, &build_request())));
     assert_eq!(network.settle_payment(network.get_customer_route()), Ok(()), "K141: the customer is refused");
 }
+
+#[test]
+#[should_panic(expected = "K342:")]
+fn tiny_receipts_do_not_raise_the_collateral_of_forwards() {
+    let (mut network, request) = (Network::new(2), forge_request(3, -1));
+    let control = network.add_htlc(network.get_customer_route(), &request).unwrap();
+    network.resolve_htlc(&control, 0, false);
+    let receipt = Receipt { now_ms: network.now_ms, tick_ms: 1000, channel_id: 0, amount_msat: 1000 };
+    (0..10 * CUSTOMER_PAYMENT_COUNT).for_each(|_| network.forwarders[0].record_receipt(&receipt));
+    assert_eq!(network.add_htlc(network.get_customer_route(), &request).err(), None, "K342: the customer is refused");
+}
