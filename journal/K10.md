@@ -57,7 +57,7 @@ that imitates it; see [the limits of any policy](admission-ranks.md#limits-of-an
 
 The three peacetime misses beyond 0.3.0 are in `peacetime-burst`, whose worst run keeps 99.1%. The mean of `forged-prices-1x` fell by 2 points.
 
-**After K321, K322, K324, K335, K336 and the second fix of K304.** We tuned on seeds 3101 to 3103, and then ran the final code once on seeds 4101 to 4103.
+**After K321, K322, K324, K335, K336 and the second fix of K304.** We tuned on seeds 3101 to 3103, and then ran the code once on seeds 4101 to 4103.
 
 | runs that miss | 0.3.0 | final |
 | --- | ---: | ---: |
@@ -67,6 +67,7 @@ The three peacetime misses beyond 0.3.0 are in `peacetime-burst`, whose worst ru
 
 So peacetime still has one miss more than 0.3.0. `peacetime-burst` has none, `peacetime-30-slots` one fewer, and `peacetime-small-cap` one more, by one payment in a run.
 In one run of `peacetime-init-large-payments`, the refusal of [K303](K303.md) stopped one payment of 16: it lost its endorsement with a stake of 1,143 msat. We did not tune after this run.
+We repeated it once after the fix of [K341](K341.md), with the same counts. The manual has the figures of that repeat.
 
 The promise's group keeps under 90% in 16 of 414 unpaid jams and 44 of 504 prepaid ones, all of kinds in the table of attempts above. Two more attempts, on seeds 3101 to 3103:
 

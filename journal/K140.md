@@ -23,3 +23,6 @@ An attacker takes any probe that a stalled pair admits, and gains one HTLC whene
 
 **Remains.** A stalled pair still refuses an HTLC that is above both thresholds, until a cheaper payment settles or the held HTLCs end.
 That takes a reserve that is over half full, or a sender without the rank discount, and also a small channel or a pair with a small share.
+
+**On real processes.** The script's customer kept at least 90% on each of 3 to 6 hops, paying every 0.1, 1 and 10 s, in one run each. So did that of K141, on its 5 hops, paying every 0.1, 0.5 and 10 s.
+These runs preceded the fix of [K341](K341.md).
