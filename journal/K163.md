@@ -22,4 +22,6 @@ token from a valid one, a new node must serve before its ledger runs, and its re
 
 This is an argument, and no code was tried for it. Take a backup, a revocation and a lost machine, or the same without the revocation. The restored
 node has the same disk in both, and hears nothing, so it treats the token alike. It could refuse every token until the ledger answers. After any
-reboot in a ledger outage, no operator could then see why the node waits, or drain it. The permitted requests move no funds.
+reboot in a ledger outage, no operator could then see why the node waits, or drain it. That is the cost of the widest remedy only. A model reviewer named two
+narrower ones, which were not attempted: to refuse only new invoices, `drain` and `stop`, or to refuse only on a restored disk. The permitted
+requests move no funds.

@@ -16,4 +16,6 @@
 that reboots.
 
 No code was tried for it. The original directory and its counter are the same as after a plain restart during a ledger outage, so the node cannot tell
-the two apart. It could only refuse to spend after every restart until the ledger answers, which would stop the payments of intact nodes in an outage.
+the two apart. Refusing to spend after every restart until the ledger answers would stop the payments of intact nodes in an outage. That argument
+covers only an outage. With a reachable ledger, a model reviewer's remedy should close the window: to apply the wait of up to 1 s from
+[K163](K163.md) at every start. It was not attempted.

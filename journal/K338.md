@@ -10,4 +10,5 @@
 
 **Test.** `removed_member_does_not_take_the_node_with_a_new_disk`. It fails without the fix.
 
-**Cost.** A backup that is restored on a removed member's machine serves only after `promote`. A machine without the marker is a new one, and gets the node.
+**Cost.** A backup that is restored on a removed member's machine serves only after `promote`. A machine without the marker counts as a new one, and gets the node.
+By reading, that includes a removed member that could not write the marker, as in a read-only seed directory, and has lost its data directory.

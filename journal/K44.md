@@ -7,8 +7,9 @@
   may have 1,024 in all. Freeing old logs was rejected: the daemon cannot tell a lost directory from one whose node is
   down, and would delete confirmed records. The limit of 1,024 therefore remains, with the expected-failure test
   `empty_abandoned_tails_lock_no_user_out`.
-- **Empty logs:** They cannot be freed either, by reading. A node that finds its log missing cannot tell that from a daemon that has lost
-  records, and starts as stale. With a finite disk, some limit on logs must therefore exist.
+- **Empty logs:** Keeping them is a trade-off, by reading. A node that finds its log missing cannot tell that from a daemon that has lost
+  records, and starts as stale, which is safe. A finite disk implies some limit, but not a lock-out at 1,024. A model reviewer's remedies,
+  freeing empty logs at the cost of that stale start and a way to remove a log, were not attempted.
 - **Test:** `only_large_abandoned_tails_lock_their_user_out`. It was not run without the fix.
 - **Cost:** A user's logs can take 12 GiB instead of 8.
 

@@ -22,7 +22,8 @@ know its predecessor's submissions, whose clients got no answer, so a 503 still 
 
 The remainder has the expected failure `transfer_is_not_executed_after_a_restarted_node_has_refused_its_repeat`, in the simulator.
 
-**Why it remains.** This is an argument, and no code was tried. A submission is not stored. In one history the ledger holds the first request, and
+**Why it remains.** A fix was not attempted, and none is shown to be impossible. A submission is not stored. In one history the ledger holds the first request, and
 the node is killed and restarts without the ledger. In the other, that request never arrived. The node has the same disk and inputs in both, so it
-answers the repeat alike. Only two designs avoid the 503: a stored submission, which changes the WAL's format, or no 503 for any request with a
-key, which a member that is not the primary cannot offer. The transfer is executed once, and a later repeat gets its result.
+answers the repeat alike. That answer need not be 503. A stored submission would avoid it, and changes the WAL's format. A model reviewer named a
+remedy that changes no format: a restarted primary holds a keyed transfer, or answers 500, until it reaches the ledger. The other member's
+`not_primary` is a separate code. The transfer is executed once, and a later repeat gets its result.
