@@ -149,12 +149,17 @@ fn start_payment(
     }
     let send_payment = move |world: &mut World| {
         let (invoice, options) = (view.invoice.clone(), options.clone());
-        send_command(world, sender, |switch| match switch.send_payment(invoice.clone(), options.clone()) {
-            Err(sablewire_api::CommandError::Conflict(message)) if message.contains("without a key") => {
-                switch.send_payment(invoice, PaymentOptions { idempotency_key: None, ..options })
-            }
-            result => result,
-        })
+        let (result, is_key_refused) =
+            send_command(world, sender, |switch| match switch.send_payment(invoice.clone(), options.clone()) {
+                Err(sablewire_api::CommandError::Conflict(message)) if message.contains("without a key") => {
+                    (switch.send_payment(invoice, PaymentOptions { idempotency_key: None, ..options }), true)
+                }
+                result => (result, false),
+            })?;
+        if is_key_refused {
+            world.run_check(|checker, _| checker.check_key_refusal(sender));
+        }
+        Some(result)
     };
     let created_at = send_payment(world).and_then(Result::ok).map(|payment| payment.created_at_ms);
 

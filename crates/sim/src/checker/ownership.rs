@@ -72,6 +72,17 @@ impl Checker {
         Ok(())
     }
 
+    /// Checks that `node`, which has refused an idempotency key as possibly lost, can have lost one. A cheater's switch
+    /// takes the signatures that were forged with its key for a data loss.
+    pub fn check_key_refusal(&self, node: NodeIndex) -> CheckResult {
+        ensure!(
+            self.has_lost_data(node) || self.nodes[node as usize].has_had_copy || !self.is_honest(node),
+            "no unjustified refusal",
+            "node {node} refuses an idempotency key, and has had neither a data loss nor a second process"
+        );
+        Ok(())
+    }
+
     pub fn check_exit(&mut self, node: NodeIndex, reason: ExitReason) -> CheckResult {
         self.nodes[node as usize].has_exited_for_rollback |= matches!(reason, ExitReason::Rollback(_));
         let record = &self.nodes[node as usize];
