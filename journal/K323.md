@@ -13,5 +13,6 @@ action `settle` was not tried again, and expired.
 
 **Cost.** The first `settle` after a deadline can get 503 before the 409.
 
-**Not changed.** `late_failure_count` also compares the estimate, so with an expiry delta under about 8 s a pause of the ledger can count a timely failure as late.
-The last reported tick would instead miss late failures, and the audit relies on that counter.
+**Remains.** `late_failure_count` also compares the estimate, so with an expiry delta under about 8 s a pause of the ledger can count a timely failure as late.
+The last reported tick would instead miss late failures, and the audit relies on that counter. No fix was attempted.
+`timely_failure_in_a_pause_of_the_ledger_is_not_counted_as_late` is the expected failure, in the simulator.

@@ -13,4 +13,6 @@ address, it becomes a standby. A takeover and a promotion skip this. The ledger 
 **Test.** `removed_former_primary_does_not_take_the_node_with_its_old_data`. It fails without the fix.
 
 **Cost.** One more round trip to the ledger at a primary's restart. If the other member is lost for good, the removed one needs `promote`.
-The check and the request are two steps, so a member that is paused between them during both a takeover and a removal is not stopped.
+
+**Remains.** By reading: the check and the request are two steps, so a member that is paused between them during both a takeover and a removal
+is not stopped. It has no expected-failure test, and a fix was not attempted.

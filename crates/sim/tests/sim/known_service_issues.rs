@@ -6,7 +6,7 @@ use sablewire_api::{
 };
 use sablewire_proto::{HtlcId, Tick, wire::PeerMessage};
 use sablewire_scenario::{
-    FaultAction::{Kill, PowerLoss},
+    FaultAction::{Kill, Pause, PowerLoss},
     NodeIndex,
 };
 use sablewire_sim::{LEDGER, World};
@@ -96,6 +96,27 @@ fn payment_with_a_given_expiry_passes_a_forwarder_that_reconnects_late() {
     assert_promises(&mut world);
     let payment = world.find_switch(A).unwrap().find_payment_by_hash(&invoice.payment_hash).unwrap();
     assert_eq!(payment.failure_reason, None, "K247: the payment has failed");
+}
+
+/// Returns the `late_failure_count` of B, whose payee cancels `delay_ticks` into a pause of the ledger before the expiry.
+fn count_late_failures(delay_ticks: u64) -> u64 {
+    let mut world = start_line();
+    let payment_hash = send_payment(&mut world, &[A, B, C], Wait, 0);
+    let expiry = get_lock(&world, A, AB).expiry;
+    wait_for_tick(&mut world, Tick(expiry.0 - 60));
+    world.inject_fault(LEDGER, Pause, 100 * TICK_MS);
+    world.run_for(delay_ticks * TICK_MS);
+    cancel_invoice(&mut world, C, payment_hash);
+    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Failed);
+    assert!(world.get_ledger_state().tick() < expiry);
+    get_totals(&world, B).late_failure_count
+}
+
+#[test]
+#[should_panic(expected = "K323:")]
+fn timely_failure_in_a_pause_of_the_ledger_is_not_counted_as_late() {
+    assert_eq!(count_late_failures(10), 0);
+    assert_eq!(count_late_failures(80), 0, "K323: the failure is counted as late");
 }
 
 fn is_released_before_expiry(is_disk_full: bool) -> bool {
