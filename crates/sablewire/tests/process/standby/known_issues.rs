@@ -26,7 +26,13 @@ fn restored_node_serves_after_the_loss_of_both_members() {
         let info: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         exit_status.is_some() || info["is_synced"] == true
     });
-    assert!(exit_status.is_none_or(|status| status.code() == Some(2)), "{exit_status:?}");
+    if let Some(status) = exit_status {
+        let log = node.process.as_ref().unwrap().read_log();
+        assert!(
+            status.code() == Some(2) && log.contains("the ledger reserves this node for its members"),
+            "{status}: {log}"
+        );
+    }
     assert_eq!(exit_status, None, "K211: the node needs a promotion");
 }
 
