@@ -10,5 +10,5 @@
 - **Test:** `empty_replacement_with_the_standby_option_does_not_take_a_stopped_pair` and `empty_primary_does_not_take_a_stopped_pair` fail
   without the fix. `restored_primary_of_a_stopped_pair_serves_only_after_a_promotion` was run only with it.
 - **Changed checks:** The model no longer excuses the records of a primary that loses its disk out of sync, and no longer requires that a
-  member gets the node then. `standby_keeps_its_data_when_the_primary_has_lost_its_own` now promotes the empty primary.
+  member gets the node then, until the next grant. `standby_keeps_its_data_when_the_primary_has_lost_its_own` now promotes the empty primary.
 - **Cost:** The pair waits for `promote` on either member.

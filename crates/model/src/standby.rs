@@ -101,7 +101,7 @@ struct State {
     confirmed_ids: BTreeSet<u8>,
     has_split_brain: bool,
     has_standby_lost_disk: bool,
-    /// The primary has lost its disk while `synced_session` was `None`, or an update to `None` was pending.
+    /// Since the last grant, the primary has lost its disk while `synced_session` was `None`, or an update to `None` was pending.
     has_unsynced_primary_lost_disk: bool,
     budget: Budget,
 }
@@ -272,6 +272,7 @@ impl StandbyModel {
                 let mut record = record.apply_grant(disk.incarnation, &create_member(index).address);
                 record.synced_session = record.synced_session.or(synced_session);
                 state.store_record(record);
+                state.has_unsynced_primary_lost_disk = false;
             }
             (Step::ReceiveGrant, Process::Candidate { grant: Some(incarnation), .. }) => {
                 disk.replica = ReplicaState { session: None, is_current: true };
