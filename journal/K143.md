@@ -13,3 +13,6 @@ The new test was not run without the fix; the old one shows the opposite result 
 **Cost.** In a general overload, a sender whose routes rarely repeat sheds less load.
 
 **Rejected on paper.** A higher threshold only takes more receivers. Exempting routes that were fast before leaves new receivers exposed.
+
+**Remains, undiagnosed.** At `910cf18` the script failed once, with 15 of 120 payments refused as `node_overloaded`, while over 50 other checks shared its 13 cores and its disk.
+Six runs on an idle machine kept 100%, and so did six that each shared one core with three busy loops. We suspect a stall of the hub, which is on every route, and did not show it.

@@ -16,3 +16,5 @@ apart. `swap_keeps_both_legs_after_its_invoice_is_lost` is the expected failure.
 Seed 910082057 of `1a924d7` was traced, and is the second case. The outgoing leg, without `max_expiry_tick`, went to a superseded process. That lacked the invoice, and had not rebuilt the channel of the incoming leg.
 `swap_keeps_both_legs_while_a_stale_channel_hides_its_incoming_leg` is the expected failure, with a restore in place of the second process. No fix was run. A stale node could give every payment a plain lock
 and register it, but that would not bound the leg's expiry, and would expose ordinary payments to [K1](K1.md).
+
+Seeds 1200111597, 1200579247 and 1200843935 of `910cf18` show the remainder. In the first and the last, a second process that lacks the invoice pays the outgoing leg before it has rebuilt the incoming leg's channel.

@@ -12,3 +12,5 @@
 
 **Limit.** Without the notice the invoice becomes `outcome_unknown` at the end of its reservation, because the lost period may have revealed the preimage. It does so too if the node restarts between the
 detachment and the notice, which take under a second on a connected route.
+
+The script that showed it on real processes passed with the fix, before the simulator's test replaced it.

@@ -12,3 +12,5 @@ the HTLC. The closer therefore stores the first evidence with such HTLCs as its 
 **Tests.** `stale_closer_passes_a_settle_on_to_its_absent_payee` and `absent_payee_cannot_collect_an_htlc_with_two_proofs` in the simulator. Both fail without the fix, since nothing is paid.
 
 **Cost.** One WAL entry with the channel's proofs, in the existing format. A closer that loses its disk again forgets the evidence, and a cheating payee can then show its other proof, as in K32.
+
+The script that showed it on real processes passed with the fix, before the simulator's test replaced it.

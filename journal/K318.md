@@ -11,3 +11,5 @@
 **Test.** `absent_payer_pays_a_plain_lock_that_the_stale_closer_has_forwarded` in the simulator, which fails without the fix. The checker did not notice the false `failed`, because it does not value the HTLCs of such a close.
 
 **Cost.** If the add never reached the stale closer, and another receiver has an invoice with the same hash, that registration now charges the payer. It does so in a close with the payer's evidence too ([K1](K1.md)).
+
+The script that showed it on real processes passed with the fix, before the simulator's test replaced it.

@@ -12,3 +12,5 @@
 It can also lock only half as much: the script's swap of 75% of a balance passes and forfeits about one payment, but those of 78% and 82% are now refused.
 
 **Not changed.** A receiver that asks for a hold with the action `wait` announces its `duration_ms`. If it understates that, it forfeits like any slow receiver.
+
+A model tester's script confirms that cost on real processes: default payments with a plain lock fail in an unpaid jam, and endorsed ones settle. The README lists it.

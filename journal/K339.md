@@ -11,3 +11,5 @@
 **Test.** `stale_closer_holds_an_incoming_htlc_whose_successor_its_payout_can_omit` in the simulator, which fails without the fix.
 
 **Cost.** The orphans of such a node fail at their expiry, as they do while a peer is away.
+
+The model tester's script and its control pass on real processes with the fix.

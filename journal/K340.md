@@ -15,3 +15,5 @@ The schedule of `rare_situations` for a refund has a second payment now, because
 **Cost.** A ledger fee for each such settle.
 
 **Remains.** The forwarder still keeps a settle that it has acknowledged and not passed on before the loss. That is [K23](K23.md). Repeating the acknowledged settles too would cost the payer up to 512 ledger fees, and was not tried.
+
+The model tester's script and its control pass on real processes with the fix.

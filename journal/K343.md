@@ -10,3 +10,5 @@ those rows ended as `payment_refused`.
 **Test.** None in CI, because the affected rows depend on the restart's duration.
 
 **Cost.** One more invoice for each such row.
+
+**Run.** Four runs of `experiment random-faults`, with 842 lost or stale disks, had no `payment_refused` row. It was not run without the fix.

@@ -71,6 +71,24 @@ fn request_that_also_reaches_a_superseded_process_is_one_payment() {
 }
 
 #[test]
+#[should_panic(expected = "K345:")]
+fn two_processes_generate_different_idempotency_keys() {
+    let mut world = start_line();
+    let original = world.get_primary(A);
+    [A, B].into_iter().for_each(|node| world.partition_hosts(node, LEDGER, 5000));
+    let copy = world.start_second_copy(A, 60_000).unwrap();
+    world.partition_machines(copy, world.get_primary(B), 5000);
+    world.run_for(1000);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let keys = [original, copy].map(|host| {
+        let (invoice, options) = (invoice.clone(), PaymentOptions::default());
+        let result = world.execute_logged_command(host, |switch| switch.send_payment(invoice, options));
+        result.unwrap().unwrap().idempotency_key
+    });
+    assert_ne!(keys[0], keys[1], "K345: one generated key names two payments");
+}
+
+#[test]
 #[should_panic(expected = "K24:")]
 fn unpaid_invoice_does_not_stay_accepted_while_another_peer_is_down() {
     let mut world = start_network(&[[A, B], [B, C], [B, D]], |_| {});
