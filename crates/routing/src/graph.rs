@@ -9,9 +9,7 @@ use sablewire_proto::{
 };
 
 /// Names the layout. It also differs in the other byte order.
-const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH1");
-/// The cost in msat of one tick of expiry delta.
-const EXPIRY_COST_MSAT: f32 = 2.0;
+const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH2");
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -61,10 +59,13 @@ pub(crate) struct Edge {
 #[repr(C)]
 pub(crate) struct EdgeCost {
     pub neighbor: u32,
-    pub fixed_cost: f32,
+    pub base_fee: f32,
     pub fee_rate: f32,
     pub min_amount: f32,
     pub max_amount: f32,
+    pub expiry_delta_ticks: u16,
+    /// The larger of the round trips that the two ends have published, or 0.
+    pub round_trip_ms: u16,
 }
 
 /// The channels of one node. Index `i` of each slice describes the same channel.
@@ -147,10 +148,12 @@ impl EdgeCost {
         let (policy, max_amount) = (edge.to_policy(), edge.max_amount());
         Self {
             neighbor,
-            fixed_cost: policy.base_fee_msat.0 as f32 + EXPIRY_COST_MSAT * f32::from(policy.cltv_expiry_delta),
+            base_fee: policy.base_fee_msat.0 as f32,
             fee_rate: policy.fee_rate_ppm as f32 / 1e6,
             min_amount: policy.min_htlc_msat.0 as f32,
             max_amount: if policy.max_htlc_count == 0 { 0.0 } else { max_amount.0 as f32 },
+            expiry_delta_ticks: policy.cltv_expiry_delta,
+            round_trip_ms: 0,
         }
     }
 }
@@ -280,7 +283,7 @@ impl Graph {
             && costs
                 .into_iter()
                 .flatten()
-                .all(|cost| cost.neighbor < node_count && cost.fixed_cost >= 0.0 && cost.fee_rate >= 0.0)
+                .all(|cost| cost.neighbor < node_count && cost.base_fee >= 0.0 && cost.fee_rate >= 0.0)
     }
 
     pub fn version(&self) -> u64 {
