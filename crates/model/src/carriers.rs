@@ -5,7 +5,7 @@
 use std::fmt;
 
 use sablewire_proto::Tick;
-use sablewire_switch::resolver::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View, resolve};
+use sablewire_switch::resolution::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View, resolve};
 use stateright::{Model, Property};
 
 use crate::check::Specification;

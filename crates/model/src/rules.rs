@@ -1,6 +1,6 @@
 //! The rules that can be removed one at a time, to show that the check detects the absence of each.
 
-use sablewire_switch::resolver::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View};
+use sablewire_switch::resolution::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rule {

@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use sablewire_proto::{Tick, lock::LockKind};
-use sablewire_switch::resolver::{Answer, Circuit, Decision, Downstream, View};
+use sablewire_switch::resolution::{Answer, Circuit, Decision, Downstream, View};
 
 use super::{Node, get_answer, get_sync_state};
 use crate::{

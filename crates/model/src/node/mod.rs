@@ -13,7 +13,7 @@ mod wallet;
 
 pub use peer::Reestablish;
 use sablewire_proto::Tick;
-use sablewire_switch::resolver::{Answer, Circuit, Decision, SyncState, resolve};
+use sablewire_switch::resolution::{Answer, Circuit, Decision, SyncState, resolve};
 
 use crate::{
     configuration::Configuration,

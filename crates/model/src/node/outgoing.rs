@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use sablewire_proto::lock::LockKind;
-use sablewire_switch::resolver::{Circuit, Decision, SyncState, Upstream, View};
+use sablewire_switch::resolution::{Circuit, Decision, SyncState, Upstream, View};
 
 use super::{Node, get_answer, get_sync_state};
 use crate::{

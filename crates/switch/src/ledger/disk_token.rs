@@ -5,7 +5,7 @@ use std::mem::take;
 use rand::Rng;
 use sablewire_proto::ledger::{DiskToken, DiskTokenPair, LedgerRequest};
 
-use crate::{context::Context, outbox::Output};
+use crate::runtime::{Context, Output};
 
 #[derive(Default)]
 pub(crate) struct DiskTokenExchange {

@@ -2,6 +2,9 @@
 
 mod checkpoint;
 mod disk_token;
+mod events;
+mod grants;
+mod lost_blocks;
 mod ownership;
 mod received_settles;
 mod session;
@@ -9,6 +12,7 @@ mod submissions;
 
 pub(crate) use checkpoint::{LedgerCheckpoint, SignedCheckpoint};
 pub(crate) use disk_token::DiskTokenExchange;
+pub use grants::{ConnectError, ExitReason};
 pub(crate) use ownership::{NodeOwnership, OwnershipRecord};
 pub(crate) use received_settles::{ReceivedSettles, ReceivedSettlesRecord};
 pub(crate) use session::{LedgerSession, MAX_HEARTBEAT_AGE_TICKS};

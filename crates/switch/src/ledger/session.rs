@@ -8,12 +8,7 @@ use sablewire_proto::{
     ledger::{Account, Acquisition, Heartbeat, LedgerRequest},
 };
 
-use crate::{
-    clock::NodeTime,
-    context::Context,
-    outbox::Output,
-    waits::{Deadline, Task},
-};
+use crate::runtime::{Context, Deadline, NodeTime, Output, Task};
 
 /// The tick estimate can lag by a heartbeat's round trip. After a longer one than this, the node asks again at once.
 const MAX_HEARTBEAT_DELAY_TICKS: u64 = 4;

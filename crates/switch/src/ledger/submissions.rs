@@ -10,10 +10,8 @@ use sablewire_proto::{
 };
 
 use crate::{
-    circuit::{HtlcKey, HtlcRef},
-    context::Context,
-    outbox::{Alert, Output},
-    waits::Task,
+    forwarding::{HtlcKey, HtlcRef},
+    runtime::{Alert, Context, Output, Task},
 };
 
 /// The delay before a rejected transaction is submitted again. It doubles with each rejection.

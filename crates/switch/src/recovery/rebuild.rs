@@ -1,205 +1,211 @@
-//! Plans the rebuild of a channel from the peer's `Reestablish`. It changes no state.
-
-use std::collections::BTreeSet;
+//! Carries out the rebuild of a channel that `rebuild_plan` has planned.
 
 use sablewire_proto::{
-    MAX_PROOF_HTLC_COUNT, Msat, Side,
-    channel::{Channel, Ordering},
-    proof::{ChannelEvidence, DirectionEvidence, Htlc, Proof, ProofHeader, Release, SettledHtlc},
+    CircuitTag, HtlcId, Scid, Tick,
+    onion::OnionPacket,
+    proof::{Htlc, SettledHtlc},
     wire::Reestablish,
 };
 
-use super::Recovery;
 use crate::{
-    circuit::{CircuitMap, Placement},
-    context::Context,
-    link::{Link, Statement},
+    Switch,
+    accounting::Counter,
+    forwarding::{HtlcKey, IncomingHtlc, NO_SOURCE, OutgoingHtlc, Placement, ReleaseDelay, Source, Successor},
+    recovery::Rebuild,
+    sending::{MAX_CLOCK_SKEW_MS, PaymentState},
 };
 
-pub(crate) struct Rebuild {
-    pub channel: Channel,
-    /// The peer has shown this node's signature on something that the disk lacks.
-    pub is_loss_proven: bool,
-    /// That signature is from before the last rebuild of the channel.
-    pub is_loss_known: bool,
-    /// The incoming HTLCs that the skipped updates have paid.
-    pub settles: Vec<SettledHtlc>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum RebuildError {
-    /// A later `Reestablish` can succeed.
-    #[error("{0}")]
-    Refused(&'static str),
-    /// The peer has signed two histories, so only the ledger can decide the channel.
-    #[error("the peer's proof {0} contradicts an earlier one")]
-    Forked(u64),
-}
-
-/// Returns `None` if the peer shows nothing that a retransmission cannot supply. An error ends the connection.
-pub(crate) fn plan_rebuild(
-    context: &Context,
-    link: &Link,
-    circuits: &CircuitMap,
-    recovery: &Recovery,
-    message: &Reestablish,
-) -> Result<Option<Rebuild>, RebuildError> {
-    let (current, scid, side) = (link.channel(), link.scid(), link.info().side);
-    let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
-    let (has_newer_proof, has_newer_release) =
-        (is_proof_forgotten(current, outgoing), is_release_forgotten(current, incoming));
-    let is_loss_proven = has_newer_proof || has_newer_release;
-    let has_gap = link.is_behind(message);
-    // The peer has agreed with another disk of this node, and would take a retransmission for a violation.
-    let has_abandoned_updates = message.has_agreed_to_close
-        && recovery.is_channel_stale(scid)
-        && outgoing.proof.htlcs.is_empty()
-        && (current.acknowledged_sequence()..current.outgoing.sequence()).contains(&outgoing.sequence());
-    // The peer adopts a stored proof that conflicts with an unacknowledged one. It cannot withdraw an acknowledged one.
-    let must_be_successor = has_gap
-        || (message.acknowledged_sequence >= current.incoming.sequence()
-            && incoming.proof.header.body != current.incoming.proof.header.body);
-    let is_forked =
-        must_be_successor && !is_successor(&current.incoming.proof, &incoming.proof.header.body, &incoming.proof.htlcs);
-    if !is_loss_proven && !has_gap && !has_abandoned_updates && !is_forked {
-        return Ok(None);
-    }
-    if !has_valid_evidence(context, link, &message.evidence) {
-        return Err(RebuildError::Refused("the reestablish message has invalid evidence"));
-    }
-    if is_forked {
-        return Err(RebuildError::Forked(incoming.sequence()));
-    }
-    let (mut channel, mut settles) = (current.clone(), Vec::new());
-    if has_newer_proof || has_abandoned_updates {
-        // A peer that withheld the proof of a loss must not use it to remove the HTLCs that were added since.
-        let mut added = circuits.list_outgoing(scid).filter(|(_, entry)| {
-            (entry.is_added_since_start || recovery.follows_rollback())
-                && entry.is_undecided()
-                && entry.registry.to_answer().is_none()
+impl Switch {
+    /// Adopts the peer's state of a channel, if `rebuild` has one, before the session starts.
+    pub(crate) fn rebuild_channel(&mut self, message: &Reestablish, rebuild: Option<Rebuild>) {
+        let scid = message.scid;
+        let side = self.state.links.get(scid).info().side;
+        let [find_outgoing_tag, find_incoming_tag] = [side, side.opposite()].map(|payer| {
+            move |id| {
+                let index = message.evidence[payer.index()].proof.htlcs.binary_search_by_key(&id, |htlc| htlc.id);
+                message.tags[payer.index()].get(index.ok()?).copied()
+            }
         });
-        if added.any(|(key, entry)| outgoing.proof.find_htlc(key.id) != Some(&entry.htlc)) {
-            return Err(RebuildError::Refused("the peer shows a proof that lacks an HTLC which it may still claim"));
+        let onions = self.recovery_session.peer_onions.remove(&scid).unwrap_or_default();
+        let is_loss_proven = rebuild.as_ref().is_some_and(|rebuild| rebuild.is_loss_proven);
+        if let Some(Rebuild { channel, is_loss_known, settles, .. }) = rebuild {
+            if is_loss_known && !self.state.recovery.is_channel_stale(scid) {
+                self.record_known_loss(scid);
+            } else if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
+                self.record_data_loss(scid);
+            } else {
+                self.record_unproven_loss(scid);
+            }
+            if is_loss_proven && self.state.recovery.is_channel_stale(scid) {
+                self.state.recovery.clear_rollback(scid);
+            }
+            let link = self.state.links.get(scid);
+            if channel.outgoing.proof != link.channel().outgoing.proof {
+                // The adopted proof may supersede the update that detached an HTLC.
+                let is_outcome_unknown = |key: HtlcKey, outgoing: &OutgoingHtlc| {
+                    outgoing.placement == Placement::InChannel || link.has_unacknowledged_removal(key.id)
+                };
+                self.adopt_outgoing_htlcs(
+                    scid,
+                    self.collect_outgoing(scid, is_outcome_unknown),
+                    &channel.outgoing.proof.htlcs,
+                    find_outgoing_tag,
+                );
+                self.repeat_signed_settles(scid, &channel.outgoing.proof.htlcs);
+                self.finish_removed_settles(scid, false);
+            }
+            let (proof, release) = (channel.incoming.proof.clone(), channel.incoming.release.body.clone());
+            self.state.links.get_mut(scid).replace_channel(channel);
+            self.remove_incoming_htlcs(scid, settles, |key| proof.find_htlc(key.id).is_none());
+            for htlc in proof.htlcs {
+                self.adopt_incoming_htlc(
+                    HtlcKey { scid, id: htlc.id },
+                    htlc,
+                    find_incoming_tag(htlc.id),
+                    onions.get(&htlc.id),
+                    release.contains(htlc.id),
+                );
+            }
         }
-        channel.restore_outgoing_proof(outgoing.proof.clone());
-    }
-    if has_newer_release {
-        channel.incoming.release = incoming.release.clone();
-    }
-    if has_gap {
-        let is_credible = is_loss_proven && !recovery.is_verified(scid);
-        let release = is_credible.then_some(&incoming.release.body);
-        let listed = message.recent_settles.as_deref().unwrap_or_default();
-        let listed = &listed[..listed.len().min(MAX_PROOF_HTLC_COUNT)];
-        settles = explain_gap(current, circuits, &incoming.proof, listed, release).map_err(RebuildError::Refused)?;
-        channel.incoming.proof = incoming.proof.clone();
-    }
-    if channel.incoming.release.body.sequence > channel.incoming.sequence()
-        || !channel.is_funded(&channel.outgoing.proof, &channel.incoming.proof)
-    {
-        return Err(RebuildError::Refused("the reestablish message has inconsistent evidence"));
-    }
-    if channel.validate_outgoing_release(&outgoing.release.body) == Ok(Ordering::Next) {
-        channel.apply_outgoing_release(outgoing.release.clone());
-    }
-    let is_loss_known = is_loss_proven && !shows_new_loss(context, link, message);
-    Ok(Some(Rebuild { channel, is_loss_proven, is_loss_known, settles }))
-}
-
-/// Returns whether `message` shows this node's signature, from after its last rebuild, on something that `link` lacks.
-pub(crate) fn is_loss_proven_by_peer(context: &Context, link: &Link, message: &Reestablish) -> bool {
-    shows_new_loss(context, link, message) && has_valid_evidence(context, link, &message.evidence)
-}
-
-fn shows_new_loss(context: &Context, link: &Link, message: &Reestablish) -> bool {
-    let (current, side) = (link.channel(), link.info().side);
-    let (outgoing, incoming) = (&message.evidence[side.index()], &message.evidence[side.opposite().index()]);
-    (is_proof_forgotten(current, outgoing)
-        && !link.precedes_epoch(context, Statement::Proof(&outgoing.proof.header.body)))
-        || (is_release_forgotten(current, incoming)
-            && !link.precedes_epoch(context, Statement::Release(&incoming.release.body)))
-}
-
-pub(crate) fn has_valid_evidence(context: &Context, link: &Link, evidence: &ChannelEvidence) -> bool {
-    let (nodes, network_id) = (&link.info().record.nodes, &context.identity.network_id);
-    Side::BOTH
-        .iter()
-        .all(|&payer| evidence[payer.index()].is_valid(link.scid(), payer, nodes, &*context.keyring, network_id))
-}
-
-/// Returns those of the peer's `claims` that `funds` pay for, and the remaining funds. A claim must name an HTLC of
-/// `known_proof`, or a later one.
-pub(super) fn select_funded_settles(
-    known_proof: &Proof,
-    claims: impl Iterator<Item = SettledHtlc>,
-    mut funds: Msat,
-) -> (Vec<SettledHtlc>, Msat) {
-    let (mut settles, mut settled_ids) = (Vec::new(), BTreeSet::new());
-    for claim in claims {
-        let settle = match known_proof.find_htlc(claim.id) {
-            Some(htlc) if htlc.lock.hash == claim.opening.compute_lock_hash() => SettledHtlc::new(htlc, claim.opening),
-            None if claim.id >= known_proof.header.body.next_htlc_id => claim,
-            _ => continue,
-        };
-        if settle.amount <= funds && settled_ids.insert(settle.id) {
-            funds -= settle.amount;
-            settles.push(settle);
+        if is_loss_proven || self.state.recovery.is_channel_stale(scid) {
+            self.state.links.get_mut(scid).start_epoch(self.state.ownership.get_disk_incarnation());
+        }
+        if self.state.recovery.is_channel_stale(scid) {
+            let limit = self.context.clock.wall_time().add_ms(MAX_CLOCK_SKEW_MS);
+            self.state.recovery.raise_max_invoice_time(message.max_invoice_time.min(limit));
+        }
+        // The payer has computed the tags that an earlier storage format lacked.
+        let untagged =
+            self.state.circuits.list_incoming(scid).filter(|(_, incoming)| incoming.tag == CircuitTag::EMPTY);
+        for (key, tag) in untagged.filter_map(|(key, _)| Some((key, find_incoming_tag(key.id)?))).collect::<Vec<_>>() {
+            self.state.circuits.update_incoming(key, |incoming| incoming.tag = tag);
+        }
+        // The session can add HTLCs before the peer's retransmissions verify the channel.
+        let next_htlc_id = self.state.links.get(scid).channel().outgoing.proof.header.body.next_htlc_id;
+        self.state.recovery.record_first_new_htlc_id(scid, next_htlc_id);
+        self.register_lost_payments(scid, &message.received_settles);
+        // The lost period may have failed the source of an add that the peer has not received.
+        let link = self.state.links.get_mut(scid);
+        if self.state.recovery.is_channel_stale(scid) && !link.channel().unacknowledged_updates().is_empty() {
+            let mut channel = link.channel().clone();
+            channel.erase_unacknowledged_onions();
+            link.replace_channel(channel);
         }
     }
-    (settles, funds)
-}
 
-/// Returns the settles between the current incoming proof and `proof`. That must first pay every omitted HTLC for
-/// which this node may have given value, unless this node's `release` names the HTLC or a proof from the gap.
-fn explain_gap(
-    current: &Channel,
-    circuits: &CircuitMap,
-    proof: &Proof,
-    listed: &[SettledHtlc],
-    release: Option<&Release>,
-) -> Result<Vec<SettledHtlc>, &'static str> {
-    let known_proof = &current.incoming.proof;
-    let funds = proof.header.body.transferred - known_proof.header.body.transferred;
-    let (settles, remaining_funds) = select_funded_settles(known_proof, listed.iter().copied(), funds);
-    let settled_ids: BTreeSet<_> = settles.iter().map(|settle| settle.id).collect();
-    let unpaid = circuits.list_incoming(current.scid).filter(|(key, incoming)| {
-        let is_omitted = incoming.placement == Placement::InChannel && proof.find_htlc(key.id).is_none();
-        let may_be_released =
-            release.is_some_and(|release| release.contains(key.id) || release.sequence > current.incoming.sequence());
-        is_omitted && incoming.is_exposed() && !may_be_released && !settled_ids.contains(&key.id)
-    });
-    if unpaid.map(|(_, incoming)| incoming.htlc.amount).sum::<Msat>() > remaining_funds {
-        return Err("the peer skips updates and removes HTLCs that it may owe");
+    /// Books a settle that reached this node outside an update.
+    pub(crate) fn apply_settle(&mut self, scid: Scid, settle: SettledHtlc) {
+        let key = HtlcKey { scid, id: settle.id };
+        if self.state.circuits.get_incoming(key).is_some_and(|incoming| incoming.htlc == settle.to_htlc()) {
+            self.credit_incoming(key, settle.opening);
+            self.delete_incoming(key);
+        } else {
+            self.credit_orphan(scid, settle);
+        }
     }
-    Ok(settles)
-}
 
-fn is_proof_forgotten(current: &Channel, shown: &DirectionEvidence) -> bool {
-    is_header_forgotten(current, &shown.proof.header.body)
-}
+    pub(crate) fn collect_outgoing(
+        &self,
+        scid: Scid,
+        is_selected: impl Fn(HtlcKey, &OutgoingHtlc) -> bool,
+    ) -> Vec<Htlc> {
+        let selected = self.state.circuits.list_outgoing(scid).filter(|(key, outgoing)| is_selected(*key, outgoing));
+        selected.map(|(_, outgoing)| outgoing.htlc).collect()
+    }
 
-/// Returns whether `shown_header` is newer than the outgoing proof of `current`, or conflicts with an unacknowledged one.
-pub(super) fn is_header_forgotten(current: &Channel, shown_header: &ProofHeader) -> bool {
-    // A backup can hold updates that were never delivered and were replaced after another loss.
-    let mut headers = current.unacknowledged_updates().iter().map(|update| &update.delta.header.body);
-    shown_header.sequence > current.outgoing.sequence()
-        || headers.any(|header| header.sequence == shown_header.sequence && header != shown_header)
-}
+    /// Forgets those of `stored` that the lost period has removed, and adds the new ones of `adopted` as orphans.
+    pub(crate) fn adopt_outgoing_htlcs(
+        &mut self,
+        scid: Scid,
+        stored: Vec<Htlc>,
+        adopted: &[Htlc],
+        find_tag: impl Fn(HtlcId) -> Option<CircuitTag>,
+    ) {
+        for htlc in stored.iter().filter(|htlc| adopted.binary_search_by_key(&htlc.id, |other| other.id).is_err()) {
+            self.forget_outgoing(HtlcKey { scid, id: htlc.id });
+        }
+        for &htlc in adopted {
+            let key = HtlcKey { scid, id: htlc.id };
+            if self.state.circuits.get_outgoing(key).is_none_or(|outgoing| outgoing.htlc != htlc) {
+                self.forget_outgoing(key);
+                let tag =
+                    find_tag(htlc.id).unwrap_or_else(|| self.context.tag_keys.compute_tag(NO_SOURCE, scid, &htlc));
+                let source = if tag == CircuitTag::CARRIER { Source::None } else { Source::Unknown };
+                let orphan = OutgoingHtlc { tag, ..OutgoingHtlc::new(htlc, source, None, self.context.now()) };
+                self.state.circuits.replace_outgoing(key, Some(orphan));
+            }
+            self.state.circuits.update_outgoing(key, |outgoing| outgoing.placement = Placement::InChannel);
+        }
+    }
 
-fn is_release_forgotten(current: &Channel, shown: &DirectionEvidence) -> bool {
-    let (known, shown_release) = (&current.incoming, &shown.release.body);
-    shown_release.is_newer_than(&known.release.body)
-        || shown_release
-            .htlc_ids
-            .iter()
-            .any(|&id| known.proof.find_htlc(id).is_some() && !known.release.body.contains(id))
-}
+    /// Pays those of `pending` whose settle this node has signed in a proof that never took effect.
+    pub(crate) fn repeat_signed_settles(&mut self, scid: Scid, pending: &[Htlc]) {
+        for settle in self.state.links.get(scid).settle_log().select_settles(pending) {
+            self.adopt_outgoing_htlcs(scid, Vec::new(), &[settle.to_htlc()], |_| None);
+            self.settle_outgoing(HtlcKey { scid, id: settle.id }, settle.opening);
+        }
+    }
 
-/// Returns whether some series of updates can lead from `previous` to the proof with `header` and `htlcs`.
-pub(super) fn is_successor(previous: &Proof, header: &ProofHeader, htlcs: &[Htlc]) -> bool {
-    let previous_header = &previous.header.body;
-    (previous_header.sequence + 1..u64::MAX / 2).contains(&header.sequence)
-        && header.transferred >= previous_header.transferred
-        && header.next_htlc_id >= previous_header.next_htlc_id
-        && htlcs.iter().all(|htlc| htlc.id >= previous_header.next_htlc_id || previous.find_htlc(htlc.id) == Some(htlc))
+    pub(crate) fn forget_outgoing(&mut self, key: HtlcKey) {
+        self.retain_settle_decision(key);
+        self.free_slot(key, false);
+        match self
+            .state
+            .circuits
+            .get_outgoing(key)
+            .map(|outgoing| (outgoing.source, outgoing.is_undecided(), outgoing.htlc))
+        {
+            Some((Source::Forward(incoming_key), is_undecided, htlc)) => {
+                // The peer may hold another proof of this node, in which the HTLC is still pending.
+                if is_undecided {
+                    let delay = ReleaseDelay::Until(htlc.lock.expiry);
+                    self.state.circuits.update_incoming(incoming_key, |incoming| incoming.release_delay = delay);
+                }
+                self.orphan_incoming(incoming_key, None)
+            }
+            Some((Source::Payment { index }, ..)) => {
+                self.state.payments.resolve_payment(&mut self.context, index, PaymentState::OutcomeUnknown)
+            }
+            _ => {}
+        }
+        self.delete_outgoing(key);
+    }
+
+    /// Books `settles`, and detaches the other incoming HTLCs that have left the channel.
+    pub(crate) fn remove_incoming_htlcs(
+        &mut self,
+        scid: Scid,
+        settles: Vec<SettledHtlc>,
+        is_removed: impl Fn(HtlcKey) -> bool,
+    ) {
+        settles.into_iter().for_each(|settle| self.apply_settle(scid, settle));
+        let keys = self.state.circuits.list_incoming(scid).map(|(key, _)| key);
+        keys.filter(|key| is_removed(*key)).collect::<Vec<_>>().into_iter().for_each(|key| self.detach_incoming(key));
+    }
+
+    fn adopt_incoming_htlc(
+        &mut self,
+        key: HtlcKey,
+        htlc: Htlc,
+        tag: Option<CircuitTag>,
+        onion: Option<&OnionPacket>,
+        is_released: bool,
+    ) {
+        if self.state.circuits.get_incoming(key).is_none() {
+            let tag = tag.unwrap_or(CircuitTag::EMPTY);
+            let successor =
+                if tag == CircuitTag::CARRIER { Successor::Carrier } else { Successor::Unknown { offer: None } };
+            let mut orphan = IncomingHtlc { tag, ..IncomingHtlc::new(htlc, successor, self.context.clock.wall_time()) };
+            // If the process has lost memory, the other channels are not as it has verified them either.
+            if self.state.recovery.is_verified(key.scid) {
+                orphan.release_delay = ReleaseDelay::Until(Tick(htlc.lock.expiry.0.saturating_sub(1)));
+            }
+            self.classify_orphan(&mut orphan, onion);
+            self.state.circuits.replace_incoming(key, Some(orphan));
+            self.state.accounting.increment(Counter::IncomingAdd);
+        }
+        if is_released {
+            self.expire_incoming(key);
+        }
+    }
 }

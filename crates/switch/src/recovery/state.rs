@@ -13,8 +13,8 @@ use sablewire_proto::{
 };
 
 use crate::{
-    circuit::{Fingerprint, HtlcKey},
-    resolver::SyncState,
+    forwarding::{Fingerprint, HtlcKey},
+    resolution::SyncState,
 };
 
 /// The orphan settles that one channel may add in one run. A peer can present any number of adds as retransmitted.

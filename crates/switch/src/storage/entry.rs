@@ -10,18 +10,15 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::TotalsRecord,
-    admission_control::AdmissionEvent,
-    circuit::{Fingerprint, HtlcKey, IncomingHtlc, OutgoingHtlc},
-    clock::NodeTime,
-    history::HistoryManifest,
-    invoices::InvoiceRecord,
+    accounting::{HistoryManifest, TotalsRecord},
+    channel::{LinkEvent, LinkInfo},
+    forwarding::{Fingerprint, HtlcKey, IncomingHtlc, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
-    link::{LinkEvent, LinkInfo},
-    own_settles::OwnSettle,
-    payments::{PaidInvoice, PaymentRecord},
+    policy::{AdmissionEvent, ReplayTag},
+    receiving::InvoiceRecord,
     recovery::RecoveryRecord,
-    replay::ReplayTag,
+    runtime::NodeTime,
+    sending::{OwnSettle, PaidInvoice, PaymentRecord},
 };
 
 /// The format that this release writes. It reads every earlier one.

@@ -4,8 +4,7 @@
 //! holds every entry. Replay makes no decision, so it depends neither on the configuration nor on the time.
 
 mod entry;
-mod format1;
-mod format2;
+mod legacy;
 mod state;
 
 pub use entry::{RecoveryError, STORAGE_VERSION};

@@ -1,8 +1,6 @@
 //! The components that have durable state: how their changes become records, and records their state.
 
-use std::{borrow::Cow::Borrowed, io, mem::take, sync::Arc};
-
-use std::cell::RefCell;
+use std::{borrow::Cow::Borrowed, cell::RefCell, io, mem::take, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::Totals;
@@ -11,21 +9,18 @@ use sablewire_proto::{NodeId, Scid, Tick, Timestamp, encode};
 
 use super::{
     entry::{Entry, RecoveryError, STORAGE_VERSION, Settings},
-    format1, format2,
+    legacy::{format1, format2},
 };
 use crate::{
     accounting::{Accounting, Counter},
-    admission_control::AdmissionControl,
-    circuit::{CircuitMap, HtlcRef, Successor},
-    clock::NodeTime,
-    context::Context,
-    invoices::{InvoiceRegistry, InvoiceState},
+    channel::{LinkInfo, LinkTable},
+    forwarding::{CircuitMap, HtlcRef, Successor},
     ledger::{LedgerCheckpoint, NodeOwnership, ReceivedSettles},
-    link::{LinkInfo, LinkTable},
-    outbox::Sequence,
-    own_settles::OwnSettleTable,
-    payments::{Attempt, OutboundPayments, PaymentRecord},
+    policy::AdmissionControl,
+    receiving::{InvoiceRegistry, InvoiceState},
     recovery::{Recovery, ResultIndex},
+    runtime::{Context, NodeTime, Sequence},
+    sending::{Attempt, OutboundPayments, OwnSettleTable, PaymentRecord},
 };
 
 /// Reserved for a record, beyond the length of the previous one, to avoid reallocation.

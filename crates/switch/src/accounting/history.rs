@@ -1,0 +1,484 @@
+//! The invoices or the payments of a node. Live entries are in memory, and finished ones move to archives in batches.
+//!
+//! An entry leaves the memory when its segment is durable, and the next snapshot has the segment in place of the entry.
+//! A restart before that snapshot finds the entry in the WAL. An entry in memory overrides an archived one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Write},
+    mem::take,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_archive::{
+    Archive, Directory, Job, JobOutcome, Manifest, NewRecord, RebuildInput, TimeBounds, merge_sorted,
+};
+use sablewire_proto::{PaymentHash, Timestamp};
+
+use crate::runtime::Context;
+
+/// Bounds the time for which encoding a batch delays a cycle.
+const MAX_BATCH_SIZE: usize = 4096;
+
+/// Each class has its own archive and size limit, so failures cannot displace payments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ResultClass {
+    /// Includes unknown outcomes.
+    Paid,
+    Unpaid,
+}
+
+impl ResultClass {
+    pub const ALL: [Self; 2] = [Self::Paid, Self::Unpaid];
+}
+
+pub(crate) trait HistoryEntry: Clone + BorshSerialize + BorshDeserialize {
+    /// The prefix of the archives' file names.
+    const NAME: &str;
+    /// Whether a data loss can change a finished entry.
+    const IS_REVISABLE: bool;
+    fn index(&self) -> u64;
+    fn payment_hash(&self) -> PaymentHash;
+    fn idempotency_key(&self) -> Option<&str>;
+    /// `None` while the entry is live, which includes a provisional result.
+    fn classify_result(&self) -> Option<ResultClass>;
+    /// When the entry was created, and when its invoice expires.
+    fn get_times(&self) -> TimeBounds;
+    /// Of two archived versions of an entry, that with the higher rank is the later one.
+    fn rank_version(&self) -> u8 {
+        0
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize)]
+pub(crate) enum Key<'a> {
+    Hash(PaymentHash),
+    Idempotency(&'a str),
+}
+
+/// The part of a snapshot that stands for the archived entries.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HistoryManifest {
+    next_index: u64,
+    /// By `ResultClass`.
+    archives: [Manifest; 2],
+}
+
+struct Partition {
+    archive: Archive,
+    /// Finished entries whose last change is in a WAL record.
+    waiting_indices: BTreeSet<u64>,
+    /// The entries of the running batch that have not changed since.
+    batch_indices: BTreeSet<u64>,
+}
+
+pub(crate) struct History<T> {
+    entries: BTreeMap<u64, Box<T>>,
+    next_index: u64,
+    /// Entries with a lower index were read from the disk, or may be from a memory snapshot.
+    first_new_index: u64,
+    /// The newest of `entries` for each hash.
+    indices_by_hash: foldhash::HashMap<PaymentHash, u64>,
+    indices_by_idempotency_key: foldhash::HashMap<String, u64>,
+    /// Entries that changed since the last WAL record.
+    changed_indices: Vec<u64>,
+    /// By `ResultClass`.
+    partitions: [Partition; 2],
+    has_loaded_manifest: bool,
+}
+
+fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    value.serialize(&mut bytes).expect("serialization into a Vec cannot fail");
+    bytes
+}
+
+fn decode_entry<T: HistoryEntry>(bytes: &[u8]) -> T {
+    borsh::from_slice(bytes).expect("the snapshot's checksums cover each archived entry")
+}
+
+fn list_keys(entry: &impl HistoryEntry) -> impl Iterator<Item = Key<'_>> {
+    entry.idempotency_key().map(Key::Idempotency).into_iter().chain([Key::Hash(entry.payment_hash())])
+}
+
+fn encode_record(entry: &impl HistoryEntry) -> NewRecord {
+    let keys = list_keys(entry).map(|key| encode_value(&key)).collect();
+    NewRecord { index: entry.index(), keys, times: entry.get_times(), value: encode_value(entry) }
+}
+
+impl<T: HistoryEntry> History<T> {
+    pub fn new(directory: &Arc<dyn Directory>) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            next_index: 0,
+            first_new_index: 0,
+            indices_by_hash: Default::default(),
+            indices_by_idempotency_key: Default::default(),
+            changed_indices: Vec::new(),
+            partitions: ["paid", "unpaid"].map(|class_name| Partition {
+                archive: Archive::new(directory.clone(), format!("{}-{class_name}", T::NAME))
+                    .with_version_rank(|value| decode_entry::<T>(value).rank_version()),
+                waiting_indices: BTreeSet::new(),
+                batch_indices: BTreeSet::new(),
+            }),
+            has_loaded_manifest: false,
+        }
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.next_index
+    }
+
+    pub fn first_new_index(&self) -> u64 {
+        self.first_new_index
+    }
+
+    pub fn live_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn insert(&mut self, entry: T) {
+        let index = entry.index();
+        self.next_index = self.next_index.max(index + 1);
+        let keep_newest = |newest_index: &mut u64| *newest_index = index.max(*newest_index);
+        keep_newest(self.indices_by_hash.entry(entry.payment_hash()).or_default());
+        if let Some(key) = entry.idempotency_key() {
+            keep_newest(self.indices_by_idempotency_key.entry(key.into()).or_default());
+        }
+        self.changed_indices.push(index);
+        self.entries.insert(index, Box::new(entry));
+    }
+
+    /// Returns an entry that is in memory, as every unfinished one is.
+    pub fn get(&self, index: u64) -> Option<&T> {
+        self.entries.get(&index).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, index: u64) -> Option<&mut T> {
+        let entry = self.entries.get_mut(&index)?;
+        self.changed_indices.push(index);
+        if let Some(class) = entry.classify_result() {
+            self.partitions[class as usize].waiting_indices.remove(&index);
+            self.partitions[class as usize].batch_indices.remove(&index);
+        }
+        Some(entry)
+    }
+
+    /// Reads the entry `index` back into memory if it is archived.
+    pub fn load_entry(&mut self, index: u64) {
+        if !self.entries.contains_key(&index) {
+            self.find_by_index(index).into_iter().for_each(|entry| self.insert(entry));
+        }
+    }
+
+    pub fn find_by_index(&self, index: u64) -> Option<T> {
+        let values = self.list_archives().filter_map(|archive| archive.read_values(index).next());
+        let find_archived = || values.map(|value| decode_entry::<T>(&value)).find(|entry| entry.index() == index);
+        self.get(index).cloned().or_else(find_archived)
+    }
+
+    pub fn find_by_hash(&self, payment_hash: &PaymentHash) -> Option<T> {
+        self.find_newest(Key::Hash(*payment_hash), &ResultClass::ALL)
+    }
+
+    /// Searches the memory and the archives of `classes`.
+    pub fn find_newest(&self, key: Key, classes: &[ResultClass]) -> Option<T> {
+        let index = match key {
+            Key::Hash(payment_hash) => self.indices_by_hash.get(&payment_hash),
+            Key::Idempotency(key) => self.indices_by_idempotency_key.get(key),
+        };
+        let entry = index.and_then(|index| self.get(*index)).cloned();
+        let entries = entry.into_iter().chain(self.find_archived(key, classes));
+        entries.reduce(|newest, other| if other.index() > newest.index() { other } else { newest })
+    }
+
+    /// Returns the entries in memory, oldest first.
+    pub fn list_live(&self) -> impl Iterator<Item = &T> {
+        self.entries.values().map(Box::as_ref)
+    }
+
+    /// Returns the live and the archived entries from `start_index` on, oldest first.
+    pub fn list_from(&self, start_index: u64) -> impl Iterator<Item = T> {
+        let live = self.entries.range(start_index..).map(|(_, entry)| T::clone(entry));
+        let mut sources: Vec<Box<dyn Iterator<Item = T>>> = vec![Box::new(live)];
+        for archive in self.list_archives() {
+            sources.push(Box::new(archive.read_values(start_index).map(|value| decode_entry(&value))));
+        }
+        merge_sorted(sources, T::index)
+    }
+
+    /// Applies `update` to each live entry that `is_selected`, and returns their indices.
+    pub fn update_matching(&mut self, is_selected: impl Fn(&T) -> bool, update: impl Fn(&mut T)) -> Vec<u64> {
+        let indices: Vec<_> = self.list_live().filter(|entry| is_selected(entry)).map(T::index).collect();
+        indices.iter().for_each(|index| update(self.get_mut(*index).expect("the entry was listed")));
+        indices
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed_indices.is_empty()
+    }
+
+    pub fn drain_changes(&mut self) -> impl Iterator<Item = &T> {
+        let mut indices = take(&mut self.changed_indices);
+        indices.sort_unstable();
+        indices.dedup();
+        indices.into_iter().map(|index| &*self.entries[&index]).inspect(|entry| {
+            if let Some(class) = entry.classify_result() {
+                self.partitions[class as usize].waiting_indices.insert(entry.index());
+            }
+        })
+    }
+
+    pub fn build_manifest(&self) -> HistoryManifest {
+        let archives = self.partitions.each_ref().map(|partition| partition.archive.build_manifest());
+        HistoryManifest { next_index: self.next_index, archives }
+    }
+
+    pub fn load_manifest(&mut self, manifest: HistoryManifest) {
+        (self.next_index, self.has_loaded_manifest) = (self.next_index.max(manifest.next_index), true);
+        for (partition, manifest) in self.partitions.iter_mut().zip(manifest.archives) {
+            partition.archive.load_manifest(manifest);
+        }
+    }
+
+    pub fn finish_recovery(&mut self) {
+        self.first_new_index = self.next_index;
+    }
+
+    /// Whether a release without archives has dropped entries. Call it directly after loading.
+    pub fn has_unrecorded_gap(&self) -> bool {
+        !self.has_loaded_manifest && (self.entries.len() as u64) < self.next_index
+    }
+
+    /// Records that entries whose invoices expire by `expires_at` were dropped without being archived.
+    pub fn add_gap(&mut self, expires_at: Timestamp) {
+        let bounds = TimeBounds { created_at_ms: 0, expires_at_ms: expires_at.0 };
+        self.partitions[ResultClass::Paid as usize].archive.add_gap(bounds);
+    }
+
+    /// Returns the latest times among the live and the archived entries.
+    pub fn compute_time_bounds(&self) -> TimeBounds {
+        let archived = self.list_archives().flat_map(Archive::segments).map(|segment| segment.get_time_bounds());
+        archived.chain(self.list_live().map(T::get_times)).fold(TimeBounds::default(), TimeBounds::union)
+    }
+
+    pub fn get_archive(&self, class: ResultClass) -> &Archive {
+        &self.partitions[class as usize].archive
+    }
+
+    pub fn list_archives(&self) -> impl Iterator<Item = &Archive> {
+        self.partitions.iter().map(|partition| &partition.archive)
+    }
+
+    /// Describes each file that a read has found damaged or missing.
+    pub fn list_damage(&self) -> impl Iterator<Item = &str> {
+        let damage = self.list_archives().flat_map(Archive::segments).filter_map(|segment| segment.get_damage());
+        damage.chain(self.list_archives().filter_map(Archive::describe_loss))
+    }
+
+    /// Returns `None` if no archive has the file `file_name`.
+    pub fn rebuild_file(
+        &self,
+        previous: &Self,
+        file_name: &str,
+        get_resolved_at: fn(&T) -> Option<Timestamp>,
+        writer: &mut dyn Write,
+    ) -> Option<io::Result<()>> {
+        ResultClass::ALL.into_iter().find_map(|class| {
+            let archive = self.get_archive(class);
+            let segment = archive.segments().iter().find(|segment| segment.file_name() == file_name)?;
+            let entries = previous.list_live().filter(|entry| entry.classify_result() == Some(class));
+            let input = RebuildInput {
+                previous_archive: previous.get_archive(class),
+                previous_records: entries.map(encode_record).collect(),
+                is_unarchived: &|index| self.entries.contains_key(&index),
+                list_keys: |value| encode_record(&decode_entry::<T>(value)).keys,
+                get_resolved_at_ms: &|value| get_resolved_at(&decode_entry(value)).unwrap_or_default().0,
+            };
+            Some(archive.rebuild_segment(segment, &input, writer))
+        })
+    }
+
+    pub fn start_job(&mut self, context: &Context) -> Option<(ResultClass, Job)> {
+        let limits_mib = [context.config.max_paid_results_mib, context.config.max_unpaid_results_mib];
+        ResultClass::ALL.into_iter().zip(limits_mib).find_map(|(class, limit_mib)| {
+            let archive = &mut self.partitions[class as usize].archive;
+            let job = archive.start_compaction(u64::from(limit_mib) << 20, context.clock.retention_time().0);
+            Some((class, job.or_else(|| self.start_batch(class, context.config.result_batch_size))?))
+        })
+    }
+
+    pub fn finish_job(&mut self, class: ResultClass, outcome: JobOutcome) {
+        let partition = &mut self.partitions[class as usize];
+        let mut indices = if outcome.is_batch() { take(&mut partition.batch_indices) } else { BTreeSet::new() };
+        if outcome.get_error().is_some() {
+            partition.waiting_indices.append(&mut indices);
+        }
+        partition.archive.finish_job(outcome);
+        indices.into_iter().for_each(|index| self.remove_entry(index));
+        if self.indices_by_hash.capacity() > 8 * self.entries.len().max(MAX_BATCH_SIZE) {
+            self.indices_by_hash.shrink_to_fit();
+            self.indices_by_idempotency_key.shrink_to_fit();
+        }
+    }
+
+    pub fn take_obsolete_files(&mut self) -> impl Iterator<Item = String> {
+        self.partitions.iter_mut().flat_map(|partition| partition.archive.take_obsolete_files())
+    }
+
+    fn start_batch(&mut self, class: ResultClass, min_size: usize) -> Option<Job> {
+        let Partition { archive, waiting_indices, .. } = &mut self.partitions[class as usize];
+        if waiting_indices.len() < min_size || !archive.can_start_batch() {
+            return None;
+        }
+        let indices: Vec<_> = std::iter::from_fn(|| waiting_indices.pop_first()).take(MAX_BATCH_SIZE).collect();
+        let records: Vec<_> = indices.into_iter().filter_map(|index| self.prepare_record(index)).collect();
+        let partition = &mut self.partitions[class as usize];
+        partition.batch_indices = records.iter().map(|record| record.index).collect();
+        (!records.is_empty()).then(|| partition.archive.start_batch(records))
+    }
+
+    /// Returns `None` for an entry that is or may be archived already. If it was revised, it stays in memory, because a
+    /// second version could be dropped or damaged before the first.
+    fn prepare_record(&mut self, index: u64) -> Option<NewRecord> {
+        let entry = &*self.entries[&index];
+        let (record, classes) = (encode_record(entry), if T::IS_REVISABLE { &ResultClass::ALL[..] } else { &[] });
+        let archived =
+            self.find_archived(Key::Hash(entry.payment_hash()), classes).find(|other| other.index() == index);
+        let Some(archived) = archived else {
+            if classes.iter().any(|class| self.get_archive(*class).may_hide_record(entry.get_times())) {
+                return None;
+            }
+            return Some(record);
+        };
+        if encode_value(&archived) == record.value {
+            self.remove_entry(index);
+        }
+        None
+    }
+
+    fn find_archived(&self, key: Key, classes: &[ResultClass]) -> impl Iterator<Item = T> {
+        let key_bytes = encode_value(&key);
+        let decode_match = move |value: &[u8]| {
+            Some(decode_entry::<T>(value)).filter(|entry| list_keys(entry).any(|other| other == key))
+        };
+        classes.iter().filter_map(move |class| self.get_archive(*class).find_record(&key_bytes, decode_match))
+    }
+
+    fn remove_entry(&mut self, index: u64) {
+        let entry = self.entries.remove(&index).expect("a finished entry is in memory until its batch ends");
+        if self.indices_by_hash.get(&entry.payment_hash()) == Some(&index) {
+            self.indices_by_hash.remove(&entry.payment_hash());
+        }
+        if let Some(key) =
+            entry.idempotency_key().filter(|key| self.indices_by_idempotency_key.get(*key) == Some(&index))
+        {
+            self.indices_by_idempotency_key.remove(key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_api::HoldAction;
+    use sablewire_archive::MemoryDirectory;
+    use sablewire_proto::{Msat, NodeId, PaymentSecret, Preimage, invoice::Invoice, lock::LockKind};
+
+    use super::*;
+    use crate::receiving::{InvoiceRecord, InvoiceState};
+
+    fn build_invoice(index: u8, state: InvoiceState) -> InvoiceRecord {
+        InvoiceRecord {
+            index: index.into(),
+            invoice: Invoice {
+                receiver: NodeId([0; 32]),
+                payment_hash: Preimage([index; 32]).compute_hash(),
+                payment_secret: PaymentSecret(Default::default()),
+                amount_msat: Msat(1),
+                created_at_ms: Timestamp(index.into()),
+                expires_at_ms: Timestamp(1000),
+                hold_ms: 0,
+                description: String::new(),
+                lock_kind: LockKind::Plain,
+            },
+            lock_terms: LockKind::Plain.into(),
+            preimage: None,
+            hold_action: HoldAction::Wait,
+            state,
+            is_provisional: false,
+            accepted_at: None,
+            resolved_at: None,
+            deadline: None,
+        }
+    }
+
+    fn open_history(
+        directory: &Arc<MemoryDirectory>,
+        previous: Option<History<InvoiceRecord>>,
+    ) -> History<InvoiceRecord> {
+        let mut history = History::new(&(directory.clone() as Arc<dyn Directory>));
+        if let Some(previous) = previous {
+            history.load_manifest(previous.build_manifest());
+            previous.list_live().for_each(|record| history.insert(record.clone()));
+        }
+        history
+    }
+
+    /// Inserts an invoice, and runs the jobs that are then due.
+    fn archive_invoice(history: &mut History<InvoiceRecord>, index: u8, state: InvoiceState) {
+        history.insert(build_invoice(index, state));
+        history.drain_changes().for_each(drop);
+        for class in ResultClass::ALL {
+            while let Some(job) = (history.start_batch(class, 1))
+                .or_else(|| history.partitions[class as usize].archive.start_compaction(u64::MAX, 0))
+            {
+                history.finish_job(class, job.run());
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_first_invoice_is_settled(history: &History<InvoiceRecord>) {
+        let payment_hash = Preimage([0; 32]).compute_hash();
+        for record in [history.find_by_index(0), history.find_by_hash(&payment_hash), history.list_from(0).next()] {
+            assert!(record.is_some_and(|record| record.index == 0 && record.state == InvoiceState::Settled));
+        }
+    }
+
+    #[test]
+    fn revised_invoice_stays_in_memory_while_its_file_is_missing() {
+        for old_state in [InvoiceState::OutcomeUnknown, InvoiceState::Cancelled] {
+            let directory = Arc::new(MemoryDirectory::default());
+            let mut history = open_history(&directory, None);
+            archive_invoice(&mut history, 0, old_state);
+            let (name, content) = directory.list_files().pop_first().unwrap();
+            directory.delete_file(&name);
+            let mut history = open_history(&directory, Some(history));
+            (0..3).for_each(|index| archive_invoice(&mut history, index, InvoiceState::Settled));
+            assert_eq!(history.live_count(), 1);
+
+            directory.list_files().keys().for_each(|name| directory.delete_file(name));
+            directory.write_file(&name, &mut |writer| writer.write_all(&content)).unwrap();
+            assert_first_invoice_is_settled(&open_history(&directory, Some(history)));
+        }
+    }
+
+    #[test]
+    fn settled_version_outranks_an_unknown_outcome_in_any_file_order() {
+        let states = [InvoiceState::OutcomeUnknown, InvoiceState::Settled];
+        for states in [states, [states[1], states[0]]] {
+            let mut history = open_history(&Arc::default(), None);
+            for record in states.map(|state| build_invoice(0, state)) {
+                let keys = list_keys(&record).map(|key| encode_value(&key)).collect();
+                let record = NewRecord { index: 0, keys, times: record.get_times(), value: encode_value(&record) };
+                let job = history.partitions[ResultClass::Paid as usize].archive.start_batch(vec![record]);
+                history.finish_job(ResultClass::Paid, job.run());
+            }
+            for index in 1..20 {
+                assert_first_invoice_is_settled(&history);
+                archive_invoice(&mut history, index, InvoiceState::Settled);
+            }
+        }
+    }
+}

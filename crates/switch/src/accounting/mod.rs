@@ -1,0 +1,11 @@
+//! What the node has earned, paid and finished. It owns the [`Accounting`], and moves finished results to their archives.
+
+mod bookings;
+mod history;
+mod results;
+mod totals;
+
+pub(crate) use history::{History, HistoryEntry, HistoryManifest, Key, ResultClass};
+pub use results::ArchiveId;
+pub(crate) use results::compute_record_bounds;
+pub(crate) use totals::{Accounting, Counter, TotalsRecord};

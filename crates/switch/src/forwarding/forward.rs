@@ -1,0 +1,151 @@
+//! Takes an add from the peer, and forwards it or refuses it.
+
+use sablewire_admission::Grant;
+use sablewire_api::ForwardError;
+use sablewire_proto::{
+    CircuitTag, MAX_EXPIRY_TICKS, Scid, Tick,
+    lock::LockKind,
+    onion::{HopPayload, PeeledOnion},
+    proof::HashLock,
+    wire::{Add, AddRouting},
+};
+
+use crate::{
+    Switch,
+    accounting::Counter,
+    forwarding::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
+    policy::{AdmissionEvent, AdmissionInput, check_expiry},
+    runtime::{Deadline, Output, ReservationEvent, Task},
+};
+
+impl Switch {
+    /// Takes an add that is already part of the channel. Whatever happens to it, its upfront fee is earned.
+    pub(crate) fn accept_add(
+        &mut self,
+        scid: Scid,
+        Add { htlc, upfront_fee }: Add,
+        routing: AddRouting,
+        onion: Option<PeeledOnion>,
+        tag: CircuitTag,
+    ) {
+        let key = HtlcKey { scid, id: htlc.id };
+        let incoming = IncomingHtlc {
+            secret: onion.as_ref().map(|onion| onion.secret),
+            unbooked_fee: Some(upfront_fee),
+            is_endorsed: routing.is_endorsed,
+            add_sequence: self.context.outbox.next_sequence(),
+            tag,
+            ..IncomingHtlc::new(htlc, Successor::None, self.context.clock.wall_time())
+        };
+        self.state.circuits.replace_incoming(key, Some(incoming));
+        self.state.accounting.increment(Counter::IncomingAdd);
+        if tag == CircuitTag::CARRIER {
+            self.state.circuits.update_incoming(key, |incoming| incoming.successor = Successor::Carrier);
+            self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+            return self.confirm_carrier(key);
+        }
+        // Until the channel is verified, its adds are retransmissions, which a lost period may have forwarded.
+        let recovery = &self.state.recovery;
+        let (is_new, is_stale) = (recovery.is_verified(scid), recovery.is_channel_stale(scid));
+        let onion = match onion {
+            Some(onion) => onion,
+            None if is_new => return self.refuse_forward(key, None, ForwardError::InvalidOnion),
+            None => return self.orphan_incoming(key, None),
+        };
+        // A close waits at most `MAX_EXPIRY_TICKS` for an HTLC, so a later registration would not be paid.
+        if htlc.lock.expiry.ticks_since(self.context.tick()) > MAX_EXPIRY_TICKS
+            && let Err(error) = check_expiry(&self.context, htlc.lock.expiry, Tick(u64::MAX))
+        {
+            return self.refuse_forward(key, None, error);
+        }
+        let HopPayload::Forward { scid, amount, expiry, upfront_fee } = onion.payload else {
+            return self.receive_htlc(key, htlc, onion.payload);
+        };
+        let routing = AddRouting { onion: onion.next_packet, ..routing };
+        let offer = Offer { scid, amount, lock: HashLock { expiry, ..htlc.lock }, upfront_fee, routing };
+        if is_new && self.may_have_forwarded_before_rollback(key, &offer) {
+            return self.hold_retransmitted_add(key, offer);
+        }
+        if is_new && !self.defer_takeover_forward(key, &offer) {
+            self.forward_htlc(key, offer)
+        } else {
+            self.orphan_incoming(key, (!is_stale).then_some(offer))
+        }
+    }
+
+    pub(crate) fn forward_htlc(&mut self, key: HtlcKey, offer: Offer) {
+        let outgoing_scid = offer.scid;
+        if let Err(error) = self.try_forward(key, offer) {
+            self.refuse_forward(key, Some(outgoing_scid), error);
+        }
+    }
+
+    /// Stages an outgoing add for a forward or an own payment, or refuses it at once.
+    pub(crate) fn offer_htlc(&mut self, source: Source, mut offer: Offer) -> Result<HtlcKey, ForwardError> {
+        let scid = offer.scid;
+        let link =
+            self.state.links.find(scid).filter(|link| link.is_in_service()).ok_or(ForwardError::UnknownChannel)?;
+        if !self.ledger.has_recent_heartbeat(self.context.now()) {
+            return Err(ForwardError::LedgerUnreachable);
+        }
+        if link.needs_proof_before_add(offer.amount.saturating_add(offer.upfront_fee)) {
+            self.sign_updates(scid);
+        }
+        let Self { context, state, .. } = self;
+        let incoming_scid = if let Source::Forward(key) = source { Some(key.scid) } else { None };
+        let input = AdmissionInput { context, links: &state.links, circuits: &state.circuits };
+        let grant = state.admission_control.admit_offer(input, incoming_scid, &offer)?;
+        (offer.routing.is_endorsed, offer.routing.headroom) = (grant.is_endorsed, grant.headroom.0);
+        Ok(self.add_outgoing(source, Some(grant), offer))
+    }
+
+    /// Stages the add of an admitted `offer`. Only a carrier has no source.
+    pub(crate) fn add_outgoing(&mut self, source: Source, grant: Option<Grant>, offer: Offer) -> HtlcKey {
+        let (Self { context, state, .. }, scid) = (self, offer.scid);
+        let is_plain = offer.lock.hash.kind() == LockKind::Plain && source != Source::None;
+        let onion = is_plain.then(|| offer.routing.onion.clone());
+        let htlc = state.links.stage_add(offer);
+        let (key, keys) = (HtlcKey { scid, id: htlc.id }, &context.tag_keys);
+        let tag = match source {
+            Source::Forward(source) => {
+                let incoming = state.circuits.get_incoming(source).expect("the HTLC is pending");
+                keys.compute_tag(keys.identify_incoming(source.scid, &incoming.htlc), scid, &htlc)
+            }
+            Source::Payment { .. } => keys.compute_tag(OWN_PAYMENT, scid, &htlc),
+            Source::None | Source::Unknown => CircuitTag::CARRIER,
+        };
+        state.circuits.replace_outgoing(
+            key,
+            Some(OutgoingHtlc { tag, onion, ..OutgoingHtlc::new(htlc, source, grant, context.now()) }),
+        );
+        state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
+        state.accounting.increment(Counter::OutgoingAdd);
+        context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));
+        key
+    }
+
+    fn refuse_forward(&mut self, key: HtlcKey, outgoing_scid: Option<Scid>, error: ForwardError) {
+        let code = self.select_failure_code(key.scid, &error);
+        self.book_refusal(key, outgoing_scid, error);
+        self.fail_incoming_with_code(key, code);
+    }
+
+    fn try_forward(&mut self, key: HtlcKey, offer: Offer) -> Result<(), ForwardError> {
+        let incoming = self.state.circuits.get_incoming(key).expect("the HTLC is pending");
+        let replay_key =
+            self.state.admission_control.check_forward(self.build_admission_input(), key.scid, incoming, &offer)?;
+        let (passed_fee, lock_kind) = (offer.upfront_fee, offer.lock.hash.kind());
+        let outgoing_key = self.offer_htlc(Source::Forward(key), offer)?;
+        if lock_kind == LockKind::Plain {
+            let notice =
+                ReservationEvent::PlainLockForwarded { incoming_scid: key.scid, outgoing_scid: outgoing_key.scid };
+            self.context.outbox.push_notification(Output::Reservation(notice));
+        }
+        self.state.admission_control.log_event(AdmissionEvent::OnionForwarded(replay_key));
+        self.state.circuits.update_incoming(key, |incoming| {
+            incoming.successor = Successor::Forward(outgoing_key);
+            incoming.unbooked_fee = incoming.unbooked_fee.map(|fee| fee - passed_fee);
+        });
+        Ok(())
+    }
+}

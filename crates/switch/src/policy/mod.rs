@@ -1,0 +1,15 @@
+//! Which HTLCs may enter and leave. It owns the [`AdmissionControl`].
+
+mod admission_control;
+mod commands;
+mod feedback;
+mod holds;
+mod refusals;
+mod replay;
+
+pub use admission_control::Load;
+pub(crate) use admission_control::{
+    AdmissionControl, AdmissionEvent, AdmissionInput, ReplayKey, check_capacity, check_expiry, is_expiry_undecided,
+};
+pub(crate) use holds::{HoldCache, detect_slow_jam};
+pub(crate) use replay::{ReplayFilter, ReplayTag};

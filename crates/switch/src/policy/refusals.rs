@@ -1,0 +1,44 @@
+//! Reads the limits of a channel, and names the failure code of a refusal.
+
+use sablewire_admission::Rule;
+use sablewire_api::ForwardError;
+use sablewire_proto::{Scid, onion::FailureCode};
+
+use crate::{
+    Switch,
+    forwarding::Offer,
+    policy::{AdmissionInput, check_capacity, is_expiry_undecided},
+};
+
+impl Switch {
+    /// Returns whether the channel of `offer` lacks a slot, the balance or the in-flight cap for it.
+    pub(crate) fn is_channel_full(&self, offer: &Offer) -> bool {
+        self.state.links.find(offer.scid).is_some_and(|link| {
+            let usage = self.state.circuits.get_counters(offer.scid).outgoing;
+            check_capacity(link, usage, offer.amount, offer.upfront_fee).is_err()
+        })
+    }
+
+    pub(crate) fn build_admission_input(&self) -> AdmissionInput<'_> {
+        AdmissionInput { context: &self.context, links: &self.state.links, circuits: &self.state.circuits }
+    }
+
+    /// Returns the code that tells the sender which channel to avoid after a refusal with `error`.
+    pub(crate) fn select_failure_code(&self, incoming_scid: Scid, error: &ForwardError) -> FailureCode {
+        let limit_check =
+            self.state.admission_control.check_incoming_limits(self.build_admission_input(), incoming_scid);
+        let is_incoming = limit_check.as_ref().err() == Some(error)
+            || matches!(error, ForwardError::PeerLimitExceeded { limit_name, .. } if limit_name.contains("max_incoming"));
+        match error.failure_code() {
+            FailureCode::ChannelCongested if is_incoming => FailureCode::IncomingChannelCongested,
+            _ if matches!(error, ForwardError::Admission(refusal)
+                if !matches!(refusal.rule, Rule::AmountLimit | Rule::HoldLimit)) =>
+            {
+                FailureCode::PairCongested
+            }
+            FailureCode::UnknownChannel if is_incoming => FailureCode::IncomingChannelClosing,
+            _ if is_expiry_undecided(&self.context, error) => FailureCode::NodeUnavailable,
+            code => code,
+        }
+    }
+}

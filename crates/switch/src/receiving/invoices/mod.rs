@@ -1,0 +1,409 @@
+//! The node's invoices and their states.
+
+mod record;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use rand::Rng;
+use record::{LockTerms, ReservationState};
+use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView};
+use sablewire_archive::Directory;
+use sablewire_proto::{
+    LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Preimage, Tick,
+    invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
+    lock::{LockKind, Reservation},
+    onion::FailureCode,
+    proof::Htlc,
+};
+
+use crate::{
+    accounting::{History, ResultClass},
+    forwarding::{HtlcKey, MIN_EXPIRY_TICKS},
+    recovery::LostPeriod,
+    runtime::{Context, Output, Task},
+};
+
+pub(crate) use record::{InvoiceRecord, InvoiceState};
+
+const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
+/// A later expiry is awaited in several steps.
+const MAX_EXPIRY_DELAY_MS: u64 = 30 * 86_400_000;
+
+pub(crate) struct InvoiceRegistry {
+    history: History<InvoiceRecord>,
+    /// The invoices without a final state.
+    open_count: usize,
+    /// Those of them whose cancellation waits for the lease or for the end of a reservation.
+    expired_indices: BTreeSet<u64>,
+}
+
+impl InvoiceRegistry {
+    pub fn new(result_directory: &Arc<dyn Directory>) -> Self {
+        Self { history: History::new(result_directory), open_count: 0, expired_indices: BTreeSet::new() }
+    }
+
+    pub fn history(&self) -> &History<InvoiceRecord> {
+        &self.history
+    }
+
+    pub fn history_mut(&mut self) -> &mut History<InvoiceRecord> {
+        &mut self.history
+    }
+
+    pub fn find_record(&self, payment_hash: &PaymentHash) -> Result<InvoiceRecord, CommandError> {
+        let record = self.history.find_by_hash(payment_hash);
+        record.ok_or_else(|| CommandError::NotFound(format!("no invoice has payment_hash {payment_hash}")))
+    }
+
+    /// Creates all invoices or none. The error has the index of the first refused request. `tick_ms` is `None` until
+    /// the ledger has answered.
+    pub fn create_invoices(
+        &mut self,
+        context: &mut Context,
+        requests: Vec<InvoiceRequest>,
+        tick_ms: Option<u64>,
+    ) -> Result<Vec<InvoiceView>, (usize, CommandError)> {
+        for (index, request) in requests.iter().enumerate() {
+            validate_request(request, tick_ms).map_err(|message| (index, CommandError::InvalidArgument(message)))?;
+            if let Some(hash) = request.payment_hash
+                && (self.history.find_by_hash(&hash).is_some()
+                    || requests[..index].iter().any(|earlier| earlier.payment_hash == Some(hash)))
+            {
+                return Err((index, CommandError::Conflict(format!("an invoice with payment_hash {hash} exists"))));
+            }
+            if let Some((hash, damage)) = request.payment_hash.zip(self.history.list_damage().next())
+                && self
+                    .history
+                    .get_archive(ResultClass::Paid)
+                    .list_gaps()
+                    .any(|gap| gap.expires_at_ms > context.clock.wall_time().0)
+            {
+                return Err((
+                    index,
+                    CommandError::Conflict(format!("an invoice with payment_hash {hash} may exist: {damage}")),
+                ));
+            }
+        }
+        let limit = context.config.history_limit;
+        if (self.open_count - self.expired_indices.len()) / 2 > limit {
+            let message = format!("open invoices exceed twice the history_limit of {limit}");
+            return Err((0, CommandError::Unavailable(message)));
+        }
+        Ok(requests.into_iter().map(|request| self.insert_invoice(context, request)).collect())
+    }
+
+    /// Returns the invoice that `htlc` pays in full.
+    pub fn match_htlc(
+        &self,
+        htlc: &Htlc,
+        payment_hash: &PaymentHash,
+        payment_secret: PaymentSecret,
+    ) -> Option<InvoiceRecord> {
+        self.history.find_by_hash(payment_hash).filter(|record| {
+            record.invoice.payment_secret == payment_secret && htlc.amount >= record.invoice.amount_msat
+        })
+    }
+
+    /// Grants `reservation` for the invoice `record`, unless an HTLC of another payer can still become owed.
+    pub fn reserve_invoice(
+        &mut self,
+        context: &Context,
+        record: &InvoiceRecord,
+        htlc: &Htlc,
+        mut reservation: Reservation,
+    ) -> Result<(), FailureCode> {
+        check_payable(context, record, htlc)?;
+        // No honest sender needs more. The bound keeps others from blocking a cancellation for good.
+        reservation.expiry = reservation.expiry.min(htlc.lock.expiry.saturating_add(2 * MAX_EXPIRY_TICKS));
+        if let LockTerms::Reserved { reservation: previous, .. } = record.lock_terms {
+            if previous.payer_id != reservation.payer_id && context.ticks.confirmed_tick < previous.expiry {
+                return Err(FailureCode::InvoicePaymentPending);
+            }
+            reservation.expiry = reservation.expiry.max(previous.expiry);
+        }
+        self.history.get_mut(record.index).expect("an open invoice is in memory").lock_terms = LockTerms::Reserved {
+            requested_kind: record.lock_terms.get_requested_kind(),
+            reservation,
+            state: ReservationState::Unused,
+        };
+        Ok(())
+    }
+
+    /// Cancels the open invoice `index`. If a plain lock can still arrive, that HTLC or the reservation must end first.
+    pub fn cancel_open_invoice(&mut self, context: &mut Context, index: u64) {
+        let record = self.history.get(index).expect("an open invoice is in memory");
+        if self.may_receive_plain_lock(context, record) {
+            let reservation = match record.lock_terms {
+                LockTerms::Reserved { reservation, .. } => reservation,
+                _ => Reservation { payer_id: PayerId([0; _]), expiry: Tick(0) },
+            };
+            let requested_kind = record.lock_terms.get_requested_kind();
+            self.history.get_mut(index).expect("an open invoice is in memory").lock_terms =
+                LockTerms::Reserved { requested_kind, reservation, state: ReservationState::Cancelled };
+            self.expire_invoice(context, index);
+        } else {
+            self.set_state(context, index, InvoiceState::Cancelled);
+        }
+    }
+
+    /// Starts the hold of the invoice `record` for the matching HTLC `key`. The caller rejects the hold of a cancelled
+    /// reservation, whose invoice then ends with the HTLC.
+    pub fn accept_htlc(
+        &mut self,
+        context: &mut Context,
+        record: &InvoiceRecord,
+        key: HtlcKey,
+        htlc: &Htlc,
+    ) -> Result<(), FailureCode> {
+        let is_awaited = record.is_reservation_cancelled()
+            && record.state == InvoiceState::Open
+            && htlc.lock.hash.kind() == LockKind::Plain;
+        if is_awaited { check_htlc_expiry(context, htlc) } else { check_payable(context, record, htlc) }?;
+        let (now, index) = (context.clock.wall_time(), record.index);
+        let record = self.history.get_mut(index).expect("an open invoice is in memory");
+        record.accepted_at = Some(now);
+        if let LockTerms::Reserved { state: state @ ReservationState::Unused, .. } = &mut record.lock_terms {
+            *state = ReservationState::Used;
+        }
+        let hold_ticks = htlc.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(MIN_EXPIRY_TICKS);
+        record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(hold_ticks))));
+        context.schedule_after(Task::Invoice { index }, record.invoice.hold_ms);
+        self.set_state(context, index, InvoiceState::Accepted(key));
+        Ok(())
+    }
+
+    /// Records a payment of the invoice `index`. Returns false if the invoice cannot take it.
+    pub fn settle_invoice(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64) -> bool {
+        self.history.load_entry(index);
+        let is_payable = self.history.get(index).is_some_and(|record| match record.state {
+            InvoiceState::Settled => false,
+            // Only a rollback of the disk can have hidden the fulfill. An own preimage proves one, but others can know
+            // that of a given hash.
+            InvoiceState::Cancelled => {
+                index < self.history.first_new_index()
+                    && (record.preimage.is_some()
+                        || record.is_provisional
+                        || index < lost_period.first_new_invoice_index)
+            }
+            _ => true,
+        });
+        if is_payable {
+            self.set_state(context, index, InvoiceState::Settled);
+        }
+        is_payable
+    }
+
+    /// Cancels the open invoice `index` once it has expired and this process has the lease, without which another copy
+    /// of the node may have been paid.
+    pub fn expire_invoice(&mut self, context: &mut Context, index: u64) {
+        let record = self.history.get(index).expect("an open invoice is in memory");
+        if !record.is_cancellation_due(context.clock.wall_time()) {
+            schedule_expiry(context, record);
+        } else if self.may_receive_plain_lock(context, record) {
+            self.expired_indices.insert(index);
+        } else if context.has_lease() {
+            self.set_state(context, index, InvoiceState::Cancelled);
+        } else {
+            self.expired_indices.insert(index);
+            context.waits.wake(Task::Heartbeat);
+        }
+    }
+
+    /// Returns whether the invoice `record` has an unused reservation, or is made from a hash and a rollback can hide one.
+    fn may_receive_plain_lock(&self, context: &Context, record: &InvoiceRecord) -> bool {
+        record.awaits_plain_lock(context.ticks.confirmed_tick)
+            || (context.may_lack_reservations
+                && record.preimage.is_none()
+                && record.index < self.history.first_new_index())
+    }
+
+    /// Call it when a heartbeat has renewed the lease.
+    pub fn cancel_expired_invoices(&mut self, context: &mut Context) {
+        std::mem::take(&mut self.expired_indices).into_iter().for_each(|index| self.expire_invoice(context, index));
+    }
+
+    pub fn is_accepted_for(&self, index: u64, key: HtlcKey) -> bool {
+        self.history.get(index).is_some_and(|record| record.state == InvoiceState::Accepted(key))
+    }
+
+    /// Records the detachment of the HTLC `key`, if the invoice `index` has accepted it.
+    pub fn record_detachment(&mut self, context: &Context, index: u64, key: HtlcKey) {
+        if self.is_accepted_for(index, key) {
+            self.history.get_mut(index).expect("an accepted invoice is in memory").resolved_at =
+                Some(context.clock.wall_time());
+        }
+    }
+
+    /// Records that a registration has settled the invoice `index`, which a release of a lost period would void.
+    pub fn mark_provisional(&mut self, index: u64) {
+        self.history.load_entry(index);
+        self.history.get_mut(index).into_iter().for_each(|record| record.is_provisional = true);
+    }
+
+    pub fn is_provisionally_cancelled(&self, index: u64) -> bool {
+        self.history.get(index).is_some_and(|record| record.is_provisional && record.state == InvoiceState::Cancelled)
+    }
+
+    /// Clears every `is_provisional`, and returns the indices that had it.
+    pub fn confirm_results(&mut self) -> Vec<u64> {
+        self.history.update_matching(|record| record.is_provisional, |record| record.is_provisional = false)
+    }
+
+    /// Disables the invoices that were open at the start, which a lost period may have settled or cancelled.
+    pub fn mark_stored_invoices_unknown(&mut self, context: &mut Context) {
+        let mut indices = self.confirm_results();
+        let stored = self.history.list_live().take_while(|record| record.index < self.history.first_new_index());
+        indices.extend(stored.filter(|record| record.state == InvoiceState::Open).map(|record| record.index));
+        indices.into_iter().for_each(|index| self.set_state(context, index, InvoiceState::OutcomeUnknown));
+    }
+
+    /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `amount`.
+    pub fn mark_paid_invoice_unknown(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
+        let record = self.history.find_by_hash(&preimage.compute_hash());
+        if let Some(ref record @ InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) =
+            record
+            && amount >= record.invoice.amount_msat
+        {
+            self.set_state(context, index, InvoiceState::OutcomeUnknown);
+        }
+    }
+
+    pub fn set_state(&mut self, context: &mut Context, index: u64, state: InvoiceState) {
+        let may_be_paid = !context.is_disk_verified && index < self.history.first_new_index();
+        self.history.load_entry(index);
+        let Some(record) = self.history.get_mut(index) else { return };
+        record.is_provisional = may_be_paid && state == InvoiceState::Cancelled;
+        let is_final = state.is_final();
+        self.expired_indices.remove(&index);
+        self.open_count = self.open_count + usize::from(record.state.is_final()) - usize::from(is_final);
+        let is_status_unchanged = record.is_reservation_cancelled() && !is_final;
+        (record.state, record.resolved_at) = (state, is_final.then(|| context.clock.wall_time()));
+        if state == InvoiceState::Open {
+            (record.accepted_at, record.deadline) = (None, None);
+            schedule_expiry(context, record);
+        }
+        if is_status_unchanged {
+            return;
+        }
+        let update = Output::InvoiceUpdated(Box::new(record.to_view()));
+        // An application that decides the hold waits for this event.
+        if record.hold_action == HoldAction::Wait {
+            context.outbox.push_durable(update);
+        } else {
+            context.outbox.push_notification(update);
+        }
+        if is_final {
+            context.waits.cancel(Task::Invoice { index });
+        }
+    }
+
+    pub fn restore_invoice(&mut self, record: InvoiceRecord) {
+        self.history.insert(record);
+    }
+
+    pub fn drain_changes(&mut self) -> impl Iterator<Item = &InvoiceRecord> {
+        self.history.drain_changes()
+    }
+
+    /// Continues the holds and the expiries after a start. The downtime counts towards them.
+    pub fn resume_holds(&mut self, context: &mut Context) {
+        self.history.finish_recovery();
+        for record in self.history.list_live().filter(|record| !record.state.is_final()) {
+            self.open_count += 1;
+            if let (InvoiceState::Accepted(_), Some(accepted_at)) = (record.state, record.accepted_at) {
+                let remaining_ms =
+                    record.invoice.hold_ms.saturating_sub(context.clock.wall_time().ms_since(accepted_at));
+                context.schedule_after(Task::Invoice { index: record.index }, remaining_ms);
+            } else if record.state == InvoiceState::Open {
+                schedule_expiry(context, record);
+            }
+        }
+    }
+
+    fn insert_invoice(&mut self, context: &mut Context, request: InvoiceRequest) -> InvoiceView {
+        let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash } = request;
+        let own_preimage = Preimage(context.rng.random());
+        let (payment_hash, preimage, lock_kind, default_action) = match payment_hash {
+            Some(payment_hash) => (payment_hash, None, LockKind::Plain, HoldAction::Wait),
+            None => (own_preimage.compute_hash(), Some(own_preimage), LockKind::Attempt, HoldAction::Settle),
+        };
+        let (hold, now) = (hold.unwrap_or(Hold { duration_ms: 0, action: default_action }), context.clock.wall_time());
+        let record = InvoiceRecord {
+            index: self.history.next_index(),
+            invoice: Invoice {
+                receiver: context.node_id,
+                payment_hash,
+                payment_secret: context.keyring.derive_payment_secret(&payment_hash),
+                amount_msat,
+                created_at_ms: now,
+                expires_at_ms: now.add_ms(expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
+                hold_ms: hold.duration_ms,
+                description,
+                lock_kind,
+            },
+            lock_terms: lock_kind.into(),
+            preimage,
+            hold_action: hold.action,
+            state: InvoiceState::Open,
+            is_provisional: false,
+            accepted_at: None,
+            resolved_at: None,
+            deadline: None,
+        };
+        let view = record.to_view();
+        schedule_expiry(context, &record);
+        self.open_count += 1;
+        self.history.insert(record);
+        view
+    }
+}
+
+fn check_payable(context: &Context, record: &InvoiceRecord, htlc: &Htlc) -> Result<(), FailureCode> {
+    match record.state {
+        InvoiceState::Open if !record.is_cancellation_due(context.clock.wall_time()) => {
+            check_htlc_expiry(context, htlc)
+        }
+        InvoiceState::Open | InvoiceState::Cancelled => Err(FailureCode::PaymentRejected),
+        InvoiceState::Accepted(_) => Err(FailureCode::InvoicePaymentPending),
+        InvoiceState::Settled => Err(FailureCode::InvoiceAlreadyPaid),
+        InvoiceState::OutcomeUnknown => Err(FailureCode::InvoiceOutcomeUnknown),
+    }
+}
+
+fn check_htlc_expiry(context: &Context, htlc: &Htlc) -> Result<(), FailureCode> {
+    let remaining_ticks = htlc.lock.expiry.ticks_since(context.tick());
+    if remaining_ticks >= MIN_EXPIRY_TICKS { Ok(()) } else { Err(FailureCode::ExpiryOutOfRange) }
+}
+
+/// A forward step of the wall clock does not shorten the wait, and prolongs it by at most the invoice's lifetime.
+fn schedule_expiry(context: &mut Context, record: &InvoiceRecord) {
+    let Invoice { created_at_ms, expires_at_ms, .. } = record.invoice;
+    let start = context.clock.retention_time().max(created_at_ms).min(context.clock.wall_time());
+    let delay_ms = if record.is_reservation_cancelled() { 0 } else { expires_at_ms.ms_since(start) };
+    context.schedule_after(Task::Invoice { index: record.index }, delay_ms.min(MAX_EXPIRY_DELAY_MS));
+}
+
+fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<(), String> {
+    let InvoiceRequest { amount_msat, ref description, hold, payment_hash, .. } = *request;
+    if !(Msat(1)..=MAX_AMOUNT).contains(&amount_msat) {
+        return Err(format!("amount_msat {amount_msat} is outside 1 to {MAX_AMOUNT}"));
+    }
+    if description.len() > MAX_DESCRIPTION_BYTES {
+        return Err(InvoiceError::DescriptionTooLong(description.len()).to_string());
+    }
+    if let Some((Hold { duration_ms, .. }, tick_ms)) = hold.zip(tick_ms)
+        && let limit_ms = MAX_HOLD_TICKS.saturating_mul(tick_ms)
+        && duration_ms > limit_ms
+    {
+        return Err(format!(
+            "hold.duration_ms {duration_ms} exceeds {limit_ms}, the longest hold that an HTLC's expiry can cover"
+        ));
+    }
+    match payment_hash {
+        Some(_) if hold.is_some_and(|hold| hold.action == HoldAction::Settle) => {
+            Err("hold.action settle needs the preimage; omit payment_hash".into())
+        }
+        Some(payment_hash) => LockHash::validate_plain(payment_hash),
+        None => Ok(()),
+    }
+}

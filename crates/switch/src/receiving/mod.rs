@@ -1,0 +1,11 @@
+//! The node's invoices and the HTLCs that pay them. It owns the [`InvoiceRegistry`].
+
+mod cancellations;
+mod commands;
+mod invoices;
+mod last_hop;
+mod outcomes;
+
+pub(crate) use invoices::*;
+pub(crate) use last_hop::is_intact;
+pub(crate) use outcomes::{handle_htlc_removal, handle_htlc_settle};

@@ -1,0 +1,33 @@
+//! What the end of an incoming HTLC means for the invoice that it pays.
+
+use sablewire_admission::Receipt;
+use sablewire_proto::{Msat, Scid};
+
+use super::InvoiceState;
+use crate::{
+    Switch,
+    forwarding::{HtlcKey, IncomingHtlc},
+    policy::AdmissionEvent,
+};
+
+/// Books `amount`, paid on the channel `scid`, for the invoice `index`. Returns false if that was settled already.
+pub(crate) fn handle_htlc_settle(switch: &mut Switch, index: u64, scid: Scid, amount: Msat) -> bool {
+    let Switch { context, state, .. } = switch;
+    let is_new = state.invoices.settle_invoice(context, state.recovery.lost_period(), index);
+    if is_new {
+        state.accounting.book_receipt(amount);
+        let (now_ms, tick_ms) = (context.now().0, context.ticks.tick_ms);
+        let receipt = Receipt { now_ms, tick_ms, channel_id: scid.0, amount_msat: amount.0 };
+        state.admission_control.log_event(AdmissionEvent::PaymentReceived(receipt));
+    }
+    is_new
+}
+
+/// Reopens or cancels the invoice `index` if it had accepted the unpaid HTLC `key`, whose last record is `incoming`.
+pub(crate) fn handle_htlc_removal(switch: &mut Switch, index: u64, key: HtlcKey, incoming: &IncomingHtlc) {
+    if switch.state.invoices.is_accepted_for(index, key) {
+        // A receiver that has revealed its preimage still wants to be paid.
+        let state = if incoming.opening().is_some() { InvoiceState::Open } else { InvoiceState::Cancelled };
+        switch.state.invoices.set_state(&mut switch.context, index, state);
+    }
+}

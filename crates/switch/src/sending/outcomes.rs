@@ -1,0 +1,70 @@
+//! What the end of an attempt's HTLC means for its payment.
+
+use sablewire_proto::{
+    Tick,
+    lock::{LockKind, Opening},
+    onion::FailurePacket,
+    proof::HashLock,
+};
+
+use crate::{
+    Switch,
+    forwarding::{HtlcKey, HtlcRef, OutgoingHtlc, RegistryProgress},
+    runtime::Task,
+};
+
+/// Handles the payee's `opening` for the HTLC `key` of the payment `index`.
+pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcKey, expiry: Tick, opening: Opening) {
+    if switch.register_swap(index, key, expiry, opening) {
+        switch.advance_outgoing(key)
+    } else if index >= switch.state.recovery.lost_period().first_new_payment_index {
+        switch.settle_outgoing(key, opening)
+    } else {
+        switch.claim_restored_htlc(key, opening)
+    }
+}
+
+/// Handles the payee's release of the HTLC `key` of the payment `index` with `packet`, or its expiry if that is `None`.
+pub(crate) fn handle_attempt_failure(
+    switch: &mut Switch,
+    index: u64,
+    key: HtlcKey,
+    lock: HashLock,
+    packet: Option<FailurePacket>,
+) {
+    let expiry_code = switch.classify_expiry(key);
+    let Switch { context, state, router, .. } = switch;
+    // The removal frees the balance for the payment's next HTLC, and so must precede it.
+    context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
+    let active = state.payments.get_active(index).filter(|active| active.lock_kind == LockKind::Plain);
+    let plain_hash = active.map(|active| active.invoice.payment_hash);
+    state.payments.fail_attempt(context, state.recovery.lost_period(), index, router, lock, packet.ok_or(expiry_code));
+    plain_hash.into_iter().for_each(|hash| switch.wake_incoming_leg(hash));
+}
+
+/// Handles the decision to pay the HTLC `key` of the payment `index`.
+pub(crate) fn handle_attempt_settle(switch: &mut Switch, index: u64, key: HtlcKey, lock: HashLock, opening: Opening) {
+    let payment_hash = switch.state.payments.history().get(index).map(|record| record.payment_hash);
+    switch.start_own_settle(key, index, opening);
+    switch.wake_orphans(lock.hash);
+    if let Some(payment_hash) = payment_hash {
+        switch.wake_swap_legs(payment_hash);
+        switch.fulfill_incoming_leg(payment_hash, opening.preimage);
+    }
+}
+
+impl Switch {
+    /// Returns whether the registration of an own payment's plain lock is likely to be that of another payment. The
+    /// sender then waits for its payee or the payout. A forwarder has a deadline and cannot.
+    pub(crate) fn may_share_registration(&self, key: HtlcKey, outgoing: &OutgoingHtlc) -> bool {
+        let RegistryProgress::Owed(registration) = outgoing.registry else { return false };
+        let link = self.state.links.get(key.scid);
+        // A lower bound, because ticks stop while the ledger is down.
+        let age_ms = self.context.ticks.to_ms(self.context.tick().ticks_since(registration.tick).saturating_sub(1));
+        let is_older_than_add = age_ms > self.context.now().ms_since(outgoing.added_at);
+        outgoing.htlc.lock.hash.kind() == LockKind::Plain
+            && outgoing.fulfilled_at.is_none()
+            && (link.is_frozen()
+                || (!self.has_stalled(outgoing) && (is_older_than_add || !link.is_add_acknowledged(key.id))))
+    }
+}

@@ -1,0 +1,233 @@
+//! One attempt of a payment: its lock and onion, and what its failure means.
+
+use rand::Rng;
+use sablewire_api::ForwardError;
+use sablewire_proto::{
+    AttemptSecret, LockHash, Msat, Scid, Tick,
+    invoice::Invoice,
+    lock::{LockKind, Reservation},
+    onion::{Failure, FailureCode, HopPayload, OnionPacket},
+    proof::HashLock,
+    wire::AddRouting,
+};
+use sablewire_routing::{AttemptOutcome, Limit, Router};
+
+use super::{
+    record::{ActivePayment, Attempt, ExpiryTerms},
+    route::{PricedRoute, RoutePlanner},
+};
+use crate::{channel::LinkTable, forwarding::Offer, runtime::Context};
+
+pub(super) const MAX_ATTEMPT_COUNT: u32 = 64;
+/// The delay before a payment tries a draining node again, if no other route exists.
+pub(super) const UNAVAILABLE_RETRY_DELAY_MS: u64 = 700;
+
+/// What follows a failed attempt, or a failed try to start one.
+pub(super) enum Step {
+    Attempt,
+    RefreshGraph,
+    /// The only route is about to become usable.
+    Delay {
+        delay_ms: u64,
+    },
+    /// The only route has an unavailable node. No event ends this wait early.
+    RetryLater,
+    /// With this reason, unless the payment has a `last_failure`.
+    Fail(&'static str),
+    /// As `Fail`, because no route meets this limit.
+    FailAtLimit(&'static str, Limit),
+}
+
+impl ActivePayment {
+    /// Returns the route of a new attempt, whose fees are at most `fee_budget`.
+    pub(super) fn plan_route(
+        &mut self,
+        context: &mut Context,
+        links: &LinkTable,
+        router: &mut Router,
+        fee_budget: Msat,
+        can_delay: bool,
+    ) -> Result<PricedRoute, Step> {
+        if self.invoice.expires_at_ms <= context.clock.wall_time() {
+            return Err(Step::Fail("invoice_expired"));
+        }
+        // A receiver that loses its disk would take the earlier of its two HTLCs for the leg of a swap.
+        let visit_count = self.terms.route.iter().flatten().filter(|node| **node == self.invoice.receiver).count();
+        if self.lock_kind == LockKind::Plain && visit_count > 1 {
+            return Err(Step::Fail("no_route"));
+        }
+        let attempt_secret = AttemptSecret(context.rng.random());
+        let now = context.now();
+        let mut find_route = |includes_connecting_links| {
+            RoutePlanner { context, links, payment: self, attempt_secret, includes_connecting_links }
+                .plan_route(router, fee_budget)
+        };
+        let mut route = find_route(false);
+        if can_delay {
+            if route.is_err() && links.iter().any(|link| link.find_connect_deadline(now).is_some()) {
+                route = find_route(true);
+            }
+            let first_link = route.as_ref().ok().and_then(|route| links.find(route.hops[0].scid));
+            if let Some(deadline) = first_link.and_then(|link| link.find_connect_deadline(now)) {
+                return Err(Step::Delay { delay_ms: deadline.ms_since(now) });
+            }
+            if route.is_err()
+                && self.last_failure.as_deref() == Some(FailureCode::NodeUnavailable.as_str())
+                && self.excluded_channels.pop().is_some()
+            {
+                return Err(Step::RetryLater);
+            }
+        }
+        if route.is_err()
+            && let Some((incoming_scid, outgoing_scid)) = self.refused_pairs.pop()
+        {
+            self.excluded_channels.retain(|scid| *scid != outgoing_scid);
+            self.excluded_channels.push(incoming_scid);
+            return Err(Step::Attempt);
+        }
+        route.map_err(|limit| match limit {
+            _ if !self.has_refreshed_graph && self.last_failure.is_none() => Step::RefreshGraph,
+            Limit::Fee => Step::FailAtLimit("fee_limit_exceeded", limit),
+            Limit::Expiry if !matches!(self.terms.expiry, ExpiryTerms::Default) => {
+                Step::FailAtLimit(FailureCode::ExpiryOutOfRange.as_str(), limit)
+            }
+            _ => Step::FailAtLimit("no_route", limit),
+        })
+    }
+
+    /// Returns the first hop of an attempt on `route`, or of the request for its `reservation`.
+    pub(super) fn build_attempt(
+        &mut self,
+        context: &mut Context,
+        route: PricedRoute,
+        reservation: Option<Reservation>,
+    ) -> Result<(Offer, Attempt), Step> {
+        let PricedRoute { hops, mut payloads, amount, expiry, upfront_fee, attempt_secret } = route;
+        let Invoice { payment_hash, payment_secret, .. } = self.invoice;
+        if let Some(reservation) = reservation {
+            payloads[hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
+        }
+        let hash = match reservation {
+            Some(_) => LockHash::derive_for_reservation(payment_hash, attempt_secret),
+            None => LockHash::new(payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret)),
+        };
+        let (onion, secrets) = OnionPacket::build(&*context.keyring, &context.rng.random(), &hash, &payloads)
+            .map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
+        let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
+        let offer = Offer { scid: hops[0].scid, amount, lock: HashLock { hash, expiry }, upfront_fee, routing };
+        let final_expiry = Some(Tick(expiry.0 - (hops[0].htlc.expiry_ticks - hops[hops.len() - 1].htlc.expiry_ticks)));
+        let hops = hops.iter().map(|hop| (hop.scid, hop.payee)).collect();
+        Ok((
+            offer,
+            Attempt { hops, secrets, success_fee: amount - self.invoice.amount_msat, final_expiry, preimage: None },
+        ))
+    }
+
+    /// Handles this node's own refusal to use the channel `scid`.
+    pub(super) fn interpret_refusal(&mut self, scid: Scid, error: &ForwardError) -> Step {
+        let reason = error.failure_code().as_str();
+        match error {
+            ForwardError::Overloaded
+            | ForwardError::Draining
+            | ForwardError::LedgerUnreachable
+            | ForwardError::ExpiryOutOfRange { .. } => Step::Fail(reason),
+            _ => self.exclude_channel(scid, reason),
+        }
+    }
+
+    pub(super) fn interpret_failure(
+        &mut self,
+        context: &Context,
+        router: &mut Router,
+        attempt: &Attempt,
+        failure: Failure,
+    ) -> Step {
+        use FailureCode::*;
+        let reason = failure.code.map_or("unreadable_failure", FailureCode::as_str);
+        self.last_failure = Some(reason.into());
+        let now = sablewire_proto::Timestamp(context.now().0);
+        let hop_count = failure.hop_index + 1;
+        let outcome = match failure.code {
+            Some(InsufficientBalance) => AttemptOutcome::InsufficientBalance { hop_index: hop_count },
+            // Any node up to `hop_index` may have damaged an unreadable failure.
+            None => AttemptOutcome::Failed { hop_count: 0 },
+            Some(_) => AttemptOutcome::Failed { hop_count },
+        };
+        router.record_attempt(now, &attempt.hops, self.invoice.amount_msat, outcome);
+        let (incoming_scid, reporter) = attempt.hops[failure.hop_index];
+        match (failure.code, attempt.hops.get(failure.hop_index + 1)) {
+            (Some(code @ (Expired | ExpiredUnacknowledged)), _) => {
+                self.interpret_expiry(context, router, attempt, hop_count, code)
+            }
+            // The HTLC has reached the receiver nearly expired, and a new attempt has a later expiry.
+            (Some(ExpiryOutOfRange), None) if self.terms.expiry.get_final_expiry().is_none() => Step::Attempt,
+            (Some(ExpiryOutOfRange), None) => Step::Fail(reason),
+            // A retry after an overload would add to it.
+            (Some(NodeOverloaded), _)
+            | (Some(PaymentRejected | InvoiceAlreadyPaid | InvoiceOutcomeUnknown | InvoicePaymentPending), None) => {
+                Step::Fail(reason)
+            }
+            (Some(FeeInsufficient | ExpiryOutOfRange), Some(_)) if !self.has_refreshed_graph => Step::RefreshGraph,
+            (None | Some(NodeUnavailable), _) | (_, None) => {
+                router.penalize_node(now, &reporter);
+                self.exclude_channel(incoming_scid, reason)
+            }
+            (Some(IncomingChannelCongested | IncomingChannelClosing), _) => {
+                let payer = attempt.hops[..failure.hop_index].last().map_or(context.node_id, |(_, node_id)| *node_id);
+                router.penalize_pair(now, &payer, &reporter);
+                self.exclude_channel(incoming_scid, reason)
+            }
+            (Some(code), Some((outgoing_scid, payee))) => {
+                if code != InsufficientBalance {
+                    router.penalize_pair(now, &reporter, payee);
+                }
+                if code == PairCongested {
+                    self.refused_pairs.push((incoming_scid, *outgoing_scid));
+                }
+                if code == PeerUnavailable {
+                    router.penalize_node(now, payee);
+                }
+                match self.exclude_channel(*outgoing_scid, reason) {
+                    // Another channel may have replaced it.
+                    Step::Attempt if code == UnknownChannel && !self.has_refreshed_graph => Step::RefreshGraph,
+                    step => step,
+                }
+            }
+        }
+    }
+
+    /// Handles an HTLC that the payee of hop `hop_index` left to expire. A forwarder that does so can be avoided, and so
+    /// can a last channel that has not delivered the add.
+    pub(super) fn interpret_expiry(
+        &mut self,
+        context: &Context,
+        router: &mut Router,
+        attempt: &Attempt,
+        hop_index: usize,
+        code: FailureCode,
+    ) -> Step {
+        let reason = code.as_str();
+        (self.last_failure, self.has_expired_attempt) = (Some(reason.into()), true);
+        let scid = match attempt.hops.get(hop_index..) {
+            Some([(scid, payee), _, ..]) => {
+                router.penalize_node(sablewire_proto::Timestamp(context.now().0), payee);
+                *scid
+            }
+            Some([(scid, _)]) if code == FailureCode::ExpiredUnacknowledged => *scid,
+            _ => return Step::Fail(reason),
+        };
+        // A given `expiry_tick` has passed.
+        if self.terms.expiry.get_final_expiry().is_some() {
+            Step::Fail(reason)
+        } else {
+            self.exclude_channel(scid, reason)
+        }
+    }
+
+    pub(super) fn exclude_channel(&mut self, scid: Scid, reason: &'static str) -> Step {
+        self.last_failure = Some(reason.into());
+        self.excluded_channels.push(scid);
+        let is_exhausted = self.terms.route.is_some() || self.excluded_channels.len() > MAX_ATTEMPT_COUNT as usize;
+        if is_exhausted { Step::Fail(reason) } else { Step::Attempt }
+    }
+}

@@ -1,0 +1,606 @@
+//! The node's own payments: idempotency, attempts and results.
+
+mod attempt;
+mod record;
+mod reservation;
+mod route;
+mod send_window;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+    sync::Arc,
+};
+
+use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
+use sablewire_archive::Directory;
+use sablewire_proto::{
+    LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
+    invoice::Invoice,
+    lock::LockKind,
+    onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
+    proof::HashLock,
+    wire::RouteQueue,
+};
+use sablewire_routing::{AttemptOutcome, Router};
+
+use self::{
+    attempt::{MAX_ATTEMPT_COUNT, Step, UNAVAILABLE_RETRY_DELAY_MS},
+    send_window::SendWindow,
+};
+use crate::{
+    accounting::{History, Key, ResultClass},
+    channel::LinkTable,
+    forwarding::Offer,
+    policy::is_expiry_undecided,
+    recovery::LostPeriod,
+    runtime::{Context, Deadline, NodeTime, Output, Task},
+};
+
+pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
+pub(crate) use reservation::compute_reservation_expiry;
+
+/// How long a payment waits for the ledger's graph changes.
+const GRAPH_TIMEOUT_MS: u64 = 1000;
+/// The longest that a payment waits for its node to sync, for a channel to connect or for a node to restart.
+const MAX_DELAY_MS: u64 = 10_000;
+/// Exceeds the interval at which other nodes redial the ledger.
+const RECONNECTION_DELAY_MS: u64 = 500;
+/// The most that a receiver's clock is assumed to be ahead of this node's.
+pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 3_600_000;
+
+/// The expiry time and the hash of a paid invoice.
+pub(crate) type PaidInvoice = (Timestamp, PaymentHash);
+
+pub(crate) struct OutboundPayments {
+    history: History<PaymentRecord>,
+    /// Unexpired, paid invoices whose payments a release without archives has dropped.
+    paid_invoices: BTreeSet<PaidInvoice>,
+    active_count: usize,
+    /// Payments that wait for a newer graph.
+    waiting_indices: Vec<u64>,
+    /// Until when each payment that has been delayed may be delayed again before its next attempt.
+    delay_deadlines: BTreeMap<u64, NodeTime>,
+    /// What remained of `MAX_DELAY_MS` at the last attempt of each payment that has been delayed.
+    remaining_delays_ms: BTreeMap<u64, u64>,
+    /// Payments whose expiry is valid only if the unreachable ledger has stopped.
+    undecided_indices: BTreeSet<u64>,
+    /// The earliest time of the next attempt, by payment index.
+    retry_times: BTreeMap<u64, NodeTime>,
+    /// The failures that wait for the lease, by payment index.
+    withheld_failures: BTreeMap<u64, Step>,
+    window: SendWindow,
+}
+
+impl OutboundPayments {
+    pub fn new(result_directory: &Arc<dyn Directory>) -> Self {
+        let (paid_invoices, active_count, waiting_indices, delay_deadlines, withheld_failures, window) =
+            Default::default();
+        Self {
+            history: History::new(result_directory),
+            paid_invoices,
+            active_count,
+            waiting_indices,
+            delay_deadlines,
+            remaining_delays_ms: BTreeMap::new(),
+            undecided_indices: BTreeSet::new(),
+            retry_times: BTreeMap::new(),
+            withheld_failures,
+            window,
+        }
+    }
+
+    pub fn history_mut(&mut self) -> &mut History<PaymentRecord> {
+        &mut self.history
+    }
+
+    pub fn history(&self) -> &History<PaymentRecord> {
+        &self.history
+    }
+
+    pub fn paid_invoices(&self) -> &BTreeSet<PaidInvoice> {
+        &self.paid_invoices
+    }
+
+    pub fn active_count(&self) -> usize {
+        self.active_count
+    }
+
+    pub fn find_by_key(&self, idempotency_key: &str) -> Option<PaymentRecord> {
+        self.history.find_newest(Key::Idempotency(idempotency_key), &ResultClass::ALL)
+    }
+
+    pub fn get_active(&self, index: u64) -> Option<&ActivePayment> {
+        self.history.get(index)?.active()
+    }
+
+    /// Gives the further attempts of the payment `index` a plain lock, and a first hop that expires by `max_expiry`.
+    pub fn restrict_swap_leg(&mut self, index: u64, max_expiry: Option<Tick>) {
+        if let Some(active) = self.get_active_mut(index) {
+            active.restrict_swap_leg(max_expiry);
+        }
+    }
+
+    /// Sets the preimage that the active payment `index` shows.
+    pub fn set_preimage(&mut self, index: u64, preimage: Option<Preimage>) {
+        if let Some(attempt) = self.get_attempt_mut(index) {
+            attempt.preimage = preimage;
+        }
+    }
+
+    pub fn get_attempt_mut(&mut self, index: u64) -> Option<&mut Attempt> {
+        self.get_active_mut(index)?.attempt.as_mut()
+    }
+
+    /// Returns whether the node has decided to pay `payment_hash`.
+    pub fn is_settled(&self, payment_hash: PaymentHash) -> bool {
+        let record = self.history.find_newest(Key::Hash(payment_hash), &[ResultClass::Paid]);
+        record.is_some_and(|record| record.to_view().preimage.is_some())
+    }
+
+    /// Returns the payment that an equal request has started.
+    pub fn find_earlier_payment(
+        &self,
+        invoice: &Invoice,
+        key: Option<&str>,
+        now: Timestamp,
+    ) -> Result<Option<PaymentRecord>, CommandError> {
+        let payment_hash = invoice.payment_hash;
+        let same_hash = self
+            .history
+            .find_newest(Key::Hash(payment_hash), &[ResultClass::Paid])
+            .filter(|record| !matches!(record.state, PaymentState::Failed { .. }));
+        let conflict = match (key.and_then(|key| self.find_by_key(key)), same_hash) {
+            (Some(record), _) if record.is_for_invoice(invoice) => return Ok(Some(record)),
+            (Some(record), _) => format!("idempotency_key {:?} belongs to another invoice", record.idempotency_key),
+            (None, Some(record)) if !record.is_for_invoice(invoice) => format!(
+                "another invoice with payment_hash {payment_hash} is paid or pending under idempotency_key {:?}",
+                record.idempotency_key
+            ),
+            (None, Some(record)) if key.is_none() => return Ok(Some(record)),
+            (None, Some(record)) => {
+                format!("the invoice is paid or pending under idempotency_key {:?}", record.idempotency_key)
+            }
+            (None, None) if self.paid_invoices.contains(&(invoice.expires_at_ms, payment_hash)) => {
+                format!("invoice {payment_hash} is already paid")
+            }
+            (None, None) if self.may_lack_result(invoice, key.is_some(), now) => {
+                let cause = self.history.list_damage().next().unwrap_or("results of its age are no longer retained");
+                format!("invoice {payment_hash} may have an earlier payment: {cause}")
+            }
+            (None, None) => return Ok(None),
+        };
+        Err(CommandError::Conflict(conflict))
+    }
+
+    pub fn create_payment(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        invoice: Invoice,
+        mut options: PaymentOptions,
+    ) -> PaymentView {
+        let (index, payment_hash) = (self.history.next_index(), invoice.payment_hash);
+        let idempotency_key = options.idempotency_key.take().unwrap_or_else(|| {
+            let mut keys =
+                (index..).map(|number| format!("{}{number}", record::format_generated_key_prefix(payment_hash)));
+            keys.find(|key| self.find_by_key(key).is_none()).expect("the keys in use are finite")
+        });
+        let active = ActivePayment::new(invoice, options);
+        let record = PaymentRecord {
+            index,
+            idempotency_key,
+            payment_hash,
+            receiver: Some(active.invoice.receiver),
+            amount: active.invoice.amount_msat,
+            invoice_expiry: active.invoice.expires_at_ms,
+            state: PaymentState::Active(Box::new(active)),
+            is_provisional: false,
+            attempt_count: 0,
+            hop_count: 0,
+            upfront_fee: Msat::ZERO,
+            created_at: context.clock.wall_time(),
+            resolved_at: None,
+        };
+        let view = record.to_view();
+        self.history.insert(record);
+        self.active_count += 1;
+        self.take_step(context, lost_period, index, Step::Attempt);
+        view
+    }
+
+    /// Returns the next attempt of the payment `index`. Pass it to `start_attempt` if its first hop is admitted, and call
+    /// `refuse_attempt` otherwise.
+    pub fn plan_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        links: &LinkTable,
+        router: &mut Router,
+    ) -> Option<(Offer, Attempt)> {
+        let &PaymentRecord { upfront_fee, attempt_count, .. } =
+            self.history.get(index).filter(|_| !self.withheld_failures.contains_key(&index))?;
+        if let Some(&retry_time) = self.retry_times.get(&index).filter(|time| context.now() < **time) {
+            context.waits.schedule(Task::Payment { index }, Deadline::Time(retry_time));
+            return None;
+        }
+        let can_delay = self.can_delay_payment(context.now(), index);
+        let active = self.get_active_mut(index).filter(|active| active.attempt.is_none())?;
+        context.waits.cancel(Task::Payment { index });
+        let (is_windowed, is_endorsed) = (attempt_count == 0 && active.is_windowed(), active.terms.is_endorsed);
+        let has_used_attempts = active.has_used_attempts(attempt_count);
+        // The lost period may have reported a restored payment as failed.
+        let result = if index < lost_period.first_new_payment_index {
+            Err(Step::Fail(sablewire_api::OUTCOME_UNKNOWN))
+        } else if has_used_attempts && active.reservation_expiry.is_none() {
+            // The node stopped while the failure waited for the lease.
+            Err(Step::Fail("no_route"))
+        } else {
+            active.plan_route(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee), can_delay)
+        };
+        let result = result.and_then(|route| {
+            let hops = route
+                .hops
+                .iter()
+                .scan(context.node_id, |payer, hop| Some([std::mem::replace(payer, hop.payee), hop.payee]));
+            if is_windowed && let Err(hop_index) = self.window.admit_payment(context.now(), index, is_endorsed, hops) {
+                let reason = FailureCode::NodeOverloaded.as_str();
+                let Some(hop_index) = hop_index else { return Err(Step::Fail(reason)) };
+                let active = self.get_active_mut(index).expect("the route was just planned");
+                return Err(active.exclude_channel(route.hops[hop_index].scid, reason));
+            }
+            let active = self.get_active_mut(index).expect("the route was just planned");
+            match active.find_missing_reservation(context, lost_period, route.expiry) {
+                // The grant was delayed for longer than its margin.
+                Some(_) if has_used_attempts && active.reservation_expiry < Some(route.expiry) => {
+                    Err(Step::Fail(FailureCode::Expired.as_str()))
+                }
+                // The peers have not verified the disk that holds the grant.
+                Some(_) if has_used_attempts && can_delay => Err(Step::RetryLater),
+                Some(_) if has_used_attempts => Err(Step::Fail(FailureCode::NodeUnavailable.as_str())),
+                // The router does not enforce the balance on a given route.
+                Some(_) if route.lacks_balance_for_reservation(context, links) => {
+                    Err(Step::Fail(FailureCode::InsufficientBalance.as_str()))
+                }
+                reservation => active.build_attempt(context, route, reservation),
+            }
+        });
+        result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
+    }
+
+    /// Records an admitted first hop. One with a plain lock continues the attempt that its reservation has started.
+    pub fn start_attempt(
+        &mut self,
+        now: NodeTime,
+        index: u64,
+        attempt: Attempt,
+        upfront_fee: Msat,
+        lock_kind: LockKind,
+    ) {
+        let record = self.history.get_mut(index).expect("an active payment is retained");
+        record.attempt_count += u32::from(lock_kind == LockKind::Attempt);
+        record.hop_count = attempt.hops.len() as u32;
+        record.upfront_fee += upfront_fee;
+        if let Some(deadline) = self.delay_deadlines.remove(&index) {
+            self.remaining_delays_ms.insert(index, deadline.ms_since(now));
+        }
+        let active = self.get_active_mut(index).expect("the attempt was just planned");
+        (active.attempt, active.reservation_expiry, active.is_reservation_restored) = (Some(attempt), None, false);
+    }
+
+    /// Handles this node's own refusal of a payment without an attempt. `scid` is the refused channel, if it matters.
+    pub fn refuse_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        scid: Scid,
+        error: &ForwardError,
+    ) {
+        if is_expiry_undecided(context, error) {
+            self.undecided_indices.insert(index);
+            self.window.finish_payment(index);
+        } else if let Some(active) = self.get_active_mut(index).filter(|active| active.attempt.is_none()) {
+            let step = active.interpret_refusal(scid, error);
+            self.take_step(context, lost_period, index, step);
+        }
+    }
+
+    /// Handles the release of the current first hop, which has `lock`, or its expiry if `packet` is a code. A retry
+    /// shares its WAL record with that failure.
+    pub fn fail_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        router: &mut Router,
+        lock: HashLock,
+        packet: Result<FailurePacket, FailureCode>,
+    ) {
+        let attempt_count = self.history.get(index).map_or(0, |record| record.attempt_count);
+        let Some(active) = self.get_active_mut(index) else { return };
+        let attempt = active.attempt.take().expect("a payment with an outgoing HTLC has an attempt");
+        let expiry_code = packet.as_ref().err().copied();
+        let failure =
+            packet.map_or(Failure { hop_index: 0, code: expiry_code }, |packet| packet.decrypt(&attempt.secrets));
+        if failure == (Failure { hop_index: attempt.hops.len() - 1, code: Some(FailureCode::InvoiceReserved) })
+            && (active.lock_kind, lock.hash.kind()) == (LockKind::Plain, LockKind::Attempt)
+        {
+            active.reservation_expiry = Some(compute_reservation_expiry(lock.expiry));
+            return self.take_step(context, lost_period, index, Step::Attempt);
+        }
+        // Only the peers' `max_invoice_time` tells an expired attempt from a payment of the lost period.
+        let may_be_expired_attempt = active.has_expired_attempt && context.is_disk_verified;
+        // The other payment may be this node's own, under a forgotten idempotency key.
+        let has_other_payment = failure.code == Some(FailureCode::InvoiceAlreadyPaid)
+            || (failure.code == Some(FailureCode::InvoicePaymentPending) && !may_be_expired_attempt);
+        if has_other_payment
+            && failure.hop_index + 1 == attempt.hops.len()
+            && may_predate_with_skew(&active.invoice, lost_period)
+        {
+            return self.resolve_payment(context, index, PaymentState::OutcomeUnknown);
+        }
+        let step = match expiry_code {
+            Some(code) => active.interpret_expiry(context, router, &attempt, 0, code),
+            None => active.interpret_failure(context, router, &attempt, failure),
+        };
+        let is_last = active.has_used_attempts(attempt_count);
+        self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
+    }
+
+    /// Returns the amount and the success fee to book, or `None` if the payment was resolved before.
+    pub fn settle_payment(
+        &mut self,
+        context: &mut Context,
+        index: u64,
+        router: &mut Router,
+        preimage: Preimage,
+        queue: Option<RouteQueue>,
+    ) -> Option<(Msat, Msat)> {
+        let record = self.history.get(index)?;
+        let attempt = record.active()?.attempt.as_ref().expect("a payment with an outgoing HTLC has an attempt");
+        if let Some(queue) = queue
+            && record.attempt_count == 1
+            && record.active()?.is_windowed()
+        {
+            let hop_index = usize::from(queue.hop_index).min(attempt.hops.len() - 1);
+            let payer = attempt.hops[..hop_index].last().map_or(context.node_id, |(_, node_id)| *node_id);
+            let (_, payee) = attempt.hops[hop_index];
+            // In a general overload, a longer route would only add to it.
+            if self.window.record_queue_delay(context.now(), queue.delay_ms, [payer, payee])
+                && !self.window.has_widespread_queues()
+            {
+                router.penalize_pair(Timestamp(context.now().0), &payer, &payee);
+            }
+        }
+        let (amount, success_fee) = (record.amount, attempt.success_fee);
+        router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);
+        self.resolve_payment(context, index, PaymentState::Settled { preimage, success_fee });
+        Some((amount, success_fee))
+    }
+
+    /// Fails the active payment `index`, which must have no attempt, with `code`.
+    pub fn fail_payment(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64, code: FailureCode) {
+        self.take_step(context, lost_period, index, Step::Fail(code.as_str()));
+    }
+
+    /// Gives an active payment its final `state`.
+    pub fn resolve_payment(&mut self, context: &mut Context, index: u64, state: PaymentState) {
+        self.withheld_failures.remove(&index);
+        let Some(record) = self.history.get_mut(index).filter(|record| record.active().is_some()) else { return };
+        (record.state, record.resolved_at) = (state, Some(context.clock.wall_time()));
+        context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
+        self.active_count -= 1;
+        self.window.finish_payment(index);
+        self.delay_deadlines.remove(&index);
+        self.remaining_delays_ms.remove(&index);
+        self.retry_times.remove(&index);
+    }
+
+    pub fn can_delay_payment(&self, now: NodeTime, index: u64) -> bool {
+        now < self.compute_delay_deadline(now, index)
+    }
+
+    fn compute_delay_deadline(&self, now: NodeTime, index: u64) -> NodeTime {
+        let remaining_ms = self.remaining_delays_ms.get(&index).copied().unwrap_or(MAX_DELAY_MS);
+        self.delay_deadlines.get(&index).copied().unwrap_or(now.add_ms(remaining_ms))
+    }
+
+    /// Continues an active payment after `delay_ms`, or at the next session or heartbeat.
+    pub fn delay_payment(&mut self, context: &mut Context, index: u64, delay_ms: u64) {
+        if self.history.get(index).is_some_and(|record| record.active().is_some()) {
+            let deadline = self.compute_delay_deadline(context.now(), index);
+            self.delay_deadlines.insert(index, deadline);
+            context.schedule_after(Task::Payment { index }, delay_ms.min(deadline.ms_since(context.now())));
+        }
+    }
+
+    pub fn wake_delayed_payments(&self, context: &mut Context) {
+        self.delay_deadlines.keys().for_each(|&index| context.waits.wake(Task::Payment { index }));
+    }
+
+    /// Sets `is_provisional` for the payment `index`.
+    pub fn mark_provisional(&mut self, index: u64) {
+        if let Some(record) = self.history.get_mut(index) {
+            record.is_provisional = true;
+        }
+    }
+
+    /// Clears every `is_provisional`, and returns the indices that had it.
+    pub fn confirm_results(&mut self) -> Vec<u64> {
+        self.history.update_matching(|record| record.is_provisional, |record| record.is_provisional = false)
+    }
+
+    /// Withdraws the provisional results that were reported before the disk turned out to be stale.
+    pub fn mark_results_unknown(&mut self, context: &mut Context) {
+        for index in self.confirm_results() {
+            self.mark_outcome_unknown(context, index);
+        }
+    }
+
+    /// Withdraws the result of the finished payment `index`.
+    pub fn mark_outcome_unknown(&mut self, context: &mut Context, index: u64) {
+        if let Some(record @ PaymentRecord { state: PaymentState::Failed { .. } | PaymentState::Settled { .. }, .. }) =
+            self.history.get_mut(index)
+        {
+            record.state = PaymentState::OutcomeUnknown;
+            context.outbox.push_durable(Output::PaymentResolved(Box::new(record.to_view())));
+        }
+    }
+
+    /// Continues the payments that wait for a heartbeat or a newer graph.
+    pub fn wake_waiting_payments(&mut self, context: &mut Context) {
+        self.wake_delayed_payments(context);
+        for index in take(&mut self.undecided_indices) {
+            self.delay_deadlines.remove(&index);
+            self.retry_times.insert(index, context.now().add_ms(RECONNECTION_DELAY_MS));
+            context.waits.wake(Task::Payment { index });
+        }
+        take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
+    }
+
+    pub fn report_withheld_failures(&mut self, context: &mut Context, lost_period: LostPeriod) {
+        take(&mut self.withheld_failures)
+            .into_iter()
+            .for_each(|(index, step)| self.take_step(context, lost_period, index, step));
+    }
+
+    pub fn restore_payment(&mut self, record: PaymentRecord) {
+        self.history.insert(record);
+    }
+
+    pub fn restore_reservation(&mut self, index: u64, expiry: Tick) {
+        if let Some(active) = self.get_active_mut(index) {
+            (active.reservation_expiry, active.is_reservation_restored) = (Some(expiry), true);
+        }
+    }
+
+    /// Lets the payment `index` use its restored grant. Call it once the disk is known to have every write.
+    pub fn confirm_reservation(&mut self, index: u64) {
+        if self.get_active(index).is_some_and(|active| active.is_reservation_restored) {
+            self.get_active_mut(index).expect("the payment is active").is_reservation_restored = false;
+        }
+    }
+
+    pub fn restore_paid_invoice(&mut self, invoice: PaidInvoice) {
+        self.paid_invoices.insert(invoice);
+    }
+
+    /// Records the payments that a release without archives has dropped as a gap. Call it directly after loading.
+    pub fn migrate_dropped_payments(&mut self, now: Timestamp) {
+        if self.history.has_unrecorded_gap() {
+            self.history.add_gap(now);
+        }
+        while let Some(&(expiry, _)) = self.paid_invoices.first().filter(|(expiry, _)| *expiry <= now) {
+            self.history.add_gap(expiry);
+            self.paid_invoices.pop_first();
+        }
+    }
+
+    pub fn drain_changes(&mut self) -> impl Iterator<Item = &PaymentRecord> {
+        self.history.drain_changes()
+    }
+
+    pub fn resume_payments(&mut self) {
+        self.history.finish_recovery();
+        for record in self.history.list_live() {
+            self.active_count += usize::from(record.active().is_some());
+            self.waiting_indices
+                .extend(record.active().filter(|active| active.attempt.is_none()).map(|_| record.index));
+        }
+    }
+
+    fn get_active_mut(&mut self, index: u64) -> Option<&mut ActivePayment> {
+        if let PaymentState::Active(active) = &mut self.history.get_mut(index)?.state { Some(active) } else { None }
+    }
+
+    fn take_step(&mut self, context: &mut Context, lost_period: LostPeriod, index: u64, step: Step) {
+        let requested_at = self.history.get(index).expect("an active payment is retained").created_at;
+        let active = self.get_active_mut(index).expect("only an active payment takes a step");
+        match step {
+            Step::Attempt => context.waits.wake(Task::Payment { index }),
+            Step::Delay { delay_ms } => self.delay_payment(context, index, delay_ms),
+            Step::RetryLater => {
+                let deadline = self.compute_delay_deadline(context.now(), index);
+                self.retry_times.insert(index, context.now().add_ms(UNAVAILABLE_RETRY_DELAY_MS).min(deadline));
+                self.delay_payment(context, index, UNAVAILABLE_RETRY_DELAY_MS);
+            }
+            Step::RefreshGraph => {
+                active.has_refreshed_graph = true;
+                // Without the ledger, the timeout continues the payments and nothing else clears this list.
+                self.waiting_indices.truncate(self.active_count);
+                self.waiting_indices.push(index);
+                context.schedule_after(Task::Payment { index }, GRAPH_TIMEOUT_MS);
+                context.waits.wake(Task::Heartbeat);
+            }
+            Step::Fail(_) | Step::FailAtLimit(..) if !context.has_lease() => {
+                self.withheld_failures.insert(index, step);
+                context.waits.wake(Task::Heartbeat);
+            }
+            Step::Fail(reason) | Step::FailAtLimit(reason, _) => {
+                // An invoice from the future shows that the receiver's clock is ahead.
+                let created_at = active.invoice.created_at_ms;
+                let may_be_paid = created_at < lost_period.end
+                    || Some(created_at) <= lost_period.max_invoice_time
+                    || (created_at > requested_at && may_predate_with_skew(&active.invoice, lost_period));
+                let state = if may_be_paid || index < lost_period.first_new_payment_index {
+                    PaymentState::OutcomeUnknown
+                } else {
+                    PaymentState::Failed {
+                        reason: active.last_failure.take().unwrap_or_else(|| reason.into()),
+                        route_limit: if let Step::FailAtLimit(_, limit) = step {
+                            Some(limit.as_str().into())
+                        } else {
+                            None
+                        },
+                    }
+                };
+                let predates_start =
+                    created_at < context.clock.compute_start_time() || index < self.history.first_new_index();
+                self.history.get_mut(index).expect("an active payment is retained").is_provisional =
+                    predates_start && !context.is_disk_verified;
+                self.resolve_payment(context, index, state);
+            }
+        }
+    }
+
+    /// Returns whether a payment of `invoice` can be among the dropped or unreadable ones. A failed payment matters only
+    /// to a request that `has_key`.
+    fn may_lack_result(&self, invoice: &Invoice, has_key: bool, now: Timestamp) -> bool {
+        let classes = ResultClass::ALL.into_iter().filter(|class| has_key || *class == ResultClass::Paid);
+        classes.flat_map(|class| self.history.get_archive(class).list_gaps()).any(|gap| {
+            let may_predate_gap = invoice.created_at_ms <= Timestamp(gap.created_at_ms).add_ms(MAX_CLOCK_SKEW_MS);
+            invoice.expires_at_ms.0 <= gap.expires_at_ms && (may_predate_gap || invoice.expires_at_ms <= now)
+        })
+    }
+}
+
+fn may_predate_with_skew(invoice: &Invoice, lost_period: LostPeriod) -> bool {
+    lost_period != LostPeriod::default() && invoice.created_at_ms < lost_period.end.add_ms(MAX_CLOCK_SKEW_MS)
+}
+
+pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> Result<(), String> {
+    if !(Msat(1)..=MAX_AMOUNT).contains(&invoice.amount_msat) {
+        return Err(format!("the invoice's amount_msat {} is outside 1 to {MAX_AMOUNT}", invoice.amount_msat));
+    }
+    LockHash::validate_plain(invoice.payment_hash)?;
+    options.idempotency_key.as_deref().map(validate_idempotency_key).transpose()?;
+    if let Some(count) = options.max_attempt_count.filter(|count| !(1..=MAX_ATTEMPT_COUNT).contains(count)) {
+        return Err(format!("max_attempt_count {count} is outside 1 to {MAX_ATTEMPT_COUNT}"));
+    }
+    if let Some((expiry, max_expiry)) = options.expiry_tick.zip(options.max_expiry_tick)
+        && expiry > max_expiry
+    {
+        return Err(format!("expiry_tick {expiry} exceeds max_expiry_tick {max_expiry}"));
+    }
+    match &options.route {
+        Some(route) if route.len() > MAX_HOP_COUNT => {
+            Err(format!("route has {} hops, and the limit is {MAX_HOP_COUNT}", route.len()))
+        }
+        Some(route) if route.last() != Some(&invoice.receiver) => {
+            Err(format!("route must end at the receiver {}", invoice.receiver))
+        }
+        _ => Ok(()),
+    }
+}
