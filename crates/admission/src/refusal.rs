@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{headroom::LONG_EXPIRY_TICKS, usage::Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
     /// A channel upstream is congested, and neither the pair's allowance nor its reputation covers the price.
@@ -25,6 +26,7 @@ pub enum Rule {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Resource {
     Slots,
@@ -34,6 +36,7 @@ pub enum Resource {
 
 /// The rule that refused an HTLC, with its numbers: `used + required` exceeds `limit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 pub struct Refusal {
     pub rule: Rule,
     pub resource: Resource,

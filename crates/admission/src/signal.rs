@@ -15,6 +15,7 @@ const RANK_CODE_OFFSET: u32 = 127 * 8 + 255;
 /// this one fit into a newcomer's allowance (byte 0) and into the whole reputation of the channel (byte 1), and its
 /// ranks for slots (byte 2) and for liquidity (byte 3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 pub struct Headroom(pub [u8; 4]);
 
 impl Headroom {

@@ -8,6 +8,7 @@ use crate::{config::PolicyKind, context::Context, headroom, usage::Usage};
 
 /// A peer's scores, after decay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 pub struct PeerReputation {
     /// The incoming fees exceed the incoming penalty, so endorsements can pass. Other policies than `headroom` add the risk.
     pub is_in_good_standing: bool,
@@ -31,6 +32,7 @@ pub struct PeerReputation {
 
 /// The pending outgoing HTLCs of a channel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 pub struct BucketUsage {
     pub general: Usage,
     pub protected: Usage,

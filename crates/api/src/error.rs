@@ -1,5 +1,6 @@
 //! The errors of commands and requests.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const DAMAGE_SEPARATOR: &str = ", but results are missing: ";
@@ -18,7 +19,7 @@ pub enum CommandError {
     Unavailable(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     InvalidArgument,
@@ -37,7 +38,7 @@ pub enum ErrorCode {
 }
 
 /// The body of every response with an error status.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     pub code: ErrorCode,

@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{Bucket, Refusal};
 use sablewire_proto::{Msat, NodeId, Scid, Tick, Timestamp, onion::FailureCode};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Starts the `limit_name` of a limit that comes from the configuration, and not from `limitpeer`.
 pub const NEW_PEER_LIMIT_PREFIX: &str = "switch.new_peer_limits.";
 
 /// Why this node did not send an HTLC.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum ForwardError {
     #[error("the onion is not valid for this node")]
@@ -80,7 +82,7 @@ impl ForwardError {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ForwardStatus {
     Settled,
@@ -91,7 +93,7 @@ pub enum ForwardStatus {
 }
 
 /// One finished forwarding attempt.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
 pub struct ForwardEvent {
     /// Consecutive from 0. A restart emits the events since the last snapshot again, under the same indices.
     pub index: u64,

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{Msat, Scid, Timestamp};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -10,26 +11,28 @@ use crate::{
 };
 
 /// Selects forwards by `resolved_at_ms`, from `start_ms` inclusive to `end_ms` exclusive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct TimeRange {
     pub start_ms: Option<Timestamp>,
     pub end_ms: Option<Timestamp>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ForwardQuery {
     /// The first index to consider in the query's order.
     pub start_index: Option<u64>,
+    #[schemars(range(min = 1, max = crate::MAX_PAGE_LIMIT))]
     pub limit: usize,
     /// Newest first.
     pub reverse: bool,
     pub status: Option<ForwardStatus>,
     pub incoming_scid: Option<Scid>,
     pub outgoing_scid: Option<Scid>,
-    /// As in [`TimeRange`].
+    /// The earliest `resolved_at_ms`.
     pub start_ms: Option<Timestamp>,
+    /// Exclusive.
     pub end_ms: Option<Timestamp>,
 }
 
@@ -59,7 +62,8 @@ impl ForwardQuery {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
 pub struct ForwardTotals {
     pub settled_count: u64,
     pub failed_count: u64,
@@ -118,14 +122,15 @@ impl ForwardTotals {
 }
 
 /// Each forward counts in its incoming channel's `incoming` and in its outgoing channel's `outgoing`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
 pub struct ChannelForwardTotals {
     pub scid: Scid,
     pub incoming: ForwardTotals,
     pub outgoing: ForwardTotals,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FeeReport {
     /// False if the node has lost data or forwards of the range, or if a bound of the range lies in deleted history. The
     /// oldest retained forward then replaces that bound.

@@ -6,12 +6,13 @@ use sablewire_proto::{
     graph::ChannelPolicy,
     ledger::{Account, CloseReason},
 };
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The longest that a planned stop waits for HTLCs. Those that remain resume at the next start.
 pub const STOP_GRACE_MS: u64 = 2000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ChannelState {
     Open,
@@ -19,7 +20,7 @@ pub enum ChannelState {
     Closed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ChannelView {
     pub scid: Scid,
     pub peer: NodeId,
@@ -44,13 +45,13 @@ pub struct ChannelView {
     pub policy: ChannelPolicy,
     /// As the side that started the close gave it.
     pub close_reason: Option<CloseReason>,
-    /// Whether this node started the close, or `None` if the channel is open.
+    /// Whether this node started the close, or null if the channel is open.
     pub is_close_initiator: Option<bool>,
     /// The node lost data and restored this channel from its peer.
     pub was_rebuilt: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HtlcState {
     Pending,
@@ -60,7 +61,7 @@ pub enum HtlcState {
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct HtlcView {
     pub scid: Scid,
     pub id: HtlcId,
@@ -88,7 +89,7 @@ impl HtlcView {
 }
 
 /// Lifetime totals. They survive restarts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Totals {
     pub success_fee_earned_msat: Msat,
     pub upfront_fee_earned_msat: Msat,
@@ -117,7 +118,7 @@ pub struct Totals {
     pub received_late_settle_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeInfo {
     pub node_id: NodeId,
     pub network_id: NodeId,
@@ -125,7 +126,8 @@ pub struct NodeInfo {
     pub address: String,
     /// An estimate from the last heartbeat.
     pub tick: Tick,
-    /// The node has a ledger connection, and a recent heartbeat on it.
+    /// The node has a ledger connection, and a recent heartbeat on it. Otherwise channels may be missing, and `tick` and
+    /// `account` are old, or 0 after a start.
     pub is_synced: bool,
     pub is_draining: bool,
     /// The disk is a backup, a copy or empty, and some channel has not been rebuilt yet.
@@ -148,13 +150,14 @@ pub struct NodeInfo {
     pub fee_debt_msat: Msat,
     /// What the node still has to pay its peers through the ledger.
     pub pending_late_settle_msat: Msat,
-    /// `None` if the node has no standby.
+    /// Null if the node has no standby.
     pub standby: Option<crate::StandbyStatus>,
     pub totals: Totals,
 }
 
 /// The operator's limits on the pending HTLCs of one peer, over all its channels.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PeerLimits {
     pub max_incoming_htlc_count: Option<u32>,

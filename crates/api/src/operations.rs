@@ -2,6 +2,7 @@
 
 use sablewire_admission::{BucketUsage, PeerReputation, PolicyKind};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::ChannelPolicy};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
     payments::PaymentView,
 };
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct PeerView {
     pub node_id: NodeId,
     pub alias: String,
@@ -31,7 +32,7 @@ pub struct PeerView {
     pub reputation: PeerReputation,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AdmissionView {
     pub policy: PolicyKind,
     pub is_observe_only: bool,
@@ -41,14 +42,14 @@ pub struct AdmissionView {
     pub channels: Vec<ChannelBuckets>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ChannelBuckets {
     pub scid: Scid,
     pub buckets: BucketUsage,
 }
 
 /// Changes the given fields of one channel's policy, or of every open channel's if `scid` is absent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PolicyUpdate {
     pub scid: Option<Scid>,
@@ -77,13 +78,13 @@ impl PolicyUpdate {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DrainRequest {
     pub is_draining: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Explanation {
     /// The identifier of the rule.
     pub rule: String,
@@ -93,7 +94,7 @@ pub struct Explanation {
     pub remedy: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ForwardView {
     #[serde(flatten)]
     pub event: ForwardEvent,
@@ -104,7 +105,7 @@ pub struct ForwardView {
     pub superseded_index: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
     /// Many HTLCs were refused for congestion, or failed downstream while the general bucket was full.
@@ -118,7 +119,7 @@ pub enum AlertKind {
 }
 
 /// A possible jam of the outgoing channel `scid`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AttackAlert {
     pub scid: Scid,
     pub peer: NodeId,
@@ -133,7 +134,7 @@ pub struct AttackAlert {
     pub sources: Vec<AlertSource>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AlertSource {
     pub scid: Scid,
     pub peer: NodeId,
@@ -146,7 +147,7 @@ pub struct AlertSource {
 }
 
 /// One line of `GET /v1/events`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     /// Resumes the stream after this event.
     pub cursor: u64,
@@ -154,7 +155,7 @@ pub struct Event {
     pub kind: EventKind,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "type", content = "data", rename_all = "snake_case")]
 pub enum EventKind {
     /// The first line of every stream.

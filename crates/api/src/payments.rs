@@ -2,16 +2,18 @@
 
 use sablewire_admission::Headroom;
 use sablewire_proto::{Msat, NodeId, PaymentHash, Preimage, Tick, Timestamp};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 /// The `failure_reason` of a payment whose outcome a stale disk lost. Its status stays pending, and `resolved_at_ms` is set.
 pub const OUTCOME_UNKNOWN: &str = "outcome_unknown";
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PaymentOptions {
-    /// A repeated request with the same key returns the first payment. The default is unique to each try of an invoice.
+    /// A repeated request with the same key returns the first payment. After a data loss, an unknown key for an earlier
+    /// invoice gives 409; omit it to pay that invoice. The default is unique to each try of an invoice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
     /// The limit on success and upfront fees together. The default is 1% of the amount plus 50,000 msat.
@@ -37,7 +39,7 @@ pub struct PaymentOptions {
     pub headroom: Option<Headroom>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentStatus {
     Pending,
@@ -45,13 +47,13 @@ pub enum PaymentStatus {
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PaymentView {
     /// The position in this node's payment history, for paging.
     pub index: u64,
     pub idempotency_key: String,
     pub payment_hash: PaymentHash,
-    /// `None` for a payment that finished under storage format 1.
+    /// Null for a payment that finished under storage format 1.
     pub receiver: Option<NodeId>,
     pub amount_msat: Msat,
     pub status: PaymentStatus,
@@ -60,11 +62,12 @@ pub struct PaymentView {
     pub hop_count: u32,
     /// 0 unless settled.
     pub success_fee_msat: Msat,
-    /// Of all attempts.
+    /// Of all attempts, and of their reservations if the lock is plain.
     pub upfront_fee_msat: Msat,
     pub preimage: Option<Preimage>,
     /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired` or
-    /// `unreadable_failure`. [`OUTCOME_UNKNOWN`] on a pending payment.
+    /// `unreadable_failure`. `outcome_unknown` if a data loss hides the outcome: the status then stays `pending`, and
+    /// `resolved_at_ms` is set.
     pub failure_reason: Option<String>,
     /// The limit that no remaining route met, if that ended the payment: `connectivity`, `hop_count`, `local_balance`,
     /// `channel_maximum`, `channel_minimum`, `upfront_fee_rate`, `expiry` or `fee`.

@@ -1,6 +1,7 @@
 //! Request and response bodies.
 
 use sablewire_proto::{Msat, NodeId, Preimage, invoice::Invoice};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,11 +16,11 @@ pub const MAX_INVOICE_BATCH_COUNT: usize = 1000;
 pub const MAX_PAGE_LIMIT: usize = 1000;
 
 /// The query string of a paged list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PageQuery {
     pub start_index: u64,
-    /// From 1 to `MAX_PAGE_LIMIT`.
+    #[schemars(range(min = 1, max = MAX_PAGE_LIMIT))]
     pub limit: usize,
 }
 
@@ -29,17 +30,18 @@ impl Default for PageQuery {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "{T}Page")]
 pub struct Page<T> {
     pub items: Vec<T>,
-    /// The `start_index` of the next page, or `None` at the end of the list.
+    /// The `start_index` of the next page, or null at the end of the list.
     pub next_index: Option<u64>,
     /// Each names items that the page lacks because a file is damaged or missing.
     #[serde(default)]
     pub warnings: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct InvoiceBatchRequest {
     pub requests: Vec<InvoiceRequest>,
@@ -48,7 +50,7 @@ pub struct InvoiceBatchRequest {
     pub omit_text: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CreatedInvoice {
     /// The signed text, which starts with `sw1`. Empty after `omit_text`.
     #[serde(rename = "invoice", default, skip_serializing_if = "String::is_empty")]
@@ -56,7 +58,7 @@ pub struct CreatedInvoice {
     pub fields: Invoice,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(untagged, expecting = "expected an invoice's text, or an object with all of its fields")]
 pub enum InvoiceSource {
     /// The sender verifies the receiver's signature.
@@ -65,7 +67,7 @@ pub enum InvoiceSource {
     Fields(Invoice),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PaymentRequest {
     pub invoice: InvoiceSource,
@@ -73,14 +75,14 @@ pub struct PaymentRequest {
     pub options: PaymentOptions,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SettleInvoiceRequest {
     /// Required if the invoice was created from a `payment_hash`.
     pub preimage: Option<Preimage>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OpenChannelRequest {
     pub peer: NodeId,
@@ -95,7 +97,7 @@ pub struct OpenChannelRequest {
     pub idempotency_key: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CloseChannelRequest {
     pub force: bool,
@@ -104,14 +106,14 @@ pub struct CloseChannelRequest {
     pub cancel: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Isolation {
     pub is_isolated: bool,
 }
 
 /// One line of the request body of `POST /v1/pipeline`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PipelineRequest {
     /// Repeated in the response.
@@ -119,7 +121,7 @@ pub struct PipelineRequest {
     pub command: PipelineCommand,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PipelineCommand {
     Pay(Box<PaymentRequest>),
@@ -127,14 +129,14 @@ pub enum PipelineCommand {
 }
 
 /// One line of the response body of `POST /v1/pipeline`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PipelineResponse {
-    /// `None` if the request line had no readable id.
+    /// Null if the request line had no readable id.
     pub id: Option<u64>,
     pub result: PipelineResult,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PipelineResult {
     Payment(PaymentView),
@@ -143,7 +145,7 @@ pub enum PipelineResult {
 }
 
 /// Moves funds from this node's ledger account to another. The response repeats the request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
     /// The payee, which needs no account yet.

@@ -1,5 +1,6 @@
 //! The view of a node's primary and standby.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The response header with the API address of the other member.
@@ -7,7 +8,7 @@ pub const PARTNER_HEADER: &str = "sablewire-partner";
 /// The response header with [`StandbyStatus::incarnation`].
 pub const INCARNATION_HEADER: &str = "sablewire-incarnation";
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberRole {
     #[default]
@@ -17,7 +18,7 @@ pub enum MemberRole {
     Candidate,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StandbyState {
     /// The node has no standby.
@@ -30,7 +31,7 @@ pub enum StandbyState {
 }
 
 /// What one member knows about the pair.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct StandbyStatus {
     /// Of the process that answers.
     pub role: MemberRole,

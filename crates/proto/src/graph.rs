@@ -14,6 +14,7 @@ const UPFRONT_FEE_REFERENCE_TICKS: u64 = 300;
 
 /// The terms on which a node sends HTLCs over one channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ChannelPolicy {
     pub base_fee_msat: Msat,

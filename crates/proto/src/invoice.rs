@@ -20,6 +20,7 @@ const PLAIN_LOCK_VERSION: u8 = 1;
 const ATTEMPT_LOCK_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Invoice {
     pub receiver: NodeId,

@@ -18,6 +18,7 @@ const RESERVATION_MARKER: [u8; 8] = *b"reserve\x00";
 
 /// The lock that the payer of an invoice must use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum LockKind {
     #[default]

@@ -16,6 +16,25 @@ pub const MAX_HOLD_TICKS: u64 = 2200;
 /// The largest capacity or amount. `MAX_PROOF_HTLC_COUNT` such amounts sum without overflow.
 pub const MAX_AMOUNT: Msat = Msat(1 << 50);
 
+/// The API's document shows a newtype as its JSON form, without the comments that concern Rust.
+macro_rules! define_json_schema {
+    ($name:ident, $schema:tt) => {
+        impl schemars::JsonSchema for $name {
+            fn inline_schema() -> bool {
+                true
+            }
+
+            fn schema_name() -> std::borrow::Cow<'static, str> {
+                stringify!($name).into()
+            }
+
+            fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
+                schemars::json_schema!($schema)
+            }
+        }
+    };
+}
+
 macro_rules! define_integer {
     ($(#[$attribute:meta])* $name:ident) => {
         $(#[$attribute])*
@@ -23,6 +42,8 @@ macro_rules! define_integer {
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(transparent)]
         pub struct $name(pub u64);
+
+        define_json_schema!($name, {"type": "integer", "format": "uint64", "minimum": 0});
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -53,6 +74,8 @@ macro_rules! define_bytes {
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(transparent)]
         pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        define_json_schema!($name, {"type": "string", "pattern": format!("^[0-9a-fA-F]{{{}}}$", 2 * $length)});
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

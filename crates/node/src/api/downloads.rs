@@ -19,7 +19,8 @@ use tokio::{
 use super::{
     Api, ApiResult,
     history::convert_internal_error,
-    request::{Request, parse_query},
+    openapi::Operation,
+    request::{Call, Input},
     response::{Response, build_response},
 };
 use crate::{
@@ -52,8 +53,26 @@ impl AsRef<[u8]> for Chunk {
     }
 }
 
-fn accepts_trailers(request: &Request) -> bool {
-    request.version() == Version::HTTP_11 && request.headers().get(header::TE).is_some_and(|value| value == "trailers")
+/// How a client can learn that its download is incomplete.
+pub struct DownloadClient {
+    version: Version,
+    accepts_trailers: bool,
+}
+
+impl Input for DownloadClient {
+    async fn extract(call: &mut Call) -> ApiResult<Self> {
+        let version = call.request.version();
+        let has_header = call.request.headers().get(header::TE).is_some_and(|value| value == "trailers");
+        Ok(Self { version, accepts_trailers: has_header && version == Version::HTTP_11 })
+    }
+
+    fn describe(operation: &mut Operation) {
+        operation.add_response_header(
+            RETENTION_HEADER,
+            "The forwards that retention has removed, if an export could have matched them. A trailer of this name has \
+             those that it removes during the export.",
+        );
+    }
 }
 
 fn build_fields(omissions: &Omissions) -> io::Result<HeaderMap> {
@@ -101,14 +120,13 @@ impl Download {
 }
 
 impl Api {
-    pub(super) async fn export_forwards(&self, request: Request) -> ApiResult<Response> {
-        let query: ForwardQuery = parse_query(&request)?;
-        let download = Self::reserve_download(&self.export_permits, accepts_trailers(&request))?;
+    pub(super) async fn export_forwards(&self, query: ForwardQuery, client: DownloadClient) -> ApiResult<Response> {
+        let download = Self::reserve_download(&self.export_permits, client.accepts_trailers)?;
         let (state, _) = self.driver.read_committed_state(super::history::HistoryState::new).await?;
         let open_reader = move |reader: HistoryReader| Ok((reader.describe_retention(&query)?, Arc::new(reader)));
         let (notices, reader) = self.run_history_query(state, open_reader).await?;
         let mut response = self
-            .serve_download(request.version(), download, "text/csv; charset=utf-8", move |_, write_chunk| {
+            .serve_download(client.version, download, "text/csv; charset=utf-8", move |_, write_chunk| {
                 export_csv(&reader, &query, write_chunk)
             })
             .await?;
@@ -118,8 +136,8 @@ impl Api {
         Ok(response)
     }
 
-    pub(super) async fn download_backup(&self, request: Request) -> ApiResult<Response> {
-        let download = Self::reserve_download(&self.backup_permits, accepts_trailers(&request))?;
+    pub(super) async fn download_backup(&self, client: DownloadClient) -> ApiResult<Response> {
+        let download = Self::reserve_download(&self.backup_permits, client.accepts_trailers)?;
         let (node_id, network_id) = (self.keyring.node_id(), self.network_id);
         // The call holds the permit, because it encodes the snapshot even if the client disconnects.
         let call = self.driver.read_committed_state(move |driver| {
@@ -136,7 +154,7 @@ impl Api {
         let ((download, state, end_index), history_end) = call.await?;
         let settings_toml = self.pair.get_settings_toml();
         let history_end = history_end.map_err(convert_internal_error)?;
-        self.serve_download(request.version(), download, "application/octet-stream", move |directory, write_chunk| {
+        self.serve_download(client.version, download, "application/octet-stream", move |directory, write_chunk| {
             write_backup(state, directory, history_end, end_index, settings_toml, write_chunk).map(Omissions::from)
         })
         .await

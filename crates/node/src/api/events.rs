@@ -5,6 +5,7 @@ use std::io;
 use bytes::Bytes;
 use sablewire_api::{Event, EventKind};
 use sablewire_http::ndjson::{OutgoingBody, encode_line};
+use schemars::JsonSchema;
 use serde::Deserialize;
 use tokio::sync::{mpsc, watch};
 
@@ -14,9 +15,10 @@ use super::{
 };
 use crate::{events::EventBuffer, limits::MAX_UNSENT_EVENT_COUNT};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
+    /// That of the last event that was handled.
     cursor: Option<u64>,
 }
 

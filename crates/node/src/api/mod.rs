@@ -1,13 +1,15 @@
-//! The HTTP/JSON API. docs/api.md and `assets/openapi.json` describe it.
+//! The HTTP/JSON API. `routes` lists its endpoints, and docs/api.md describes it.
 
 mod channels;
 mod clock_guard;
 mod downloads;
+mod endpoint;
 mod events;
 mod history;
 mod invoices;
 mod ledger;
 mod metrics;
+mod openapi;
 mod operations;
 mod payments;
 mod pipeline;
@@ -15,6 +17,7 @@ mod quota;
 mod request;
 mod response;
 mod router;
+mod routes;
 mod socket;
 mod standby;
 #[cfg(test)]

@@ -2,19 +2,22 @@
 
 use sablewire_api::*;
 use sablewire_proto::invoice::Invoice;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use tokio::sync::oneshot;
 
 use super::{
     Api, ApiResult,
-    request::{parse_json, reject_argument, validate_page_limit},
+    openapi::Operation,
+    request::{Body, Call, Input, parse_json, reject_argument, validate_page_limit},
     response::collect_page,
 };
 use crate::driver::{Driver, DriverHandle};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WaitQuery {
+    /// Waits for the result. The default is true for a `POST`, and false for a `GET`.
     wait: Option<bool>,
 }
 
@@ -29,9 +32,19 @@ fn find_invalid_option(body: &[u8]) -> Option<ApiError> {
     serde_path_to_error::deserialize::<_, PaymentOptions>(fields).err().map(reject_argument)
 }
 
+impl Input for PaymentRequest {
+    async fn extract(call: &mut Call) -> ApiResult<Self> {
+        let body = call.read_body().await?;
+        parse_json(&body).map_err(|error| find_invalid_option(&body).unwrap_or(error))
+    }
+
+    fn describe(operation: &mut Operation) {
+        Body::<Self>::describe(operation);
+    }
+}
+
 impl Api {
-    pub(super) async fn send_payment(&self, body: &[u8], query: WaitQuery) -> ApiResult<PaymentView> {
-        let request = parse_json(body).map_err(|error| find_invalid_option(body).unwrap_or(error))?;
+    pub(super) async fn send_payment(&self, request: PaymentRequest, query: WaitQuery) -> ApiResult<PaymentView> {
         self.enqueue_payment(request, query.wait.unwrap_or(true)).await?.await
     }
 

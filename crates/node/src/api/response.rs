@@ -11,6 +11,7 @@ use serde::Serialize;
 
 pub type Response = hyper::Response<OutgoingBody>;
 
+pub const JSON_CONTENT_TYPE: &str = "application/json";
 pub const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 
 pub fn build_response(content_type: &'static str, body: OutgoingBody) -> Response {
@@ -31,7 +32,7 @@ pub fn build_text_response(content_type: &'static str, text: impl Into<Bytes>) -
 }
 
 pub fn build_json_response(value: impl Serialize) -> Response {
-    build_text_response("application/json", encode_line(&value))
+    build_text_response(JSON_CONTENT_TYPE, encode_line(&value))
 }
 
 pub fn build_error_response(error: ApiError) -> Response {

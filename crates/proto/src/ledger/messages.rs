@@ -46,12 +46,14 @@ pub struct GenesisChannel {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 pub struct Account {
     pub balance_msat: Msat,
     pub fee_paid_msat: Msat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CloseReason {
     Cooperative,

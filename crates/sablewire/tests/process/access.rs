@@ -109,10 +109,17 @@ fn errors_quote_no_secret_in_the_wrong_file_or_field() {
 /// Checks that `value` has exactly the fields of `schema`, recursively.
 fn assert_matches_schema(value: &Value, schema: &Value, document: &Value, path: &str) {
     let schema = schema["$ref"].as_str().map_or(schema, |reference| document.pointer(&reference[1..]).unwrap());
+    let is_nullable = schema["anyOf"][1] == json!({"type": "null"}) || schema["type"][1] == "null";
     match value {
-        _ if schema["oneOf"][1] == json!({"type": "null"}) && value.is_null() => {}
-        _ if schema["oneOf"][1] == json!({"type": "null"}) => {
-            assert_matches_schema(value, &schema["oneOf"][0], document, path)
+        Value::Null => assert!(is_nullable, "{path} is not nullable"),
+        _ if is_nullable && schema["anyOf"].is_array() => {
+            assert_matches_schema(value, &schema["anyOf"][0], document, path)
+        }
+        Value::String(_) if schema["oneOf"].is_array() => {
+            let has_value = |variant: &Value| {
+                variant["const"] == *value || variant["enum"].as_array().is_some_and(|values| values.contains(value))
+            };
+            assert!(schema["oneOf"].as_array().unwrap().iter().any(has_value), "{path}: {value}")
         }
         Value::Object(fields) if schema["properties"].is_object() => {
             // This is the only field that is omitted, and not null, if it has no value.
@@ -128,7 +135,6 @@ fn assert_matches_schema(value: &Value, schema: &Value, document: &Value, path: 
         Value::Array(items) => {
             items.iter().for_each(|item| assert_matches_schema(item, &schema["items"], document, path))
         }
-        Value::Null => panic!("{path} is not nullable"),
         _ => assert!(schema["enum"].as_array().is_none_or(|values| values.contains(value)), "{path}: {value}"),
     }
 }
