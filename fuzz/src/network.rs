@@ -33,6 +33,7 @@ pub fn build_scenario() -> Scenario {
     let build_channel = |index: u32| Channel {
         scid: Scid(u64::from(index) + 1),
         capacity_msat: Msat(2_000_000_000),
+        first_balance_msat: None,
         nodes: [index, index + 1],
         policies: Default::default(),
     };

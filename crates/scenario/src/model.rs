@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use sablewire_proto::{Msat, Scid, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, NodeIndex, Topology};
+use crate::{Channel, HostIndex, NodeIndex, Placement, RegionIndex, Topology};
 
 /// The most hops in a given route.
 pub const MAX_ROUTE_HOP_COUNT: usize = 8;
@@ -26,6 +26,7 @@ pub struct Scenario {
     pub attackers: Vec<NodeIndex>,
     pub target_channels: Vec<Scid>,
     pub phases: Vec<Phase>,
+    pub placement: Placement,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -92,10 +93,13 @@ pub enum FaultAction {
     EmptyDisk,
 }
 
+/// [`Placement`] tells which nodes and replicas a target contains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FaultTarget {
     Node(NodeIndex),
     Ledger,
+    Region(RegionIndex),
+    Host(HostIndex),
 }
 
 /// One row of `faults.csv`.
@@ -113,7 +117,15 @@ impl Fault {
     }
 }
 
+impl FaultTarget {
+    pub fn is_group(self) -> bool {
+        matches!(self, Self::Region(_) | Self::Host(_))
+    }
+}
+
 impl FaultAction {
+    /// The actions that leave the disk as it is.
+    pub const OUTAGES: [Self; 3] = [Self::Kill, Self::Pause, Self::Isolate];
     pub const ALL: [Self; 6] =
         [Self::Kill, Self::Pause, Self::Isolate, Self::PowerLoss, Self::StaleDisk, Self::EmptyDisk];
 

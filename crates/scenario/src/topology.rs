@@ -20,15 +20,17 @@ pub struct Channel {
     pub scid: Scid,
     pub capacity_msat: Msat,
     pub nodes: [NodeIndex; 2],
+    /// The first node's balance at time 0, if that is not half of the capacity.
+    pub first_balance_msat: Option<Msat>,
     /// Each node's terms for what it sends. `upfront_fee_ppm` is not part of a topology file and has its default.
     pub policies: [ChannelPolicy; 2],
 }
 
 impl Channel {
-    /// Returns half of the capacity for each node. The first node gets the remainder of an odd capacity.
+    /// Returns the balances at time 0. Of two halves, the first has the remainder of an odd capacity.
     pub fn compute_deposits(&self) -> [Msat; 2] {
-        let half = Msat(self.capacity_msat.0 / 2);
-        [self.capacity_msat - half, half]
+        let first_balance_msat = self.first_balance_msat.unwrap_or(Msat(self.capacity_msat.0.div_ceil(2)));
+        [first_balance_msat, self.capacity_msat - first_balance_msat]
     }
 }
 
@@ -60,7 +62,13 @@ impl Topology {
         let index = self.channels.len();
         let is_unused = |scid: &Scid| self.channels.iter().all(|channel| channel.scid != *scid);
         let scid = (index as u64 + 1..u64::MAX).map(Scid).find(is_unused).expect("one scid is unused");
-        self.channels.push(Channel { scid, capacity_msat, nodes, policies: [ChannelPolicy::default(); 2] });
+        self.channels.push(Channel {
+            scid,
+            capacity_msat,
+            nodes,
+            first_balance_msat: None,
+            policies: Default::default(),
+        });
         &mut self.channels[index]
     }
 

@@ -62,6 +62,7 @@ pub fn build_ring_topology(node_count: u32) -> Topology {
     let create_channel = |node: u32| Channel {
         scid: Scid(u64::from(node) + 1),
         capacity_msat: RING_CHANNEL_CAPACITY,
+        first_balance_msat: None,
         nodes: [node, (node + 1) % node_count],
         policies: Default::default(),
     };

@@ -86,7 +86,13 @@ pub fn build_run() -> (Scenario, RunRecords) {
 
 fn build_scenario() -> Scenario {
     let policies = [ChannelPolicy { max_htlc_count: 15, max_in_flight_msat: Msat(50_000), ..Default::default() }; 2];
-    let build_channel = |(scid, nodes)| Channel { scid: Scid(scid), capacity_msat: Msat(200_000), nodes, policies };
+    let build_channel = |(scid, nodes)| Channel {
+        scid: Scid(scid),
+        capacity_msat: Msat(200_000),
+        nodes,
+        first_balance_msat: None,
+        policies,
+    };
     let payment = Payment { time_ms: 100, receiver: 2, amount_msat: Msat(10_000), ..Payment::default() };
     Scenario {
         name: "example".into(),

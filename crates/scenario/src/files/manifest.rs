@@ -9,11 +9,16 @@ use super::{
     FileError, compute_line, create_directory,
     faults::{read_faults, write_faults},
     payments::{read_payments, write_payments},
+    placement::{read_hosts, read_regions, write_assignment},
     read_text,
+    table::escape_formula,
     values::{MAX_TIME_MS, check_range, format_variant, parse_variant},
     write_text,
 };
-use crate::{AliasIndex, MAX_ROUTE_EXPIRY_TICKS, MAX_TICK_MS, Phase, Scenario, Topology};
+use crate::{
+    AliasIndex, MAX_REGION_COUNT, MAX_ROUND_TRIP_MS, MAX_ROUTE_EXPIRY_TICKS, MAX_TICK_MS, Phase, Placement, Scenario,
+    Topology,
+};
 
 const MANIFEST_FILE_NAME: &str = "scenario.toml";
 /// A row may start this long after the last phase, however short the ticks are.
@@ -28,6 +33,9 @@ struct Manifest {
     topology: Spanned<String>,
     payments: Spanned<String>,
     faults: Option<Spanned<String>>,
+    regions: Option<Spanned<String>>,
+    round_trip_ms: Option<Spanned<Vec<Vec<u64>>>>,
+    hosts: Option<Spanned<String>>,
     #[serde(default)]
     attackers: Vec<Spanned<String>>,
     #[serde(default)]
@@ -84,6 +92,16 @@ impl ManifestFile<'_> {
         })
     }
 
+    fn convert_round_trips(&self, manifest: &Manifest) -> Result<Option<Vec<Vec<u64>>>, FileError> {
+        let Some(matrix) = &manifest.round_trip_ms else { return Ok(None) };
+        let text = Spanned::new(matrix.span(), format!("{:?}", matrix.get_ref()));
+        self.convert_field("round_trip_ms", &text, |_| match manifest.regions {
+            Some(_) => check_round_trips(matrix.get_ref()),
+            None => Err("it needs the key `regions`, which names the file with each node's region".into()),
+        })?;
+        Ok(Some(matrix.get_ref().clone()))
+    }
+
     fn convert_phases(&self, entries: &[PhaseEntry]) -> Result<Vec<Phase>, FileError> {
         let mut phases: Vec<Phase> = Vec::new();
         for entry in entries {
@@ -129,15 +147,25 @@ impl Scenario {
             })?;
             push_unique(&mut target_channels, channel.scid);
         }
+        let (mut placement, round_trip_ms) = (Placement::default(), file.convert_round_trips(&manifest)?);
+        if let Some(name) = &manifest.regions {
+            placement.regions =
+                Some(read_regions(&resolve_path("regions", name)?, &topology, &aliases, round_trip_ms)?);
+        }
+        if let Some(name) = &manifest.hosts {
+            let (host_names, hosts) = read_hosts(&resolve_path("hosts", name)?, &topology, &aliases)?;
+            (placement.host_names, placement.hosts) = (host_names, Some(hosts));
+        }
+        placement.set_replica_count(placement.count_replicas().unwrap_or(1));
         let max_time_ms = compute_max_time_ms(&phases, tick_ms);
         let faults = match &manifest.faults {
-            Some(name) => read_faults(&resolve_path("faults", name)?, &aliases, max_time_ms)?,
+            Some(name) => read_faults(&resolve_path("faults", name)?, &aliases, &mut placement, max_time_ms)?,
             None => Vec::new(),
         };
         let payments =
             read_payments(&resolve_path("payments", &manifest.payments)?, &topology, &aliases, tick_ms, max_time_ms)?;
         let Manifest { name, seed, .. } = manifest;
-        Ok(Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases })
+        Ok(Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases, placement })
     }
 
     /// Creates `directory` if necessary and writes the scenario's files into it.
@@ -145,12 +173,12 @@ impl Scenario {
         fn add_empty_span<T>(value: T) -> Spanned<T> {
             Spanned::new(0..0, value)
         }
-        let format_alias =
-            |&node| add_empty_span(super::table::escape_formula(self.topology.get_alias(node)).into_owned());
+        let format_alias = |&node| add_empty_span(escape_formula(self.topology.get_alias(node)).into_owned());
         let build_entry = |phase: &Phase| PhaseEntry {
             name: add_empty_span(format_variant(phase.name)),
             duration_ms: add_empty_span(phase.duration_ms),
         };
+        let Placement { regions, host_names, hosts } = &self.placement;
         let manifest = Manifest {
             name: self.name.clone(),
             seed: self.seed,
@@ -158,6 +186,9 @@ impl Scenario {
             topology: add_empty_span("topology.json".into()),
             payments: add_empty_span("payments.csv".into()),
             faults: (!self.faults.is_empty()).then(|| add_empty_span("faults.csv".into())),
+            regions: regions.as_ref().map(|_| add_empty_span("regions.csv".into())),
+            round_trip_ms: regions.as_ref().map(|regions| add_empty_span(regions.round_trip_ms.clone())),
+            hosts: hosts.as_ref().map(|_| add_empty_span("hosts.csv".into())),
             attackers: self.attackers.iter().map(format_alias).collect(),
             target_channels: self.target_channels.iter().map(|scid| add_empty_span(scid.0)).collect(),
             phase: self.phases.iter().map(build_entry).collect(),
@@ -166,11 +197,39 @@ impl Scenario {
         self.topology.write(&directory.join(manifest.topology.get_ref()))?;
         write_payments(&directory.join(manifest.payments.get_ref()), &self.topology, &self.payments)?;
         if let Some(name) = &manifest.faults {
-            write_faults(&directory.join(name.get_ref()), &self.topology, &self.faults)?;
+            write_faults(&directory.join(name.get_ref()), self)?;
+        }
+        if let Some((name, regions)) = manifest.regions.as_ref().zip(regions.as_ref()) {
+            let path = directory.join(name.get_ref());
+            write_assignment(&path, &self.topology, &regions.assignment, "region", |region| region)?;
+        }
+        if let Some((name, hosts)) = manifest.hosts.as_ref().zip(hosts.as_ref()) {
+            let format_host = |host| escape_formula(&host_names[host as usize]);
+            write_assignment(&directory.join(name.get_ref()), &self.topology, hosts, "host", format_host)?;
         }
         let path = directory.join(MANIFEST_FILE_NAME);
         write_text(&path, &toml::to_string(&manifest).map_err(|error| FileError::from_write_error(&path, error))?)
     }
+}
+
+fn check_round_trips(matrix: &[Vec<u64>]) -> Result<(), String> {
+    let region_count = matrix.len();
+    if !(1..=MAX_REGION_COUNT).contains(&region_count) {
+        return Err(format!("expected 1 to {MAX_REGION_COUNT} rows, one for each region"));
+    }
+    if let Some(region) = matrix.iter().position(|row| row.len() != region_count) {
+        return Err(format!("the row of region {region} has {} values, expected {region_count}", matrix[region].len()));
+    }
+    for (first, second) in (0..region_count).flat_map(|first| (first..region_count).map(move |second| (first, second)))
+    {
+        let (forward_ms, backward_ms) = (matrix[first][second], matrix[second][first]);
+        let describe = |problem| format!("the round trip of regions {first} and {second} is {forward_ms}, {problem}");
+        if forward_ms != backward_ms {
+            return Err(describe(format!("and {backward_ms} in the row of region {second}; expected equal values")));
+        }
+        check_range(forward_ms, 0, MAX_ROUND_TRIP_MS).map_err(describe)?;
+    }
+    Ok(())
 }
 
 /// Returns the latest `time_ms` of a row: when the last HTLC of the phases can expire. Without phases, the rows alone

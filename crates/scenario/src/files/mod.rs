@@ -5,6 +5,7 @@ mod faults;
 pub mod json;
 mod manifest;
 mod payments;
+mod placement;
 pub mod table;
 pub(crate) mod topology;
 pub mod values;

@@ -28,6 +28,9 @@ struct TopologyFile {
 struct ChannelEntry {
     scid: Scid,
     capacity_msat: Msat,
+    /// Not part of SimLN's format.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    node_1_balance_msat: Option<Msat>,
     node_1: NodeEntry,
     node_2: NodeEntry,
 }
@@ -130,6 +133,11 @@ impl Topology {
             }
             check_range(entry.capacity_msat.0, 1, MAX_AMOUNT.0)
                 .map_err(|message| build_error("capacity_msat", &entry.capacity_msat, &message))?;
+            let ChannelEntry { scid, capacity_msat, node_1_balance_msat: first_balance_msat, .. } = *entry;
+            if let Some(balance) = first_balance_msat {
+                check_range(balance.0, 0, capacity_msat.0)
+                    .map_err(|message| build_error("node_1_balance_msat", &balance, &message))?;
+            }
             let mut nodes = [0; 2];
             for (node, (key, end)) in nodes.iter_mut().zip([("node_1", &entry.node_1), ("node_2", &entry.node_2)]) {
                 check_range(end.max_htlc_count.into(), 0, MAX_SLOT_COUNT.into())
@@ -154,7 +162,7 @@ impl Topology {
                 return Err(build_error("node_2.alias", &alias, "node_1 and node_2 are the same node"));
             }
             let policies = [entry.node_1.to_policy(), entry.node_2.to_policy()];
-            topology.channels.push(Channel { scid: entry.scid, capacity_msat: entry.capacity_msat, nodes, policies });
+            topology.channels.push(Channel { scid, capacity_msat, nodes, first_balance_msat, policies });
         }
         Ok(topology)
     }
@@ -166,7 +174,8 @@ impl Topology {
                 let node = channel.nodes[side];
                 NodeEntry::new(&pubkeys[node as usize], self.get_alias(node), &channel.policies[side])
             });
-            ChannelEntry { scid: channel.scid, capacity_msat: channel.capacity_msat, node_1, node_2 }
+            let Channel { scid, capacity_msat, first_balance_msat, .. } = *channel;
+            ChannelEntry { scid, capacity_msat, node_1_balance_msat: first_balance_msat, node_1, node_2 }
         };
         write_json(path, &TopologyFile { sim_network: self.channels.iter().map(build_entry).collect() })
     }

@@ -5,7 +5,6 @@ use rand::{Rng, seq::IndexedRandom};
 use super::{GenerateError, Parameters, Random};
 use crate::{Fault, FaultAction, FaultTarget, NodeIndex, Scenario};
 
-pub(super) const OUTAGE_ACTIONS: [FaultAction; 3] = [FaultAction::Kill, FaultAction::Pause, FaultAction::Isolate];
 const LEDGER_FAULT_SHARE: f64 = 0.05;
 /// The time after a fault in which its target reconnects and catches up.
 const RECOVERY_MS: u64 = 1500;
@@ -22,7 +21,7 @@ pub(super) fn generate_faults(
     let (low_flow_nodes, run_ms) = (&nodes[..nodes.len().div_ceil(2)], parameters.compute_duration_ms());
     let mut faults: Vec<Fault> = Vec::new();
     for (count, nodes, actions, ledger_share) in [
-        (parameters.outage_count, low_flow_nodes, &OUTAGE_ACTIONS[..], 0.0),
+        (parameters.outage_count, low_flow_nodes, &FaultAction::OUTAGES[..], 0.0),
         (parameters.fault_count, &nodes, &parameters.fault_actions, LEDGER_FAULT_SHARE),
     ] {
         let mut sample_fault = || {

@@ -65,6 +65,7 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
         attackers: targets.iter().flat_map(attacks::Target::list_attackers).collect(),
         target_channels: targets.iter().map(|target| target.scid).collect(),
         phases: phases.filter(|phase| phase.duration_ms > 0).collect(),
+        placement: Default::default(),
     };
     if parameters.attack_ms > 0 {
         scenario.payments.extend(attacks::generate_jams(parameters, &targets, &mut create_stream(2)));

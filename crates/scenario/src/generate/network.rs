@@ -161,6 +161,12 @@ impl NetworkBuilder<'_> {
             }
         });
         let scid = Scid(self.topology.channels.len() as u64 + 1);
-        self.topology.channels.push(Channel { scid, capacity_msat, nodes: [first, second], policies });
+        self.topology.channels.push(Channel {
+            scid,
+            capacity_msat,
+            nodes: [first, second],
+            first_balance_msat: None,
+            policies,
+        });
     }
 }

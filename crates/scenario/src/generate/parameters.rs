@@ -103,7 +103,7 @@ impl Preset {
             mass_expiry_count: 0,
             outage_count: (node_count / 250).max(3),
             fault_count: 0,
-            fault_actions: super::faults::OUTAGE_ACTIONS.to_vec(),
+            fault_actions: FaultAction::OUTAGES.to_vec(),
             fault_duration_ms: 1000,
         };
         let short = Parameters {

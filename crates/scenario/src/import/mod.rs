@@ -154,7 +154,7 @@ fn build_topology(graph: &PublicGraph, center: Option<&str>) -> Topology {
             policy.max_htlc_msat = policy.max_htlc_msat.min(capacity_msat);
         }
         let nodes = channel.pubkeys.each_ref().map(|pubkey| nodes[pubkey.as_str()]);
-        topology.channels.push(Channel { scid, capacity_msat, nodes, policies });
+        topology.channels.push(Channel { scid, capacity_msat, nodes, first_balance_msat: None, policies });
     }
     topology
 }

@@ -86,6 +86,14 @@ fn errors_name_file_line_field_and_value() {
         ("topology.json", "\"scid\": 3", "\"scid\": 2", 8, "sim_network[2].scid", "\"2\""),
         ("topology.json", "\"scid\": 2", "\"scid\": -2", 5, "sim_network[1].scid", "-2"),
         ("topology.json", "\"alias\": \"d\"", "\"alias\": \"a\"", 10, "sim_network[2].node_2.alias", "\"a\""),
+        (
+            "topology.json",
+            "\"_comment\": []",
+            "\"node_1_balance_msat\": 1000002",
+            2,
+            "sim_network[0].node_1_balance_msat",
+            "0 to 1000001",
+        ),
         ("topology.json", ": 15", ": 484", 3, "sim_network[0].node_1.max_htlc_count", "484"),
     ] {
         for (prefix, terminator) in [("", "\n"), ("\u{feff}", "\r\n")] {

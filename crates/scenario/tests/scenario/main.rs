@@ -1,6 +1,7 @@
 mod files;
 mod generate;
 mod import;
+mod placement;
 mod rules;
 
 use std::fs;
@@ -33,6 +34,10 @@ const PAYMENTS: &str = "time_ms,sender,receiver,amount_msat,class,outcome,hold_m
 
 const FAULTS: &str = "time_ms,action,node,duration_ms\n500,power_loss,b,300\n900,pause,ledger,100\n";
 
+/// `MANIFEST` does not name these two files.
+const REGIONS: &str = "node,region\na,0\nb,1\nc,1\nd,2\nledger-0,2\nledger-2,1\n";
+const HOSTS: &str = "node,host\na,east\nb,east\nc,west\nd,west\nledger-0,north\n";
+
 /// Returns the line a - b - c - d. Channel `i` starts on line `3 * i - 1`, followed by one line for each node.
 fn format_topology() -> String {
     let format_node = |alias: &str| {
@@ -57,6 +62,8 @@ fn read_edited_example(edit: impl Fn(&str, &str) -> String) -> Result<Scenario, 
         ("topology.json", &format_topology()),
         ("payments.csv", PAYMENTS),
         ("faults.csv", FAULTS),
+        ("regions.csv", REGIONS),
+        ("hosts.csv", HOSTS),
     ] {
         fs::write(directory.path().join(name), edit(name, text)).unwrap();
     }

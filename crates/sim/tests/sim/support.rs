@@ -59,6 +59,7 @@ pub fn build_scenario(channel_ends: &[[NodeIndex; 2]]) -> Scenario {
     let build_channel = |(&nodes, scid)| sablewire_scenario::Channel {
         scid: Scid(scid),
         capacity_msat: DEPOSIT + DEPOSIT,
+        first_balance_msat: None,
         nodes,
         policies: [ChannelPolicy::default(); 2],
     };

@@ -219,6 +219,7 @@ mod tests {
         let create_channel = |index: u32| Channel {
             scid: Scid(index.into()),
             capacity_msat: Msat(1),
+            first_balance_msat: None,
             nodes: [2 * index, 2 * index + 1],
             policies: Default::default(),
         };

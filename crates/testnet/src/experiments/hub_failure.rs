@@ -105,7 +105,13 @@ mod tests {
         let mut scenario = Scenario::default();
         scenario.topology.aliases = (0..7).map(|node| format!("n{node}")).collect();
         for (scid, nodes) in (1..).map(Scid).zip([[0, 1], [0, 2], [0, 3], [0, 4], [4, 5], [5, 6]]) {
-            let channel = Channel { scid, capacity_msat: Msat(1_000_000_000), nodes, policies: Default::default() };
+            let channel = Channel {
+                scid,
+                capacity_msat: Msat(1_000_000_000),
+                nodes,
+                first_balance_msat: None,
+                policies: Default::default(),
+            };
             scenario.topology.channels.push(channel);
         }
         assert_eq!(find_busiest_forwarder(&scenario), None);

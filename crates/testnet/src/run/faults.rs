@@ -79,6 +79,7 @@ fn group_faults(faults: &[Fault], replica_count: usize) -> BTreeMap<Target, Vec<
                 replica_recovered_ms = replica_recovered_ms.max(fault.compute_end_ms() + REPLICA_RECOVERY_MS);
                 Target::Replica(replica_index)
             }
+            FaultTarget::Region(_) | FaultTarget::Host(_) => continue,
         };
         groups.entry(target).or_default().push(fault);
     }
