@@ -9,6 +9,7 @@ mod operations;
 mod payments;
 mod requests;
 mod standby;
+mod trace;
 
 pub use error::*;
 pub use forwards::*;
@@ -20,3 +21,4 @@ pub use payments::*;
 pub use requests::*;
 pub use sablewire_admission::Bucket;
 pub use standby::*;
+pub use trace::*;

@@ -249,6 +249,11 @@ impl Client {
         self.pin_member().post("/v1/standby/stop", &serde_json::Map::new()).await
     }
 
+    /// The result is empty without `testing.trace_interval`.
+    pub async fn get_trace(&self) -> Result<sablewire_api::Trace> {
+        self.get("/v1/trace").await
+    }
+
     /// Stops or resumes all peer and ledger traffic. Requires `testing.enable_fault_injection`.
     pub async fn set_isolated(&self, is_isolated: bool) -> Result<()> {
         self.post::<Isolation>("/v1/faults/isolation", &Isolation { is_isolated }).await.map(drop)

@@ -12,6 +12,6 @@ mod server;
 mod session;
 
 pub use client::HostClient;
-pub use protocol::{Delivery, HostAddress, MAX_ENTRY_BYTES, MAX_TAIL_SIZE, read_clock_ms};
+pub use protocol::{Delivery, HostAddress, MAX_ENTRY_BYTES, MAX_TAIL_SIZE, read_clock_ms, read_clock_us};
 pub use server::{HostOptions, HostServer};
 pub use session::Session;

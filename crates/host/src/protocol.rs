@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Precedes each request. It covers the layout of the shared memory too.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 pub const SOCKET_FILE_NAME: &str = "socket";
 /// Includes the frame's header.
 pub const MAX_ENTRY_BYTES: usize = 64 << 20;
@@ -78,7 +78,11 @@ pub struct Delivery {
 
 /// Reads the clock that the daemon and its nodes share.
 pub fn read_clock_ms() -> u64 {
-    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("CLOCK_BOOTTIME is not negative").as_millis() as u64
+    read_clock_us() / 1000
+}
+
+pub fn read_clock_us() -> u64 {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("CLOCK_BOOTTIME is not negative").as_micros() as u64
 }
 
 /// Calls `open` with a short path of the socket: an address holds 108 bytes, and `directory` may be longer.

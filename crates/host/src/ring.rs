@@ -40,8 +40,8 @@ impl Positions {
     }
 }
 
-/// One cache line, because a node that wakes has none of it in its cache.
-#[repr(C)]
+/// All but the last field share one cache line, because a node that wakes has none of it in its cache.
+#[repr(C, align(64))]
 pub struct Header {
     /// By [`Direction`].
     pub positions: [Positions; 2],
@@ -54,6 +54,8 @@ pub struct Header {
     pub is_node_waiting: AtomicU32,
     /// The daemon sets it before it stops polling. A node that clears it signals the daemon.
     pub is_daemon_waiting: AtomicU32,
+    /// The start and the end of the newest write with an entry of this node. Only a node that traces reads it.
+    pub last_write_us: [AtomicU64; 2],
 }
 
 #[derive(Clone, Copy)]

@@ -58,6 +58,11 @@ impl Session {
         self.region.get_header().durable_count.load(SeqCst)
     }
 
+    /// Returns the start and the end of the newest write with an entry of this session, by [`crate::read_clock_us`].
+    pub fn get_last_write(&self) -> [u64; 2] {
+        self.region.get_header().last_write_us.each_ref().map(|time_us| time_us.load(SeqCst))
+    }
+
     /// Returns whether earlier frames still await room in the ring.
     pub fn is_full(&self) -> bool {
         self.writer.is_full()

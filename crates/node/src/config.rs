@@ -145,6 +145,8 @@ pub enum LogFormat {
 pub struct TestingConfig {
     /// Enables `POST /v1/faults/isolation`.
     pub enable_fault_injection: bool,
+    /// Times one in this many HTLCs, for `GET /v1/trace`.
+    pub trace_interval: Option<std::num::NonZeroU32>,
     /// Delays every message to a peer. A link's round trip is the sum of both ends' values.
     pub link_delay_ms: u32,
     /// Limits what the node sends to each peer.

@@ -34,6 +34,7 @@ use tokio::{
 };
 
 use crate::{
+    driver::read_socket_wait,
     input::{Candidate, Generation, HostRoute, Input},
     limits::{DELIVERY_TIMEOUT, MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
@@ -63,6 +64,7 @@ pub struct Network {
     pub link_delay: Duration,
     pub link_time_per_byte: Option<Duration>,
     pub is_isolated: AtomicBool,
+    pub trace_interval: Option<std::num::NonZeroU32>,
 }
 
 impl Network {
@@ -176,11 +178,13 @@ impl Network {
                 messages.push(PeerMessage::decode(bytes)?);
             }
             let queued_at = Instant::now();
+            let socket_wait = self.trace_interval.map(|_| read_socket_wait(reader.get_socket())).unwrap_or_default();
             let charged_bytes = byte_count.min(MIN_INPUT_BUDGET_BYTES) as u32;
             let _permits = Some([read_permit, Arc::clone(&self.input_budget).acquire_many_owned(charged_bytes).await?]);
             let messages =
                 messages.into_iter().map(|message| self.codec.verify(peer, message)).collect::<Result<_, _>>()?;
-            self.send_input(Input::PeerMessages { peer, connection_id, messages, queued_at, _permits }).await;
+            self.send_input(Input::PeerMessages { peer, connection_id, messages, queued_at, socket_wait, _permits })
+                .await;
         }
     }
 
@@ -241,6 +245,7 @@ mod tests {
             link_delay: Duration::ZERO,
             link_time_per_byte: None,
             is_isolated: false.into(),
+            trace_interval: None,
         };
         tokio::spawn(async move { network.receive_messages(&mut node_end.reader, node_id, 0).await });
         peer_end

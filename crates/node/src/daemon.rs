@@ -175,6 +175,7 @@ impl Daemon {
             link_delay: Duration::from_millis(config.testing.link_delay_ms.into()),
             link_time_per_byte: config.testing.link_kbit_per_second.map(|rate| Duration::from_millis(8) / rate.get()),
             is_isolated: false.into(),
+            trace_interval: config.testing.trace_interval,
         });
         let ledger = pair.create_ledger_client();
         let open_host_log = |directory| driver_runtime.block_on(async { HostLog::open(directory, &mut files.wal) });

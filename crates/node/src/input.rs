@@ -15,6 +15,8 @@ pub enum Input {
         connection_id: u64,
         messages: Vec<VerifiedMessage>,
         queued_at: Instant,
+        /// How long before `queued_at` the bytes reached the socket. Only a node that traces measures it.
+        socket_wait: std::time::Duration,
         /// Count against the peer's `MAX_QUEUED_READ_COUNT` and the node's `Network::input_budget`.
         _permits: Option<[OwnedSemaphorePermit; 2]>,
     },

@@ -43,6 +43,7 @@ pub use history::get_history_directory;
 pub use input::Generation;
 pub use logger::Logger;
 pub use results::get_result_directory;
+pub use sablewire_host::read_clock_us;
 pub use sablewire_store::files;
 pub use sablewire_store::load_context::get_loaded_path;
 pub use sablewire_switch::ExitReason;

@@ -30,6 +30,10 @@ impl MessageReader {
         Self { stream, decoder: MessageDecoder::new(cipher, 0, max_message_bytes) }
     }
 
+    pub fn get_socket(&self) -> std::os::fd::BorrowedFd<'_> {
+        std::os::fd::AsFd::as_fd(self.stream.as_ref())
+    }
+
     pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
         self.decoder.max_message_bytes = max_message_bytes;
     }

@@ -4,7 +4,11 @@ use std::{
     convert::Infallible,
     io,
     os::{fd::OwnedFd, unix::net::UnixStream},
-    sync::{Arc, RwLock, atomic::Ordering::SeqCst, mpsc},
+    sync::{
+        Arc, RwLock,
+        atomic::Ordering::{Relaxed, SeqCst},
+        mpsc,
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -19,7 +23,7 @@ use sablewire_store::shared::{Compaction, TailLog};
 
 use super::{mailbox::Mailbox, pacing::Pacing};
 use crate::{
-    protocol::{Command, Delivery, MAX_PAYLOAD_BYTES, MAX_TAIL_SIZE, read_clock_ms},
+    protocol::{Command, Delivery, MAX_PAYLOAD_BYTES, MAX_TAIL_SIZE, read_clock_ms, read_clock_us},
     ring::{Direction, FrameReader, build_data_error},
 };
 
@@ -197,10 +201,14 @@ impl Shard {
                 self.wake_recipients(interval_ms);
             }
 
-            let write_start_time = Instant::now();
+            let write_start_us = read_clock_us();
             self.log.write_batch()?;
-            let write_time = write_start_time.elapsed();
+            let write_end_us = read_clock_us();
+            let write_time = Duration::from_micros(write_end_us - write_start_us);
             for (mailbox, entry_count) in self.writers.drain(..) {
+                let [start_us, end_us] = &mailbox.region.get_header().last_write_us;
+                start_us.store(write_start_us, Relaxed);
+                end_us.store(write_end_us, Relaxed);
                 mailbox.region.get_header().durable_count.store(entry_count, SeqCst);
             }
             self.deliver_frames(true);

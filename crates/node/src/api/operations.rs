@@ -69,6 +69,10 @@ impl Api {
         if self.pair.wait_for_stop().await { Ok(()) } else { Err(ApiError::new(ErrorCode::Internal, message)) }
     }
 
+    pub(super) async fn get_trace(&self) -> ApiResult<sablewire_api::Trace> {
+        self.driver.call(|driver| Ok(driver.tracer.get_trace().clone())).await
+    }
+
     pub(super) async fn set_isolated(&self, isolation: Isolation) -> ApiResult<Isolation> {
         if !self.is_fault_injection_enabled {
             return Err(ApiError::new(ErrorCode::PermissionDenied, "testing.enable_fault_injection is false"));

@@ -111,6 +111,7 @@ impl Api {
             ("POST", ["v1", "faults", "isolation"]) => {
                 build_json_response(self.set_isolated(self.read_json(request).await?).await?)
             }
+            ("GET", ["v1", "trace"]) => build_json_response(self.get_trace().await?),
             ("GET", ["v1", "standby"]) => build_json_response(self.pair.get_status()),
             ("POST", ["v1", "standby", action @ ("switchover" | "remove" | "stop")]) => {
                 self.read_json::<EmptyBody>(request).await?;

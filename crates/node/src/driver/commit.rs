@@ -18,6 +18,7 @@ impl Driver {
                     // Connection tasks on this thread relay the fulfills before the write blocks it.
                     task::yield_now().await;
                 }
+                self.tracer.observe_submission(sequence);
                 self.storage.submit_record(sequence, record).await?;
             }
             if exit_reason.is_some() {
@@ -48,6 +49,7 @@ impl Driver {
     /// Returns whether the switch had any.
     pub(super) fn dispatch_durable_outputs(&mut self) -> anyhow::Result<bool> {
         let (durable_sequence, mut has_outputs) = (self.storage.poll_durable()?, false);
+        self.tracer.observe_durable_sequence(durable_sequence, || self.storage.get_last_write());
         loop {
             // A reply precedes the outputs of later records, so that a backup's history ends with its snapshot.
             let reply_sequence = self

@@ -15,7 +15,7 @@ use sablewire_switch::{MessageCodec, Output, VerifiedMessage};
 use sablewire_transport::{MessageDecoder, MessageEncoder};
 use tokio::time::Instant;
 
-use super::Driver;
+use super::{Driver, tracer::Path};
 use crate::{
     input::{Candidate, HostRoute, Input},
     limits::MAX_OUTBOX_BYTES,
@@ -132,9 +132,14 @@ impl Driver {
             let queued_at =
                 now.checked_sub(Duration::from_millis(now_ms.saturating_sub(delivery.queued_at_ms))).unwrap_or(now);
             inputs.push(match peer.receive_frame(&self.network.codec, node_id, delivery, bytes) {
-                Ok(messages) => {
-                    Input::PeerMessages { peer: node_id, connection_id, messages, queued_at, _permits: None }
-                }
+                Ok(messages) => Input::PeerMessages {
+                    peer: node_id,
+                    connection_id,
+                    messages,
+                    queued_at,
+                    socket_wait: Duration::ZERO,
+                    _permits: None,
+                },
                 Err(error) => {
                     node_ids.remove(&peer.own_route_id);
                     Input::PeerDisconnected { peer: node_id, connection_id, error }
@@ -169,6 +174,7 @@ impl Driver {
         let is_ordered = is_ordered || peer.unsent_bytes.is_some();
         let (encoder, _) = &mut peer.streams[usize::from(is_ordered)];
         self.network.codec.sign(&mut message);
+        self.tracer.observe_message(&message, Path::Host { is_ordered });
         encoder.enqueue_value(&message);
         match (encoder.encrypt_queue(), &mut peer.unsent_bytes) {
             (Ok(bytes), None) => peer.send_bytes(session, is_ordered, &bytes),

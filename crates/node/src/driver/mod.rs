@@ -10,6 +10,7 @@ mod pacing;
 mod peers;
 mod receipts;
 mod storage;
+mod tracer;
 mod views;
 mod worker;
 
@@ -34,6 +35,7 @@ use tokio::{
     task,
     time::Instant,
 };
+pub use tracer::{Tracer, read_socket_wait};
 
 use self::{
     handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, outputs::PaymentWaiter, peers::PeerTable,
@@ -84,6 +86,7 @@ pub struct Driver {
     /// By payment index.
     payment_waiters: HashMap<u64, Vec<PaymentWaiter>>,
     pub receipts: ReceiptWaiters,
+    pub tracer: Tracer,
 }
 
 impl Driver {
@@ -109,6 +112,7 @@ impl Driver {
             committed_replies: VecDeque::new(),
             readers: Vec::new(),
             results,
+            tracer: Tracer::new(network.trace_interval),
             clock,
             network,
             peers: PeerTable::new(),
@@ -203,6 +207,7 @@ impl Driver {
             }
 
             self.schedule_next_cycle()?;
+            self.tracer.end_cycle();
             if !inputs.is_empty() || !calls.is_empty() {
                 // A runtime that never idles would not notice that the ledger's socket is readable.
                 task::yield_now().await;
@@ -247,6 +252,7 @@ impl Driver {
         let time = self.clock.read_time();
         (self.now, self.wall_time) = (time.monotonic, time.wall);
         self.switch.set_time(time);
+        self.tracer.start_cycle(inputs);
         let start_time = Instant::now();
         let queue_delay = inputs.iter().find_map(|input| match input {
             Input::PeerMessages { queued_at, .. } => Some(start_time - *queued_at),

@@ -19,6 +19,7 @@ impl Driver {
         let (mut dispatch_time, mut has_outputs) = (None, false);
         while let Some(output) = self.switch.poll_output() {
             has_outputs = true;
+            self.tracer.observe_output(&output);
             match output {
                 Output::Message { .. } | Output::Disconnect { .. } | Output::Ledger(_)
                     if self.network.is_isolated() => {}
@@ -69,6 +70,7 @@ impl Driver {
 
     /// Sends `result` once it is durable. With `wait`, it sends the final state of a pending payment instead.
     pub fn report_payment(&mut self, result: ApiResult<PaymentView>, wait: bool, sender: PaymentWaiter) {
+        result.iter().for_each(|payment| self.tracer.observe_request(payment));
         match result {
             Ok(payment) if wait && payment.resolved_at_ms.is_none() => {
                 let waiters = self.payment_waiters.entry(payment.index).or_default();

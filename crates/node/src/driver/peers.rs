@@ -10,7 +10,7 @@ use sablewire_proto::{NodeId, Timestamp};
 use sablewire_switch::ConnectError;
 use tokio::task::AbortHandle;
 
-use super::Driver;
+use super::{Driver, tracer::Path};
 use crate::{
     connection::{PeerAccess, QueuedMessage},
     input::{Candidate, Generation},
@@ -224,6 +224,7 @@ impl Driver {
     }
 
     pub(super) fn send_to_peer(&mut self, node_id: NodeId, message: QueuedMessage) {
+        self.tracer.observe_message(&message.1, Path::Socket);
         let length = borsh::object_length(&message.1).expect("a PeerMessage is serializable");
         if let Some(Err(error)) = self.peers.get_connection(&node_id).map(|connection| connection.send(message, length))
         {

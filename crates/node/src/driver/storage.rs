@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::Context;
 use sablewire_api::ForwardEvent;
+use sablewire_host::read_clock_us;
 use sablewire_proto::Tick;
 use sablewire_store::{SharedWal, StoreError, witness::StaleReason};
 use sablewire_switch::{Sequence, Snapshot};
@@ -45,6 +46,7 @@ pub struct DataFiles {
 #[derive(Default)]
 struct Progress {
     durable_sequence: AtomicU64,
+    last_write_us: [AtomicU64; 2],
     should_snapshot: AtomicBool,
     /// The other files have what the pending snapshot omits.
     is_snapshot_prepared: AtomicBool,
@@ -150,7 +152,10 @@ impl Storage {
         }
         let (progress, waker) = (Arc::clone(&self.progress), self.waker.clone());
         self.wal.submit_job(move |wal| {
+            let start_us = read_clock_us();
             wal.append(&record).context("cannot append to the WAL")?;
+            progress.last_write_us[0].store(start_us, Release);
+            progress.last_write_us[1].store(read_clock_us(), Release);
             progress.should_snapshot.store(wal.should_snapshot(), Release);
             progress.durable_sequence.store(sequence.0, Release);
             waker.iter().for_each(|waker| waker.notify_one());
@@ -215,6 +220,12 @@ impl Storage {
             Some(host) => host.poll_durable(),
             None => Sequence(self.progress.durable_sequence.load(Acquire)),
         })
+    }
+
+    /// Returns the start and the end of the newest write with a record of this node, by [`read_clock_us`].
+    pub fn get_last_write(&mut self) -> [u64; 2] {
+        let host_write = self.get_host_session().map(|session| session.get_last_write());
+        host_write.unwrap_or_else(|| self.progress.last_write_us.each_ref().map(|time_us| time_us.load(Acquire)))
     }
 
     pub fn is_log_full(&self) -> bool {
