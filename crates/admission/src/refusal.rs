@@ -9,27 +9,31 @@ use crate::{headroom::LONG_EXPIRY_TICKS, usage::Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Rule {
     /// A channel upstream is congested, and neither the pair's allowance nor its reputation covers the price.
-    Collateral,
+    Collateral = 0,
     /// The outgoing channel is nearly full, and the pair already holds more than its part.
-    PairLimit,
-    GeneralBucket,
-    CongestionBucket,
+    PairLimit = 1,
+    GeneralBucket = 2,
+    CongestionBucket = 3,
     /// `bolt-1280`: the HTLC is accountable, and the outgoing channel's reputation is below the threshold.
-    OutgoingReputation,
+    OutgoingReputation = 4,
     /// The HTLC would nearly exhaust the liquidity reserve, and is far larger than the channel's usual payments.
-    AmountLimit,
+    AmountLimit = 5,
     /// The HTLC is large, and the channel's customers are expected to need its amount before its long expiry.
-    HoldLimit,
+    HoldLimit = 6,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Resource {
-    Slots,
-    LiquidityMsat,
-    ReputationMsat,
+    Slots = 0,
+    LiquidityMsat = 1,
+    ReputationMsat = 2,
 }
 
 /// The rule that refused an HTLC, with its numbers: `used + required` exceeds `limit`.

@@ -61,10 +61,12 @@ impl Request {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Bucket {
-    General,
-    Protected,
-    Congestion,
+    General = 0,
+    Protected = 1,
+    Congestion = 2,
 }
 
 /// An admitted HTLC. The caller stores it until the HTLC is resolved.
@@ -89,28 +91,30 @@ pub struct Grant {
 
 /// What a pending HTLC is counted against, besides the outgoing channel.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Charge {
-    None,
+    None = 0,
     /// Observe-only mode admitted an HTLC that this rule refuses.
-    Observed(Refusal),
+    Observed(Refusal) = 1,
     Allowance {
         cost: f32,
-    },
+    } = 2,
     /// A slow resolution forfeits up to `pair_msat` of the pair's fees and `outgoing_msat` of the outgoing channel's.
     Collateral {
         locked_msat: f32,
         pair_msat: f32,
         outgoing_msat: f32,
-    },
+    } = 3,
     Bolt1071 {
         risk_msat: f32,
-    },
+    } = 4,
     /// `slot_mask` selects among the pair's assigned slots in a general bucket of `general_slot_count` slots.
     Bolt1280 {
         risk_msat: f32,
         slot_mask: u32,
         general_slot_count: u16,
-    },
+    } = 5,
 }
 
 impl Grant {

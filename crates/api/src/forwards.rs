@@ -13,49 +13,51 @@ pub const NEW_PEER_LIMIT_PREFIX: &str = "switch.new_peer_limits.";
 /// Why this node did not send an HTLC.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum ForwardError {
     #[error("the onion is not valid for this node")]
-    InvalidOnion,
+    InvalidOnion = 0,
     #[error("the onion was forwarded before")]
-    OnionReplayed,
+    OnionReplayed = 1,
     #[error("the node is draining")]
-    Draining,
+    Draining = 2,
     #[error("the node is overloaded")]
-    Overloaded,
+    Overloaded = 3,
     #[error("the node has no ledger heartbeat from the last half dispute window")]
-    LedgerUnreachable,
+    LedgerUnreachable = 4,
     #[error("the outgoing channel is unknown or closing")]
-    UnknownChannel,
+    UnknownChannel = 5,
     #[error("the outgoing peer is disconnected or unresponsive")]
-    PeerUnavailable,
+    PeerUnavailable = 6,
     #[error("amount_msat {amount_msat} is outside the channel's range {min_msat} to {max_msat}")]
-    AmountOutOfRange { amount_msat: Msat, min_msat: Msat, max_msat: Msat },
+    AmountOutOfRange { amount_msat: Msat, min_msat: Msat, max_msat: Msat } = 7,
     #[error("incoming amount {offered_msat} msat is below the outgoing amount plus fee, {required_msat} msat")]
-    FeeInsufficient { offered_msat: Msat, required_msat: Msat },
+    FeeInsufficient { offered_msat: Msat, required_msat: Msat } = 8,
     #[error("upfront fee {offered_msat} msat is below the required {required_msat} msat")]
-    UpfrontFeeInsufficient { offered_msat: Msat, required_msat: Msat },
+    UpfrontFeeInsufficient { offered_msat: Msat, required_msat: Msat } = 9,
     #[error("outgoing expiry {expiry} is outside the range {min_expiry} to {max_expiry}")]
-    ExpiryOutOfRange { expiry: Tick, min_expiry: Tick, max_expiry: Tick },
+    ExpiryOutOfRange { expiry: Tick, min_expiry: Tick, max_expiry: Tick } = 10,
     #[error("spendable balance {balance_msat} msat is below the required {required_msat} msat")]
-    InsufficientBalance { balance_msat: Msat, required_msat: Msat },
+    InsufficientBalance { balance_msat: Msat, required_msat: Msat } = 11,
     #[error("all {slot_limit} slots of channel {scid} are in use")]
-    SlotsFull { scid: Scid, slot_limit: u32 },
+    SlotsFull { scid: Scid, slot_limit: u32 } = 12,
     #[error("{required_msat} msat in flight or unsettled would exceed max_in_flight_msat {limit_msat}")]
-    InFlightCapReached { required_msat: Msat, limit_msat: Msat },
+    InFlightCapReached { required_msat: Msat, limit_msat: Msat } = 13,
     #[error("{unsettled_count} fulfilled HTLCs of the channel are unsettled, and the limit for this HTLC is {limit}")]
-    SettlesOverdue { unsettled_count: u32, limit: u32 },
+    SettlesOverdue { unsettled_count: u32, limit: u32 } = 14,
     #[error("{}", .0.describe_reason())]
-    Admission(Refusal),
+    Admission(Refusal) = 15,
     #[error("a pending total of {required} would exceed {limit_name} {limit} of peer {peer}")]
     #[serde(rename = "peer_limit_reached")]
-    PeerLimitExceeded { peer: NodeId, limit_name: String, limit: u64, required: u64 },
+    PeerLimitExceeded { peer: NodeId, limit_name: String, limit: u64, required: u64 } = 16,
     #[error("the add never arrived, and the payout of its channel paid its upfront fee")]
-    AddNotReceived,
+    AddNotReceived = 17,
     #[error(
         "spendable balance {balance_msat} msat is below the required {required_msat} msat, because pending forwards \
          hold {held_msat} msat; the oldest is {age_ms} ms old, and peer {peer} sent the largest part"
     )]
-    BalanceHeld { balance_msat: Msat, required_msat: Msat, held_msat: Msat, age_ms: u64, peer: NodeId },
+    BalanceHeld { balance_msat: Msat, required_msat: Msat, held_msat: Msat, age_ms: u64, peer: NodeId } = 18,
 }
 
 impl ForwardError {
@@ -82,12 +84,14 @@ impl ForwardError {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum ForwardStatus {
-    Settled,
+    Settled = 0,
     /// Failed downstream, expired, or removed unpaid by the upstream peer.
-    Failed,
+    Failed = 1,
     /// Refused by this node.
-    LocalFailed,
+    LocalFailed = 2,
 }
 
 /// One finished forwarding attempt.

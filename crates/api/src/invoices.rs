@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum HoldAction {
-    Settle,
-    Fail,
+    Settle = 0,
+    Fail = 1,
     /// Keep the HTLC until the operator settles or cancels the invoice, or the HTLC expires.
-    Wait,
+    Wait = 2,
 }
 
 /// Makes the receiver hold an accepted payment for `duration_ms` and then do `action`. It survives restarts.

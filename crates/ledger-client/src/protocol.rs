@@ -18,12 +18,14 @@ pub const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The newest statement that a client has.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum ClientCheckpoint {
-    None,
+    None = 0,
     /// The process has received it. A ledger that lacks the checkpoint answers none of its requests.
-    Received(Signed<CheckpointStatement>),
+    Received(Signed<CheckpointStatement>) = 1,
     /// An earlier process has stored it. A ledger whose operator has since accepted a loss of blocks ignores it.
-    Stored(Signed<CheckpointStatement>),
+    Stored(Signed<CheckpointStatement>) = 2,
 }
 
 impl ClientCheckpoint {
@@ -44,27 +46,31 @@ pub struct EventMessage {
 
 /// A client's first message.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum SessionRequest {
     /// Answered once the replica is the leader, by its index as a `u64`. The client then sends its
     /// [`ClientCheckpoint`], after which requests and [`EventMessage`]s follow.
-    Node,
+    Node = 0,
     /// Answered by one `Result<T, String>`, after which the connection closes.
-    Admin(AdminRequest),
+    Admin(AdminRequest) = 1,
     /// Like `Node`, from a client that has a session with replica `leader_index`. That replica never answers, so a
     /// client that reaches it at two addresses does not keep moving between them.
-    Standby { leader_index: u64 },
+    Standby { leader_index: u64 } = 2,
     /// Like `Node`, from a client that no replica has accepted in time. A follower that reaches the leader answers with
     /// its own index, and relays the session.
-    Relay,
+    Relay = 3,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum AdminRequest {
-    GetStatus,
-    GetAccount(NodeId),
-    StartClock,
-    ListAccounts,
-    ListChannels,
+    GetStatus = 0,
+    GetAccount(NodeId) = 1,
+    StartClock = 2,
+    ListAccounts = 3,
+    ListChannels = 4,
 }
 
 impl AdminRequest {

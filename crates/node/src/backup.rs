@@ -48,23 +48,25 @@ pub(crate) struct NodeState {
 
 /// The later frames.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Entry {
     HistorySegment {
         first_index: u64,
         content: Vec<u8>,
-    },
-    End,
+    } = 0,
+    End = 1,
     CompactedHistory {
         first_index: u64,
         content: Vec<u8>,
-    },
-    DeletedHistory(DeletedPrefix),
+    } = 2,
+    DeletedHistory(DeletedPrefix) = 3,
     /// Keeps the tokens of earlier generations revoked after a restore.
-    TokenGeneration(u32),
+    TokenGeneration(u32) = 4,
     /// The content of `SETTINGS_FILE_NAME`, which has the values from the other member's configuration file.
-    InheritedSettings(Vec<u8>),
+    InheritedSettings(Vec<u8>) = 5,
     /// The node's settings as TOML. Their retention limits have kept the records of the backup.
-    EffectiveSettings(String),
+    EffectiveSettings(String) = 6,
 }
 
 #[derive(Serialize)]

@@ -98,8 +98,10 @@ pub struct GraphSnapshot {
 
 /// An idempotent change to the graph.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum GraphUpdate {
-    UpsertNode(GraphNode),
-    UpsertChannel(GraphChannel),
-    RemoveChannel(Scid),
+    UpsertNode(GraphNode) = 0,
+    UpsertChannel(GraphChannel) = 1,
+    RemoveChannel(Scid) = 2,
 }

@@ -19,10 +19,12 @@ const RESERVATION_MARKER: [u8; 8] = *b"reserve\x00";
 /// The lock that the payer of an invoice must use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum LockKind {
     #[default]
-    Plain,
-    Attempt,
+    Plain = 0,
+    Attempt = 1,
 }
 
 /// One payer's exclusive right to pay an invoice with a plain lock, by HTLCs that expire no later than `expiry`.

@@ -44,17 +44,19 @@ pub struct AddRouting {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum RemovalKind {
     /// The amount of an HTLC with a plain lock moves into `transferred`.
-    SettledPlain(Preimage),
+    SettledPlain(Preimage) = 0,
     /// Unpaid: the payee's release names the HTLC.
-    Released,
+    Released = 1,
     /// Unpaid: one of the update's statements names the HTLC's lock.
-    Expired,
+    Expired = 2,
     /// The amount of an HTLC with an attempt lock moves into `transferred`.
-    SettledAttempt(Preimage, AttemptSecret),
+    SettledAttempt(Preimage, AttemptSecret) = 3,
     /// Released or expired, but the payer may still be paid for it, and would then pay through the ledger.
-    Detached,
+    Detached = 4,
 }
 
 impl RemovalKind {
@@ -162,9 +164,11 @@ pub struct Reestablish {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum PeerMessage {
-    Reestablish(Box<Reestablish>),
-    Update(#[borsh(serialize_with = "serialize_update", deserialize_with = "deserialize_update")] Box<Update>),
+    Reestablish(Box<Reestablish>) = 0,
+    Update(#[borsh(serialize_with = "serialize_update", deserialize_with = "deserialize_update")] Box<Update>) = 1,
     /// Also acknowledges the update that added the HTLC.
     Fulfill {
         scid: Scid,
@@ -172,80 +176,80 @@ pub enum PeerMessage {
         opening: Opening,
         /// `None` for a retransmission, or an opening from the ledger.
         timing: Option<RouteTiming>,
-    },
+    } = 2,
     /// Also acknowledges the updates through the release's sequence. `failures` covers the newly released ids.
     Release {
         release: Signed<Release>,
         failures: Vec<(HtlcId, FailurePacket)>,
-    },
+    } = 3,
     /// Requests an [`PeerMessage::Ack`].
     Ping {
         scid: Scid,
-    },
+    } = 4,
     /// The updates through `sequence` are durable at the payee.
     Ack {
         scid: Scid,
         sequence: u64,
-    },
+    } = 5,
     /// The sender adds no more HTLCs and agrees to close once none is pending.
     Shutdown {
         scid: Scid,
-    },
-    CloseSigned(Signed<CloseAgreement>),
+    } = 6,
+    CloseSigned(Signed<CloseAgreement>) = 7,
     /// Answers the add of a carrier.
-    CarrierHeld(Box<Signed<CarrierReceipt>>),
+    CarrierHeld(Box<Signed<CarrierReceipt>>) = 8,
     /// Asks the payer about detached HTLCs. It needs no session, so it also works for a closed channel.
     QueryDetached {
         scid: Scid,
         ids: Vec<HtlcId>,
-    },
+    } = 9,
     /// The queried HTLCs that the sender will never pay, unless the ledger already has their late settle.
     Abandoned {
         scid: Scid,
         ids: Vec<HtlcId>,
-    },
+    } = 10,
     /// The queried HTLCs of which the sender may have lost the record.
     QueryDetachmentTags {
         scid: Scid,
         ids: Vec<HtlcId>,
-    },
+    } = 11,
     /// Each HTLC with the tag that came with its detachment.
     DetachmentTags {
         scid: Scid,
         htlcs: Vec<(Htlc, CircuitTag)>,
-    },
+    } = 12,
     /// Precedes each `Reestablish`, `Update` and `Release` with a signature of a node that has rebuilt the channel.
     EpochTags {
         scid: Scid,
         tags: Box<EpochTagMessage>,
-    },
+    } = 13,
     /// Precedes the add of the sender's own payment, with the creation time of its invoice.
     InvoiceTime {
         scid: Scid,
         created_at: Timestamp,
-    },
+    } = 14,
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
-    Superseded(Box<Signed<NodeGrant>>),
+    Superseded(Box<Signed<NodeGrant>>) = 15,
     /// The failures that exceed the size limit of the following `Reestablish` or `Release`.
     ExcessFailures {
         scid: Scid,
         failures: Vec<(HtlcId, FailurePacket)>,
-    },
+    } = 16,
     /// Precedes a `Reestablish`, with the onions of the sender's unanswered HTLCs that have a plain lock.
     PlainLockOnions {
         scid: Scid,
         onions: Vec<(HtlcId, OnionPacket)>,
-    },
+    } = 17,
     /// Needs no session, since its channel is closed.
-    RefundRequest(Box<RefundRequest>),
+    RefundRequest(Box<RefundRequest>) = 18,
     /// Asks a payer which of its detached HTLCs it may still pay. The sender has lost their ids.
     QueryPayableHtlcs {
         scid: Scid,
-    },
+    } = 19,
     PayableHtlcs {
         scid: Scid,
         htlcs: Vec<Htlc>,
-    },
+    } = 20,
 }
 
 /// Sent to a node whose stale evidence alone has decided the payout of the channel `scid`.

@@ -29,13 +29,15 @@ pub type Inventory = std::collections::BTreeMap<String, [u8; 32]>;
 
 /// The first message of a connection.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Hello {
     /// [`PrimaryMessage`]s follow. The standby answers with [`StandbyMessage`]s.
-    Records(SessionStart),
+    Records(SessionStart) = 0,
     /// The standby sends an [`Inventory`], and then one [`CheckpointRequest`] at a time.
-    Checkpoints(SessionId),
+    Checkpoints(SessionId) = 1,
     /// Like `Records`, for a session that has lost its connections. The primary repeats the unacknowledged records.
-    Resume(SessionId),
+    Resume(SessionId) = 2,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -51,34 +53,38 @@ pub struct SessionStart {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum PrimaryMessage {
     /// Consecutive records. A heartbeat has none.
-    Records(Vec<Record>),
-    Settings(SettingsMessage),
+    Records(Vec<Record>) = 0,
+    Settings(SettingsMessage) = 1,
     /// Asks the standby to take over.
-    Handover,
+    Handover = 2,
     /// The standby's echo proves that it had not taken over when this was sent.
-    Probe(u64),
+    Probe(u64) = 3,
     /// Asks the standby to query the ledger now.
-    CheckLedger,
+    CheckLedger = 4,
     /// See `Replicator::withdraw_clear`.
-    Withdrawal(StandbyRecord),
+    Withdrawal(StandbyRecord) = 5,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum StandbyMessage {
     /// Answers each batch with the durable sequence, which is `None` before the first checkpoint.
-    Acknowledgement(Option<u64>),
-    Settings(SettingsReply),
-    Probe(u64),
+    Acknowledgement(Option<u64>) = 0,
+    Settings(SettingsReply) = 1,
+    Probe(u64) = 2,
     /// Follows each answer of the ledger, and each loss of that connection.
     LedgerStatus {
         is_reachable: bool,
-    },
+    } = 3,
     /// Starts each connection, and follows each change. A takeover needs the standby's host daemon, if it has one.
     HostStatus {
         is_reachable: bool,
-    },
+    } = 4,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -117,16 +123,18 @@ pub struct CheckpointRequest {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum CheckpointMessage {
     /// Precedes the files of a state, whose next forward has this index.
-    NextForwardIndex(u64),
+    NextForwardIndex(u64) = 0,
     /// Replaces the file, or appends to it if `offset` is positive.
     StartFile {
         name: String,
         offset: u64,
-    },
-    Chunk(Vec<u8>),
-    EndFile,
+    } = 1,
+    Chunk(Vec<u8>) = 2,
+    EndFile = 3,
     End {
         /// The state after one record.
         snapshot: Option<Record>,
@@ -136,7 +144,7 @@ pub enum CheckpointMessage {
         damaged_names: Vec<String>,
         /// The first index and the length of the newest history segment.
         history_end: Option<(u64, u64)>,
-    },
+    } = 4,
 }
 
 pub fn create_transport(keyring: Arc<Keys>, network_id: NodeId) -> Transport {

@@ -53,25 +53,29 @@ pub struct Account {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum CloseReason {
-    Cooperative,
-    OperatorRequest,
-    ProtocolViolation,
+    Cooperative = 0,
+    OperatorRequest = 1,
+    ProtocolViolation = 2,
     /// The peer left an owed HTLC unsettled for the force-close timeout.
-    SettleOverdue,
+    SettleOverdue = 3,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum ChannelStatus {
-    Open,
+    Open = 0,
     /// Evidence is accepted at ticks before `dispute_end`.
     Closing {
         initiator: Side,
         reason: CloseReason,
         dispute_end: Tick,
         has_submitted: [bool; 2],
-    },
+    } = 1,
     Closed {
         initiator: Side,
         reason: CloseReason,
@@ -79,7 +83,7 @@ pub enum ChannelStatus {
         payouts: [Msat; 2],
         /// Which sides signed the agreement or submitted evidence.
         has_submitted: [bool; 2],
-    },
+    } = 2,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -147,8 +151,10 @@ pub struct RecentUpdates {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Operation {
-    AnnounceNode(GraphNode),
+    AnnounceNode(GraphNode) = 0,
     /// Moves `capacity` from the author's account into a new channel, of which `push` starts on the peer's side.
     /// The author is `Side::First`.
     OpenChannel {
@@ -158,15 +164,15 @@ pub enum Operation {
         policy: ChannelPolicy,
         /// Allows a `push` to a peer that has neither an announcement nor funds, as a mistyped id has.
         allows_unknown_peer: bool,
-    },
+    } = 1,
     UpdatePolicy {
         scid: Scid,
         policy: ChannelPolicy,
-    },
+    } = 2,
     CooperativeClose {
         agreement: CloseAgreement,
         signatures: [Signature; 2],
-    },
+    } = 3,
     /// Starts the dispute window of an open channel, or responds in that of a closing one.
     ForceClose {
         scid: Scid,
@@ -177,24 +183,24 @@ pub enum Operation {
         circuit_tags: Vec<CircuitTag>,
         /// The author's own proof may be one that it has abandoned. It counts only if the peer submits no current evidence.
         is_stale: bool,
-    },
-    RegisterPreimages(Vec<Claim>),
+    } = 4,
+    RegisterPreimages(Vec<Claim>) = 5,
     /// Pays an HTLC that left its channel unpaid, from the author's account to the peer's. It is applied once for each
     /// channel, payer and HTLC id.
-    SettleLate(LateSettle),
+    SettleLate(LateSettle) = 6,
     /// Moves `amount` from the author's account to that of `payee`. Its nonce is retained forever.
     Transfer {
         payee: NodeId,
         amount: Msat,
-    },
-    SetChannelRules(ChannelRules),
+    } = 7,
+    SetChannelRules(ChannelRules) = 8,
     /// A `SettleLate` that moves no funds between accounts. It registers `opening` instead, which makes the carrier of
     /// `receipt` owed.
     SettleLateInChannel {
         settle: LateSettle,
         receipt: Box<Signed<CarrierReceipt>>,
         opening: Opening,
-    },
+    } = 9,
 }
 
 /// The settle of an HTLC through the ledger.
@@ -233,48 +239,52 @@ impl Signable for Transaction {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Receipt {
-    Applied,
-    ChannelOpened(Scid),
+    Applied = 0,
+    ChannelOpened(Scid) = 1,
     /// The registration, new or earlier, of each claimed preimage that has one.
-    Registered(Vec<Registration>),
-    Rejected(String),
+    Registered(Vec<Registration>) = 2,
+    Rejected(String) = 3,
     /// The transfer that has this nonce. A repeat with other arguments changes nothing.
     Transferred {
         payee: NodeId,
         amount: Msat,
-    },
+    } = 4,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum LedgerRequest {
     /// Asks to be the one process that runs the connection's node. Answered by [`LedgerEvent::Ownership`].
-    AcquireNode(Box<Acquisition>),
+    AcquireNode(Box<Acquisition>) = 0,
     /// Answers [`LedgerEvent::Challenge`], so that `challenger` is refused.
-    KeepNode { challenger: InstanceId },
+    KeepNode { challenger: InstanceId } = 1,
     /// Answered by [`LedgerEvent::Channels`] with every channel of `node_id`, closed ones too, then by
     /// [`LedgerEvent::LateSettles`] with those after the first `late_settle_count`, and again on each change.
-    Subscribe { node_id: NodeId, late_settle_count: u64 },
+    Subscribe { node_id: NodeId, late_settle_count: u64 } = 2,
     /// Answered by the graph changes after `graph_version`, if there are any, and then by [`LedgerEvent::Heartbeat`].
-    Heartbeat { sent_at: Timestamp, graph_version: u64 },
+    Heartbeat { sent_at: Timestamp, graph_version: u64 } = 3,
     /// Answered by [`LedgerEvent::Receipt`] once the transaction is durable in a block or is rejected, after the
     /// channel changes that it caused.
-    Submit(Box<Signed<Transaction>>),
+    Submit(Box<Signed<Transaction>>) = 4,
     /// Answered by [`LedgerEvent::Registry`]. At most `MAX_STATEMENT_LOCK_COUNT` locks.
-    QueryRegistry { request_id: u64, locks: Vec<HashLock> },
+    QueryRegistry { request_id: u64, locks: Vec<HashLock> } = 5,
     /// Answered by [`LedgerEvent::Payout`] if the channel is closed and the connection's node is one of its ends. At most
     /// twice `MAX_PROOF_HTLC_COUNT` hashes.
-    QueryPayout { scid: Scid, lock_hashes: Vec<LockHash> },
+    QueryPayout { scid: Scid, lock_hashes: Vec<LockHash> } = 6,
     /// Answered by [`LedgerEvent::Standby`], without waiting for a tick.
-    Standby(Box<StandbyRequest>),
+    Standby(Box<StandbyRequest>) = 7,
     /// Stores the generation of the node's API tokens, without waiting for a tick. Ignored unless the node has had a grant,
     /// and `generation` exceeds the stored one.
-    RaiseTokenGeneration { generation: u32 },
+    RaiseTokenGeneration { generation: u32 } = 8,
     /// Answered by [`LedgerEvent::GrantedInstance`].
-    QueryGrantedInstance,
+    QueryGrantedInstance = 9,
     /// Stores the pair's newest token, without waiting for a tick. Ignored unless the connection is the node's owner, and the
     /// pair matches the stored token. [`Heartbeat::disk_token`] shows the result.
-    StoreDiskToken(DiskTokenPair),
+    StoreDiskToken(DiskTokenPair) = 10,
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.
@@ -339,53 +349,57 @@ pub struct PayoutAnswer {
 
 /// Which of several processes with one seed runs the node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Ownership {
-    Granted(Signed<NodeGrant>),
+    Granted(Signed<NodeGrant>) = 0,
     /// Another process may be running. `Refused` follows if it answers a challenge, and `Granted` if its lease ends.
-    Contested,
+    Contested = 1,
     /// Another process has the node. The ledger ignores all further requests on this connection.
-    Refused,
+    Refused = 2,
     /// Directly precedes `Granted`, or an immediate `Refused`, if the disk lacks this stored token.
-    StaleDisk(DiskToken),
+    StaleDisk(DiskToken) = 3,
     /// The process has the grant, but lacks the stored token: it is a clone, or has returned to a memory snapshot. The
     /// ledger ignores all further requests on this connection.
-    StaleProcess,
+    StaleProcess = 4,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum LedgerEvent {
-    Channels(Vec<ChannelRecord>),
-    Heartbeat(Heartbeat),
+    Channels(Vec<ChannelRecord>) = 0,
+    Heartbeat(Heartbeat) = 1,
     Receipt {
         nonce: u64,
         receipt: Receipt,
-    },
-    Registry(RegistryAnswer),
-    Payout(Box<PayoutAnswer>),
+    } = 2,
+    Registry(RegistryAnswer) = 3,
+    Payout(Box<PayoutAnswer>) = 4,
     /// Payments to the subscribed node, numbered consecutively from 0.
     LateSettles {
         first_index: u64,
         settles: Vec<LateSettle>,
-    },
+    } = 5,
     /// The subscribed node's rules, sent at the subscription before its channels.
-    ChannelRules(ChannelRules),
+    ChannelRules(ChannelRules) = 6,
     /// The grants of the subscribed node's peers, sent at the subscription before its channels, and on each change.
-    PeerGrants(Vec<Signed<NodeGrant>>),
-    Ownership(Ownership),
+    PeerGrants(Vec<Signed<NodeGrant>>) = 7,
+    Ownership(Ownership) = 8,
     /// Another instance asks for this node.
     Challenge {
         challenger: InstanceId,
-    },
+    } = 9,
     /// Sent when the requested `graph_version` is older than the retained updates. A genesis graph has version 1.
-    GraphSnapshot(GraphSnapshot),
+    GraphSnapshot(GraphSnapshot) = 10,
     GraphUpdates {
         version: u64,
         updates: Vec<GraphUpdate>,
-    },
-    Standby(Box<StandbyEvent>),
+    } = 11,
+    Standby(Box<StandbyEvent>) = 12,
     /// The node has revoked the API tokens of all lower generations. Goes to each of its connections on a change. Unless it
     /// is 0, it also precedes the answer to an acquisition and to a [`StandbyRequest::Query`].
-    TokenGeneration(u32),
+    TokenGeneration(u32) = 13,
     /// The process that has the stored grant of the connection's node.
-    GrantedInstance(Option<InstanceId>),
+    GrantedInstance(Option<InstanceId>) = 14,
 }

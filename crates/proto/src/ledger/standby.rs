@@ -35,16 +35,18 @@ pub struct StandbyRecord {
 
 /// What a process that asks for a grant knows about its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum DiskClaim {
     /// Nothing suggests that it lacks a write of its last process.
     #[default]
-    Current,
+    Current = 0,
     /// It is stale or empty.
-    Stale,
+    Stale = 1,
     /// It has every record that it acknowledged in this session, which has ended.
-    Takeover(SessionId),
+    Takeover(SessionId) = 2,
     /// The operator accepts the loss of whatever only the other member has.
-    Forced,
+    Forced = 3,
 }
 
 /// Why the record lets a process have the next grant.
@@ -57,21 +59,25 @@ pub enum Succession {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum StandbyRequest {
-    Query,
+    Query = 0,
     /// Like `Query`. The node's owner also receives a [`StandbyEvent::Offer`].
-    Offer(Member),
+    Offer(Member) = 1,
     /// Compare-and-swap: see [`StandbyRecord::accepts_update`]. Answered once the update is durable or refused.
-    Update(StandbyRecord),
+    Update(StandbyRecord) = 2,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum StandbyEvent {
     /// Answers each [`StandbyRequest`]. A stored record also precedes the answer to an acquisition, and goes to every
     /// connection of the node when it changes.
-    Record(StandbyRecord),
+    Record(StandbyRecord) = 0,
     /// This member waits for a session.
-    Offer(Member),
+    Offer(Member) = 1,
 }
 
 impl Member {

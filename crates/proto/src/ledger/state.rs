@@ -21,24 +21,28 @@ pub(super) const MAX_NONCE_COUNT: usize = 4096;
 pub(super) const MAX_GRAPH_UPDATE_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum ClockAction {
     /// Leaves the tick unchanged: for transactions before the start, and for blocks without transactions.
     #[default]
-    Hold,
+    Hold = 0,
     /// Ends `wait_for_start`, still at tick 0.
-    Start,
-    Advance,
+    Start = 1,
+    Advance = 2,
 }
 
 /// The rules under which a block was first applied, and under which it must be replayed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum RuleSet {
     /// Has no channel rules, paid proofs or storage fees.
-    Format1,
+    Format1 = 0,
     /// Also of format 3. Rejects the channel rules of an author that cannot pay their fee.
-    Format2,
+    Format2 = 1,
     #[default]
-    Format4,
+    Format4 = 2,
 }
 
 /// One step of the state machine. The mempool has already verified every signature in it.

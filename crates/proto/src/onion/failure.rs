@@ -18,40 +18,42 @@ const PACKET_BYTES: usize = compute_mac_offset(MAX_HOP_COUNT, 0);
 /// The cause of a failure, as far as the failing node reveals it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum FailureCode {
     /// The outgoing channel lacks slots or liquidity, whichever peer sends the HTLC.
-    ChannelCongested,
-    InsufficientBalance,
-    PeerUnavailable,
-    UnknownChannel,
-    NodeOverloaded,
+    ChannelCongested = 0,
+    InsufficientBalance = 1,
+    PeerUnavailable = 2,
+    UnknownChannel = 3,
+    NodeOverloaded = 4,
     /// The node is draining or has no recent ledger heartbeat.
-    NodeUnavailable,
-    AmountOutOfRange,
-    FeeInsufficient,
-    ExpiryOutOfRange,
-    OnionReplayed,
+    NodeUnavailable = 5,
+    AmountOutOfRange = 6,
+    FeeInsufficient = 7,
+    ExpiryOutOfRange = 8,
+    OnionReplayed = 9,
     /// The outgoing HTLC reached its expiry.
-    Expired,
+    Expired = 10,
     /// The receiver has no matching open invoice, or cancelled it.
-    PaymentRejected,
+    PaymentRejected = 11,
     /// Another HTLC has paid the invoice.
-    InvoiceAlreadyPaid,
+    InvoiceAlreadyPaid = 12,
     /// The receiver has lost data, and another HTLC may have paid the invoice.
-    InvoiceOutcomeUnknown,
+    InvoiceOutcomeUnknown = 13,
     /// The receiver has accepted another HTLC for the invoice, whose result is still open, or has reserved it for
     /// another payer.
-    InvoicePaymentPending,
+    InvoicePaymentPending = 14,
     /// The forwarder's incoming channel or peer is at a limit.
-    IncomingChannelCongested,
+    IncomingChannelCongested = 15,
     /// The forwarder is closing its incoming channel.
-    IncomingChannelClosing,
+    IncomingChannelClosing = 16,
     /// The receiver has granted the reservation that the HTLC requested. For any other HTLC it is a rejection.
-    InvoiceReserved,
+    InvoiceReserved = 17,
     /// As `Expired`, and its payee had not acknowledged the add.
-    ExpiredUnacknowledged,
+    ExpiredUnacknowledged = 18,
     /// The admission policy refused the HTLC for the outgoing channel, and may admit it from another incoming peer.
-    PairCongested,
+    PairCongested = 19,
 }
 
 impl FailureCode {

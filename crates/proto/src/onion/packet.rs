@@ -24,9 +24,11 @@ const STREAM_BYTES: usize = BODY_BYTES + LAYER_BYTES;
 
 /// The sender's instruction to one hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum HopPayload {
     /// The fields of the outgoing add.
-    Forward { scid: Scid, amount: Msat, expiry: Tick, upfront_fee: Msat },
+    Forward { scid: Scid, amount: Msat, expiry: Tick, upfront_fee: Msat } = 0,
     Receive {
         amount: Msat,
         expiry: Tick,
@@ -34,9 +36,9 @@ pub enum HopPayload {
         payment_hash: PaymentHash,
         /// Meaningless for a plain lock.
         attempt_secret: AttemptSecret,
-    },
+    } = 1,
     /// Requests `reservation`. The HTLC has an attempt lock whose secret nobody receives, so it always fails.
-    Reserve { payment_secret: PaymentSecret, payment_hash: PaymentHash, reservation: Reservation },
+    Reserve { payment_secret: PaymentSecret, payment_hash: PaymentHash, reservation: Reservation } = 2,
 }
 
 /// An ephemeral key, a MAC of the body, and the encrypted body.

@@ -59,12 +59,14 @@ impl Tail {
 
 /// In a batch, it follows the tail's id, and is followed by the length and the bytes of an entry.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Change {
-    Create { user_id: u32 },
-    Delete,
-    Append,
-    Trim { first_index: u64 },
-    Move { index: u64 },
+    Create { user_id: u32 } = 0,
+    Delete = 1,
+    Append = 2,
+    Trim { first_index: u64 } = 3,
+    Move { index: u64 } = 4,
 }
 
 /// The work that follows a rotation. It belongs on another thread.

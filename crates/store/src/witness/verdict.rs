@@ -14,17 +14,19 @@ pub enum Verdict {
 
 /// The origin file stores a variant's index, so add new ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum StaleReason {
     #[error("the WAL lacks records that had been synced")]
-    RecordsMissing,
+    RecordsMissing = 0,
     #[error("the WAL files are copies that were not made after a clean stop")]
-    Copied,
+    Copied = 1,
     #[error("wal.origin is damaged or belongs to another WAL")]
-    InvalidOrigin,
+    InvalidOrigin = 2,
     #[error("the newest records were with a host daemon that no longer has them")]
-    SharedTailMissing,
+    SharedTailMissing = 3,
     #[error("the directory was restored from a backup")]
-    Restored,
+    Restored = 4,
 }
 
 impl fmt::Display for Verdict {

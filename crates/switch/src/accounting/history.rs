@@ -52,9 +52,11 @@ pub(crate) trait HistoryEntry: Clone + BorshSerialize + BorshDeserialize {
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Key<'a> {
-    Hash(PaymentHash),
-    Idempotency(&'a str),
+    Hash(PaymentHash) = 0,
+    Idempotency(&'a str) = 1,
 }
 
 /// The part of a snapshot that stands for the archived entries.

@@ -43,12 +43,14 @@ fn shorten_key((expiry, tag): ReplayKey) -> ReplayTag {
 
 /// A change that the same code applies when it happens and when it is replayed.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum AdmissionEvent {
-    OnionForwarded(ReplayKey),
-    SlotFreed(Grant, Resolution),
-    SettlementObserved(Grant, Settlement),
-    PeerLimitsSet(NodeId, PeerLimits),
-    PaymentReceived(Receipt),
+    OnionForwarded(ReplayKey) = 0,
+    SlotFreed(Grant, Resolution) = 1,
+    SettlementObserved(Grant, Settlement) = 2,
+    PeerLimitsSet(NodeId, PeerLimits) = 3,
+    PaymentReceived(Receipt) = 4,
 }
 
 /// The state of other components that a decision reads.

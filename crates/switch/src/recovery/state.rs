@@ -79,11 +79,13 @@ pub(crate) struct RecoveryRecord {
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum ResultIndex {
-    CancelledInvoice(u64),
-    Payment(u64),
+    CancelledInvoice(u64) = 0,
+    Payment(u64) = 1,
     /// An incoming HTLC that was accepted for an invoice, or answered.
-    Hold(HtlcKey),
+    Hold(HtlcKey) = 2,
 }
 
 #[derive(Default)]

@@ -50,63 +50,65 @@ pub(crate) struct Settings {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Entry<'a> {
     /// Starts each record, in every format. Since it is an entry, a concatenation of records is a record too.
-    Version(u16),
-    Progress(NodeTime, TotalsRecord),
-    Settings(Cow<'a, Settings>),
-    Link(Cow<'a, LinkInfo>),
-    LinkEvent(Scid, LinkEvent),
-    Incoming(HtlcKey, Option<Cow<'a, IncomingHtlc>>),
-    Outgoing(HtlcKey, Option<Cow<'a, OutgoingHtlc>>),
-    Invoice(Cow<'a, InvoiceRecord>),
-    Payment(Cow<'a, PaymentRecord>),
-    PaidInvoice(PaidInvoice),
-    AdmissionEvent(AdmissionEvent),
-    Reputation(Cow<'a, Reputation>),
-    Forward(ForwardEvent),
+    Version(u16) = 0,
+    Progress(NodeTime, TotalsRecord) = 1,
+    Settings(Cow<'a, Settings>) = 2,
+    Link(Cow<'a, LinkInfo>) = 3,
+    LinkEvent(Scid, LinkEvent) = 4,
+    Incoming(HtlcKey, Option<Cow<'a, IncomingHtlc>>) = 5,
+    Outgoing(HtlcKey, Option<Cow<'a, OutgoingHtlc>>) = 6,
+    Invoice(Cow<'a, InvoiceRecord>) = 7,
+    Payment(Cow<'a, PaymentRecord>) = 8,
+    PaidInvoice(PaidInvoice) = 9,
+    AdmissionEvent(AdmissionEvent) = 10,
+    Reputation(Cow<'a, Reputation>) = 11,
+    Forward(ForwardEvent) = 12,
     HistoryPosition {
         next_forward_index: u64,
         prebooked_fee: Msat,
-    },
-    Recovery(Cow<'a, RecoveryRecord>),
-    OrphanSettle(Fingerprint, Option<SettledHtlc>),
-    Ownership(Cow<'a, OwnershipRecord>),
+    } = 13,
+    Recovery(Cow<'a, RecoveryRecord>) = 14,
+    OrphanSettle(Fingerprint, Option<SettledHtlc>) = 15,
+    Ownership(Cow<'a, OwnershipRecord>) = 16,
     /// The last entry of a process to which this channel has shown a rollback of its memory.
-    Rollback(Scid),
-    ArchivedInvoices(Box<HistoryManifest>),
-    ArchivedPayments(Box<HistoryManifest>),
-    ReplayTags(Cow<'a, [ReplayTag]>),
+    Rollback(Scid) = 17,
+    ArchivedInvoices(Box<HistoryManifest>) = 18,
+    ArchivedPayments(Box<HistoryManifest>) = 19,
+    ReplayTags(Cow<'a, [ReplayTag]>) = 20,
     /// The network whose ledger has answered this node.
-    Network(NodeId),
-    FirstNewIncarnation(u64),
-    UnwitnessedChannels(Cow<'a, BTreeSet<Scid>>),
-    LedgerCheckpoint(Cow<'a, SignedCheckpoint>),
-    ReceivedSettles(ReceivedSettlesRecord),
+    Network(NodeId) = 21,
+    FirstNewIncarnation(u64) = 22,
+    UnwitnessedChannels(Cow<'a, BTreeSet<Scid>>) = 23,
+    LedgerCheckpoint(Cow<'a, SignedCheckpoint>) = 24,
+    ReceivedSettles(ReceivedSettlesRecord) = 25,
     /// The wall time of tick 0, as of before any recent downtime of the ledger.
-    TickOrigin(Timestamp),
+    TickOrigin(Timestamp) = 26,
     /// Follows each `Incoming` entry of an HTLC that has a `failed_event`.
-    FailedForward(HtlcKey, Box<ForwardEvent>),
+    FailedForward(HtlcKey, Box<ForwardEvent>) = 27,
     SupersededForward {
         settled_index: u64,
         failed_event: ForwardEvent,
-    },
-    OwnSettle(HtlcKey, Option<Cow<'a, OwnSettle>>),
+    } = 28,
+    OwnSettle(HtlcKey, Option<Cow<'a, OwnSettle>>) = 29,
     /// Follows each `Payment` that has an attempt, whose encoding is that of format 3.
     AttemptDetails {
         payment_index: u64,
         final_expiry: Option<Tick>,
         preimage: Option<Preimage>,
-    },
-    MaxLostInvoiceTime(Timestamp),
+    } = 30,
+    MaxLostInvoiceTime(Timestamp) = 31,
     /// Follows each `Payment` that has a `reservation_expiry`.
     GrantedReservation {
         payment_index: u64,
         expiry: Tick,
-    },
-    DiskTokens(DiskTokenPair),
+    } = 32,
+    DiskTokens(DiskTokenPair) = 33,
     /// Follows each `Outgoing` entry of an HTLC whose `onion` is retained.
-    OutgoingOnion(HtlcKey, OnionPacket),
+    OutgoingOnion(HtlcKey, OnionPacket) = 34,
     /// The records through this sequence were durable when this one was committed.
-    DurableSequence(u64),
+    DurableSequence(u64) = 35,
 }

@@ -10,28 +10,30 @@ use sablewire_proto::{
 use crate::{forwarding::Usage, runtime::NodeTime};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum LinkPhase {
-    Open,
+    Open = 0,
     /// This node adds no more HTLCs. The initiator submits the agreement.
     ShuttingDown {
         is_initiator: bool,
-    },
+    } = 1,
     /// This node has signed the payouts, so the balances must not change.
     Agreed {
         is_initiator: bool,
-    },
+    } = 2,
     /// The operator asked for a force-close, which waits a while for the channel to be verified.
     ForceRequested {
         requested_at: NodeTime,
-    },
+    } = 3,
     /// The channel accepts no more proofs or releases, and its payout is not booked yet.
-    Frozen(CloseReason),
-    PaidOut,
+    Frozen(CloseReason) = 4,
+    PaidOut = 5,
     /// The operator's cooperative close waits for HTLCs, and the peer does not know of it. From `service_end` on the
     /// channel takes no new HTLC, so that overlapping holds cannot keep it open.
     CloseRequested {
         service_end: Tick,
-    },
+    } = 6,
 }
 
 /// The progress of [`LinkPhase::CloseRequested`], which is not stored.

@@ -43,10 +43,12 @@ pub(crate) struct Offer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Placement {
-    InChannel,
+    InChannel = 0,
     /// The HTLC has left its channel unpaid. A late settle on the ledger can still pay it.
-    Detached,
+    Detached = 1,
 }
 
 /// What the node has done at the registry, or learned from it, since its start.
@@ -61,48 +63,54 @@ pub(crate) enum RegistryProgress {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum IncomingState {
-    Pending,
+    Pending = 0,
     /// Fails with this code, unless the registry shows that the node claimed the HTLC in a lost period.
-    Rejected(FailureCode),
-    Fulfilled(Opening),
+    Rejected(FailureCode) = 1,
+    Fulfilled(Opening) = 2,
     /// Fulfilled, but expired or released. Only the payer's settle can still pay it.
-    Lapsed(Opening),
+    Lapsed(Opening) = 3,
     /// Booked, because it is settled or owed.
-    Paid(Opening),
-    Failed(FailurePacket),
+    Paid(Opening) = 4,
+    Failed(FailurePacket) = 5,
 }
 
 /// What an incoming HTLC pays for.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Successor {
-    None,
-    Forward(HtlcKey),
+    None = 0,
+    Forward(HtlcKey) = 1,
     /// The outgoing HTLC was owed, and was paid first.
     Prepaid {
         scid: Scid,
         amount: Msat,
-    },
+    } = 2,
     Invoice {
         index: u64,
         attempt_secret: Option<AttemptSecret>,
-    },
+    } = 3,
     /// The HTLC is an *orphan*: a lost period may have forwarded it. `offer` is sent if its channel shows no loss.
     Unknown {
         offer: Option<Box<Offer>>,
-    },
+    } = 4,
     /// The HTLC funds a late settle, which is booked when the ledger lists it.
-    Carrier,
+    Carrier = 5,
 }
 
 /// Why a lost period keeps an incoming HTLC from being released although no outgoing HTLC has its lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum ReleaseDelay {
-    None,
+    None = 0,
     /// It may be the leg of a swap whose other leg is paid, and is held until its expiry.
-    SwapLeg,
+    SwapLeg = 1,
     /// A successor that no proof shows may be claimed before this tick.
-    Until(Tick),
+    Until(Tick) = 2,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -134,28 +142,32 @@ pub(crate) struct IncomingHtlc {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum OutgoingState {
     /// The only state that holds a slot.
-    Offered,
+    Offered = 0,
     /// Fulfilled or registered, and not decided yet.
-    Answered,
+    Answered = 1,
     /// Released, with the payee's failure until that is passed on, or expired.
-    Failed(#[borsh(skip)] Option<FailurePacket>),
+    Failed(#[borsh(skip)] Option<FailurePacket>) = 2,
     /// This node has decided to pay.
-    Settling(Opening),
+    Settling(Opening) = 3,
 }
 
 /// What pays for an outgoing HTLC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Source {
-    Forward(HtlcKey),
+    Forward(HtlcKey) = 0,
     Payment {
         index: u64,
-    },
+    } = 1,
     /// The incoming HTLC or the attempt has ended.
-    None,
+    None = 2,
     /// The HTLC is an *orphan*: it was restored from the peer or the ledger.
-    Unknown,
+    Unknown = 3,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

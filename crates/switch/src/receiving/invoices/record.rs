@@ -15,12 +15,14 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum InvoiceState {
-    Open,
-    Accepted(HtlcKey),
-    Settled,
-    Cancelled,
-    OutcomeUnknown,
+    Open = 0,
+    Accepted(HtlcKey) = 1,
+    Settled = 2,
+    Cancelled = 3,
+    OutcomeUnknown = 4,
 }
 
 impl InvoiceState {
@@ -31,19 +33,23 @@ impl InvoiceState {
 
 /// The first two variants have the encoding of the `LockKind` of storage formats 2 and 3.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum LockTerms {
-    Plain,
-    Attempt,
-    Reserved { requested_kind: LockKind, reservation: Reservation, state: ReservationState },
+    Plain = 0,
+    Attempt = 1,
+    Reserved { requested_kind: LockKind, reservation: Reservation, state: ReservationState } = 2,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum ReservationState {
-    Unused,
+    Unused = 0,
     /// The invoice has accepted an HTLC since the last grant.
-    Used,
+    Used = 1,
     /// The application has cancelled the invoice while the reservation was unused.
-    Cancelled,
+    Cancelled = 2,
 }
 
 impl LockTerms {

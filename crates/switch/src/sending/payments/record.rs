@@ -36,18 +36,20 @@ pub(crate) struct PaymentRecord {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum PaymentState {
-    Active(Box<ActivePayment>),
+    Active(Box<ActivePayment>) = 0,
     Settled {
         preimage: Preimage,
         success_fee: Msat,
-    },
+    } = 1,
     Failed {
         reason: String,
         route_limit: Option<Box<str>>,
-    },
+    } = 2,
     /// A lost period may have paid the invoice.
-    OutcomeUnknown,
+    OutcomeUnknown = 3,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -87,15 +89,17 @@ pub(crate) struct PaymentTerms {
 
 /// The first two variants have the encoding of the `Option<Tick>` of storage formats 2 and 3.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum ExpiryTerms {
-    Default,
+    Default = 0,
     /// The last hop's expiry.
-    Final(Tick),
+    Final(Tick) = 1,
     /// The outgoing leg of a swap. Its last hop is shortened so that its first hop expires by `max_expiry`.
     Bounded {
         final_expiry: Option<Tick>,
         max_expiry: Tick,
-    },
+    } = 2,
 }
 
 impl ExpiryTerms {

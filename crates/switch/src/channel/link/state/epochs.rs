@@ -23,9 +23,11 @@ pub(super) struct EpochState {
 }
 
 #[derive(Clone, Copy, BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Statement<'a> {
-    Proof(&'a ProofHeader),
-    Release(&'a Release),
+    Proof(&'a ProofHeader) = 0,
+    Release(&'a Release) = 1,
 }
 
 impl Link {

@@ -41,22 +41,24 @@ const POLICY_MERGE_PERIOD_MS: u64 = 60_000;
 
 /// A change to a channel, which the same code applies when it happens and when it is replayed.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum LinkEvent {
     /// Acknowledgements cause no write of their own. Without them, a payee's old backup could pass for the newer state.
     UpdateSent {
         update: Update,
         acknowledged_sequence: u64,
-    },
-    UpdateReceived(ProofDelta),
-    ReleaseSent(Vec<HtlcId>),
-    ReleaseReceived(Signed<Release>),
-    Replaced(Box<Channel>, SettleLog),
-    PlainSettleReceived(SettledHtlc, CircuitTag),
-    PeerIncarnationObserved(u64),
-    PayoutUndone,
-    EpochStarted(u64),
-    EpochTagsReceived(EpochTags),
-    InvoiceTimeReceived(Timestamp),
+    } = 0,
+    UpdateReceived(ProofDelta) = 1,
+    ReleaseSent(Vec<HtlcId>) = 2,
+    ReleaseReceived(Signed<Release>) = 3,
+    Replaced(Box<Channel>, SettleLog) = 4,
+    PlainSettleReceived(SettledHtlc, CircuitTag) = 5,
+    PeerIncarnationObserved(u64) = 6,
+    PayoutUndone = 7,
+    EpochStarted(u64) = 8,
+    EpochTagsReceived(EpochTags) = 9,
+    InvoiceTimeReceived(Timestamp) = 10,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
