@@ -5,11 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Msat, NodeId, PaymentHash, PaymentSecret, Timestamp,
+    Msat, NodeId, PaymentHash, PaymentSecret, Signature, Timestamp,
     crypto::{Keyring, Signable},
     encode,
     lock::LockKind,
-    proof::Signed,
 };
 
 /// The longest description, which keeps the text within the length that the Bech32m checksum protects.
@@ -31,18 +30,63 @@ pub struct Invoice {
     /// How long the receiver intends to hold the payment. The sender's default expiry allows for it.
     pub hold_ms: u64,
     pub description: String,
-    /// The binary encoding omits it. The text has it in its format version, and the signature in its domain.
-    #[borsh(skip)]
     pub lock_kind: LockKind,
 }
 
-impl Signable for Invoice {
+/// An [`Invoice`] without its lock kind, for the text and the stored records, which hold that elsewhere. It cannot be paid.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InvoiceTerms {
+    pub receiver: NodeId,
+    pub payment_hash: PaymentHash,
+    pub payment_secret: PaymentSecret,
+    pub amount_msat: Msat,
+    pub created_at_ms: Timestamp,
+    pub expires_at_ms: Timestamp,
+    pub hold_ms: u64,
+    pub description: String,
+}
+
+/// What the receiver signs. The text has `lock_kind` in its format version, and the signature in its domain.
+#[derive(BorshSerialize)]
+struct SignedTerms<'a> {
+    terms: &'a InvoiceTerms,
+    #[borsh(skip)]
+    lock_kind: LockKind,
+}
+
+impl Signable for SignedTerms<'_> {
     const DOMAIN: &'static str = "invoice";
 
     fn domain(&self) -> &'static str {
         match self.lock_kind {
             LockKind::Plain => Self::DOMAIN,
             LockKind::Attempt => "invoice with attempt lock",
+        }
+    }
+}
+
+impl InvoiceTerms {
+    pub fn into_invoice(self, lock_kind: LockKind) -> Invoice {
+        let Self {
+            receiver,
+            payment_hash,
+            payment_secret,
+            amount_msat,
+            created_at_ms,
+            expires_at_ms,
+            hold_ms,
+            description,
+        } = self;
+        Invoice {
+            receiver,
+            payment_hash,
+            payment_secret,
+            amount_msat,
+            created_at_ms,
+            expires_at_ms,
+            hold_ms,
+            description,
+            lock_kind,
         }
     }
 }
@@ -60,10 +104,43 @@ pub enum InvoiceError {
 }
 
 impl Invoice {
+    /// It names every field, so that a new one does not compile until the text and the stored records hold it.
+    pub fn into_parts(self) -> (InvoiceTerms, LockKind) {
+        let Self {
+            receiver,
+            payment_hash,
+            payment_secret,
+            amount_msat,
+            created_at_ms,
+            expires_at_ms,
+            hold_ms,
+            description,
+            lock_kind,
+        } = self;
+        (
+            InvoiceTerms {
+                receiver,
+                payment_hash,
+                payment_secret,
+                amount_msat,
+                created_at_ms,
+                expires_at_ms,
+                hold_ms,
+                description,
+            },
+            lock_kind,
+        )
+    }
+
     /// Returns the signed Bech32m text. `keyring` must be the receiver's.
     pub fn encode(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Result<String, InvoiceError> {
-        let version = if self.lock_kind == LockKind::Plain { PLAIN_LOCK_VERSION } else { ATTEMPT_LOCK_VERSION };
-        bech32::encode::<Bech32m>(PREFIX, &encode(&(version, Signed::new(self.clone(), keyring, network_id))))
+        let (terms, lock_kind) = self.clone().into_parts();
+        let version = match lock_kind {
+            LockKind::Plain => PLAIN_LOCK_VERSION,
+            LockKind::Attempt => ATTEMPT_LOCK_VERSION,
+        };
+        let signature = SignedTerms { terms: &terms, lock_kind }.compute_signature(keyring, network_id);
+        bech32::encode::<Bech32m>(PREFIX, &encode(&(version, terms, signature)))
             .map_err(|_| InvoiceError::DescriptionTooLong(self.description.len()))
     }
 
@@ -76,17 +153,17 @@ impl Invoice {
         }
         let mut bytes = checked.byte_iter();
         let lock_kind = match bytes.next() {
-            Some(PLAIN_LOCK_VERSION) | None => LockKind::Plain,
+            None => return Err(InvoiceError::Malformed("the text has no data".into())),
+            Some(PLAIN_LOCK_VERSION) => LockKind::Plain,
             Some(ATTEMPT_LOCK_VERSION) => LockKind::Attempt,
             Some(version) => return Err(InvoiceError::UnsupportedVersion(version)),
         };
-        let mut invoice: Signed<Self> = borsh::from_slice(&bytes.collect::<Vec<_>>())
+        let (terms, signature): (InvoiceTerms, Signature) = borsh::from_slice(&bytes.collect::<Vec<_>>())
             .map_err(|error| InvoiceError::Malformed(error.to_string()))?;
-        invoice.body.lock_kind = lock_kind;
-        if !invoice.is_signed_by(&invoice.body.receiver, keyring, network_id) {
+        if !(SignedTerms { terms: &terms, lock_kind }).is_signed_by(&terms.receiver, &signature, keyring, network_id) {
             return Err(InvoiceError::InvalidSignature);
         }
-        Ok(invoice.body)
+        Ok(terms.into_invoice(lock_kind))
     }
 }
 
@@ -94,6 +171,28 @@ impl Invoice {
 mod tests {
     use super::*;
     use crate::crypto::Keys;
+
+    #[test]
+    fn every_encoding_keeps_every_field() {
+        let keys = Keys::from_seed(&[0; 32]);
+        for lock_kind in [LockKind::Plain, LockKind::Attempt] {
+            let invoice = Invoice {
+                receiver: keys.node_id(),
+                payment_hash: PaymentHash([1; 32]),
+                payment_secret: PaymentSecret([2; 16]),
+                amount_msat: Msat(3),
+                created_at_ms: Timestamp(4),
+                expires_at_ms: Timestamp(5),
+                hold_ms: 6,
+                description: "7".into(),
+                lock_kind,
+            };
+            let text = invoice.encode(&keys, &keys.node_id()).unwrap();
+            assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()).unwrap(), invoice);
+            assert_eq!(borsh::from_slice::<Invoice>(&encode(&invoice)).unwrap(), invoice);
+            assert_eq!(serde_json::from_value::<Invoice>(serde_json::to_value(&invoice).unwrap()).unwrap(), invoice);
+        }
+    }
 
     #[test]
     fn decode_reports_an_unsupported_version() {

@@ -16,13 +16,12 @@ const ATTEMPT_LOCK_PREFIX: [u8; 8] = *b"swlock\x00\x02";
 /// Follows `ATTEMPT_LOCK_PREFIX` in the lock of a reservation request, so that forwarders can expect its failure.
 const RESERVATION_MARKER: [u8; 8] = *b"reserve\x00";
 
-/// The lock that the payer of an invoice must use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// The lock that the payer of an invoice must use. It has no default, so that no decoder can supply the weaker one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum LockKind {
-    #[default]
     Plain = 0,
     Attempt = 1,
 }

@@ -385,7 +385,7 @@ impl<T: HistoryEntry> History<T> {
 mod tests {
     use sablewire_api::HoldAction;
     use sablewire_archive::MemoryDirectory;
-    use sablewire_proto::{Msat, NodeId, PaymentSecret, Preimage, invoice::Invoice, lock::LockKind};
+    use sablewire_proto::{Msat, NodeId, PaymentSecret, Preimage, invoice::InvoiceTerms, lock::LockKind};
 
     use super::*;
     use crate::receiving::{InvoiceRecord, InvoiceState};
@@ -393,7 +393,7 @@ mod tests {
     fn build_invoice(index: u8, state: InvoiceState) -> InvoiceRecord {
         InvoiceRecord {
             index: index.into(),
-            invoice: Invoice {
+            invoice: InvoiceTerms {
                 receiver: NodeId([0; 32]),
                 payment_hash: Preimage([index; 32]).compute_hash(),
                 payment_secret: PaymentSecret(Default::default()),
@@ -402,7 +402,6 @@ mod tests {
                 expires_at_ms: Timestamp(1000),
                 hold_ms: 0,
                 description: String::new(),
-                lock_kind: LockKind::Plain,
             },
             lock_terms: LockKind::Plain.into(),
             preimage: None,

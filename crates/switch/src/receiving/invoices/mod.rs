@@ -10,7 +10,7 @@ use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView}
 use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Preimage, Tick,
-    invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
+    invoice::{InvoiceError, InvoiceTerms, MAX_DESCRIPTION_BYTES},
     lock::{LockKind, Reservation},
     onion::FailureCode,
     proof::Htlc,
@@ -330,7 +330,7 @@ impl InvoiceRegistry {
         let (hold, now) = (hold.unwrap_or(Hold { duration_ms: 0, action: default_action }), context.clock.wall_time());
         let record = InvoiceRecord {
             index: self.history.next_index(),
-            invoice: Invoice {
+            invoice: InvoiceTerms {
                 receiver: context.node_id,
                 payment_hash,
                 payment_secret: context.keyring.derive_payment_secret(&payment_hash),
@@ -339,7 +339,6 @@ impl InvoiceRegistry {
                 expires_at_ms: now.add_ms(expiry_ms.unwrap_or(DEFAULT_EXPIRY_MS)),
                 hold_ms: hold.duration_ms,
                 description,
-                lock_kind,
             },
             lock_terms: lock_kind.into(),
             preimage,
@@ -377,7 +376,7 @@ fn check_htlc_expiry(context: &Context, htlc: &Htlc) -> Result<(), FailureCode> 
 
 /// A forward step of the wall clock does not shorten the wait, and prolongs it by at most the invoice's lifetime.
 fn schedule_expiry(context: &mut Context, record: &InvoiceRecord) {
-    let Invoice { created_at_ms, expires_at_ms, .. } = record.invoice;
+    let InvoiceTerms { created_at_ms, expires_at_ms, .. } = record.invoice;
     let start = context.clock.retention_time().max(created_at_ms).min(context.clock.wall_time());
     let delay_ms = if record.is_reservation_cancelled() { 0 } else { expires_at_ms.ms_since(start) };
     context.schedule_after(Task::Invoice { index: record.index }, delay_ms.min(MAX_EXPIRY_DELAY_MS));

@@ -5,7 +5,7 @@ use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     PaymentHash, Preimage, Tick, Timestamp,
-    invoice::Invoice,
+    invoice::InvoiceTerms,
     lock::{LockKind, Reservation},
 };
 
@@ -79,8 +79,7 @@ impl From<LockKind> for LockTerms {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InvoiceRecord {
     pub index: u64,
-    /// Its encoding omits its `lock_kind`.
-    pub invoice: Invoice,
+    pub invoice: InvoiceTerms,
     pub lock_terms: LockTerms,
     pub preimage: Option<Preimage>,
     pub hold_action: HoldAction,
@@ -115,7 +114,7 @@ impl InvoiceRecord {
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,
-            invoice: Invoice { lock_kind: self.lock_terms.get_requested_kind(), ..self.invoice.clone() },
+            invoice: self.invoice.clone().into_invoice(self.lock_terms.get_requested_kind()),
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
                 // An application pays the other leg of a swap when it sees `Accepted`.

@@ -4,7 +4,7 @@ use rand::Rng;
 use sablewire_api::ForwardError;
 use sablewire_proto::{
     AttemptSecret, LockHash, Msat, Scid, Tick,
-    invoice::Invoice,
+    invoice::InvoiceTerms,
     lock::{LockKind, Reservation},
     onion::{Failure, FailureCode, HopPayload, OnionPacket},
     proof::HashLock,
@@ -103,7 +103,7 @@ impl ActivePayment {
         reservation: Option<Reservation>,
     ) -> Result<(Offer, Attempt), Step> {
         let PricedRoute { hops, mut payloads, amount, expiry, upfront_fee, attempt_secret } = route;
-        let Invoice { payment_hash, payment_secret, .. } = self.invoice;
+        let InvoiceTerms { payment_hash, payment_secret, .. } = self.invoice;
         if let Some(reservation) = reservation {
             payloads[hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
         }

@@ -16,7 +16,7 @@ use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, val
 use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
-    invoice::Invoice,
+    invoice::{Invoice, InvoiceTerms},
     lock::LockKind,
     onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
     proof::HashLock,
@@ -576,7 +576,7 @@ impl OutboundPayments {
     }
 }
 
-fn may_predate_with_skew(invoice: &Invoice, lost_period: LostPeriod) -> bool {
+fn may_predate_with_skew(invoice: &InvoiceTerms, lost_period: LostPeriod) -> bool {
     lost_period != LostPeriod::default() && invoice.created_at_ms < lost_period.end.add_ms(MAX_CLOCK_SKEW_MS)
 }
 

@@ -5,7 +5,10 @@ use sablewire_admission::Headroom;
 use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
-    Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp, invoice::Invoice, lock::LockKind, onion::HopSecret,
+    Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp,
+    invoice::{Invoice, InvoiceTerms},
+    lock::LockKind,
+    onion::HopSecret,
 };
 
 use crate::accounting::{HistoryEntry, ResultClass};
@@ -54,8 +57,7 @@ pub(crate) enum PaymentState {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ActivePayment {
-    /// Its encoding omits its `lock_kind`.
-    pub invoice: Invoice,
+    pub invoice: InvoiceTerms,
     pub lock_kind: LockKind,
     pub terms: PaymentTerms,
     pub excluded_channels: Vec<Scid>,
@@ -136,8 +138,9 @@ pub(crate) struct Attempt {
 
 impl ActivePayment {
     pub fn new(invoice: Invoice, options: PaymentOptions) -> Self {
+        let (invoice, lock_kind) = invoice.into_parts();
         // An invoice with a plain lock waits for its application, whatever hold it announces.
-        let is_prompt = invoice.lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
+        let is_prompt = lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
         let terms = PaymentTerms {
             fee_limit: options.fee_limit_msat.unwrap_or(DEFAULT_BASE_FEE_LIMIT + Msat(invoice.amount_msat.0 / 100)),
             is_endorsed: options.endorsed.unwrap_or(is_prompt),
@@ -147,8 +150,8 @@ impl ActivePayment {
             headroom: options.headroom.unwrap_or(Headroom::UNLIMITED),
         };
         let mut payment = Self {
-            lock_kind: invoice.lock_kind,
-            invoice: Invoice { description: String::new(), ..invoice },
+            lock_kind,
+            invoice: InvoiceTerms { description: String::new(), ..invoice },
             terms,
             excluded_channels: Vec::new(),
             has_refreshed_graph: false,

@@ -343,6 +343,6 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
             secrets,
             success_fee,
         }),
-        ..ActivePayment::new(active.invoice, options)
+        ..ActivePayment::new(active.invoice.into_invoice(LockKind::Plain), options)
     }
 }

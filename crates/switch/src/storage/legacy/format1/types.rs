@@ -9,7 +9,7 @@ use sablewire_proto::{
     HtlcId, Msat, NodeId, PaymentHash, Preimage, Scid, Side, Tick, Timestamp,
     channel::Channel,
     graph::ChannelPolicy,
-    invoice::Invoice,
+    invoice::InvoiceTerms,
     ledger::{ChannelRecord, CloseReason},
     onion::{FailureCode, FailurePacket, HopSecret},
     proof::{Htlc, Release, Signed},
@@ -178,7 +178,7 @@ pub(super) enum InvoiceStatus {
 #[derive(BorshDeserialize)]
 pub(super) struct InvoiceEntry {
     pub index: u64,
-    pub invoice: Invoice,
+    pub invoice: InvoiceTerms,
     pub status: InvoiceStatus,
     pub accepted_at: Option<Timestamp>,
     pub resolved_at: Option<Timestamp>,
@@ -216,7 +216,7 @@ pub(super) struct Payment {
 
 #[derive(Clone, BorshDeserialize)]
 pub(super) struct ActivePayment {
-    pub invoice: Invoice,
+    pub invoice: InvoiceTerms,
     _idempotency_key: Option<String>,
     pub fee_limit_msat: Option<Msat>,
     pub endorsed: Option<bool>,
