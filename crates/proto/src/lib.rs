@@ -2,6 +2,7 @@
 
 pub mod channel;
 pub mod crypto;
+pub mod extension;
 pub mod graph;
 pub mod invoice;
 pub mod ledger;

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AttemptSecret, CircuitTag, HtlcId, Msat, Preimage, Scid, Timestamp,
+    extension::decode_message,
     ledger::NodeGrant,
     lock::Opening,
     onion::{FailurePacket, OnionPacket},
@@ -15,8 +16,8 @@ use crate::{
     },
 };
 
-/// The version of the peer and ledger protocols, which the handshake compares.
-pub const WIRE_VERSION: u16 = 4;
+/// The version of the peer and ledger protocols, which the handshake compares. They now grow by [`crate::extension`].
+pub const WIRE_VERSION: u16 = 5;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// The most adds in one [`Update`].
@@ -250,6 +251,8 @@ pub enum PeerMessage {
         scid: Scid,
         htlcs: Vec<Htlc>,
     } = 20,
+    /// Stands for an optional message of a later release, and has no effect.
+    Unknown = 254,
 }
 
 /// Sent to a node whose stale evidence alone has decided the payout of the channel `scid`.
@@ -284,7 +287,7 @@ impl PeerMessage {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(DecodeError::TooLong(bytes.len()));
         }
-        Ok(borsh::from_slice(bytes)?)
+        Ok(decode_message(bytes)?.unwrap_or(Self::Unknown))
     }
 
     /// Returns the default value for a message that concerns no channel.
@@ -297,7 +300,7 @@ impl PeerMessage {
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::RefundRequest(request) => request.scid,
             Self::QueryPayableHtlcs { scid } | Self::PayableHtlcs { scid, .. } => *scid,
-            Self::Superseded(_) => Scid::default(),
+            Self::Superseded(_) | Self::Unknown => Scid::default(),
             Self::ExcessFailures { scid, .. } | Self::PlainLockOnions { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,
             Self::EpochTags { scid, .. } | Self::InvoiceTime { scid, .. } => *scid,

@@ -10,6 +10,7 @@ use sablewire_proto::{
     channel::{Channel, Ordering},
     crypto::Keyring,
     encode,
+    extension::OPTIONAL_DISCRIMINANTS,
     invoice::Invoice,
     ledger::{LedgerEvent, LedgerRequest},
     onion::{FailurePacket, HopPayload, MAX_HOP_COUNT, OnionPacket},
@@ -20,7 +21,8 @@ use sablewire_switch::{Entropy, Environment, config::Identity};
 
 use crate::{HashKeyring, SimulatedDisk};
 
-/// An accepted message has one encoding, and validating it against a channel does not panic.
+/// An accepted message has one encoding, apart from the fields that a later release appends, and
+/// validating it against a channel does not panic.
 pub fn check_wire_decoder(bytes: &[u8]) -> bool {
     if let Ok(request) = borsh::from_slice::<LedgerRequest>(bytes) {
         assert_eq!(encode(&request), bytes);
@@ -29,7 +31,11 @@ pub fn check_wire_decoder(bytes: &[u8]) -> bool {
         assert_eq!(encode(&event), bytes);
     }
     let Ok(message) = PeerMessage::decode(bytes) else { return false };
-    assert_eq!(encode(&message), bytes);
+    if message == PeerMessage::Unknown {
+        assert!(OPTIONAL_DISCRIMINANTS.contains(&bytes[0]));
+    } else {
+        assert!(bytes.starts_with(&encode(&message)));
+    }
     let deposit = Msat(1 << 40);
     let mut channel = Channel::new(message.scid(), Side::Second, [deposit; 2]);
     match message {

@@ -1,4 +1,4 @@
-//! Connection set-up: Noise key agreement, then one signed identity in each direction.
+//! Connection set-up: Noise key agreement, then one signed identity with feature bits in each direction.
 //!
 //! ```text
 //! initiator -> responder   e, Hello
@@ -13,6 +13,7 @@ use sablewire_proto::{
     NodeId, Signature,
     crypto::{Keyring, Signable},
     encode,
+    extension::Features,
     wire::WIRE_VERSION,
 };
 use snow::HandshakeState;
@@ -33,7 +34,8 @@ const DEFAULT_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const HELLO_BYTES: usize = 2 + 32;
 const REQUEST_BYTES: usize = 32 + HELLO_BYTES;
 const RESPONSE_BYTES: usize = REQUEST_BYTES + TAG_BYTES;
-const IDENTITY_BYTES: usize = 32 + 64;
+/// Leaves room for the fields of later releases.
+const MAX_IDENTITY_BYTES: usize = 512;
 
 /// The payload of both Noise messages. Its layout is the same in every wire version.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -46,6 +48,7 @@ struct Hello {
 struct Identity {
     node_id: NodeId,
     signature: Signature,
+    features: Features,
 }
 
 /// What an [`Identity`] signs. The role prevents reflection, and the hash prevents use in another session.
@@ -64,6 +67,7 @@ impl Signable for SessionBinding<'_> {
 pub struct Transport {
     pub keyring: Arc<dyn Keyring>,
     pub network_id: NodeId,
+    pub features: Features,
     /// The longest message that this end receives.
     pub max_message_bytes: usize,
     /// Covers name resolution, the TCP connection and the handshake.
@@ -78,6 +82,7 @@ impl Transport {
         Self {
             keyring,
             network_id,
+            features: Features::CURRENT,
             max_message_bytes,
             handshake_timeout: DEFAULT_HANDSHAKE_TIMEOUT,
             connect_retry_interval: DEFAULT_CONNECT_RETRY_INTERVAL,
@@ -97,11 +102,12 @@ impl Transport {
 
             let handshake_hash = noise.get_handshake_hash().to_vec();
             let (mut reader, mut writer) = split_stream(stream, noise, Vec::new())?;
-            let remote_id = self.receive_identity(&mut reader, &handshake_hash, false).await?;
+            let (remote_id, remote_features) = self.receive_identity(&mut reader, &handshake_hash, false).await?;
             if remote_id != expected_id {
                 return Err(TransportError::IdentityMismatch { expected: expected_id, remote: remote_id });
             }
             self.send_identity(&mut writer, &handshake_hash, true).await?;
+            writer.feature_bits = self.negotiate_features(remote_features)?;
             Ok(Connection { remote_id, reader, writer })
         }))
         .await
@@ -123,7 +129,8 @@ impl Transport {
             let handshake_hash = noise.get_handshake_hash().to_vec();
             let (mut reader, mut writer) = split_stream(stream, noise, response)?;
             self.send_identity(&mut writer, &handshake_hash, false).await?;
-            let remote_id = self.receive_identity(&mut reader, &handshake_hash, true).await?;
+            let (remote_id, remote_features) = self.receive_identity(&mut reader, &handshake_hash, true).await?;
+            writer.feature_bits = self.negotiate_features(remote_features)?;
             Ok(Connection { remote_id, reader, writer })
         }))
         .await
@@ -156,6 +163,14 @@ impl Transport {
         Ok(())
     }
 
+    /// Returns the bits that both ends support.
+    fn negotiate_features(&self, remote: Features) -> Result<u64, TransportError> {
+        match (self.features.find_missing_bits(remote), remote.find_missing_bits(self.features)) {
+            (0, 0) => Ok(self.features.supported_bits & remote.supported_bits),
+            (local_bits, remote_bits) => Err(TransportError::MissingFeatures { local_bits, remote_bits }),
+        }
+    }
+
     async fn send_identity(
         &self,
         writer: &mut MessageWriter,
@@ -164,7 +179,7 @@ impl Transport {
     ) -> Result<(), TransportError> {
         let signature =
             SessionBinding { handshake_hash, is_initiator }.compute_signature(&*self.keyring, &self.network_id);
-        writer.send_value(&Identity { node_id: self.keyring.node_id(), signature }).await
+        writer.send_value(&Identity { node_id: self.keyring.node_id(), signature, features: self.features }).await
     }
 
     async fn receive_identity(
@@ -172,14 +187,14 @@ impl Transport {
         reader: &mut MessageReader,
         handshake_hash: &[u8],
         is_initiator: bool,
-    ) -> Result<NodeId, TransportError> {
-        let Identity { node_id, signature } = reader.receive_value().await?;
+    ) -> Result<(NodeId, Features), TransportError> {
+        let Identity { node_id, signature, features } = reader.receive_value().await?;
         let binding = SessionBinding { handshake_hash, is_initiator };
         if !binding.is_signed_by(&node_id, &signature, &*self.keyring, &self.network_id) {
             return Err(TransportError::InvalidSignature(node_id));
         }
         reader.set_max_message_bytes(self.max_message_bytes);
-        Ok(node_id)
+        Ok((node_id, features))
     }
 }
 
@@ -205,7 +220,7 @@ fn split_stream(
     let cipher = Arc::new(noise.into_stateless_transport_mode()?);
     let (read_half, write_half) = stream.into_split();
     Ok((
-        MessageReader::new(read_half, cipher.clone(), IDENTITY_BYTES),
+        MessageReader::new(read_half, cipher.clone(), MAX_IDENTITY_BYTES),
         MessageWriter::new(write_half, cipher, unsent_bytes),
     ))
 }

@@ -54,6 +54,10 @@ pub enum TransportError {
     Noise(#[from] snow::Error),
     #[error("remote wire version {0} differs from local wire version {WIRE_VERSION}")]
     VersionMismatch(u16),
+    #[error(
+        "this end lacks the required feature bits {local_bits:#x}, and the remote end {remote_bits:#x}; upgrade the end that lacks any"
+    )]
+    MissingFeatures { local_bits: u64, remote_bits: u64 },
     #[error("remote network id {remote} differs from local network id {local}")]
     NetworkMismatch { local: NodeId, remote: NodeId },
     #[error("remote node id {remote} differs from expected node id {expected}")]

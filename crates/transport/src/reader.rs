@@ -9,6 +9,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
+use sablewire_proto::extension::{decode_message, decode_value};
 use snow::StatelessTransportState;
 use tokio::{
     io::{AsyncRead, ReadBuf},
@@ -48,9 +49,18 @@ impl MessageReader {
         }
     }
 
-    /// Receives and decodes the next message. Cancel-safe.
+    /// Receives and decodes the next message, without the fields that a later release has appended. Cancel-safe.
     pub async fn receive_value<T: BorshDeserialize>(&mut self) -> Result<T, TransportError> {
-        Ok(borsh::from_slice(self.receive().await?)?)
+        Ok(decode_value(self.receive().await?)?)
+    }
+
+    /// As [`Self::receive_value`], for the enum of a protocol's messages. It skips unknown optional ones.
+    pub async fn receive_message<T: BorshDeserialize>(&mut self) -> Result<T, TransportError> {
+        loop {
+            if let Some(message) = decode_message(self.receive().await?)? {
+                return Ok(message);
+            }
+        }
     }
 
     /// Returns the next message if an earlier read has already buffered all of it. Makes no system call.

@@ -16,13 +16,26 @@ pub struct MessageWriter {
     stream: OwnedWriteHalf,
     encoder: MessageEncoder,
     has_side_streams: bool,
+    pub(crate) feature_bits: u64,
     ciphertext: Vec<u8>,
     written_bytes: usize,
 }
 
 impl MessageWriter {
     pub(crate) fn new(stream: OwnedWriteHalf, cipher: Arc<StatelessTransportState>, ciphertext: Vec<u8>) -> Self {
-        Self { stream, encoder: MessageEncoder::new(cipher, 0), has_side_streams: true, ciphertext, written_bytes: 0 }
+        Self {
+            stream,
+            encoder: MessageEncoder::new(cipher, 0),
+            has_side_streams: true,
+            feature_bits: 0,
+            ciphertext,
+            written_bytes: 0,
+        }
+    }
+
+    /// Returns the features that both ends support, which are all that may be sent.
+    pub fn get_feature_bits(&self) -> u64 {
+        self.feature_bits
     }
 
     /// Makes the connection fail if the remote kernel acknowledges nothing, or has no room, for `timeout`. Otherwise it

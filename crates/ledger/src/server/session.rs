@@ -245,12 +245,12 @@ impl Frontend {
 
 /// Receives one request and those already buffered, up to the first whose answer can be large. Cancel-safe.
 async fn receive_batch(reader: &mut MessageReader) -> anyhow::Result<Vec<LedgerRequest>> {
-    let mut requests = vec![reader.receive_value().await?];
+    let mut requests = vec![reader.receive_message().await?];
     while requests.len() < MAX_BATCH_REQUEST_COUNT
         && matches!(requests.last(), Some(LedgerRequest::Submit(_) | LedgerRequest::QueryRegistry { .. }))
         && let Some(message) = reader.try_receive()?
     {
-        requests.push(borsh::from_slice(message)?);
+        requests.extend(sablewire_proto::extension::decode_message::<LedgerRequest>(message)?);
     }
     Ok(requests)
 }

@@ -16,7 +16,7 @@ const UPFRONT_FEE_MSAT: u64 = 11;
 /// A held payment expires in 1920 ticks, and the upfront fee is for 300.
 const HELD_UPFRONT_FEE_MSAT: u64 = UPFRONT_FEE_MSAT * 1920 / 300;
 
-const CURRENT_FORMAT_VERSION: u32 = 4;
+const CURRENT_FORMAT_VERSION: u32 = 5;
 
 fn get_fixture_directory(format_version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format_version}"))

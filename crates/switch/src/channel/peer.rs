@@ -97,6 +97,7 @@ impl Switch {
             self.state.links.get_mut(scid).record_peer_incarnation(grant.body.incarnation);
         }
         match (session, message) {
+            (_, PeerMessage::Unknown) => {}
             (_, PeerMessage::Superseded(grant)) => self.handle_superseded(*grant),
             (Some(_), PeerMessage::QueryDetached { ids, .. }) => self.answer_detached_query(scid, ids),
             (Some(_), PeerMessage::Abandoned { ids, .. }) => self.handle_abandoned(scid, ids),

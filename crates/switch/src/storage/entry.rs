@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The format that this release writes. It reads every earlier one.
-pub const STORAGE_VERSION: u16 = 4;
+pub const STORAGE_VERSION: u16 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {

@@ -3,6 +3,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use sablewire_proto::{
     NodeId, OnionKey, PaymentHash, PaymentSecret, Signature,
     crypto::{Keyring, Keys, SharedSecret},
+    extension::Features,
 };
 use sablewire_transport::{Connection, Transport, TransportError, bind_listener};
 use tokio::{
@@ -128,6 +129,28 @@ async fn handshake_checks_version_network_and_identity() {
     let (client, server) = run_handshake(&create_transport(1), &create_transport(3), None).await;
     assert!(matches!(client, Err(TransportError::IdentityMismatch { .. })));
     assert!(server.is_err());
+}
+
+#[tokio::test]
+async fn handshake_keeps_the_common_features_and_refuses_a_missing_required_one() {
+    let (mut client, mut server) = (create_transport(1), create_transport(2));
+    client.features = Features { supported_bits: 0b011, required_bits: 0b010 };
+    server.features = Features { supported_bits: 0b110, required_bits: 0 };
+    let (client_end, server_end) = run_handshake(&client, &server, None).await;
+    assert_eq!([client_end, server_end].map(|end| end.unwrap().writer.get_feature_bits()), [0b010; 2]);
+
+    server.features.required_bits = 0b100;
+    let (client_end, server_end) = run_handshake(&client, &server, None).await;
+    assert!(matches!(client_end, Err(TransportError::MissingFeatures { local_bits: 0b100, remote_bits: 0 })));
+    assert!(matches!(server_end, Err(TransportError::MissingFeatures { local_bits: 0, remote_bits: 0b100 })));
+}
+
+#[tokio::test]
+async fn optional_messages_and_later_fields_are_skipped() {
+    let (mut client, mut server) = connect_pair(None).await;
+    client.writer.enqueue(&[200, 1, 2]);
+    client.writer.send(&[1, 7, 8]).await.unwrap();
+    assert_eq!(server.reader.receive_message::<Option<u8>>().await.unwrap(), Some(7));
 }
 
 /// Claims `node_id` without holding its key.
