@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues. Each test ends by asserting the correct behaviour, and only that
+//! Expected failures for the bugs of docs/known-issues.md. Each test ends by asserting the correct behaviour, and only that
 //! assertion names the issue. A fix removes `should_panic`, and moves the test to the module of its subject.
 
 use sablewire_api::{

@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues. Only the last assertion of each test names its issue.
+//! Expected failures for the bugs of docs/known-issues.md. Only the last assertion of each test names its issue.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues with a node that moves to another machine.
+//! Expected failures for the bugs of docs/known-issues.md with a node that moves to another machine.
 
 use std::fs;
 
