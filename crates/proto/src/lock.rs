@@ -16,14 +16,15 @@ const ATTEMPT_LOCK_PREFIX: [u8; 8] = *b"swlock\x00\x02";
 /// Follows `ATTEMPT_LOCK_PREFIX` in the lock of a reservation request, so that forwarders can expect its failure.
 const RESERVATION_MARKER: [u8; 8] = *b"reserve\x00";
 
-/// The lock that the payer of an invoice must use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// The lock that the payer of an invoice must use. It has no default, so that no decoder can supply the weaker one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum LockKind {
-    #[default]
-    Plain,
-    Attempt,
+    Plain = 0,
+    Attempt = 1,
 }
 
 /// One payer's exclusive right to pay an invoice with a plain lock, by HTLCs that expire no later than `expiry`.

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AttemptSecret, CircuitTag, HtlcId, Msat, Preimage, Scid, Timestamp,
+    extension::decode_message,
     ledger::NodeGrant,
     lock::Opening,
     onion::{FailurePacket, OnionPacket},
@@ -15,8 +16,8 @@ use crate::{
     },
 };
 
-/// The version of the peer and ledger protocols, which the handshake compares.
-pub const WIRE_VERSION: u16 = 4;
+/// The version of the peer and ledger protocols, which the handshake compares. They now grow by [`crate::extension`].
+pub const WIRE_VERSION: u16 = 5;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// The most adds in one [`Update`].
@@ -44,17 +45,19 @@ pub struct AddRouting {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum RemovalKind {
     /// The amount of an HTLC with a plain lock moves into `transferred`.
-    SettledPlain(Preimage),
+    SettledPlain(Preimage) = 0,
     /// Unpaid: the payee's release names the HTLC.
-    Released,
+    Released = 1,
     /// Unpaid: one of the update's statements names the HTLC's lock.
-    Expired,
+    Expired = 2,
     /// The amount of an HTLC with an attempt lock moves into `transferred`.
-    SettledAttempt(Preimage, AttemptSecret),
+    SettledAttempt(Preimage, AttemptSecret) = 3,
     /// Released or expired, but the payer may still be paid for it, and would then pay through the ledger.
-    Detached,
+    Detached = 4,
 }
 
 impl RemovalKind {
@@ -162,9 +165,11 @@ pub struct Reestablish {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum PeerMessage {
-    Reestablish(Box<Reestablish>),
-    Update(#[borsh(serialize_with = "serialize_update", deserialize_with = "deserialize_update")] Box<Update>),
+    Reestablish(Box<Reestablish>) = 0,
+    Update(#[borsh(serialize_with = "serialize_update", deserialize_with = "deserialize_update")] Box<Update>) = 1,
     /// Also acknowledges the update that added the HTLC.
     Fulfill {
         scid: Scid,
@@ -172,80 +177,82 @@ pub enum PeerMessage {
         opening: Opening,
         /// `None` for a retransmission, or an opening from the ledger.
         timing: Option<RouteTiming>,
-    },
+    } = 2,
     /// Also acknowledges the updates through the release's sequence. `failures` covers the newly released ids.
     Release {
         release: Signed<Release>,
         failures: Vec<(HtlcId, FailurePacket)>,
-    },
+    } = 3,
     /// Requests an [`PeerMessage::Ack`].
     Ping {
         scid: Scid,
-    },
+    } = 4,
     /// The updates through `sequence` are durable at the payee.
     Ack {
         scid: Scid,
         sequence: u64,
-    },
+    } = 5,
     /// The sender adds no more HTLCs and agrees to close once none is pending.
     Shutdown {
         scid: Scid,
-    },
-    CloseSigned(Signed<CloseAgreement>),
+    } = 6,
+    CloseSigned(Signed<CloseAgreement>) = 7,
     /// Answers the add of a carrier.
-    CarrierHeld(Box<Signed<CarrierReceipt>>),
+    CarrierHeld(Box<Signed<CarrierReceipt>>) = 8,
     /// Asks the payer about detached HTLCs. It needs no session, so it also works for a closed channel.
     QueryDetached {
         scid: Scid,
         ids: Vec<HtlcId>,
-    },
+    } = 9,
     /// The queried HTLCs that the sender will never pay, unless the ledger already has their late settle.
     Abandoned {
         scid: Scid,
         ids: Vec<HtlcId>,
-    },
+    } = 10,
     /// The queried HTLCs of which the sender may have lost the record.
     QueryDetachmentTags {
         scid: Scid,
         ids: Vec<HtlcId>,
-    },
+    } = 11,
     /// Each HTLC with the tag that came with its detachment.
     DetachmentTags {
         scid: Scid,
         htlcs: Vec<(Htlc, CircuitTag)>,
-    },
+    } = 12,
     /// Precedes each `Reestablish`, `Update` and `Release` with a signature of a node that has rebuilt the channel.
     EpochTags {
         scid: Scid,
         tags: Box<EpochTagMessage>,
-    },
+    } = 13,
     /// Precedes the add of the sender's own payment, with the creation time of its invoice.
     InvoiceTime {
         scid: Scid,
         created_at: Timestamp,
-    },
+    } = 14,
     /// Refuses a connection, because the ledger has given the receiver's node to another process.
-    Superseded(Box<Signed<NodeGrant>>),
+    Superseded(Box<Signed<NodeGrant>>) = 15,
     /// The failures that exceed the size limit of the following `Reestablish` or `Release`.
     ExcessFailures {
         scid: Scid,
         failures: Vec<(HtlcId, FailurePacket)>,
-    },
+    } = 16,
     /// Precedes a `Reestablish`, with the onions of the sender's unanswered HTLCs that have a plain lock.
     PlainLockOnions {
         scid: Scid,
         onions: Vec<(HtlcId, OnionPacket)>,
-    },
+    } = 17,
     /// Needs no session, since its channel is closed.
-    RefundRequest(Box<RefundRequest>),
+    RefundRequest(Box<RefundRequest>) = 18,
     /// Asks a payer which of its detached HTLCs it may still pay. The sender has lost their ids.
     QueryPayableHtlcs {
         scid: Scid,
-    },
+    } = 19,
     PayableHtlcs {
         scid: Scid,
         htlcs: Vec<Htlc>,
-    },
+    } = 20,
+    /// Stands for an optional message of a later release, and has no effect.
+    Unknown = 254,
 }
 
 /// Sent to a node whose stale evidence alone has decided the payout of the channel `scid`.
@@ -280,7 +287,7 @@ impl PeerMessage {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(DecodeError::TooLong(bytes.len()));
         }
-        Ok(borsh::from_slice(bytes)?)
+        Ok(decode_message(bytes)?.unwrap_or(Self::Unknown))
     }
 
     /// Returns the default value for a message that concerns no channel.
@@ -293,7 +300,7 @@ impl PeerMessage {
             Self::CarrierHeld(receipt) => receipt.body.scid,
             Self::RefundRequest(request) => request.scid,
             Self::QueryPayableHtlcs { scid } | Self::PayableHtlcs { scid, .. } => *scid,
-            Self::Superseded(_) => Scid::default(),
+            Self::Superseded(_) | Self::Unknown => Scid::default(),
             Self::ExcessFailures { scid, .. } | Self::PlainLockOnions { scid, .. } => *scid,
             Self::QueryDetachmentTags { scid, .. } | Self::DetachmentTags { scid, .. } => *scid,
             Self::EpochTags { scid, .. } | Self::InvoiceTime { scid, .. } => *scid,

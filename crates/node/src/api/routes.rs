@@ -53,6 +53,12 @@ fn list_node_endpoints() -> Vec<Endpoint> {
         )
         .allow_unconfirmed_tokens()
         .serve_json(|api, Body(isolation)| async move { api.set_isolated(isolation).await }),
+        Route::get(
+            "/v1/trace",
+            "getTrace",
+            "The timed steps of a sample of HTLCs. Empty without testing.trace_interval.",
+        )
+        .serve_json(|api, ()| async move { api.get_trace().await }),
     ]
 }
 

@@ -5,7 +5,7 @@ use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     PaymentHash, Preimage, Tick, Timestamp,
-    invoice::Invoice,
+    invoice::InvoiceTerms,
     lock::{LockKind, Reservation},
 };
 
@@ -15,12 +15,14 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum InvoiceState {
-    Open,
-    Accepted(HtlcKey),
-    Settled,
-    Cancelled,
-    OutcomeUnknown,
+    Open = 0,
+    Accepted(HtlcKey) = 1,
+    Settled = 2,
+    Cancelled = 3,
+    OutcomeUnknown = 4,
 }
 
 impl InvoiceState {
@@ -31,19 +33,23 @@ impl InvoiceState {
 
 /// The first two variants have the encoding of the `LockKind` of storage formats 2 and 3.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum LockTerms {
-    Plain,
-    Attempt,
-    Reserved { requested_kind: LockKind, reservation: Reservation, state: ReservationState },
+    Plain = 0,
+    Attempt = 1,
+    Reserved { requested_kind: LockKind, reservation: Reservation, state: ReservationState } = 2,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum ReservationState {
-    Unused,
+    Unused = 0,
     /// The invoice has accepted an HTLC since the last grant.
-    Used,
+    Used = 1,
     /// The application has cancelled the invoice while the reservation was unused.
-    Cancelled,
+    Cancelled = 2,
 }
 
 impl LockTerms {
@@ -73,8 +79,7 @@ impl From<LockKind> for LockTerms {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InvoiceRecord {
     pub index: u64,
-    /// Its encoding omits its `lock_kind`.
-    pub invoice: Invoice,
+    pub invoice: InvoiceTerms,
     pub lock_terms: LockTerms,
     pub preimage: Option<Preimage>,
     pub hold_action: HoldAction,
@@ -109,7 +114,7 @@ impl InvoiceRecord {
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,
-            invoice: Invoice { lock_kind: self.lock_terms.get_requested_kind(), ..self.invoice.clone() },
+            invoice: self.invoice.clone().into_invoice(self.lock_terms.get_requested_kind()),
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
                 // An application pays the other leg of a swap when it sees `Accepted`.

@@ -5,7 +5,10 @@ use sablewire_admission::Headroom;
 use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
-    Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp, invoice::Invoice, lock::LockKind, onion::HopSecret,
+    Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp,
+    invoice::{Invoice, InvoiceTerms},
+    lock::LockKind,
+    onion::HopSecret,
 };
 
 use crate::accounting::{HistoryEntry, ResultClass};
@@ -36,24 +39,25 @@ pub(crate) struct PaymentRecord {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum PaymentState {
-    Active(Box<ActivePayment>),
+    Active(Box<ActivePayment>) = 0,
     Settled {
         preimage: Preimage,
         success_fee: Msat,
-    },
+    } = 1,
     Failed {
         reason: String,
         route_limit: Option<Box<str>>,
-    },
+    } = 2,
     /// A lost period may have paid the invoice.
-    OutcomeUnknown,
+    OutcomeUnknown = 3,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ActivePayment {
-    /// Its encoding omits its `lock_kind`.
-    pub invoice: Invoice,
+    pub invoice: InvoiceTerms,
     pub lock_kind: LockKind,
     pub terms: PaymentTerms,
     pub excluded_channels: Vec<Scid>,
@@ -87,15 +91,17 @@ pub(crate) struct PaymentTerms {
 
 /// The first two variants have the encoding of the `Option<Tick>` of storage formats 2 and 3.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum ExpiryTerms {
-    Default,
+    Default = 0,
     /// The last hop's expiry.
-    Final(Tick),
+    Final(Tick) = 1,
     /// The outgoing leg of a swap. Its last hop is shortened so that its first hop expires by `max_expiry`.
     Bounded {
         final_expiry: Option<Tick>,
         max_expiry: Tick,
-    },
+    } = 2,
 }
 
 impl ExpiryTerms {
@@ -132,8 +138,9 @@ pub(crate) struct Attempt {
 
 impl ActivePayment {
     pub fn new(invoice: Invoice, options: PaymentOptions) -> Self {
+        let (invoice, lock_kind) = invoice.into_parts();
         // An invoice with a plain lock waits for its application, whatever hold it announces.
-        let is_prompt = invoice.lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
+        let is_prompt = lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
         let terms = PaymentTerms {
             fee_limit: options.fee_limit_msat.unwrap_or(DEFAULT_BASE_FEE_LIMIT + Msat(invoice.amount_msat.0 / 100)),
             is_endorsed: options.endorsed.unwrap_or(is_prompt),
@@ -143,8 +150,8 @@ impl ActivePayment {
             headroom: options.headroom.unwrap_or(Headroom::UNLIMITED),
         };
         let mut payment = Self {
-            lock_kind: invoice.lock_kind,
-            invoice: Invoice { description: String::new(), ..invoice },
+            lock_kind,
+            invoice: InvoiceTerms { description: String::new(), ..invoice },
             terms,
             excluded_channels: Vec::new(),
             has_refreshed_graph: false,
