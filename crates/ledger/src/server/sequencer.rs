@@ -179,6 +179,7 @@ impl Sequencer {
         let start_time = Instant::now();
         let mut schedule = TickSchedule::resume(self.tick_interval, start_time);
         self.update_time(start_time);
+        self.service.lock().await_reconnections();
         for input in inputs.drain(..) {
             self.handle_input(input, &mut schedule).await?;
         }
@@ -196,7 +197,9 @@ impl Sequencer {
             tokio::select! {
                 biased;
                 () = sleep_until(schedule.next_block_time) => {
-                    if self.has_handshake_backlog() && schedule.postpone_resumption(Instant::now()) {
+                    self.update_time(start_time);
+                    let must_wait = self.has_handshake_backlog() || self.service.lock().is_awaiting_reconnections();
+                    if must_wait && schedule.postpone_resumption(Instant::now()) {
                         continue;
                     }
                     self.produce_block().await?;

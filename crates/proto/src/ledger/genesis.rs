@@ -28,7 +28,7 @@ pub fn compute_outage_tolerance_ticks(tick_ms: u64) -> u64 {
 pub struct LedgerParameters {
     pub tick_ms: u64,
     pub dispute_window_ticks: u64,
-    /// The transaction weight per block. A registration weighs 4 plus 1 per claim, a force-close 16 plus 1 per 16
+    /// The transaction weight per block, which excludes registrations. A force-close weighs 16 plus 1 per 16
     /// HTLCs, released ids or listed updates, channel rules 4 plus 1 per 16 allowed peers, and any other transaction 4.
     pub block_capacity: u64,
     pub transaction_fee_msat: Msat,

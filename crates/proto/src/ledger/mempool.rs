@@ -9,18 +9,19 @@ pub(super) const MIN_BLOCK_CAPACITY: u64 = 4;
 /// The pending weight of each class. The heaviest transactions have about 512 bytes per unit.
 pub(super) const MAX_QUEUE_WEIGHT: u64 = 1 << 17;
 
-/// Each class has its own queue and a reserved share of every block. Unused space goes to the other classes.
+/// Each class has its own queue. The first two have a reserved share of every block, and take its other space in order.
 #[derive(Clone, Copy)]
 pub(super) enum TransactionClass {
-    Registration,
     DisputeResponse,
     General,
     /// Has an allowance beyond the block capacity, so it neither delays the other classes nor waits for them.
     FreeRules,
+    /// A registration that the claim queue has not taken. It enters no block from here.
+    DeferredRegistration,
 }
 
-/// The divisors of the block capacity that give the reserved shares, in the order of [`TransactionClass`].
-const SHARE_DIVISORS: [u64; 3] = [2, 4, 4];
+/// Divides the block capacity to give a reserved share.
+const SHARE_DIVISOR: u64 = 4;
 const FREE_RULES_DIVISOR: u64 = 16;
 
 /// A value from a node's configuration. Each process publishes its own, so only the newest transaction for it matters.
@@ -138,6 +139,11 @@ impl Mempool {
         keys.into_iter().map(|key| queue.remove(key)).collect()
     }
 
+    /// Removes the first deferred registration in the fair order.
+    pub fn pop_deferred_registration(&mut self) -> Option<Transaction> {
+        self.queues[TransactionClass::DeferredRegistration as usize].pop_first()
+    }
+
     /// Removes transactions for one block. Those for which `should_include` is false are dropped and take no space.
     pub fn select_transactions(
         &mut self,
@@ -160,13 +166,12 @@ impl Mempool {
             }
             selected_weight
         };
-        let [queues @ .., free_rules_queue] = &mut self.queues;
+        let [queues @ .., free_rules_queue, _] = &mut self.queues;
         let allowance = block_capacity.div_ceil(FREE_RULES_DIVISOR);
         select_from_queue(free_rules_queue, allowance, allowance);
-        let mut free_weight = block_capacity;
+        let (mut free_weight, share) = (block_capacity, block_capacity / SHARE_DIVISOR);
         for is_reserved_pass in [true, false] {
-            for (queue, divisor) in queues.iter_mut().zip(SHARE_DIVISORS) {
-                let share = block_capacity / divisor;
+            for queue in queues.iter_mut() {
                 free_weight -= select_from_queue(queue, share, if is_reserved_pass { share } else { free_weight });
             }
         }

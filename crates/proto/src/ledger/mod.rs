@@ -4,6 +4,7 @@
 //! parts: connections, subscriptions, leases and the mempool.
 
 mod checkpoint;
+mod claim_queue;
 mod close;
 mod disk_token;
 pub mod format_1;
@@ -17,6 +18,7 @@ mod messages;
 mod operations;
 mod ownership;
 mod payout;
+mod reconnections;
 mod service;
 mod standby;
 mod state;
@@ -31,6 +33,7 @@ pub use grants::{Acquisition, NodeGrant};
 pub use messages::*;
 pub use ownership::{ConnectionId, DEFAULT_LEASE_MS, MAX_CONNECTIONS_PER_IDENTITY};
 pub use payout::compute_payouts;
+pub use reconnections::MAX_RECONNECTION_WAIT_MS;
 pub use service::LedgerService;
 pub use standby::{DiskClaim, Member, SessionId, StandbyEvent, StandbyRecord, StandbyRequest, Succession};
 pub use state::{AccountRecord, Block, ClockAction, LedgerState, RuleSet, TransactionCounts};

@@ -85,8 +85,12 @@ impl LedgerState {
 
     /// Returns the receipt of `transaction` if the next block would not apply it. Does not verify signatures.
     pub(super) fn check_pending_transaction(&self, transaction: &Transaction) -> Result<(), Receipt> {
-        let next_tick = self.tick.saturating_add(self.is_ticking.into());
-        self.check_transaction(transaction, next_tick, RuleSet::default()).map(drop)
+        self.check_transaction(transaction, self.get_next_tick(), RuleSet::default()).map(drop)
+    }
+
+    /// Returns the tick of the next block that has transactions.
+    pub(super) fn get_next_tick(&self) -> Tick {
+        self.tick.saturating_add(self.is_ticking.into())
     }
 
     /// Returns the fee for applying `transaction` at `tick`, or its receipt if it is a repeat, has no effect or is
@@ -206,11 +210,9 @@ impl LedgerState {
                 if claims.len() > MAX_CLAIM_COUNT {
                     return Err(format!("claim count {} exceeds the limit of {MAX_CLAIM_COUNT}", claims.len()));
                 }
-                match self.find_new_registrations(claims, tick).len() as u64 {
+                match self.find_new_claims(claims, tick).len() as u64 {
                     0 => Ok(None),
-                    count => {
-                        self.check_credit(author, base_fee + Msat(self.parameters.registration_fee_msat.0 * count))
-                    }
+                    count => self.check_credit(author, self.compute_registration_fee(count)),
                 }
             }
             Operation::SettleLate(settle) | Operation::SettleLateInChannel { settle, .. }
@@ -307,26 +309,38 @@ impl LedgerState {
     }
 
     pub(super) fn check_credit(&self, author: &NodeId, fee: Msat) -> Result<Option<Msat>, String> {
-        let account = self.get_account(*author);
-        let credit_limit = self.accounts.get(author).map_or(Msat::ZERO, |account| account.credit_limit);
-        if account.balance_msat >= fee || account.fee_debt_msat < credit_limit {
-            return Ok(Some(fee));
+        self.check_credit_after(author, Msat::ZERO, fee).map(|()| Some(fee))
+    }
+
+    /// Fails unless `author` can pay `fee` once it has been charged `earlier_fees`.
+    pub(super) fn check_credit_after(&self, author: &NodeId, earlier_fees: Msat, fee: Msat) -> Result<(), String> {
+        let account = self.accounts.get(author);
+        let [balance, debt, credit_limit] = account
+            .map_or([Msat::ZERO; 3], |account| [account.funds.balance_msat, account.fee_debt, account.credit_limit]);
+        let payment = earlier_fees.min(balance);
+        let (balance, debt) = (balance - payment, debt.saturating_add(earlier_fees - payment));
+        if balance >= fee || debt < credit_limit {
+            return Ok(());
         }
         Err(format!(
-            "fee {fee} msat exceeds account balance {} msat, and the credit limit of {credit_limit} msat is reached",
-            account.balance_msat
+            "fee {fee} msat exceeds account balance {balance} msat, and the credit limit of {credit_limit} msat is reached"
         ))
     }
 
-    fn find_new_registrations(&self, claims: &[Claim], tick: Tick) -> BTreeMap<LockHash, Registration> {
+    pub(super) fn compute_registration_fee(&self, claim_count: u64) -> Msat {
+        self.parameters.transaction_fee_msat + Msat(self.parameters.registration_fee_msat.0 * claim_count)
+    }
+
+    /// Returns the claims that would be registered at `tick`, one for each lock.
+    pub(super) fn find_new_claims(&self, claims: &[Claim], tick: Tick) -> BTreeMap<LockHash, Claim> {
         let timely_claims = claims.iter().filter(|claim| tick < claim.deadline);
         timely_claims
-            .map(|claim| (claim.opening.compute_lock_hash(), Registration { opening: claim.opening, tick }))
+            .map(|claim| (claim.opening.compute_lock_hash(), *claim))
             .filter(|(lock_hash, _)| !self.registry.contains_key(lock_hash))
             .collect()
     }
 
-    fn build_receipt(&self, transaction: &Transaction) -> Receipt {
+    pub(super) fn build_receipt(&self, transaction: &Transaction) -> Receipt {
         if let Operation::RegisterPreimages(claims) = &transaction.operation {
             let hashes = claims.iter().take(MAX_CLAIM_COUNT).map(|claim| claim.opening.compute_lock_hash());
             return Receipt::Registered(hashes.filter_map(|lock_hash| self.get_registration(&lock_hash)).collect());
@@ -423,7 +437,9 @@ impl LedgerState {
             }
             Operation::RegisterPreimages(claims) => {
                 self.transaction_counts.register_preimages += 1;
-                self.registry.extend(self.find_new_registrations(claims, self.tick));
+                for (lock_hash, Claim { opening, .. }) in self.find_new_claims(claims, self.tick) {
+                    self.registry.insert(lock_hash, Registration { opening, tick: self.tick });
+                }
                 None
             }
             Operation::SettleLate(settle) => {

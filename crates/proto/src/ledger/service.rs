@@ -8,9 +8,11 @@ use std::{
 use super::{
     Account, Block, ClockAction, Heartbeat, LedgerEvent, LedgerRequest, LedgerState, MAX_PREDECESSOR_COUNT, Operation,
     Receipt, RegistryAnswer, StandbyEvent, StandbyRecord, StandbyRequest, Transaction,
+    claim_queue::{Admission, ClaimQueue},
     disk_token::PendingDiskTokens,
     mempool::{Mempool, NodeSetting, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
+    reconnections::ReconnectionWait,
 };
 use crate::{
     NodeId, Side, Timestamp,
@@ -42,6 +44,8 @@ pub struct LedgerService {
     state: LedgerState,
     keyring: Arc<dyn Keyring>,
     mempool: Mempool,
+    claims: ClaimQueue,
+    reconnection_wait: ReconnectionWait,
     connections: BTreeMap<ConnectionId, Connection>,
     subscriptions: BTreeSet<(NodeId, ConnectionId)>,
     /// The connections that await the receipt of each pending `(author, nonce)`.
@@ -66,6 +70,8 @@ impl LedgerService {
             state,
             keyring,
             mempool: Mempool::default(),
+            claims: ClaimQueue::default(),
+            reconnection_wait: ReconnectionWait::default(),
             connections: BTreeMap::new(),
             subscriptions: BTreeSet::new(),
             submitters: BTreeMap::new(),
@@ -93,6 +99,19 @@ impl LedgerService {
     pub fn set_time(&mut self, now_ms: u64) {
         self.ownership.set_time(now_ms);
         self.disk_tokens.set_time(now_ms);
+        self.reconnection_wait.set_time(now_ms);
+    }
+
+    /// Call it after [`Self::set_time`] at the end of an outage. The driver then calls no [`Self::propose_block`] while
+    /// [`Self::is_awaiting_reconnections`].
+    pub fn await_reconnections(&mut self) {
+        self.reconnection_wait.start(&self.state);
+    }
+
+    /// True until every node with a channel has had the time to submit its claims, or for
+    /// [`super::MAX_RECONNECTION_WAIT_MS`].
+    pub fn is_awaiting_reconnections(&self) -> bool {
+        self.reconnection_wait.is_active()
     }
 
     /// Replaces [`super::DEFAULT_LEASE_MS`]. Every leader of a network must use the same value.
@@ -225,6 +244,9 @@ impl LedgerService {
             LedgerRequest::Heartbeat { sent_at, graph_version } => {
                 self.events.extend(self.state.build_graph_event(graph_version).map(|event| (connection_id, event)));
                 let lease_ms = self.ownership.renew_lease(remote_id, connection_id);
+                if lease_ms > 0 {
+                    self.reconnection_wait.record_heartbeat(&remote_id);
+                }
                 Some(build_heartbeat(&self.state, remote_id, Some(sent_at), lease_ms))
             }
             LedgerRequest::Submit(transaction) => match self.check_submission(remote_id, &transaction) {
@@ -298,10 +320,11 @@ impl LedgerService {
             (false, false) => ClockAction::Hold,
         };
         let mut early_receipts = Vec::new();
-        let transactions = self.mempool.select_transactions(self.state.parameters.block_capacity, |transaction| {
+        let mut transactions = self.claims.take_transactions();
+        transactions.extend(self.mempool.select_transactions(self.state.parameters.block_capacity, |transaction| {
             let result = self.state.check_pending_transaction(transaction);
             result.map_err(|receipt| early_receipts.push((transaction.author, transaction.nonce, receipt))).is_ok()
-        });
+        }));
         for (author, nonce, receipt) in early_receipts {
             self.deliver_receipt(author, nonce, receipt);
         }
@@ -360,7 +383,12 @@ impl LedgerService {
             }
         }
         for (transaction, receipt) in block.transactions.iter().zip(outcome.receipts) {
+            let original = self.claims.take_original(transaction).filter(|_| matches!(receipt, Receipt::Registered(_)));
+            let receipt = original.map_or(receipt, |original| self.state.build_receipt(&original));
             self.deliver_receipt(transaction.author, transaction.nonce, receipt);
+        }
+        if block.clock != ClockAction::Hold || !block.transactions.is_empty() {
+            self.review_deferred_registrations();
         }
         // A queued force-close becomes a response, with a deadline, once the other side's force-close is applied.
         if block.transactions.iter().any(|transaction| matches!(transaction.operation, Operation::ForceClose { .. })) {
@@ -470,13 +498,54 @@ impl LedgerService {
             self.drop_queued_setting(transaction.author, setting);
         }
         let class = match transaction.operation {
-            Operation::RegisterPreimages(_) => TransactionClass::Registration,
+            Operation::RegisterPreimages(_) => {
+                if let Admission::Duplicate(deferred) | Admission::Excess(deferred) = self.admit_claims(transaction) {
+                    self.insert_into_class(TransactionClass::DeferredRegistration, deferred);
+                }
+                return;
+            }
             Operation::SetChannelRules(_) if self.state.has_free_rules(&transaction.author) => {
                 TransactionClass::FreeRules
             }
             _ if self.state.is_dispute_response(&transaction) => TransactionClass::DisputeResponse,
             _ => TransactionClass::General,
         };
+        self.insert_into_class(class, transaction);
+    }
+
+    /// Delivers the receipt of a transaction that its author cannot pay.
+    fn admit_claims(&mut self, transaction: Transaction) -> Admission {
+        let (author, nonce) = (transaction.author, transaction.nonce);
+        let admission = self.claims.admit_transaction(&self.state, transaction);
+        if let Admission::Unpaid(receipt) = &admission {
+            self.deliver_receipt(author, nonce, receipt.clone());
+        }
+        admission
+    }
+
+    /// Answers the duplicates of the claims that a block has registered, and fills the next block from the excess.
+    fn review_deferred_registrations(&mut self) {
+        let mut deferred_transactions = Vec::new();
+        while let Some(transaction) = self.mempool.pop_deferred_registration() {
+            if let Err(receipt) = self.state.check_pending_transaction(&transaction) {
+                self.deliver_receipt(transaction.author, transaction.nonce, receipt);
+                continue;
+            }
+            match self.admit_claims(transaction) {
+                Admission::Queued | Admission::Unpaid(_) => {}
+                Admission::Duplicate(transaction) => deferred_transactions.push(transaction),
+                Admission::Excess(transaction) => {
+                    deferred_transactions.push(transaction);
+                    break;
+                }
+            }
+        }
+        for transaction in deferred_transactions {
+            self.insert_into_class(TransactionClass::DeferredRegistration, transaction);
+        }
+    }
+
+    fn insert_into_class(&mut self, class: TransactionClass, transaction: Transaction) {
         for evicted in self.mempool.insert(class, transaction) {
             let reason = format!("the mempool is full and author {} has the largest backlog", evicted.author);
             self.deliver_receipt(evicted.author, evicted.nonce, Receipt::Rejected(reason));

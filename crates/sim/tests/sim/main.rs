@@ -9,6 +9,7 @@ mod data_loss;
 mod data_loss_claims;
 mod decoders;
 mod disk_tokens;
+mod duplicate_claims;
 mod forked_backups;
 mod hidden_data_loss;
 mod invoices;

@@ -1,4 +1,5 @@
 mod channel_rules;
+mod claims;
 mod closes;
 mod congestion;
 mod disk_tokens;
@@ -209,7 +210,10 @@ impl Harness {
         let supply = self.compute_supply();
         for _ in 0..tick_count {
             let block = self.service.propose_block().unwrap();
-            let weights = block.transactions.iter().map(|transaction| mempool::compute_weight(&transaction.operation));
+            let operations = block.transactions.iter().map(|transaction| &transaction.operation);
+            let weights = operations
+                .filter(|operation| !matches!(operation, Operation::RegisterPreimages(_)))
+                .map(mempool::compute_weight);
             assert!(weights.sum::<u64>() <= self.service.state().parameters().block_capacity);
             self.service.apply_block(&borsh::from_slice(&encode(&block)).unwrap());
         }
