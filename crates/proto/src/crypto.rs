@@ -1,13 +1,16 @@
 //! A participant's keys and the public-key operations on them.
 
-use std::{collections::HashMap, sync::Mutex};
-
-use aws_lc_rs::{
-    agreement,
-    signature::{Ed25519KeyPair, KeyPair},
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
 };
+
 use borsh::BorshSerialize;
-use ed25519_dalek::{Verifier, VerifyingKey};
+use sablewire_curve::{
+    Backend,
+    ed25519::{SigningKey, VerifyingKey},
+    x25519,
+};
 
 use crate::{NodeId, OnionKey, PaymentHash, PaymentSecret, Signature, encode};
 
@@ -16,7 +19,7 @@ pub type Seed = [u8; 32];
 /// The output of a Diffie-Hellman exchange.
 pub type SharedSecret = [u8; 32];
 
-/// Beyond this many signers, the cache of decompressed keys starts again.
+/// Beyond this many signers, the cache of their keys and tables starts again.
 const MAX_CACHED_KEY_COUNT: usize = 4096;
 
 /// The public-key operations of one participant. The daemons use [`Keys`]; the simulator substitutes a cheaper model.
@@ -33,6 +36,16 @@ pub trait Keyring: Send + Sync {
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)>;
     /// Returns the secret that `ephemeral_key` shares with this participant's onion key.
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret>;
+
+    /// [`Self::encapsulate`] for each pair of entropy and remote key. [`Keys`] does four in the time of one.
+    fn encapsulate_batch(&self, requests: &[([u8; 32], OnionKey)]) -> Vec<Option<(OnionKey, SharedSecret)>> {
+        requests.iter().map(|(entropy, remote_key)| self.encapsulate(entropy, remote_key)).collect()
+    }
+
+    /// [`Self::decapsulate`] for each key. [`Keys`] does eight in the time of two.
+    fn decapsulate_batch(&self, ephemeral_keys: &[OnionKey]) -> Vec<Option<SharedSecret>> {
+        ephemeral_keys.iter().map(|ephemeral_key| self.decapsulate(ephemeral_key)).collect()
+    }
 
     /// Returns the secret of this participant's invoice for `payment_hash`.
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret;
@@ -60,42 +73,48 @@ pub trait Signable: BorshSerialize + Sized {
 
 /// An Ed25519 identity key and an X25519 onion key.
 pub struct Keys {
-    signing_key: Ed25519KeyPair,
-    onion_secret: agreement::PrivateKey,
+    backend: Backend,
+    signing_key: SigningKey,
+    onion_secret: x25519::SecretKey,
     onion_key: OnionKey,
     invoice_key: [u8; 32],
     circuit_key: [u8; 32],
-    verifying_keys: Mutex<HashMap<NodeId, VerifyingKey>>,
+    verifying_keys: Mutex<HashMap<NodeId, Arc<VerifyingKey>>>,
 }
 
 impl Keys {
     pub fn from_seed(seed: &Seed) -> Self {
-        let signing_seed = blake3::derive_key("sablewire 1 identity key", seed);
-        let signing_key = Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("any 32 bytes are an Ed25519 seed");
-        let (onion_secret, onion_key) = derive_x25519_pair(&blake3::derive_key("sablewire 1 onion key", seed));
-        let invoice_key = blake3::derive_key("sablewire 1 invoice key", seed);
-        let circuit_key = blake3::derive_key("sablewire 3 circuit key", seed);
-        Self { signing_key, onion_secret, onion_key, invoice_key, circuit_key, verifying_keys: Mutex::default() }
+        let backend = Backend::detect();
+        let onion_secret = x25519::SecretKey::new(backend, &blake3::derive_key("sablewire 1 onion key", seed));
+        Self {
+            backend,
+            signing_key: SigningKey::from_seed(backend, &blake3::derive_key("sablewire 1 identity key", seed)),
+            onion_key: OnionKey(onion_secret.compute_public_key()),
+            onion_secret,
+            invoice_key: blake3::derive_key("sablewire 1 invoice key", seed),
+            circuit_key: blake3::derive_key("sablewire 3 circuit key", seed),
+            verifying_keys: Mutex::default(),
+        }
     }
 
-    fn load_verifying_key(&self, signer: &NodeId) -> Option<VerifyingKey> {
-        let mut keys = self.verifying_keys.lock().expect("no thread panics while it holds the cache");
-        if let Some(key) = keys.get(signer) {
-            return Some(*key);
+    fn load_verifying_key(&self, signer: &NodeId) -> Option<Arc<VerifyingKey>> {
+        let lock_keys = || self.verifying_keys.lock().expect("no thread panics while it holds the cache");
+        if let Some(key) = lock_keys().get(signer) {
+            return Some(Arc::clone(key));
         }
-        // Anyone can sign for a key of small order.
-        let key = VerifyingKey::from_bytes(&signer.0).ok().filter(|key| !key.is_weak())?;
+        let key = Arc::new(VerifyingKey::new(self.backend, &signer.0)?);
+        let mut keys = lock_keys();
         if keys.len() == MAX_CACHED_KEY_COUNT {
             keys.clear();
         }
-        keys.insert(*signer, key);
+        keys.insert(*signer, Arc::clone(&key));
         Some(key)
     }
 }
 
 impl Keyring for Keys {
     fn node_id(&self) -> NodeId {
-        NodeId(self.signing_key.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes"))
+        NodeId(self.signing_key.public_key())
     }
 
     fn onion_key(&self) -> OnionKey {
@@ -103,21 +122,29 @@ impl Keyring for Keys {
     }
 
     fn sign(&self, message: &[u8]) -> Signature {
-        Signature(self.signing_key.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        Signature(self.signing_key.sign(message))
     }
 
     fn verify(&self, signer: &NodeId, message: &[u8], signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        self.load_verifying_key(signer).is_some_and(|key| key.verify(message, &signature).is_ok())
+        self.load_verifying_key(signer).is_some_and(|key| key.verify(message, &signature.0))
     }
 
     fn encapsulate(&self, entropy: &[u8; 32], remote_key: &OnionKey) -> Option<(OnionKey, SharedSecret)> {
-        let (ephemeral_secret, ephemeral_key) = derive_x25519_pair(entropy);
-        Some((ephemeral_key, compute_shared_secret(&ephemeral_secret, remote_key)?))
+        self.encapsulate_batch(&[(*entropy, *remote_key)])[0]
     }
 
     fn decapsulate(&self, ephemeral_key: &OnionKey) -> Option<SharedSecret> {
-        compute_shared_secret(&self.onion_secret, ephemeral_key)
+        self.decapsulate_batch(&[*ephemeral_key])[0]
+    }
+
+    fn encapsulate_batch(&self, requests: &[([u8; 32], OnionKey)]) -> Vec<Option<(OnionKey, SharedSecret)>> {
+        let requests: Vec<_> = requests.iter().map(|(entropy, remote_key)| (*entropy, remote_key.0)).collect();
+        let results = x25519::encapsulate_keys(self.backend, &requests).into_iter();
+        results.map(|result| result.map(|(ephemeral_key, secret)| (OnionKey(ephemeral_key), secret))).collect()
+    }
+
+    fn decapsulate_batch(&self, ephemeral_keys: &[OnionKey]) -> Vec<Option<SharedSecret>> {
+        self.onion_secret.compute_shared_secrets(&Vec::from_iter(ephemeral_keys.iter().map(|key| key.0)))
     }
 
     fn derive_payment_secret(&self, payment_hash: &PaymentHash) -> PaymentSecret {
@@ -128,18 +155,6 @@ impl Keyring for Keys {
     fn circuit_key(&self) -> [u8; 32] {
         self.circuit_key
     }
-}
-
-fn derive_x25519_pair(entropy: &[u8; 32]) -> (agreement::PrivateKey, OnionKey) {
-    let secret =
-        agreement::PrivateKey::from_private_key(&agreement::X25519, entropy).expect("any 32 bytes are an X25519 key");
-    let public_key = secret.compute_public_key().expect("an X25519 secret has a public key");
-    (secret, OnionKey(public_key.as_ref().try_into().expect("an X25519 public key has 32 bytes")))
-}
-
-fn compute_shared_secret(secret: &agreement::PrivateKey, remote_key: &OnionKey) -> Option<SharedSecret> {
-    let remote_key = agreement::UnparsedPublicKey::new(&agreement::X25519, &remote_key.0);
-    agreement::agree(secret, remote_key, (), |bytes| bytes.try_into().map_err(drop)).ok()
 }
 
 #[cfg(test)]
@@ -155,7 +170,8 @@ mod tests {
     fn key_of_small_order_verifies_nothing() {
         let identity_point = <[u8; 32]>::from_hex(ONE).unwrap();
         let signature = Signature([identity_point, [0; 32]].concat().try_into().unwrap());
-        assert!(VerifyingKey::from_bytes(&identity_point).unwrap().verify(b"any", &signature.0.into()).is_ok());
+        let unchecked_key = ed25519_dalek::VerifyingKey::from_bytes(&identity_point).unwrap();
+        assert!(ed25519_dalek::Verifier::verify(&unchecked_key, b"any", &signature.0.into()).is_ok());
         assert!(!Keys::from_seed(&[1; 32]).verify(&NodeId(identity_point), b"any", &signature));
     }
 

@@ -71,10 +71,10 @@ impl OnionPacket {
         assert!((1..=MAX_HOP_COUNT).contains(&hops.len()), "hop count {} is out of range", hops.len());
         let mut random_stream = blake3::Hasher::new_keyed(entropy).finalize_xof();
         let mut layers = Vec::with_capacity(hops.len());
-        for (hop_index, (onion_key, _)) in hops.iter().enumerate() {
-            let mut key_entropy = [0; 32];
-            random_stream.fill(&mut key_entropy);
-            let (ephemeral_key, shared_secret) = keyring.encapsulate(&key_entropy, onion_key).ok_or(hop_index)?;
+        let mut requests: Vec<_> = hops.iter().map(|(onion_key, _)| ([0; 32], *onion_key)).collect();
+        requests.iter_mut().for_each(|(key_entropy, _)| random_stream.fill(key_entropy));
+        for (hop_index, keys) in keyring.encapsulate_batch(&requests).into_iter().enumerate() {
+            let (ephemeral_key, shared_secret) = keys.ok_or(hop_index)?;
             let secret = derive_hop_secret(&shared_secret, &ephemeral_key, lock_hash);
             layers.push((ephemeral_key, secret, secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[])));
         }
@@ -105,10 +105,17 @@ impl OnionPacket {
 
     /// Decrypts this node's layer. Returns `None` unless the packet was built for this node and `lock_hash`.
     pub fn peel(&self, keyring: &dyn Keyring, lock_hash: &LockHash) -> Option<PeeledOnion> {
-        let (header, body) = self.0.split_at(HEADER_BYTES);
-        let (ephemeral_key, mac) = header.split_first_chunk()?;
-        let ephemeral_key = OnionKey(*ephemeral_key);
-        let secret = derive_hop_secret(&keyring.decapsulate(&ephemeral_key)?, &ephemeral_key, lock_hash);
+        self.peel_with_secret(&keyring.decapsulate(&self.ephemeral_key())?, lock_hash)
+    }
+
+    pub fn ephemeral_key(&self) -> OnionKey {
+        OnionKey(*self.0.first_chunk().expect("a packet starts with a key"))
+    }
+
+    /// As [`Self::peel`], for a caller that has decapsulated [`Self::ephemeral_key`].
+    pub fn peel_with_secret(&self, shared_secret: &SharedSecret, lock_hash: &LockHash) -> Option<PeeledOnion> {
+        let (mac, body) = self.0[KEY_BYTES..].split_at(MAC_BYTES);
+        let secret = derive_hop_secret(shared_secret, &self.ephemeral_key(), lock_hash);
         if !is_mac_equal(mac, &secret.derive_bytes::<MAC_BYTES>(Purpose::PacketMac, body)) {
             return None;
         }

@@ -1,0 +1,45 @@
+# Vector code for X25519 and Ed25519
+
+## Problem
+
+Public-key operations were 178 of the 448 µs of a hop. The whole mission needs 300 µs, and the best combination of
+libraries that we found leaves about 120 µs of cryptography.
+
+## Options
+
+Warm caches, one core of an AMD EPYC (Zen 5), `cargo run --release -p sablewire-curve --example unit_costs`:
+
+| operation | libraries | `crates/curve` |
+| --- | ---: | ---: |
+| one shared secret (a forwarder) | 19.8 µs | 12.6 µs |
+| eight shared secrets | 158 µs | 25 µs |
+| the keys of a route of 3, 4 and 5 hops | 75, 101, 125 µs | 25, 25, 51 µs |
+| sign | 6.8 µs | 6.6 µs |
+| verify | 18.4 µs | 7.1 µs |
+
+Two networks of 150 nodes at the same time on the same four cores took 561 and 487 µs for each hop.
+
+| option | result | kept |
+| --- | --- | --- |
+| Eight ladders at once. A route's ephemeral keys are ladders on the basepoint | above | yes |
+| One ladder spread over the lanes. Carrying `x_1·x_3` and `x_1·z_3` leaves two dependent multiplications in a step, not three | above | yes |
+| Eight lanes of 32 scalar bits with a 7.5 KiB table for each key: 28 doublings instead of 253 | above | yes |
+| The same code for signing. It is no faster warm, but shares its code and one small table with verification | above | yes |
+| Multiplying by 19 with shifts and additions | LLVM turns them into two 32-bit multiplications. 30 µs for eight ladders and 10 for a verification; `vpmullq` gives 25 and 7 | no |
+| `crypto-bigint`'s inversion by binary GCD | 5.8 µs, against about 3 for Fermat's in the vector unit | no |
+| `-C target-feature=+prefer-256-bit`, and a split key for `curve25519-dalek` | On a Xeon they took a verification from 38 to 20 µs. Not tried here, because only a key's first three signatures still reach that code | no |
+| A table of 30 KiB for each onion key | On a Xeon it took a sender's layer from 34 to 24 µs, with 150 MB of shared memory. Not tried here | no |
+
+## Why the project has its own arithmetic
+
+No Rust library that we know has a multi-buffer X25519, or verification with a table for each key. The risks, and what bounds them:
+
+- **A wrong carry.** Limbs have 13 spare bits, and the type of a value says whether it may be multiplied. The unit tests compare every
+  operation with big integers at the limbs' bounds, and check the bounds in each addition and subtraction.
+- **Nodes that disagree on a signature.** Both backends evaluate the same equation with complete formulas. The tests compare them
+  on keys and commitments with every torsion component, on encodings that are not canonical, and on each single wrong bit. The libraries still
+  decide which keys are valid, and do the hashing and the scalar arithmetic.
+- **Timing.** No branch or address depends on a scalar. Selection masks pass through `black_box`, so that they cannot become masked loads.
+  This was checked by reading the code, and not by a statistical timing test.
+
+`SABLEWIRE_CURVE_TEST_FACTOR=300 cargo test --release -p sablewire-curve` compares about 5 million X25519 results and 3 million signatures.
