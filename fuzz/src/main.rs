@@ -28,6 +28,7 @@ const TARGETS: [(&str, Check); 21] = [
     ("history", files::check_history),
     ("host_log", logs::check_host_log),
     ("host_protocol", |bytes| sablewire_host::fuzz::check_protocol(&input::split_parts(bytes))),
+    ("host_trunk", |bytes| sablewire_host::fuzz::check_trunk(&input::split_parts(bytes))),
     ("import", text::check_import),
     ("invoice", text::check_invoice),
     ("ledger_requests", network::check_ledger_requests),

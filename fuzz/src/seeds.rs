@@ -241,4 +241,8 @@ fn add_storage_seeds(add_seed: AddSeed) {
         "host_protocol",
         &[encode(&(0_u64, 0_u64, 9_u32, 1_u8, 1_u64)), encode(&(0_u64, 0_u64, vec![0_u8; 3000]))],
     );
+    let ([local, remote], data) = ([[1_u64, 0], [2, 0]], vec![7_u8; 8]);
+    let frames = [encode(&(0_u8, local, remote)), encode(&(2_u8, local, 100_u32)), encode(&(1_u8, local, true, &data))];
+    let [open, credit, message] = frames.map(|frame| encode(&(10_u8, frame)));
+    add_seed("host_trunk", &[vec![0], open, credit, vec![4; 50], message, vec![6; 9], vec![8], vec![2]]);
 }

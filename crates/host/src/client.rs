@@ -47,10 +47,17 @@ impl HostClient {
         rustix::io::write(&node_signal, &(u64::MAX / 2).to_ne_bytes())?;
         let daemon_signal = eventfd(0, EventfdFlags::CLOEXEC)?;
         let descriptors = [memory.as_fd(), node_signal.as_fd(), daemon_signal.as_fd()];
-        let (socket, Some(address)) = self.send_request(Request::Attach { tail_id }, &descriptors)? else {
+        let (socket, Some((address, trunk_endpoint))) = self.send_request(Request::Attach { tail_id }, &descriptors)?
+        else {
             return Ok(None);
         };
-        Ok(Some(Session::new(address, Region::map_file(&memory)?, socket, [node_signal, daemon_signal])))
+        Ok(Some(Session::new(
+            address,
+            trunk_endpoint,
+            Region::map_file(&memory)?,
+            socket,
+            [node_signal, daemon_signal],
+        )))
     }
 
     fn send_request<T: BorshDeserialize>(

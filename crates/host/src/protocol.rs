@@ -10,6 +10,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
+use sablewire_proto::NodeId;
 
 /// Precedes each request. It covers the layout of the shared memory too.
 pub const PROTOCOL_VERSION: u16 = 3;
@@ -20,6 +21,12 @@ pub const MAX_ENTRY_BYTES: usize = 64 << 20;
 pub const MAX_TAIL_SIZE: (u64, usize) = (512 << 20, 1 << 20);
 /// A longer message is split, so that a busy node's senders take turns in portions of this size.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
+/// The most credit that a stream can have. It allows 14 MB/s at a round trip of 260 ms.
+pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// The destination and the source of a stream over a trunk. No session has this id.
+pub const TRUNK_SESSION_ID: u64 = 0;
+/// A DNS name and a port.
+pub const MAX_TRUNK_ADDRESS_BYTES: usize = 260;
 
 /// Each is answered by a `Result<T, String>`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,8 +41,8 @@ pub enum Request {
     Delete {
         tail_id: u64,
     },
-    /// Makes the connection the tail's only writer, and is answered by a [`HostAddress`]. A byte with three descriptors
-    /// follows the request: the shared memory, and the eventfds that wake the node and the daemon.
+    /// Makes the connection the tail's only writer, and is answered by a [`HostAddress`] and any [`TrunkEndpoint`].
+    /// A byte with three descriptors follows the request: the shared memory, and the eventfds that wake the node and the daemon.
     Attach {
         tail_id: u64,
     },
@@ -49,7 +56,25 @@ pub struct HostAddress {
     pub session_id: u64,
 }
 
-/// The header of a frame from a node.
+/// Where other daemons open a trunk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TrunkEndpoint {
+    /// The public key of this process of the daemon.
+    pub host_id: NodeId,
+    /// A `host:port`.
+    pub address: String,
+}
+
+/// One end of a stream between two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StreamAddress {
+    pub session_id: u64,
+    /// 63 bits. A frame's `stream_id` is twice this, plus one bit that only the nodes interpret.
+    pub route_id: u64,
+}
+
+/// The header of a frame from a node. With the `destination` [`TRUNK_SESSION_ID`], a `stream_id` has the sender's own
+/// route id, and otherwise the receiver's.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Command {
     /// The payload is the tail's next entry.
@@ -63,6 +88,22 @@ pub enum Command {
         stream_id: u64,
         is_ordered: bool,
     },
+    /// No later frame overtakes an earlier one.
+    Fence,
+    /// Lets the other end of a stream send `byte_count` more bytes.
+    Credit {
+        destination: u64,
+        stream_id: u64,
+        byte_count: u32,
+    },
+    /// Asks for a stream over the trunk to the [`TrunkEndpoint`] in the payload. It opens once `remote` has asked too.
+    Open {
+        route_id: u64,
+        remote: StreamAddress,
+    },
+    Close {
+        route_id: u64,
+    },
 }
 
 /// The header of a frame to a node.
@@ -72,8 +113,21 @@ pub struct Delivery {
     pub source: u64,
     pub stream_id: u64,
     pub queued_at_ms: u64,
-    /// The node has read too slowly, and the daemon has dropped frames from `source`.
-    pub is_reset: bool,
+    pub kind: DeliveryKind,
+}
+
+/// Only `Data` has a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DeliveryKind {
+    Data,
+    /// The node may send this many more bytes.
+    Credit(u32),
+    /// The stream has lost frames: it has exceeded a limit, or its trunk has ended.
+    Reset,
+    /// Both ends have asked for the stream, and its trunk is connected.
+    Opened,
+    /// The stream's trunk has missed its heartbeats. It may still resume.
+    Silent,
 }
 
 /// Reads the clock that the daemon and its nodes share.

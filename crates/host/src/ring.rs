@@ -199,8 +199,8 @@ impl Write for FrameWriter {
 
 /// Writes the length of the rest as a `u32`, `header`, and both parts of `payload`. `output` must accept everything.
 pub fn write_frame(output: &mut impl Write, header: &impl BorshSerialize, payload: [&[u8]; 2]) {
-    let mut prefix = io::Cursor::new([0; 32]);
-    (0_u32, header).serialize(&mut prefix).expect("a header has at most 28 bytes");
+    let mut prefix = io::Cursor::new([0; 40]);
+    (0_u32, header).serialize(&mut prefix).expect("a header has at most 36 bytes");
     let (prefix_length, mut prefix) = (prefix.position() as usize, prefix.into_inner());
     let length = prefix_length - size_of::<u32>() + payload[0].len() + payload[1].len();
     prefix[..size_of::<u32>()]
@@ -209,6 +209,23 @@ pub fn write_frame(output: &mut impl Write, header: &impl BorshSerialize, payloa
         .iter()
         .try_for_each(|part| output.write_all(part))
         .expect("the output is in memory");
+}
+
+/// Passes each complete frame of `bytes` to `handle`, and returns the remainder.
+pub fn split_frames<H: BorshDeserialize>(
+    mut bytes: &[u8],
+    mut handle: impl FnMut(H, &[u8]) -> io::Result<()>,
+) -> io::Result<&[u8]> {
+    while let Some((prefix, body)) = bytes.split_first_chunk() {
+        let frame_length = u32::from_le_bytes(*prefix) as usize;
+        if frame_length > MAX_ENTRY_BYTES {
+            return Err(build_data_error(format!("a frame of {frame_length} bytes exceeds {MAX_ENTRY_BYTES}")));
+        }
+        let Some((mut frame, remainder)) = body.split_at_checked(frame_length) else { break };
+        handle(H::deserialize(&mut frame)?, frame)?;
+        bytes = remainder;
+    }
+    Ok(bytes)
 }
 
 pub struct FrameReader {
@@ -233,7 +250,7 @@ impl FrameReader {
     pub fn read_frames<H: BorshDeserialize>(
         &mut self,
         buffer: &mut Vec<u8>,
-        mut handle: impl FnMut(H, &[u8]) -> io::Result<()>,
+        handle: impl FnMut(H, &[u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
         let positions = &self.region.get_header().positions[self.direction as usize];
         let written_position = positions.written.load(SeqCst);
@@ -260,16 +277,7 @@ impl FrameReader {
         self.position += length as u64;
         positions.read.store(self.position, SeqCst);
 
-        let mut unread = &buffer[..];
-        while let Some((prefix, body)) = unread.split_first_chunk() {
-            let frame_length = u32::from_le_bytes(*prefix) as usize;
-            if frame_length > MAX_ENTRY_BYTES {
-                return Err(build_data_error(format!("a frame of {frame_length} bytes exceeds {MAX_ENTRY_BYTES}")));
-            }
-            let Some((mut frame, remainder)) = body.split_at_checked(frame_length) else { break };
-            handle(H::deserialize(&mut frame)?, frame)?;
-            unread = remainder;
-        }
+        let unread = split_frames(buffer, handle)?;
         self.partial_frame = if unread.len() == buffer.len() { std::mem::take(buffer) } else { unread.to_vec() };
         Ok(2 * length >= self.region.ring_bytes)
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use crate::{
-    protocol::{Command, Delivery, HostAddress, MAX_PAYLOAD_BYTES},
+    protocol::{Command, Delivery, HostAddress, MAX_PAYLOAD_BYTES, StreamAddress, TrunkEndpoint},
     ring::{Direction, FrameReader, FrameWriter, Region},
 };
 
@@ -18,6 +18,7 @@ const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Session {
     address: HostAddress,
+    trunk_endpoint: Option<TrunkEndpoint>,
     region: Arc<Region>,
     reader: FrameReader,
     writer: FrameWriter,
@@ -30,17 +31,23 @@ pub struct Session {
 impl Session {
     pub(crate) fn new(
         address: HostAddress,
+        trunk_endpoint: Option<TrunkEndpoint>,
         region: Arc<Region>,
         socket: UnixStream,
         [wake_signal, daemon_signal]: [OwnedFd; 2],
     ) -> Self {
         let reader = FrameReader::new(Arc::clone(&region), Direction::ToNode);
         let writer = FrameWriter::new(Arc::clone(&region), Direction::ToDaemon);
-        Self { address, region, reader, writer, buffer: Vec::new(), socket, wake_signal, daemon_signal }
+        Self { address, trunk_endpoint, region, reader, writer, buffer: Vec::new(), socket, wake_signal, daemon_signal }
     }
 
     pub fn get_address(&self) -> HostAddress {
         self.address
+    }
+
+    /// Returns `None` if the daemon has no trunks.
+    pub fn get_trunk_endpoint(&self) -> Option<&TrunkEndpoint> {
+        self.trunk_endpoint.as_ref()
     }
 
     /// It becomes readable when the session has ended.
@@ -83,6 +90,25 @@ impl Session {
         for payload in bytes.chunks(MAX_PAYLOAD_BYTES) {
             self.writer.push_frame(&Command::Send { destination, stream_id, is_ordered }, [payload, &[]]);
         }
+    }
+
+    /// Keeps later unordered bytes from overtaking the ordered bytes so far.
+    pub fn send_fence(&mut self) {
+        self.writer.push_frame(&Command::Fence, [&[], &[]]);
+    }
+
+    /// A stream starts without credit. The daemon resets a stream over a trunk that exceeds its credit.
+    pub fn send_credit(&mut self, destination: u64, stream_id: u64, byte_count: u32) {
+        self.writer.push_frame(&Command::Credit { destination, stream_id, byte_count }, [&[], &[]]);
+    }
+
+    /// Asks for a stream to a node of the daemon at `endpoint`. No answer comes unless the stream opens.
+    pub fn open_stream(&mut self, route_id: u64, remote: StreamAddress, endpoint: &TrunkEndpoint) {
+        self.writer.push_frame(&Command::Open { route_id, remote }, [&sablewire_proto::encode(endpoint), &[]]);
+    }
+
+    pub fn close_stream(&mut self, route_id: u64) {
+        self.writer.push_frame(&Command::Close { route_id }, [&[], &[]]);
     }
 
     /// Starts a cycle: cancels the wake-up, and passes at most one ring of frames to `handle`.

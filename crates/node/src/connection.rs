@@ -5,6 +5,8 @@
 //! place of the previous one, and sends its [`Generation`].
 //! The other end adopts the connection with the newest generation, so
 //! both converge on one connection in whatever order simultaneous dials complete.
+//!
+//! An empty message is an end's last one: its later messages travel through the host daemon.
 
 use std::{
     convert::Infallible,
@@ -16,8 +18,7 @@ use std::{
 };
 
 use anyhow::Context;
-use borsh::BorshDeserialize;
-use sablewire_host::HostAddress;
+use sablewire_host::{HostAddress, TrunkEndpoint};
 use sablewire_proto::{
     NodeId,
     ledger::NodeGrant,
@@ -25,7 +26,9 @@ use sablewire_proto::{
     wire::{MAX_MESSAGE_BYTES, PeerMessage},
 };
 use sablewire_switch::MessageCodec;
-use sablewire_transport::{Connection, ConnectionSlot, MessageReader, MessageWriter, Transport, TransportError};
+use sablewire_transport::{
+    Connection, ConnectionSlot, DELIVERY_TIMEOUT, MessageReader, MessageWriter, Transport, TransportError,
+};
 use tokio::{
     net::TcpStream,
     runtime,
@@ -36,9 +39,12 @@ use tokio::{
 use crate::{
     driver::read_socket_wait,
     input::{Candidate, Generation, HostRoute, Input},
-    limits::{DELIVERY_TIMEOUT, MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
+    limits::{MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
 };
+
+/// The grant, the route, and the fields that a later release appends.
+const MAX_GREETING_BYTES: usize = 2048;
 
 /// A message with the time at which the driver queued it.
 pub type QueuedMessage = (Instant, PeerMessage);
@@ -50,6 +56,7 @@ pub struct PeerAccess {
     /// The nodes that may connect, in order.
     pub peers: Vec<NodeId>,
     pub host_address: Option<HostAddress>,
+    pub trunk: Option<TrunkEndpoint>,
 }
 
 /// What the driver shares with the connection tasks.
@@ -98,23 +105,22 @@ impl Network {
     async fn offer_connection(&self, mut connection: Connection) -> anyhow::Result<()> {
         connection.writer.set_delivery_timeout(DELIVERY_TIMEOUT)?;
         let Connection { remote_id, reader, writer } = &mut connection;
-        let (own_grant, host_address) = {
+        let (own_grant, host_address, trunk) = {
             let access = self.access.lock().unwrap();
             let grant = access.grant.clone().filter(|_| access.peers.binary_search(remote_id).is_ok());
-            (grant.context("the remote node has no channel, or this process has no grant")?, access.host_address)
+            (
+                grant.context("the remote node has no channel, or this process has no grant")?,
+                access.host_address,
+                access.trunk.clone(),
+            )
         };
         // Only the connection's task can slow a link down.
         let host_address = host_address.filter(|_| self.link_delay.is_zero() && self.link_time_per_byte.is_none());
-        let own_route = host_address.map(|address| HostRoute { address, route_id: rand::random::<u64>() >> 1 });
-        reader.set_max_message_bytes(size_of::<(Signed<NodeGrant>, HostRoute)>());
+        let own_route = host_address.map(|address| HostRoute { address, route_id: rand::random::<u64>() >> 1, trunk });
+        reader.set_max_message_bytes(MAX_GREETING_BYTES);
         let exchange = async {
-            match own_route {
-                Some(route) => writer.send_value(&(own_grant, route)).await?,
-                None => writer.send_value(&own_grant).await?,
-            }
-            let mut bytes = reader.receive().await?;
-            let grant = Signed::deserialize(&mut bytes)?;
-            let route = (!bytes.is_empty()).then(|| borsh::from_slice(bytes)).transpose()?;
+            writer.send_value(&(own_grant, &own_route)).await?;
+            let (grant, route) = reader.receive_value().await?;
             let is_assigned_by_peer = *remote_id < self.transport.keyring.node_id();
             anyhow::Ok((grant, route, if is_assigned_by_peer { Some(reader.receive_value().await?) } else { None }))
         };
@@ -150,7 +156,7 @@ impl Network {
         self: Arc<Self>,
         mut candidate: Box<Candidate>,
         connection_id: u64,
-        outbox: Arc<Outbox<QueuedMessage>>,
+        outbox: Arc<Outbox<Option<QueuedMessage>>>,
     ) {
         let Connection { remote_id: peer, ref mut reader, ref mut writer } = candidate.connection;
         let Err(error) = tokio::select! {
@@ -169,13 +175,19 @@ impl Network {
         connection_id: u64,
     ) -> anyhow::Result<Infallible> {
         let permits = Arc::new(Semaphore::new(MAX_QUEUED_READ_COUNT));
-        loop {
+        let mut has_left_socket = false;
+        while !has_left_socket {
             let read_permit = Arc::clone(&permits).acquire_owned().await?;
-            let bytes = reader.receive().await?;
-            let (mut byte_count, mut messages) = (bytes.len(), vec![PeerMessage::decode(bytes)?]);
-            while let Some(bytes) = reader.try_receive()? {
+            let (mut next_bytes, mut byte_count, mut messages) =
+                (Some(reader.receive().await?), 0, Vec::with_capacity(1));
+            while let Some(bytes) = next_bytes {
+                has_left_socket = bytes.is_empty();
+                if has_left_socket {
+                    break;
+                }
                 byte_count += bytes.len();
                 messages.push(PeerMessage::decode(bytes)?);
+                next_bytes = reader.try_receive()?;
             }
             let queued_at = Instant::now();
             let socket_wait = self.trace_interval.map(|_| read_socket_wait(reader.get_socket())).unwrap_or_default();
@@ -186,16 +198,23 @@ impl Network {
             self.send_input(Input::PeerMessages { peer, connection_id, messages, queued_at, socket_wait, _permits })
                 .await;
         }
+        self.send_input(Input::PeerLeftSocket { peer, connection_id }).await;
+        reader.receive().await?;
+        anyhow::bail!("a message follows the empty last message")
     }
 
     async fn send_messages(
         &self,
         writer: &mut MessageWriter,
-        outbox: &Outbox<QueuedMessage>,
+        outbox: &Outbox<Option<QueuedMessage>>,
     ) -> anyhow::Result<Infallible> {
         loop {
             writer.flush().await?;
-            for (queued_at, mut message) in outbox.take_messages().await {
+            for output in outbox.take_messages().await {
+                let Some((queued_at, mut message)) = output else {
+                    writer.enqueue(&[]);
+                    continue;
+                };
                 if !self.link_delay.is_zero() && queued_at.elapsed() < self.link_delay {
                     writer.flush().await?;
                     time::sleep_until(queued_at + self.link_delay).await;

@@ -1,7 +1,7 @@
 //! What the connection tasks and the ledger client pass to the driver.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_host::HostAddress;
+use sablewire_host::{HostAddress, TrunkEndpoint};
 use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
 use sablewire_switch::VerifiedMessage;
@@ -19,6 +19,16 @@ pub enum Input {
         socket_wait: std::time::Duration,
         /// Count against the peer's `MAX_QUEUED_READ_COUNT` and the node's `Network::input_budget`.
         _permits: Option<[OwnedSemaphorePermit; 2]>,
+    },
+    /// The peer's later messages come through the host daemon.
+    PeerLeftSocket {
+        peer: NodeId,
+        connection_id: u64,
+    },
+    /// The trunk to the peer's machine has missed its heartbeats.
+    PeerSilent {
+        peer: NodeId,
+        connection_id: u64,
     },
     PeerDisconnected {
         peer: NodeId,
@@ -56,11 +66,12 @@ impl Generation {
 }
 
 /// Where a node with a host daemon receives the messages of one connection.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct HostRoute {
     pub address: HostAddress,
     /// 63 random bits.
     pub route_id: u64,
+    pub trunk: Option<TrunkEndpoint>,
 }
 
 /// An authenticated connection that the driver may adopt.

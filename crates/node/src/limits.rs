@@ -9,8 +9,6 @@ pub const MIN_DESCRIPTOR_COUNT: u64 = 2 * RESERVED_DESCRIPTOR_COUNT as u64;
 
 /// Evicting this many per `MIN_EVICTION_AGE` drains a full listen backlog within the handshake timeout.
 pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 512;
-/// A peer connection that delivers nothing for this long is replaced. Until then, TCP retransmits at least once a second.
-pub const DELIVERY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The socket reads of one peer that may await the driver. This makes the input queue a round robin over the peers.
 pub const MAX_QUEUED_READ_COUNT: usize = 4;
 /// The bytes of all peers that may await the driver of a single-threaded node: about 250 adds. See journal/overload.md.

@@ -26,6 +26,9 @@ use sablewire_proto::{NodeId, wire::WIRE_VERSION};
 pub use socket::{MAX_LOOKUP_COUNT, RESERVED_DESCRIPTOR_COUNT, bind_listener};
 pub use writer::MessageWriter;
 
+/// A peer connection or a trunk that delivers nothing for this long is replaced. Until then, TCP retransmits at least once a second.
+pub const DELIVERY_TIMEOUT: Duration = Duration::from_millis(2500);
+
 /// A frame starts with its length as a big-endian `u16`.
 const FRAME_HEADER_BYTES: usize = 2;
 /// A message starts with its length as a big-endian `u32`.

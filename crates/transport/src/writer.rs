@@ -1,6 +1,12 @@
 //! The sending half of a connection.
 
-use std::{io, mem, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io, mem,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use borsh::BorshSerialize;
 use snow::StatelessTransportState;
@@ -84,12 +90,17 @@ impl MessageWriter {
         }
     }
 
+    /// As [`Self::flush`], for a writer behind a lock.
+    pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
+        while !self.try_flush()? {
+            ready!(self.stream.as_ref().poll_write_ready(context))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
     /// Writes the whole queue. Cancel-safe: a later call continues where this one stopped.
     pub async fn flush(&mut self) -> Result<(), TransportError> {
-        while !self.try_flush()? {
-            self.stream.writable().await?;
-        }
-        Ok(())
+        poll_fn(|context| self.poll_flush(context)).await
     }
 
     pub async fn send(&mut self, message: &[u8]) -> Result<(), TransportError> {

@@ -21,7 +21,7 @@ use sablewire_store::shared::{SharedDirectory, TailContent};
 
 use super::{mailbox::Mailbox, shard::ShardHandle};
 use crate::{
-    protocol::{HostAddress, PROTOCOL_VERSION, Request, read_message, write_message},
+    protocol::{HostAddress, PROTOCOL_VERSION, Request, TrunkEndpoint, read_message, write_message},
     ring::Region,
 };
 
@@ -43,6 +43,7 @@ struct TailOwner {
 pub struct Control {
     directory: SharedDirectory,
     process_id: u64,
+    trunk_endpoint: Option<TrunkEndpoint>,
     shards: Vec<ShardHandle>,
     /// A tail's id is secret, and is all that a request needs.
     tails: Mutex<HashMap<u64, TailOwner>>,
@@ -59,9 +60,9 @@ fn send_response(socket: &UnixStream, result: io::Result<impl BorshSerialize>) -
 }
 
 impl Control {
-    pub fn new(directory: SharedDirectory) -> Self {
+    pub fn new(directory: SharedDirectory, trunk_endpoint: Option<TrunkEndpoint>) -> Self {
         let (shards, tails, request_counts) = Default::default();
-        Self { directory, process_id: rand::random(), shards, tails, request_counts }
+        Self { directory, process_id: rand::random(), trunk_endpoint, shards, tails, request_counts }
     }
 
     /// `tails` has the id and the user of each tail of the shard.
@@ -177,7 +178,12 @@ impl Control {
         })
     }
 
-    fn attach_session(&self, socket: &UnixStream, tail_id: u64, user_id: u32) -> io::Result<Option<HostAddress>> {
+    fn attach_session(
+        &self,
+        socket: &UnixStream,
+        tail_id: u64,
+        user_id: u32,
+    ) -> io::Result<Option<(HostAddress, Option<TrunkEndpoint>)>> {
         let [memory, node_signal, daemon_signal] = receive_descriptors(socket)?;
         // Closing a descriptor that the node has queued could block, so none may remain for the shard's thread.
         socket.shutdown(Shutdown::Read)?;
@@ -199,7 +205,7 @@ impl Control {
                 (socket, daemon_signal),
             )
         })??;
-        Ok(is_attached.then_some(HostAddress { process_id: self.process_id, session_id }))
+        Ok(is_attached.then(|| (HostAddress { process_id: self.process_id, session_id }, self.trunk_endpoint.clone())))
     }
 }
 
@@ -235,8 +241,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (directory, mut logs) =
             SharedDirectory::open(&root.path().join("host"), None, 1, Default::default()).unwrap();
-        let shard = Shard::new(logs.remove(0), Arc::default(), Arc::new(Pacing::new(Duration::ZERO))).unwrap();
-        let (mut control, user_id) = (Control::new(directory), rustix::process::geteuid().as_raw() + 1);
+        let shard = Shard::new(logs.remove(0), Arc::default(), Arc::new(Pacing::new(Duration::ZERO)), None).unwrap();
+        let (mut control, user_id) = (Control::new(directory, None), rustix::process::geteuid().as_raw() + 1);
         control.add_shard(shard.get_handle(), Vec::new());
         thread::spawn(|| shard.run());
         (control, user_id, root)

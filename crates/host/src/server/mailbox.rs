@@ -1,7 +1,6 @@
-//! The frames that await one node, and its wake-up. Any shard can deliver to any mailbox.
+//! The frames that await one node, and its wake-up. Any thread can deliver to any mailbox.
 
 use std::{
-    collections::VecDeque,
     io::{self, IoSliceMut},
     os::fd::OwnedFd,
     sync::{
@@ -10,12 +9,12 @@ use std::{
     },
 };
 
-use foldhash::HashMap;
 use rustix::io::ReadWriteFlags;
 
+use super::backlog::Backlog;
 use crate::{
-    protocol::{Delivery, MAX_PAYLOAD_BYTES},
-    ring::{Direction, FrameWriter, Region, write_frame},
+    protocol::{Delivery, DeliveryKind},
+    ring::{Direction, FrameWriter, Region},
 };
 
 /// Beyond it, the sender with the most queued bytes loses them.
@@ -31,29 +30,14 @@ pub struct Mailbox {
     /// 0 lets the next wake-up come at once.
     woken_at_ms: AtomicU64,
     has_backlog: AtomicBool,
-    queue: Mutex<(FrameWriter, Backlog)>,
-}
-
-/// What does not fit the ring. The senders take turns.
-#[derive(Default)]
-struct Backlog {
-    by_source: HashMap<u64, SourceQueue>,
-    turns: VecDeque<u64>,
-    byte_count: usize,
-}
-
-#[derive(Default)]
-struct SourceQueue {
-    /// Each holds whole frames.
-    chunks: VecDeque<Vec<u8>>,
-    byte_count: usize,
-    last_delivery: Option<Delivery>,
+    /// The backlog has what does not fit the ring.
+    queue: Mutex<(FrameWriter, Backlog<Delivery>)>,
 }
 
 impl Mailbox {
     /// Fails on a kernel whose eventfd lacks `RWF_NOWAIT`.
     pub fn new(region: Arc<Region>, wake_signal: OwnedFd) -> io::Result<Arc<Self>> {
-        let queue = Mutex::new((FrameWriter::new(Arc::clone(&region), Direction::ToNode), Backlog::default()));
+        let queue = Mutex::new((FrameWriter::new(Arc::clone(&region), Direction::ToNode), Backlog::new()));
         let mailbox = Self { region, wake_signal, woken_at_ms: 0.into(), has_backlog: false.into(), queue };
         mailbox.send_signal()?;
         Ok(Arc::new(mailbox))
@@ -62,10 +46,10 @@ impl Mailbox {
     /// `sender_id` names the sender's queue. It must outlast its sessions, or each would give it another turn.
     pub fn deliver_frame(&self, sender_id: u64, delivery: Delivery, payload: &[u8]) {
         let (writer, backlog) = &mut *self.queue.lock().unwrap();
-        if writer.is_full() || !backlog.turns.is_empty() {
+        if writer.is_full() || !backlog.is_empty() {
             backlog.push_frame(sender_id, delivery, payload);
-            if backlog.byte_count > MAX_BACKLOG_BYTES {
-                backlog.reset_longest_queue();
+            if let Some((sender_id, last_delivery)) = backlog.drop_excess(MAX_BACKLOG_BYTES) {
+                backlog.push_frame(sender_id, Delivery { kind: DeliveryKind::Reset, ..last_delivery }, &[]);
             }
         } else {
             writer.push_frame(&delivery, [payload, &[]]);
@@ -74,6 +58,10 @@ impl Mailbox {
             }
             writer.publish_frames();
         }
+    }
+
+    pub fn count_waiting_senders(&self) -> usize {
+        self.queue.lock().unwrap().1.count_senders()
     }
 
     /// Moves the backlog into the room that the node has made.
@@ -89,13 +77,20 @@ impl Mailbox {
             writer.push_bytes(&chunk);
         }
         writer.publish_frames();
-        self.has_backlog.store(writer.is_full() || !backlog.turns.is_empty(), SeqCst);
+        self.has_backlog.store(writer.is_full() || !backlog.is_empty(), SeqCst);
         self.cancel_pause();
     }
 
     /// A pause would limit the throughput of a node that fills a ring.
     pub fn cancel_pause(&self) {
         self.woken_at_ms.store(0, SeqCst);
+    }
+
+    /// Follows a delivery, from any thread.
+    pub fn wake_for_delivery(&self, now_ms: u64, interval_ms: u64) {
+        // Only a shard that polls would end the pause.
+        let is_polled = self.region.get_header().is_daemon_waiting.load(SeqCst) == 0;
+        self.wake_if_due(now_ms, if is_polled { interval_ms } else { 0 });
     }
 
     /// Wakes a waiting node that has work, unless it was woken within `interval_ms`. Otherwise returns when it is due.
@@ -127,45 +122,5 @@ impl Mailbox {
             ReadWriteFlags::NOWAIT,
         )?;
         Ok(())
-    }
-}
-
-impl Backlog {
-    fn push_frame(&mut self, sender_id: u64, delivery: Delivery, payload: &[u8]) {
-        let queue = self.by_source.entry(sender_id).or_insert_with(|| {
-            self.turns.push_back(sender_id);
-            SourceQueue::default()
-        });
-        if queue.chunks.back().is_none_or(|chunk| chunk.len() + payload.len() > MAX_PAYLOAD_BYTES) {
-            queue.chunks.push_back(Vec::new());
-        }
-        let chunk = queue.chunks.back_mut().expect("a chunk was just added");
-        let previous_length = chunk.len();
-        write_frame(chunk, &delivery, [payload, &[]]);
-        queue.last_delivery = Some(delivery);
-        queue.byte_count += chunk.len() - previous_length;
-        self.byte_count += chunk.len() - previous_length;
-    }
-
-    fn pop_chunk(&mut self) -> Option<Vec<u8>> {
-        let source = self.turns.pop_front()?;
-        let queue = self.by_source.get_mut(&source).expect("each turn has a queue");
-        let chunk = queue.chunks.pop_front().expect("an empty queue is removed");
-        queue.byte_count -= chunk.len();
-        self.byte_count -= chunk.len();
-        if queue.chunks.is_empty() {
-            self.by_source.remove(&source);
-        } else {
-            self.turns.push_back(source);
-        }
-        Some(chunk)
-    }
-
-    fn reset_longest_queue(&mut self) {
-        let longest = self.by_source.iter_mut().max_by_key(|(_, queue)| queue.byte_count);
-        let (&source, queue) = longest.expect("the backlog exceeds its limit");
-        let SourceQueue { byte_count, last_delivery, .. } = std::mem::take(queue);
-        self.byte_count -= byte_count;
-        self.push_frame(source, Delivery { is_reset: true, ..last_delivery.expect("a queue has a frame") }, &[]);
     }
 }

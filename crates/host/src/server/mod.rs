@@ -1,9 +1,13 @@
-//! The daemon: a thread for each shard of the nodes, one that measures the machine's load, and one for each request.
+//! The daemon: a thread for each shard of the nodes, one that measures the machine's load, one for each request,
+//! and a runtime for the trunks.
 
+mod backlog;
 mod control;
-mod mailbox;
+mod dispatch;
+pub(crate) mod mailbox;
 mod pacing;
 mod shard;
+pub(crate) mod trunk;
 
 use std::{
     convert::Infallible,
@@ -18,7 +22,8 @@ use std::{
 use anyhow::Context;
 use sablewire_store::shared::{SharedDirectory, TailLogOptions};
 
-use self::{control::Control, pacing::Pacing, shard::Shard};
+pub use self::trunk::TrunkOptions;
+use self::{control::Control, pacing::Pacing, shard::Shard, trunk::TrunkTable};
 use crate::protocol::{SOCKET_FILE_NAME, open_socket};
 
 const CORES_PER_THREAD: usize = 4;
@@ -32,6 +37,8 @@ pub struct HostOptions {
     /// Of the witness.
     pub counter_directory: Option<PathBuf>,
     pub log: TailLogOptions,
+    /// With `None`, nodes reach every peer of another daemon over their own connections.
+    pub trunks: Option<TrunkOptions>,
 }
 
 impl Default for HostOptions {
@@ -41,6 +48,7 @@ impl Default for HostOptions {
             max_batch_interval: Duration::from_millis(16),
             counter_directory: Some(sablewire_store::witness::get_counter_directory()),
             log: TailLogOptions::default(),
+            trunks: None,
         }
     }
 }
@@ -55,13 +63,16 @@ impl HostServer {
     pub fn start(directory: &Path, options: HostOptions) -> anyhow::Result<Self> {
         let (shared_directory, logs) =
             SharedDirectory::open(directory, options.counter_directory.as_deref(), options.thread_count, options.log)?;
+        let pacing = Arc::new(Pacing::new(options.max_batch_interval));
+        let start_trunks = |trunk_options| TrunkTable::start(trunk_options, options.thread_count, Arc::clone(&pacing));
+        let trunks = options.trunks.map(start_trunks).transpose()?;
         let listener = bind_listener(directory).with_context(|| format!("cannot listen in {}", directory.display()))?;
         let (error_sender, errors) = mpsc::channel();
-        let (routes, pacing) = (Arc::default(), Arc::new(Pacing::new(options.max_batch_interval)));
-        let mut control = Control::new(shared_directory);
+        let routes = Arc::default();
+        let mut control = Control::new(shared_directory, trunks.as_ref().map(|trunks| trunks.endpoint.clone()));
         for log in logs {
             let tails: Vec<_> = log.list_tails().collect();
-            let shard = Shard::new(log, Arc::clone(&routes), Arc::clone(&pacing))?;
+            let shard = Shard::new(log, Arc::clone(&routes), Arc::clone(&pacing), trunks.clone())?;
             control.add_shard(shard.get_handle(), tails);
             spawn_service("shard", &error_sender, || shard.run())?;
         }

@@ -5,7 +5,7 @@ use std::{
     io,
     os::{fd::OwnedFd, unix::net::UnixStream},
     sync::{
-        Arc, RwLock,
+        Arc,
         atomic::Ordering::{Relaxed, SeqCst},
         mpsc,
     },
@@ -21,9 +21,14 @@ use rustix::{
 };
 use sablewire_store::shared::{Compaction, TailLog};
 
-use super::{mailbox::Mailbox, pacing::Pacing};
+use super::{
+    dispatch::{Dispatcher, Routes, Sender},
+    mailbox::Mailbox,
+    pacing::Pacing,
+    trunk::TrunkTable,
+};
 use crate::{
-    protocol::{Command, Delivery, MAX_PAYLOAD_BYTES, MAX_TAIL_SIZE, read_clock_ms, read_clock_us},
+    protocol::{Command, MAX_TAIL_SIZE, read_clock_ms, read_clock_us},
     ring::{Direction, FrameReader, build_data_error},
 };
 
@@ -45,8 +50,6 @@ const MAX_EVENT_COUNT: usize = 1024;
 /// No session has this id.
 const SIGNAL_EVENT_ID: u64 = 0;
 
-/// The mailboxes of all shards, by session id.
-pub type Routes = RwLock<HashMap<u64, Arc<Mailbox>>>;
 /// Returns what runs once its changes are durable.
 type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
 
@@ -70,24 +73,11 @@ impl ShardHandle {
 }
 
 struct Session {
-    id: u64,
-    tail_id: u64,
-    /// `None` for the daemon's own user.
-    limited_user_id: Option<u32>,
+    sender: Sender,
     entry_count: u64,
     reader: FrameReader,
-    mailbox: Arc<Mailbox>,
     socket: UnixStream,
     signal: OwnedFd,
-}
-
-/// A frame of this cycle, whose payload is in `Shard::payloads`.
-struct Frame {
-    tail_id: u64,
-    destination: u64,
-    delivery: Delivery,
-    is_ordered: bool,
-    payload_range: std::ops::Range<usize>,
 }
 
 pub struct Shard {
@@ -101,11 +91,9 @@ pub struct Shard {
     pub(super) compaction: Option<JoinHandle<()>>,
     /// Since the start of `compaction`, by `limited_user_id`.
     appended_bytes: HashMap<u32, usize>,
-    frames: Vec<Frame>,
-    payloads: Vec<u8>,
+    dispatcher: Dispatcher,
     /// The mailboxes with entries in the batch, and their entry counts.
     writers: Vec<(Arc<Mailbox>, u64)>,
-    recipients: Vec<Arc<Mailbox>>,
     buffer: Vec<u8>,
 }
 
@@ -120,12 +108,18 @@ fn watch_signal(poller: &OwnedFd, signal: &OwnedFd) -> rustix::io::Result<()> {
 }
 
 impl Shard {
-    pub fn new(log: TailLog, routes: Arc<Routes>, pacing: Arc<Pacing>) -> io::Result<Self> {
+    pub fn new(
+        log: TailLog,
+        routes: Arc<Routes>,
+        pacing: Arc<Pacing>,
+        trunks: Option<Arc<TrunkTable>>,
+    ) -> io::Result<Self> {
         let (poller, (job_sender, jobs)) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, mpsc::channel());
         let job_signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
         watch_signal(&poller, &job_signal)?;
         let handle = ShardHandle { jobs: job_sender, job_signal };
-        let (sessions, compaction, frames, payloads, writers, recipients, buffer) = Default::default();
+        let dispatcher = Dispatcher::new(Arc::clone(&routes), trunks);
+        let (sessions, compaction, writers, buffer) = Default::default();
         Ok(Self {
             log,
             sessions,
@@ -136,10 +130,8 @@ impl Shard {
             handle,
             compaction,
             appended_bytes: HashMap::default(),
-            frames,
-            payloads,
+            dispatcher,
             writers,
-            recipients,
             buffer,
         })
     }
@@ -164,7 +156,8 @@ impl Shard {
         mailbox.region.get_header().durable_count.store(entry_count, SeqCst);
         self.routes.write().unwrap().insert(id, Arc::clone(&mailbox));
         let reader = FrameReader::new(Arc::clone(&mailbox.region), Direction::ToDaemon);
-        self.sessions.push(Session { id, tail_id, limited_user_id, entry_count, reader, mailbox, socket, signal });
+        let sender = Sender::new(id, tail_id, limited_user_id, mailbox);
+        self.sessions.push(Session { sender, entry_count, reader, socket, signal });
         Ok(true)
     }
 
@@ -173,14 +166,14 @@ impl Shard {
         let (byte_count, entry_count) = self.log.measure_tail(tail_id);
         byte_count > MAX_IDLE_TAIL_SIZE.0
             || entry_count > MAX_IDLE_TAIL_SIZE.1
-            || self.sessions.iter().any(|session| session.tail_id == tail_id)
+            || self.sessions.iter().any(|session| session.sender.tail_id == tail_id)
     }
 
     /// Discards what the writer of a tail has left in its ring, entries and frames alike.
     pub fn revoke_writer(&mut self, tail_id: u64) {
-        if let Some(index) = self.sessions.iter().position(|session| session.tail_id == tail_id) {
+        if let Some(index) = self.sessions.iter().position(|session| session.sender.tail_id == tail_id) {
             let session = self.sessions.swap_remove(index);
-            self.routes.write().unwrap().remove(&session.id);
+            self.routes.write().unwrap().remove(&session.sender.session_id);
             _ = epoll::delete(&self.poller, &session.socket);
             _ = epoll::delete(&self.poller, &session.signal);
         }
@@ -195,10 +188,10 @@ impl Shard {
             let jobs: Vec<_> = self.jobs.try_iter().collect();
             let completions: Vec<_> = jobs.into_iter().map(|job| job(&mut self)).collect();
             self.collect_frames();
-            let is_busy = !self.frames.is_empty() || !self.writers.is_empty();
-            self.deliver_frames(false);
+            let is_busy = self.dispatcher.has_frames() || !self.writers.is_empty();
+            self.dispatcher.deliver_frames(false);
             if !is_polling {
-                self.wake_recipients(interval_ms);
+                self.dispatcher.notify_recipients(interval_ms);
             }
 
             let write_start_us = read_clock_us();
@@ -211,8 +204,8 @@ impl Shard {
                 end_us.store(write_end_us, Relaxed);
                 mailbox.region.get_header().durable_count.store(entry_count, SeqCst);
             }
-            self.deliver_frames(true);
-            self.wake_recipients(interval_ms);
+            self.dispatcher.deliver_frames(true);
+            self.dispatcher.notify_recipients(interval_ms);
             completions.into_iter().for_each(|complete| complete());
 
             let is_waiting = !is_polling || !is_busy;
@@ -231,16 +224,16 @@ impl Shard {
     }
 
     fn collect_frames(&mut self) {
-        let Self { log, sessions, frames, payloads, writers, buffer, compaction, appended_bytes, .. } = self;
+        let Self { log, sessions, dispatcher, writers, buffer, compaction, appended_bytes, .. } = self;
         if compaction.as_ref().is_none_or(JoinHandle::is_finished) {
             appended_bytes.clear();
         }
-        frames.clear();
-        payloads.clear();
-        let (queued_at_ms, mut invalid_tail_ids, mut served_count) = (read_clock_ms(), Vec::new(), 0);
-        for Session { id, tail_id, limited_user_id, entry_count, reader, mailbox, .. } in sessions.iter_mut() {
+        dispatcher.start_cycle();
+        let (mut invalid_tail_ids, mut served_count) = (Vec::new(), 0);
+        for Session { sender, entry_count, reader, .. } in sessions.iter_mut() {
             served_count += 1;
-            let user_bytes = limited_user_id.map(|user_id| appended_bytes.entry(user_id).or_default());
+            let (tail_id, mut is_fenced) = (sender.tail_id, false);
+            let user_bytes = sender.limited_user_id.map(|user_id| appended_bytes.entry(user_id).or_default());
             if user_bytes.as_deref() > Some(&MAX_USER_BYTES_PER_COMPACTION) {
                 continue;
             }
@@ -248,41 +241,38 @@ impl Shard {
             let result = reader.read_frames(buffer, |command, payload| {
                 match command {
                     Command::Append => {
-                        let (byte_count, length) = log.measure_tail(*tail_id);
+                        let (byte_count, length) = log.measure_tail(tail_id);
                         if byte_count >= MAX_TAIL_SIZE.0 || length >= MAX_TAIL_SIZE.1 {
                             return Err(build_data_error(format!(
                                 "its tail has {byte_count} bytes in {length} entries"
                             )));
                         }
-                        log.append_entry(*tail_id, payload);
+                        log.append_entry(tail_id, payload);
                         *entry_count += 1;
                     }
-                    Command::Trim { first_index } => log.trim_tail(*tail_id, first_index),
-                    Command::Send { .. } if payload.len() > MAX_PAYLOAD_BYTES => {
-                        return Err(build_data_error(format!(
-                            "a payload of {} bytes exceeds {MAX_PAYLOAD_BYTES}",
-                            payload.len()
-                        )));
-                    }
+                    Command::Trim { first_index } => log.trim_tail(tail_id, first_index),
                     Command::Send { destination, stream_id, is_ordered } => {
-                        let delivery = Delivery { source: *id, stream_id, queued_at_ms, is_reset: false };
-                        let payload_range = payloads.len()..payloads.len() + payload.len();
-                        payloads.extend_from_slice(payload);
-                        frames.push(Frame { tail_id: *tail_id, destination, delivery, is_ordered, payload_range });
+                        dispatcher.push_data(sender, destination, stream_id, is_ordered || is_fenced, payload)?;
                     }
+                    Command::Fence => is_fenced = true,
+                    Command::Credit { destination, stream_id, byte_count } => {
+                        dispatcher.push_credit(sender, destination, stream_id, byte_count);
+                    }
+                    Command::Open { route_id, remote } => dispatcher.open_stream(sender, route_id, remote, payload)?,
+                    Command::Close { route_id } => sender.close_stream(route_id),
                 }
                 Ok(())
             });
             match result {
                 Ok(false) => {}
-                Ok(true) => mailbox.cancel_pause(),
+                Ok(true) => sender.mailbox.cancel_pause(),
                 Err(error) => {
-                    tracing::warn!(session_id = *id, %error, "ending the session of a node");
-                    invalid_tail_ids.push(*tail_id);
+                    tracing::warn!(session_id = sender.session_id, %error, "ending the session of a node");
+                    invalid_tail_ids.push(tail_id);
                 }
             }
             if *entry_count > previous_count {
-                writers.push((Arc::clone(mailbox), *entry_count));
+                writers.push((Arc::clone(&sender.mailbox), *entry_count));
             }
             if let Some(user_bytes) = user_bytes {
                 *user_bytes += log.count_batch_bytes() - previous_bytes;
@@ -295,38 +285,21 @@ impl Shard {
         invalid_tail_ids.into_iter().for_each(|tail_id| self.revoke_writer(tail_id));
     }
 
-    /// A frame to a session that has ended is dropped. Its sender learns that from its own connection to that node.
-    fn deliver_frames(&mut self, is_ordered: bool) {
-        let routes = self.routes.read().unwrap();
-        for frame in self.frames.iter().filter(|frame| frame.is_ordered == is_ordered) {
-            if let Some(mailbox) = routes.get(&frame.destination) {
-                mailbox.deliver_frame(frame.tail_id, frame.delivery, &self.payloads[frame.payload_range.clone()]);
-                self.recipients.push(Arc::clone(mailbox));
-            }
-        }
-    }
-
-    fn wake_recipients(&mut self, interval_ms: u64) {
-        let now_ms = read_clock_ms();
-        for mailbox in self.recipients.drain(..) {
-            // Only a shard that polls would end the pause.
-            let is_polled = mailbox.region.get_header().is_daemon_waiting.load(SeqCst) == 0;
-            mailbox.wake_if_due(now_ms, if is_polled { interval_ms } else { 0 });
-        }
-    }
-
     /// Returns the time of the next cycle if no node asks for one. With `is_waiting`, each is told to ask.
     fn wake_sessions(&self, interval_ms: u64, is_waiting: bool) -> u64 {
         let now_ms = read_clock_ms();
-        self.sessions.iter().fold(now_ms + MAX_WAIT_MS, |next_ms, Session { mailbox, reader, .. }| {
-            let header = mailbox.region.get_header();
-            if header.is_daemon_waiting.load(SeqCst) != u32::from(is_waiting) {
-                header.is_daemon_waiting.store(is_waiting.into(), SeqCst);
-            }
-            mailbox.refill_ring();
-            let due_ms = mailbox.wake_if_due(now_ms, interval_ms).unwrap_or(u64::MAX);
-            if reader.has_unread_bytes() { 0 } else { next_ms.min(due_ms) }
-        })
+        self.sessions.iter().fold(
+            now_ms + MAX_WAIT_MS,
+            |next_ms, Session { sender: Sender { mailbox, .. }, reader, .. }| {
+                let header = mailbox.region.get_header();
+                if header.is_daemon_waiting.load(SeqCst) != u32::from(is_waiting) {
+                    header.is_daemon_waiting.store(is_waiting.into(), SeqCst);
+                }
+                mailbox.refill_ring();
+                let due_ms = mailbox.wake_if_due(now_ms, interval_ms).unwrap_or(u64::MAX);
+                if reader.has_unread_bytes() { 0 } else { next_ms.min(due_ms) }
+            },
+        )
     }
 
     fn poll_sockets(&mut self, events: &mut Vec<epoll::Event>, timeout_ms: u64) -> anyhow::Result<()> {
@@ -336,8 +309,8 @@ impl Shard {
             Err(errno) => return Err(errno.into()),
         }
         for id in events.drain(..).map(|event| event.data.u64()).filter(|id| *id != SIGNAL_EVENT_ID) {
-            if let Some(session) = self.sessions.iter().find(|session| session.id == id) {
-                self.revoke_writer(session.tail_id);
+            if let Some(session) = self.sessions.iter().find(|session| session.sender.session_id == id) {
+                self.revoke_writer(session.sender.tail_id);
             }
         }
         Ok(())

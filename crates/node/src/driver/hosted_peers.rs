@@ -1,42 +1,26 @@
-//! Messages to and from the peers that share this node's host daemon.
+//! Messages to and from the peers that the host daemon reaches: those that share it, and those behind a trunk.
 //!
-//! Their TCP connection carries the handshake and shows its end. The messages travel in two further streams under its
-//! keys: one that the daemon holds back until the preceding records are durable, and one that it delivers at once.
+//! Their TCP connection carries the handshake, and the messages until their [`HostedStream`] opens. It then shows only
+//! its end.
 
 use std::{mem, time::Duration};
 
+use anyhow::anyhow;
 use foldhash::HashMap;
-use sablewire_host::{Delivery, HostAddress, Session, read_clock_ms};
-use sablewire_proto::{
-    NodeId,
-    wire::{MAX_MESSAGE_BYTES, PeerMessage},
-};
+use sablewire_host::{DeliveryKind, HostAddress, read_clock_ms};
+use sablewire_proto::{NodeId, wire::PeerMessage};
 use sablewire_switch::{MessageCodec, Output, VerifiedMessage};
-use sablewire_transport::{MessageDecoder, MessageEncoder};
+use sablewire_transport::MessageDecoder;
 use tokio::time::Instant;
 
-use super::{Driver, tracer::Path};
-use crate::{
-    input::{Candidate, HostRoute, Input},
-    limits::MAX_OUTBOX_BYTES,
-    outbox::OutboxFull,
-};
-
-struct HostedPeer {
-    connection_id: u64,
-    own_route_id: u64,
-    remote: HostRoute,
-    /// By `is_ordered`, which is also the lowest bit of a stream's id.
-    streams: [(MessageEncoder, MessageDecoder); 2],
-    /// The ordered stream until the peer's first frame shows that it has adopted the connection.
-    unsent_bytes: Option<Vec<u8>>,
-}
+use super::{Driver, hosted_stream::HostedStream, tracer::Path};
+use crate::input::{Candidate, Input};
 
 #[derive(Default)]
 pub struct HostedPeers {
     /// Of the session under which the connections were made.
     address: Option<HostAddress>,
-    peers: HashMap<NodeId, HostedPeer>,
+    streams: HashMap<NodeId, HostedStream>,
     /// By `own_route_id`.
     node_ids: HashMap<u64, NodeId>,
     buffer: Vec<(NodeId, PeerMessage)>,
@@ -47,68 +31,64 @@ impl HostedPeers {
         self.address
     }
 
+    /// Returns whether the messages to `node_id` go through the daemon.
     pub fn contains(&self, node_id: &NodeId) -> bool {
-        self.peers.contains_key(node_id)
-    }
-
-    pub fn remove_peer(&mut self, node_id: &NodeId) {
-        if let Some(peer) = self.peers.remove(node_id) {
-            self.node_ids.remove(&peer.own_route_id);
-        }
+        self.streams.get(node_id).is_some_and(HostedStream::is_open)
     }
 }
 
-impl HostedPeer {
-    fn send_bytes(&self, session: &mut Session, is_ordered: bool, bytes: &[u8]) {
-        let HostRoute { address, route_id } = self.remote;
-        session.send_bytes(address.session_id, route_id << 1 | u64::from(is_ordered), is_ordered, bytes);
+fn verify_messages(
+    decoder: &mut MessageDecoder,
+    codec: &MessageCodec,
+    node_id: NodeId,
+) -> anyhow::Result<Vec<VerifiedMessage>> {
+    let mut messages = Vec::with_capacity(1);
+    while let Some(bytes) = decoder.pop_message()? {
+        messages.push(codec.verify(node_id, PeerMessage::decode(bytes)?)?);
     }
-
-    fn receive_frame(
-        &mut self,
-        codec: &MessageCodec,
-        node_id: NodeId,
-        delivery: Delivery,
-        bytes: &[u8],
-    ) -> anyhow::Result<Vec<VerifiedMessage>> {
-        anyhow::ensure!(!delivery.is_reset, "the host daemon has dropped messages that this node left unread");
-        let ((_, decoder), mut messages) =
-            (&mut self.streams[(delivery.stream_id & 1) as usize], Vec::with_capacity(1));
-        decoder.push_ciphertext(bytes)?;
-        while let Some(bytes) = decoder.pop_message()? {
-            if !bytes.is_empty() {
-                messages.push(codec.verify(node_id, PeerMessage::decode(bytes)?)?);
-            }
-        }
-        Ok(messages)
-    }
+    Ok(messages)
 }
 
 impl Driver {
-    /// Moves the messages of an adopted connection to the host daemon, if both ends use the same one.
-    pub(super) fn add_hosted_peer(&mut self, candidate: &mut Candidate, connection_id: u64) {
-        let node_id = candidate.connection.remote_id;
-        self.hosted.remove_peer(&node_id);
-        let [Some(own), Some(remote)] = candidate.host_routes else { return };
-        let Some(session) =
-            self.storage.get_host_session().filter(|_| own.address.process_id == remote.address.process_id)
-        else {
-            return;
+    /// Asks the host daemon to carry the messages of an adopted connection. Returns whether it can do so at once.
+    pub(super) fn add_hosted_peer(&mut self, candidate: &mut Candidate, connection_id: u64) -> bool {
+        let Candidate { connection, host_routes, .. } = candidate;
+        self.remove_hosted_peer(&connection.remote_id);
+        let ([Some(own), Some(remote)], Some(session)) = (host_routes, self.storage.get_host_session()) else {
+            return false;
         };
-        let streams =
-            candidate.connection.writer.take_side_streams(MAX_MESSAGE_BYTES).expect("a connection is adopted once");
-        let mut peer = HostedPeer { connection_id, own_route_id: own.route_id, remote, streams, unsent_bytes: None };
-        // The end that assigns the generation has adopted the connection first. An empty message tells it of the other.
-        if candidate.generation.is_some() {
-            let (encoder, _) = &mut peer.streams[0];
-            encoder.enqueue(&[]);
-            let bytes = encoder.encrypt_queue().expect("a new stream has unused nonces");
-            peer.send_bytes(session, false, &bytes);
-        } else {
-            peer.unsent_bytes = Some(Vec::new());
+        let Some(stream) = HostedStream::request(session, connection_id, [own, remote], &mut connection.writer) else {
+            return false;
+        };
+        let is_local = !stream.has_trunk();
+        self.hosted.node_ids.insert(own.route_id, connection.remote_id);
+        self.hosted.streams.insert(connection.remote_id, stream);
+        is_local
+    }
+
+    pub(super) fn remove_hosted_peer(&mut self, node_id: &NodeId) {
+        let Some(stream) = self.hosted.streams.remove(node_id) else { return };
+        self.hosted.node_ids.remove(&stream.own_route_id);
+        if let Some(session) = self.storage.get_host_session().filter(|_| stream.has_trunk()) {
+            session.close_stream(stream.own_route_id);
         }
-        self.hosted.node_ids.insert(own.route_id, node_id);
-        self.hosted.peers.insert(node_id, peer);
+    }
+
+    /// Moves the later messages to `node_id` from its socket to the host daemon.
+    pub(super) fn open_hosted_stream(&mut self, node_id: NodeId) {
+        let stream = self.hosted.streams.get_mut(&node_id).filter(|stream| !stream.is_open());
+        if let (Some(stream), Some(session)) = (stream, self.storage.get_host_session()) {
+            stream.open(session);
+            tracing::debug!(peer = %node_id, has_trunk = stream.has_trunk(), "the host daemon carries the peer's messages");
+            self.finish_socket_output(node_id);
+        }
+    }
+
+    pub(super) fn finish_socket_input(&mut self, node_id: NodeId) {
+        match (self.hosted.streams.get_mut(&node_id), self.storage.get_host_session()) {
+            (Some(stream), Some(session)) => stream.finish_socket_input(session),
+            _ => self.disconnect_peer(node_id, &"the peer expects a stream through the host daemon"),
+        }
     }
 
     /// Appends the messages that the host daemon has delivered to `inputs`.
@@ -119,19 +99,37 @@ impl Driver {
             self.disconnect_all_peers(&"the host daemon has restarted");
         }
         let Some(session) = self.storage.get_host_session() else { return Ok(()) };
-        let (HostedPeers { peers, node_ids, .. }, mut time, mut ready_peers) = (&mut self.hosted, None, Vec::new());
+        let (HostedPeers { streams, node_ids, .. }, mut time) = (&mut self.hosted, None);
+        let (mut opened_peers, mut credited_peers) = (Vec::new(), Vec::new());
         session.receive_frames(|delivery, bytes| {
             let Some(&node_id) = node_ids.get(&(delivery.stream_id >> 1)) else { return };
-            let Some(peer) = peers.get_mut(&node_id).filter(|peer| peer.remote.address.session_id == delivery.source)
+            let Some(stream) =
+                streams.get_mut(&node_id).filter(|stream| stream.destination.session_id == delivery.source)
             else {
                 return;
             };
-            let connection_id = peer.connection_id;
-            ready_peers.extend(peer.unsent_bytes.take().map(|bytes| (node_id, bytes)));
+            let connection_id = stream.connection_id;
+            let result = match delivery.kind {
+                DeliveryKind::Data => stream
+                    .receive_bytes(delivery.stream_id, bytes)
+                    .and_then(|decoder| verify_messages(decoder, &self.network.codec, node_id)),
+                DeliveryKind::Credit(byte_count) => {
+                    stream.add_credit(byte_count);
+                    return credited_peers.push(node_id);
+                }
+                DeliveryKind::Reset => {
+                    Err(anyhow!("the stream has exceeded a limit of the host daemon, or lost its trunk"))
+                }
+                DeliveryKind::Opened => return opened_peers.push(node_id),
+                DeliveryKind::Silent => return inputs.push(Input::PeerSilent { peer: node_id, connection_id }),
+            };
+            if stream.is_credit_due() {
+                credited_peers.push(node_id);
+            }
             let (now, now_ms) = *time.get_or_insert_with(|| (Instant::now(), read_clock_ms()));
             let queued_at =
                 now.checked_sub(Duration::from_millis(now_ms.saturating_sub(delivery.queued_at_ms))).unwrap_or(now);
-            inputs.push(match peer.receive_frame(&self.network.codec, node_id, delivery, bytes) {
+            inputs.push(match result {
                 Ok(messages) => Input::PeerMessages {
                     peer: node_id,
                     connection_id,
@@ -141,19 +139,24 @@ impl Driver {
                     _permits: None,
                 },
                 Err(error) => {
-                    node_ids.remove(&peer.own_route_id);
+                    node_ids.remove(&stream.own_route_id);
                     Input::PeerDisconnected { peer: node_id, connection_id, error }
                 }
             });
         })?;
-        ready_peers.into_iter().for_each(|(node_id, bytes)| peers[&node_id].send_bytes(session, true, &bytes));
+        for node_id in credited_peers {
+            streams.get_mut(&node_id).expect("no stream was removed").exchange_credit(session);
+        }
+        if !self.network.is_isolated() {
+            opened_peers.into_iter().for_each(|node_id| self.open_hosted_stream(node_id));
+        }
         // These messages can acknowledge records whose write the node has slept through.
         self.dispatch_durable_outputs().map(drop)
     }
 
     /// Hands the host daemon the messages that await only the records that it has. It knows nothing of a standby.
     pub(super) fn send_committed_messages(&mut self) {
-        if self.hosted.peers.is_empty() || self.storage.replication.is_active() {
+        if self.hosted.streams.is_empty() || self.storage.replication.is_active() {
             return;
         }
         let mut messages = mem::take(&mut self.hosted.buffer);
@@ -168,19 +171,14 @@ impl Driver {
 
     /// If `is_ordered`, the peer receives `message` only once every submitted record is durable.
     pub(super) fn send_hosted_message(&mut self, node_id: NodeId, mut message: PeerMessage, is_ordered: bool) {
-        let (Some(peer), Some(session)) = (self.hosted.peers.get_mut(&node_id), self.storage.get_host_session()) else {
+        let (Some(stream), Some(session)) = (self.hosted.streams.get_mut(&node_id), self.storage.get_host_session())
+        else {
             return;
         };
-        let is_ordered = is_ordered || peer.unsent_bytes.is_some();
-        let (encoder, _) = &mut peer.streams[usize::from(is_ordered)];
         self.network.codec.sign(&mut message);
         self.tracer.observe_message(&message, Path::Host { is_ordered });
-        encoder.enqueue_value(&message);
-        match (encoder.encrypt_queue(), &mut peer.unsent_bytes) {
-            (Ok(bytes), None) => peer.send_bytes(session, is_ordered, &bytes),
-            (Ok(bytes), Some(unsent_bytes)) if unsent_bytes.len() < MAX_OUTBOX_BYTES => unsent_bytes.extend(bytes),
-            (Ok(_), Some(_)) => self.disconnect_peer(node_id, &OutboxFull),
-            (Err(error), _) => self.disconnect_peer(node_id, &error),
+        if let Err(error) = stream.send_message(session, &message, is_ordered) {
+            self.disconnect_peer(node_id, &error);
         }
     }
 

@@ -4,6 +4,7 @@ mod commit;
 mod handle;
 mod host_log;
 mod hosted_peers;
+mod hosted_stream;
 mod load;
 mod outputs;
 mod pacing;
@@ -300,11 +301,16 @@ impl Driver {
             Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
             _ if self.network.is_isolated() => {}
             Input::PeerConnected(candidate) => self.adopt_connection(candidate),
-            Input::PeerMessages { peer, connection_id, .. } | Input::PeerDisconnected { peer, connection_id, .. }
+            Input::PeerMessages { peer, connection_id, .. }
+            | Input::PeerLeftSocket { peer, connection_id }
+            | Input::PeerSilent { peer, connection_id }
+            | Input::PeerDisconnected { peer, connection_id, .. }
                 if !self.peers.is_current_connection(&peer, connection_id) => {}
             Input::PeerMessages { messages, .. } => {
                 messages.into_iter().for_each(|message| self.switch.handle_peer_message(message));
             }
+            Input::PeerLeftSocket { peer, .. } => self.finish_socket_input(peer),
+            Input::PeerSilent { peer, .. } => self.switch.handle_silent_peer(&peer),
             Input::PeerDisconnected { peer, error, .. } => self.disconnect_peer(peer, &error),
             Input::Ledger(event) => self.handle_ledger_event(*event),
         }

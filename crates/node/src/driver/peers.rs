@@ -37,7 +37,7 @@ enum DialState {
 
 #[derive(Default)]
 struct Peer {
-    connection: Option<ConnectionHandle<QueuedMessage>>,
+    connection: Option<ConnectionHandle<Option<QueuedMessage>>>,
     connected_at: Timestamp,
     disconnected_at: Timestamp,
     /// Of the last adopted connection, if the peer assigns it.
@@ -72,7 +72,7 @@ impl PeerTable {
         self.dial_queue.first().map(|(time, _)| *time)
     }
 
-    pub fn get_connection(&self, node_id: &NodeId) -> Option<&ConnectionHandle<QueuedMessage>> {
+    pub fn get_connection(&self, node_id: &NodeId) -> Option<&ConnectionHandle<Option<QueuedMessage>>> {
         self.peers.get(node_id)?.connection.as_ref()
     }
 
@@ -119,8 +119,9 @@ impl Driver {
         channel_peers.extend(self.switch.list_closing_peers().map(|node_id| (node_id, true)));
         let host_address = self.hosted.get_address();
         let grant = self.switch.get_grant().filter(|_| host_address.is_some() || !self.storage.has_host()).cloned();
+        let trunk = self.storage.get_host_session().and_then(|session| session.get_trunk_endpoint().cloned());
         *self.network.access.lock().unwrap() =
-            PeerAccess { grant, peers: channel_peers.keys().copied().collect(), host_address };
+            PeerAccess { grant, peers: channel_peers.keys().copied().collect(), host_address, trunk };
         let former_peers =
             self.peers.peers.iter().filter(|(node_id, peer)| channel_peers.get(node_id) < Some(&peer.is_needed));
         for node_id in former_peers.map(|(node_id, _)| *node_id).collect::<Vec<_>>() {
@@ -181,7 +182,7 @@ impl Driver {
             return tracing::debug!(peer = %node_id, "refused a connection from a node without a channel");
         };
         if candidate.generation.zip(peer.generation).is_some_and(|(offered, current)| offered.is_older_than(current))
-            || candidate.host_routes[0].is_some_and(|route| Some(route.address) != self.hosted.get_address())
+            || candidate.host_routes[0].as_ref().is_some_and(|route| Some(route.address) != self.hosted.get_address())
         {
             return;
         }
@@ -199,12 +200,15 @@ impl Driver {
             candidate.connection.writer.enqueue_value(&self.peers.last_generation);
         }
         (peer.generation, peer.connected_at) = (candidate.generation, self.now);
-        self.add_hosted_peer(&mut candidate, connection_id);
+        let is_co_hosted = self.add_hosted_peer(&mut candidate, connection_id);
         let serve = |outbox| Arc::clone(&self.network).serve_peer(candidate, connection_id, outbox);
         let peer = self.peers.peers.get_mut(&node_id).expect("the peer was just found");
         peer.connection = Some(ConnectionHandle::spawn(connection_id, &self.network.workers, serve));
         self.peers.cancel_scheduled_dial(node_id);
         tracing::info!(peer = %node_id, "peer connected");
+        if is_co_hosted {
+            self.open_hosted_stream(node_id);
+        }
     }
 
     pub(super) fn disconnect_peer(&mut self, node_id: NodeId, reason: &dyn Display) {
@@ -212,13 +216,13 @@ impl Driver {
         if peer.connection.take().is_none() {
             return;
         }
-        self.hosted.remove_peer(&node_id);
         peer.disconnected_at = self.now;
         let duration_ms = self.now.ms_since(peer.connected_at);
         if duration_ms >= STABLE_CONNECTION_MS || self.switch.has_active_session(&node_id) {
             peer.redial_count = usize::from(duration_ms < BRIEF_CONNECTION_MS);
         }
         self.peers.schedule_dial(node_id, self.now, true);
+        self.remove_hosted_peer(&node_id);
         self.switch.handle_peer_disconnected(node_id);
         tracing::info!(peer = %node_id, %reason, "peer disconnected");
     }
@@ -226,7 +230,16 @@ impl Driver {
     pub(super) fn send_to_peer(&mut self, node_id: NodeId, message: QueuedMessage) {
         self.tracer.observe_message(&message.1, Path::Socket);
         let length = borsh::object_length(&message.1).expect("a PeerMessage is serializable");
-        if let Some(Err(error)) = self.peers.get_connection(&node_id).map(|connection| connection.send(message, length))
+        self.queue_socket_output(node_id, Some(message), length);
+    }
+
+    /// Tells the peer that later messages come through the host daemon.
+    pub(super) fn finish_socket_output(&mut self, node_id: NodeId) {
+        self.queue_socket_output(node_id, None, 0);
+    }
+
+    fn queue_socket_output(&mut self, node_id: NodeId, output: Option<QueuedMessage>, length: usize) {
+        if let Some(Err(error)) = self.peers.get_connection(&node_id).map(|connection| connection.send(output, length))
         {
             self.disconnect_peer(node_id, &error);
         }

@@ -1,9 +1,9 @@
-use std::{num::NonZeroU8, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU8, path::PathBuf, time::Duration};
 
-use sablewire_host::{HostOptions, HostServer};
+use sablewire_host::{HostOptions, HostServer, TrunkOptions};
 use sablewire_node::files::raise_descriptor_limit;
 
-use crate::failure::CommandResult;
+use crate::failure::{CommandResult, Failure};
 
 /// Commits the records of many nodes on this machine in shared writes, and delivers their messages.
 #[derive(clap::Args)]
@@ -17,6 +17,12 @@ pub struct Arguments {
     /// On a saturated machine, a node is woken at most once in this interval. The default is 16.
     #[arg(long, value_name = "MS")]
     max_batch_interval_ms: Option<u8>,
+    /// Exchange the messages of peers on other machines with their host daemons, which connect to this address.
+    #[arg(long, value_name = "IP:PORT")]
+    trunk_listen_address: Option<SocketAddr>,
+    /// What other host daemons dial. The default is the listen address.
+    #[arg(long, value_name = "HOST:PORT", requires = "trunk_listen_address")]
+    trunk_public_address: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
@@ -29,5 +35,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
     if let Some(interval_ms) = arguments.max_batch_interval_ms {
         options.max_batch_interval = Duration::from_millis(interval_ms.into());
     }
+    let public_address = arguments.trunk_public_address;
+    options.trunks =
+        arguments.trunk_listen_address.map(|listen_address| TrunkOptions { listen_address, public_address });
+    options.trunks.iter().try_for_each(TrunkOptions::validate).map_err(Failure::invalid_input)?;
     Err(HostServer::start(&arguments.directory, options)?.wait_for_failure().into())
 }

@@ -33,7 +33,7 @@ async fn connect_as_peer(keys: Keys, network: &Network) -> Result<Connection, Tr
     let ledger_keys = read_keys(&network.directory.path().join("ledger.key")).unwrap();
     let grant = NodeGrant { node_id: keys.node_id(), instance_id: InstanceId(0), incarnation: 1, base_incarnation: 1 };
     let mut connection = complete_handshake(keys, &network.bob).await?;
-    connection.writer.enqueue_value(&Signed::new(grant, &ledger_keys, &ledger_keys.node_id()));
+    connection.writer.enqueue_value(&(Signed::new(grant, &ledger_keys, &ledger_keys.node_id()), None::<()>));
     if grant.node_id < network.bob.node_id {
         connection.writer.enqueue_value(&rand::random::<[u64; 2]>());
     }

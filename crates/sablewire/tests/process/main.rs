@@ -41,3 +41,4 @@ mod stale_data;
 mod standby;
 mod testbed;
 mod transfers;
+mod trunks;

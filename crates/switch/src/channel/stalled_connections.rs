@@ -24,6 +24,13 @@ impl ConnectionStall {
 }
 
 impl Switch {
+    /// Reports that the machine of `peer` has missed its heartbeats. The peer gets no new HTLCs until it answers.
+    pub fn handle_silent_peer(&mut self, peer: &NodeId) {
+        for scid in self.state.links.list_peer_scids(peer).to_vec() {
+            self.state.links.get_mut(scid).expire_peer_timeout(&mut self.context);
+        }
+    }
+
     /// Call it at the end of each keepalive interval. It counts intervals, so a pause of this process replaces nothing.
     pub(crate) fn redial_stalled_peers(&mut self) {
         let now = self.context.now();

@@ -77,7 +77,8 @@ pub async fn run_peer(
     let Connection { mut reader, mut writer, .. } = transport.connect(&*load.hub.address, load.hub.node_id).await?;
     let grant =
         NodeGrant { node_id: keyring.node_id(), instance_id: InstanceId(1), incarnation: 1, base_incarnation: 1 };
-    writer.send_value(&Signed::new(grant, &load.ledger_keys, &load.network_id)).await?;
+    // The greeting ends with the absent route through a host daemon.
+    writer.send_value(&(Signed::new(grant, &load.ledger_keys, &load.network_id), None::<()>)).await?;
     reader.receive_value::<Signed<NodeGrant>>().await?;
     if keyring.node_id() < load.hub.node_id {
         writer.enqueue_value(&Generation { process_nonce: 0, connection_id: 1 });

@@ -30,7 +30,7 @@ pub(crate) struct Host {
     pub name: String,
     /// The IP address or DNS name that other hosts dial. The default is `name`.
     address: Option<String>,
-    /// The launcher's port. Each replica takes the next two, and each node the next one.
+    /// The launcher's port. Each replica takes the next two, each node the next one, and the trunks one more.
     #[serde(default = "get_default_first_port")]
     first_port: u16,
     #[serde(default)]
@@ -153,15 +153,16 @@ impl Manifest {
             nodes,
             replicas,
             standbys: Vec::new(),
+            trunk: (self.hosts.len() > 1).then(|| allocate_endpoint(local_host_index)).transpose()?,
             _standby_block: None,
             _loopback_block: block,
         })
     }
 
-    /// Spreads the standbys of each host's nodes over the other hosts. Each takes two ports after those of the nodes.
+    /// Spreads the standbys of each host's nodes over the other hosts. Each takes two ports after that of the trunks.
     pub(crate) fn assign_standbys(&self, layout: &mut Layout) -> Result<()> {
         layout.reserve_standbys()?;
-        let mut port_offsets = vec![0; self.hosts.len()];
+        let mut port_offsets = vec![usize::from(layout.trunk.is_some()); self.hosts.len()];
         for location in layout.nodes.iter().chain(&layout.replicas).chain(&layout.replicas) {
             port_offsets[location.host_index] += 1;
         }
@@ -211,7 +212,8 @@ mod tests {
             assert_ne!(node.host_index, standby.host_index);
             addresses.extend([&node.public.address, &standby.public.address, &relay.as_ref().unwrap().address]);
         }
-        assert_eq!(addresses.len(), 2 + 3 * 9);
+        addresses.insert(&layout.trunk.as_ref().unwrap().address);
+        assert_eq!(addresses.len(), 3 + 3 * 9);
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Layout {
     pub replicas: Vec<Location>,
     /// Where each node's standby would run, with the endpoint that relays its API if that is another host.
     pub standbys: Vec<(Location, Option<Endpoint>)>,
+    /// Where this host's daemon accepts trunks, if the network has other hosts.
+    pub trunk: Option<Endpoint>,
     pub _standby_block: Option<LoopbackBlock>,
     pub _loopback_block: LoopbackBlock,
 }
@@ -50,7 +52,15 @@ impl Layout {
         };
         let nodes = (0..node_count).map(locate_daemon).collect();
         let replicas = (node_count..node_count + replica_count).map(locate_daemon).collect();
-        Ok(Self { host_index: 0, nodes, replicas, standbys: Vec::new(), _standby_block: None, _loopback_block: block })
+        Ok(Self {
+            host_index: 0,
+            nodes,
+            replicas,
+            standbys: Vec::new(),
+            trunk: None,
+            _standby_block: None,
+            _loopback_block: block,
+        })
     }
 
     /// Puts each node's standby on a private loopback address of this machine.

@@ -129,7 +129,11 @@ pub fn provision_network(
     let Provisioner { plan, ledger_proxy, supervisor, host_directory, .. } = provisioner;
     let define_host_daemon = |path: PathBuf| {
         let threads = format!("--threads={}", local_node_count.div_ceil(MAX_NODES_PER_HOST_THREAD).max(1));
-        let arguments = vec!["host".into(), path.clone().into(), threads.into()];
+        let mut arguments = vec!["host".into(), path.clone().into(), threads.into()];
+        if let Some(trunk) = &layout.trunk {
+            arguments.push(format!("--trunk-listen-address={}", trunk.listen_address).into());
+            arguments.push(format!("--trunk-public-address={}", trunk.address).into());
+        }
         supervisor.define_process("host daemon".into(), arguments, path.with_extension("log"))
     };
     let direct_addresses = layout.replicas.iter().map(|location| location.public.address.clone()).collect();

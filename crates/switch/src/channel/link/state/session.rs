@@ -265,6 +265,16 @@ impl Link {
         }
     }
 
+    /// Stops new HTLCs until the peer answers a ping.
+    pub fn expire_peer_timeout(&mut self, context: &mut Context) {
+        if self.is_active() && !matches!(self.liveness, Liveness::Pinged { .. }) {
+            self.send_ping(context, self.liveness == Liveness::Idle);
+        }
+        if let Liveness::Pinged { timeout_at, .. } = &mut self.liveness {
+            *timeout_at = context.now().min(*timeout_at);
+        }
+    }
+
     pub fn receive_ping(&mut self, context: &mut Context) {
         self.silent_interval_count = 0;
         self.send_message(context, PeerMessage::Ack { scid: self.scid(), sequence: self.channel.incoming.sequence() });

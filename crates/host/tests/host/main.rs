@@ -1,5 +1,7 @@
 //! What the daemon delivers, and what a node that misbehaves cannot do to the others.
 
+mod trunks;
+
 use std::{
     io::Write,
     os::unix::net::UnixStream,
@@ -7,7 +9,9 @@ use std::{
 };
 
 use rustix::event::{PollFd, PollFlags, epoll};
-use sablewire_host::{Delivery, HostClient, HostOptions, HostServer, Session, read_clock_ms};
+use sablewire_host::{
+    Delivery, DeliveryKind, HostClient, HostOptions, HostServer, Session, TrunkOptions, read_clock_ms,
+};
 use sablewire_store::shared::{TailLog, TailLogOptions, TailServer};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,8 +30,13 @@ struct Node {
 
 impl Host {
     fn start() -> Self {
+        Self::start_with_trunks(None)
+    }
+
+    fn start_with_trunks(trunks: Option<TrunkOptions>) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = HostOptions { thread_count: 2, counter_directory: None, log: LOG_OPTIONS, ..Default::default() };
+        let options =
+            HostOptions { thread_count: 2, counter_directory: None, log: LOG_OPTIONS, trunks, ..Default::default() };
         HostServer::start(directory.path(), options).unwrap();
         Self { client: HostClient::new(directory.path().to_owned()), directory }
     }
@@ -100,6 +109,17 @@ fn ordered_frame_arrives_after_its_record_is_durable_and_its_sender_sleeps() {
 }
 
 #[test]
+fn unordered_frame_does_not_overtake_a_fence() {
+    let host = Host::start();
+    let [mut sender, mut receiver] = [0; 2].map(|ring_bytes| host.add_node(ring_bytes));
+    sender.session.send_bytes(receiver.get_id(), 1, true, b"proof");
+    sender.session.send_fence();
+    sender.session.send_bytes(receiver.get_id(), 0, false, b"ping");
+    sender.flush_frames();
+    assert_eq!(receiver.receive_until(|delivery| delivery.stream_id == 0)[0].1, b"proof");
+}
+
+#[test]
 fn node_is_woken_once_and_not_before_its_time() {
     let host = Host::start();
     let (mut node, wake_at_ms) = (host.add_node(0), read_clock_ms() + 100);
@@ -140,8 +160,11 @@ fn flood_to_a_node_that_does_not_read_costs_only_its_sender() {
     let frames = receiver.receive_until(|delivery| delivery.stream_id == 20 << 20);
     assert!(frames.len() < 20, "the honest frames waited behind {} others", frames.len());
     assert_eq!(frames.iter().filter(|(_, bytes)| bytes == b"honest").count(), 2);
-    let resets: Vec<_> =
-        frames.iter().filter(|(delivery, _)| delivery.is_reset).map(|(delivery, _)| delivery.source).collect();
+    let resets: Vec<_> = frames
+        .iter()
+        .filter(|(delivery, _)| delivery.kind == DeliveryKind::Reset)
+        .map(|(delivery, _)| delivery.source)
+        .collect();
     assert_eq!(resets, [flooder.get_id()]);
 }
 
