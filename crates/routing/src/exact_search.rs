@@ -10,11 +10,12 @@ use std::{cmp::Reverse, collections::BinaryHeap, iter::successors};
 use sablewire_proto::{Msat, Scid};
 
 use crate::{
-    cost::CostModel,
-    graph::{Edge, EdgeCost},
+    fee_bound::find_affordable_nodes,
+    graph::{Adjacency, Edge, EdgeCost},
     overlay::GraphOverlay,
     query::{Limit, RouteQuery},
     route::{HtlcTerms, Path, check_path},
+    scorer::EdgeScorer,
 };
 
 /// The problem is NP-hard and the graph is untrusted, so a pass gives up at these bounds on memory and time. A step
@@ -80,22 +81,23 @@ enum PassError {
     WorkLimitReached,
 }
 
-/// Returns a cheap path without a repeated node that meets all limits up to `last_limit`. `get_penalty` takes the payer,
-/// the payee and the scid, and returns an extra cost in hops, which is infinite for an unusable edge.
-pub(crate) fn find_exact_path<'a>(
-    graph: &'a GraphOverlay,
-    query: &RouteQuery,
-    [source, target]: [u32; 2],
-    last_limit: Limit,
-    get_penalty: impl Fn(u32, u32, Scid) -> f32,
-) -> Option<Path<'a>> {
+/// Returns a cheap path without a repeated node that meets all limits up to `last_limit`.
+pub(crate) fn find_exact_path<'a>(scorer: &EdgeScorer<'a>, last_limit: Limit) -> Option<Path<'a>> {
+    let &EdgeScorer { graph, query, endpoints: [source, target], .. } = scorer;
     let is_below_minimum = |terms: &EdgeCost| (query.amount.0 as f32) < terms.min_amount;
     if last_limit >= Limit::ChannelMinimum && graph.get_adjacency(target).incoming.iter().all(is_below_minimum) {
         return None;
     }
+    let scorer = scorer.relax_limits(last_limit.min(Limit::ChannelMaximum));
     let mut search =
         ExactSearch { graph, query, source, target, last_limit, candidates: Vec::new(), payer_offsets: vec![0] };
-    search.collect_candidates(get_penalty);
+    if matches!(last_limit, Limit::Balance | Limit::Fee) {
+        let max_debit = graph.get_adjacency(source).edges.iter().map(|edge| search.compute_max_debit(edge)).max()?;
+        let affordable_nodes = find_affordable_nodes(&scorer, max_debit.saturating_sub(query.amount))?;
+        search.collect_candidates(&scorer, |node| affordable_nodes[node as usize]);
+    } else {
+        search.collect_candidates(&scorer, |_| true);
+    }
     let bounds = search.compute_bounds();
     match search.run_pass(&bounds, true) {
         Err(PassError::Inconclusive) => search.run_pass(&bounds, false).ok(),
@@ -137,12 +139,15 @@ impl<'a> ExactSearch<'a, '_> {
         enforced.map(|(_, max_debit)| max_debit).min().unwrap_or(Msat(u64::MAX))
     }
 
-    fn collect_candidates(&mut self, get_penalty: impl Fn(u32, u32, Scid) -> f32) {
-        let (graph, query, model) = (self.graph, self.query, CostModel::new(self.query.amount));
+    fn collect_candidates(&mut self, scorer: &EdgeScorer, is_included: impl Fn(u32) -> bool) {
+        let (graph, query, model) = (self.graph, self.query, scorer.model);
         for payer in 0..graph.node_count() {
-            let (adjacency, is_first_hop) = (graph.get_adjacency(payer), payer == self.source);
-            let can_send = is_first_hop || (payer != self.target && graph.get_keys(payer).1.is_some());
-            for (edge, terms) in adjacency.edges.iter().zip(adjacency.outgoing).filter(|_| can_send) {
+            let is_first_hop = payer == self.source;
+            let can_send =
+                is_included(payer) && (is_first_hop || (payer != self.target && graph.get_keys(payer).1.is_some()));
+            let adjacency = if can_send { graph.get_adjacency(payer) } else { Adjacency::default() };
+            let edges = adjacency.edges.iter().zip(adjacency.outgoing);
+            for (edge, terms) in edges.filter(|(_, terms)| is_included(terms.neighbor)) {
                 let (policy, payee) = (edge.to_policy(), terms.neighbor);
                 let violations = [
                     (Limit::Connectivity, terms.max_amount == 0.0 || payee == self.source),
@@ -153,7 +158,7 @@ impl<'a> ExactSearch<'a, '_> {
                 if violations.into_iter().any(|(limit, is_violated)| is_violated && self.enforces(limit)) {
                     continue;
                 }
-                let penalty = get_penalty(payer, payee, Scid(edge.scid));
+                let penalty = scorer.get_penalty(payer, payee, || Scid(edge.scid));
                 if penalty.is_finite() {
                     let cost = model.compute_cost(terms, is_first_hop) + model.hop_cost * penalty;
                     self.candidates.push(Candidate { edge, payer, payee, cost });

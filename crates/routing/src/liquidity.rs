@@ -1,23 +1,39 @@
 //! Bounds on the liquidity of other nodes' channels, learned from this node's attempts.
 //!
-//! The bounds only add to an edge's cost, so a wrong bound never hides a route.
+//! For a payment's first attempt the bounds only add to an edge's cost, so a wrong bound never hides the only route.
 
 use foldhash::HashMap;
 use sablewire_proto::{Scid, Timestamp};
 
+use crate::knowledge::{Hop, Pair, remap_pair};
+
 /// The time in which the confidence in an observation falls linearly to 0.
 const MEMORY_DURATION_MS: u64 = 600_000;
-/// A full table drops its older half.
+/// A younger failure excludes its channel from retries, and an older one is due for a probe.
+const STALE_AGE_MS: u64 = 3000;
+/// The limit on the pairs of nodes. A full table drops its older half.
 const MAX_ENTRY_COUNT: usize = 4096;
+/// The limit on the channels of one pair.
+const MAX_PARALLEL_COUNT: usize = 64;
 /// The penalty, in hops, for an amount that has just failed.
 const DEPLETED_PENALTY: f32 = 32.0;
+/// The penalty, in hops, for each parallel channel on which the amount has just failed. Traffic that empties one
+/// channel to a peer usually empties the others too.
+const PARALLEL_FAILURE_PENALTY: f32 = 1.5;
 /// The penalty, in hops, of an untried channel if every untried channel fails.
 const UNTRIED_PENALTY: f32 = 8.0;
 /// The number of untried channels over which the failure rate is averaged.
 const MAX_SAMPLE_COUNT: u32 = 64;
 
-/// A channel and the index of its payer.
-pub(crate) type Direction = (Scid, u32);
+/// How a search treats a channel that has lacked the amount.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FailureView {
+    /// Ignores a failure from `STALE_AGE_MS` on.
+    Optimistic,
+    Neutral,
+    /// Excludes the channel until `STALE_AGE_MS`.
+    Strict,
+}
 
 #[derive(Clone, Copy)]
 struct Bound {
@@ -34,10 +50,10 @@ struct Bounds {
     upper: Option<Bound>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LiquidityTable {
     /// Empty unless a failure is remembered, so that a node whose payments succeed spends no memory or lookups.
-    entries: HashMap<Direction, Bounds>,
+    entries: HashMap<Pair, Vec<(Scid, Bounds)>>,
     last_failure_at: Timestamp,
     /// The share of recent hops that lacked the balance, among those for which no bound predicted the result.
     failure_rate: f32,
@@ -55,6 +71,25 @@ impl Bounds {
             || self.upper.is_some_and(|upper| amount >= upper.amount && is_current(upper))
     }
 
+    /// Returns the part of `amount` that the lower bound still proves.
+    fn compute_proven_amount(&self, now: Timestamp, amount: f32) -> f32 {
+        self.lower.map_or(0.0, |lower| lower.amount.min(amount) * compute_confidence(now, lower.observed_at))
+    }
+
+    /// Returns the probability of a failure that the upper bound implies, which is infinite if `view` excludes the channel.
+    fn estimate_failure(&self, now: Timestamp, amount: f32, view: FailureView) -> f32 {
+        let Some(upper) = self.upper else { return 0.0 };
+        match (view, now.ms_since(upper.observed_at)) {
+            (FailureView::Optimistic, STALE_AGE_MS..) => 0.0,
+            (FailureView::Strict, ..STALE_AGE_MS) if amount >= upper.amount => f32::INFINITY,
+            _ => {
+                let proven_amount = self.compute_proven_amount(now, amount);
+                let probability = ((amount - proven_amount) / (upper.amount - proven_amount).max(1.0)).min(1.0);
+                probability * compute_confidence(now, upper.observed_at)
+            }
+        }
+    }
+
     fn updated_at(&self) -> Option<Timestamp> {
         self.lower.iter().chain(&self.upper).map(|bound| bound.observed_at).max()
     }
@@ -65,49 +100,66 @@ impl LiquidityTable {
         self.entries.is_empty()
     }
 
-    /// Returns the cost, in hops, of the risk that `direction` lacks `amount`.
-    pub fn get_penalty(&self, now: Timestamp, direction: Direction, amount: f32) -> f32 {
-        let mut penalty = UNTRIED_PENALTY * self.failure_rate * compute_confidence(now, self.last_failure_at);
-        let Some(bounds) = self.entries.get(&direction) else { return penalty };
-        let mut proven_amount = 0.0;
-        if let Some(lower) = bounds.lower {
-            proven_amount = lower.amount.min(amount) * compute_confidence(now, lower.observed_at);
-            penalty *= 1.0 - proven_amount / amount.max(1.0);
+    /// Returns the cost, in hops, of the risk that a channel of `pair` lacks `amount`.
+    #[inline]
+    pub fn get_penalty(
+        &self,
+        now: Timestamp,
+        pair: Pair,
+        get_scid: impl Fn() -> Scid,
+        amount: f32,
+        view: FailureView,
+    ) -> f32 {
+        if self.is_empty() {
+            return 0.0;
         }
-        if let Some(upper) = bounds.upper {
-            let failure_probability = ((amount - proven_amount) / (upper.amount - proven_amount).max(1.0)).min(1.0);
-            penalty += DEPLETED_PENALTY * failure_probability * compute_confidence(now, upper.observed_at);
+        let mut unproven_penalty = UNTRIED_PENALTY * self.failure_rate * compute_confidence(now, self.last_failure_at);
+        let Some(channels) = self.entries.get(&pair) else { return unproven_penalty };
+        let (scid, mut own_bounds) = (get_scid(), Bounds::default());
+        for (other_scid, bounds) in channels {
+            if *other_scid == scid {
+                own_bounds = *bounds;
+            } else {
+                unproven_penalty += PARALLEL_FAILURE_PENALTY * bounds.estimate_failure(now, amount, view).min(1.0);
+            }
         }
-        penalty
+        unproven_penalty * (1.0 - own_bounds.compute_proven_amount(now, amount) / amount.max(1.0))
+            + DEPLETED_PENALTY * own_bounds.estimate_failure(now, amount, view)
     }
 
-    /// Returns when `direction` last lacked `amount` or less, if that is still remembered.
-    pub fn find_failure_time(&self, now: Timestamp, direction: Direction, amount: f32) -> Option<Timestamp> {
-        let upper = self.entries.get(&direction)?.upper?;
+    /// Returns when `hop` last lacked `amount` or less, if that is still remembered.
+    pub fn find_failure_time(&self, now: Timestamp, hop: Hop, amount: f32) -> Option<Timestamp> {
+        let upper = self.find_bounds(hop)?.upper?;
         (amount >= upper.amount && compute_confidence(now, upper.observed_at) > 0.0).then_some(upper.observed_at)
     }
 
-    /// Records whether `direction` had the balance for `amount`.
-    pub fn record_result(&mut self, now: Timestamp, direction: Direction, amount: f32, has_failed: bool) {
-        if !self.entries.get(&direction).is_some_and(|bounds| bounds.predicts_result(now, amount)) {
+    /// Returns whether `hop` has a failure that is due for a probe.
+    pub fn has_stale_failure(&self, now: Timestamp, hop: Hop) -> bool {
+        let upper = self.find_bounds(hop).and_then(|bounds| bounds.upper);
+        upper.is_some_and(|upper| (STALE_AGE_MS..MEMORY_DURATION_MS).contains(&now.ms_since(upper.observed_at)))
+    }
+
+    /// Records whether `hop` had the balance for `amount`.
+    pub fn record_result(&mut self, now: Timestamp, hop: Hop, amount: f32, has_failed: bool) {
+        if !self.find_bounds(hop).is_some_and(|bounds| bounds.predicts_result(now, amount)) {
             self.sample_count = (self.sample_count + 1).min(MAX_SAMPLE_COUNT);
             self.failure_rate += (f32::from(has_failed) - self.failure_rate) / self.sample_count as f32;
         }
         if has_failed {
             self.last_failure_at = now;
-            let bounds = self.insert_entry(direction);
+            let bounds = self.insert_entry(hop);
             bounds.upper = Some(Bound { amount, observed_at: now });
             bounds.lower.take_if(|lower| lower.amount >= amount);
         } else {
-            self.raise_lower_bound(now, direction, amount);
+            self.raise_lower_bound(now, hop, amount);
         }
     }
 
-    pub fn raise_lower_bound(&mut self, now: Timestamp, direction: Direction, amount: f32) {
+    pub fn raise_lower_bound(&mut self, now: Timestamp, hop: Hop, amount: f32) {
         if self.is_empty() || amount <= 0.0 {
             return;
         }
-        let bounds = self.insert_entry(direction);
+        let bounds = self.insert_entry(hop);
         let earlier_amount =
             bounds.lower.map_or(0.0, |lower| lower.amount * compute_confidence(now, lower.observed_at));
         bounds.lower = Some(Bound { amount: amount.max(earlier_amount), observed_at: now });
@@ -115,8 +167,8 @@ impl LiquidityTable {
     }
 
     /// Adds `change`, which is negative for the payer of a settled HTLC, to both bounds.
-    pub fn shift_bounds(&mut self, direction: Direction, change: f32) {
-        if let Some(bounds) = self.entries.get_mut(&direction) {
+    pub fn shift_bounds(&mut self, (pair, scid): Hop, change: f32) {
+        for (_, bounds) in self.entries.get_mut(&pair).into_iter().flatten().filter(|entry| entry.0 == scid) {
             for bound in bounds.lower.iter_mut().chain(&mut bounds.upper) {
                 bound.amount = (bound.amount + change).max(0.0);
             }
@@ -129,14 +181,34 @@ impl LiquidityTable {
         }
     }
 
-    fn insert_entry(&mut self, direction: Direction) -> &mut Bounds {
+    pub fn remap_nodes(self, remap: &impl Fn(u32) -> Option<u32>) -> Self {
+        let entries = self.entries.into_iter().filter_map(|(pair, value)| Some((remap_pair(pair, remap)?, value)));
+        Self { entries: entries.collect(), ..self }
+    }
+
+    fn find_bounds(&self, (pair, scid): Hop) -> Option<&Bounds> {
+        self.entries.get(&pair)?.iter().find(|entry| entry.0 == scid).map(|(_, bounds)| bounds)
+    }
+
+    fn insert_entry(&mut self, (pair, scid): Hop) -> &mut Bounds {
         if self.entries.len() >= MAX_ENTRY_COUNT {
-            let mut keys: Vec<_> = self.entries.iter().map(|(key, bounds)| (bounds.updated_at(), *key)).collect();
+            let get_update_time =
+                |channels: &[(Scid, Bounds)]| channels.iter().map(|(_, bounds)| bounds.updated_at()).max();
+            let mut keys: Vec<_> =
+                self.entries.iter().map(|(key, channels)| (get_update_time(channels), *key)).collect();
             for (_, key) in keys.select_nth_unstable(MAX_ENTRY_COUNT / 2).0 {
                 self.entries.remove(key);
             }
         }
-        self.entries.entry(direction).or_default()
+        let channels = self.entries.entry(pair).or_insert_with(|| Vec::with_capacity(1));
+        let index = channels.iter().position(|entry| entry.0 == scid).unwrap_or_else(|| {
+            if channels.len() == MAX_PARALLEL_COUNT {
+                channels.remove(0);
+            }
+            channels.push((scid, Bounds::default()));
+            channels.len() - 1
+        });
+        &mut channels[index].1
     }
 }
 
@@ -149,15 +221,15 @@ mod tests {
         let mut table = LiquidityTable::default();
         let last_index = 3 * MAX_ENTRY_COUNT as u64;
         for index in 0..=last_index {
-            table.record_result(Timestamp(index), (Scid(index), 0), 1000.0, index % 2 == 0);
+            table.record_result(Timestamp(index), ((index as u32, 0), Scid(index)), 1000.0, index % 2 == 0);
             assert!(table.entries.len() <= MAX_ENTRY_COUNT);
         }
         let first_index = last_index - MAX_ENTRY_COUNT as u64 / 2;
-        assert!((first_index..=last_index).all(|index| table.entries.contains_key(&(Scid(index), 0))));
+        assert!((first_index..=last_index).all(|index| table.entries.contains_key(&(index as u32, 0))));
 
         let now = Timestamp(last_index + MEMORY_DURATION_MS);
         table.remove_expired(now);
-        table.record_result(now, (Scid(1), 0), 1000.0, false);
+        table.record_result(now, ((1, 0), Scid(1)), 1000.0, false);
         assert!(table.is_empty());
     }
 }

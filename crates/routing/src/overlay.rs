@@ -18,6 +18,8 @@ pub struct GraphOverlay {
     added_channels: HashMap<Scid, [u32; 2]>,
     announcements: HashMap<u32, GraphNode>,
     adjacencies: HashMap<u32, OwnedAdjacency>,
+    /// Changes with every update, so that cached routes can be dropped.
+    pub(crate) revision: u64,
 }
 
 impl GraphOverlay {
@@ -29,10 +31,12 @@ impl GraphOverlay {
             added_channels: HashMap::default(),
             announcements: HashMap::default(),
             adjacencies: HashMap::default(),
+            revision: 0,
         }
     }
 
     pub fn apply_update(&mut self, update: GraphUpdate) {
+        self.revision += 1;
         match update {
             GraphUpdate::UpsertNode(node) => {
                 let node_index = self.intern_node(node.node_id);

@@ -3,6 +3,8 @@
 use foldhash::HashMap;
 use sablewire_proto::Timestamp;
 
+use crate::knowledge::{Pair, remap_pair};
+
 /// The time in which a penalty falls linearly to 0.
 const PENALTY_DURATION_MS: u64 = 10_000;
 /// Penalties are in hops. They add up over repeated failures.
@@ -18,10 +20,9 @@ struct Penalty {
     updated_at: Timestamp,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Penalties {
-    /// Keyed by payer and payee index.
-    pairs: HashMap<(u32, u32), Penalty>,
+    pairs: HashMap<Pair, Penalty>,
     nodes: HashMap<u32, Penalty>,
     pruned_at: Timestamp,
 }
@@ -38,8 +39,12 @@ impl Penalty {
 }
 
 impl Penalties {
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty() && self.nodes.is_empty()
+    }
+
     #[inline]
-    pub fn get_penalty(&self, now: Timestamp, payer: u32, payee: u32) -> f32 {
+    pub fn get_penalty(&self, now: Timestamp, (payer, payee): Pair) -> f32 {
         let evaluate = |penalty: Option<&Penalty>| penalty.map_or(0.0, |penalty| penalty.evaluate(now));
         evaluate(self.pairs.get(&(payer, payee))) + evaluate(self.nodes.get(&payer))
     }
@@ -54,6 +59,14 @@ impl Penalties {
 
     pub fn penalize_unavailable_node(&mut self, now: Timestamp, node: u32) {
         self.nodes.entry(node).or_default().increase(now, UNAVAILABLE_NODE_PENALTY);
+    }
+
+    pub fn remap_nodes(self, remap: &impl Fn(u32) -> Option<u32>) -> Self {
+        Self {
+            pairs: self.pairs.into_iter().filter_map(|(pair, value)| Some((remap_pair(pair, remap)?, value))).collect(),
+            nodes: self.nodes.into_iter().filter_map(|(node, value)| Some((remap(node)?, value))).collect(),
+            ..self
+        }
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {

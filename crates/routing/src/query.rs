@@ -20,8 +20,20 @@ pub struct RouteQuery<'a> {
     pub max_upfront_fee_ppm: u32,
     pub expiry: ExpiryLimits,
     pub excluded_channels: &'a [Scid],
+    pub kind: AttemptKind,
     /// Returns what `source` can spend on one of its channels, or `None` if the channel is unusable.
     pub get_spendable_balance: &'a dyn Fn(Scid) -> Option<Msat>,
+}
+
+/// Decides how a search treats the channels that have lacked the balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptKind {
+    /// A quote, or a payment's only attempt. It uses such a channel only if other routes cost far more.
+    Single,
+    /// The first of several attempts. It may probe whether such a channel has been refilled.
+    First,
+    /// A later attempt. It does not use a channel that has just lacked the balance.
+    Retry,
 }
 
 /// All values count from the current tick.
@@ -89,6 +101,7 @@ impl RouteQuery<'_> {
             max_upfront_fee_ppm: u32::MAX,
             expiry: ExpiryLimits { final_ticks: 1, min_final_ticks: 1, max_ticks: MAX_EXPIRY_TICKS },
             excluded_channels: &[],
+            kind: AttemptKind::Single,
             get_spendable_balance: &|_| Some(Msat(u64::MAX)),
         }
     }

@@ -1,7 +1,9 @@
 //! Pathfinding against a brute-force reference, and the graph's file and overlay.
 
+mod cache;
 mod limits;
 mod liquidity;
+mod spreading;
 
 use std::{collections::HashMap, sync::Arc};
 

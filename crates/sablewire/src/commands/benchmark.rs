@@ -3,6 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anstream::{print, println};
+use sablewire_proto::Msat;
 use sablewire_report::format_table;
 use sablewire_scenario::Scenario;
 use sablewire_testnet::benchmark::{HubOptions, UnitCost, measure_hub, measure_pathfinding, measure_unit_costs};
@@ -33,16 +34,22 @@ enum Benchmark {
     /// Saturates one durable node process, and prints its forwards per second and its CPU time per forward
     Hub(Box<HubOptions>),
     /// Prints the time of a route search for a scenario's payments
-    Pathfinding { scenario_directory: PathBuf },
+    Pathfinding {
+        /// The directory with scenario.toml
+        scenario_directory: PathBuf,
+        /// The fee limit of every payment [default: none]
+        #[arg(long, value_name = "MSAT")]
+        fee_limit_msat: Option<u64>,
+    },
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
     match arguments.benchmark {
         Benchmark::Roofline { directory, json } => print_roofline(&measure_unit_costs(&directory)?, json),
         Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
-        Benchmark::Pathfinding { scenario_directory } => {
+        Benchmark::Pathfinding { scenario_directory, fee_limit_msat } => {
             let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
-            let (durations, route_count) = measure_pathfinding(&scenario);
+            let (durations, route_count) = measure_pathfinding(&scenario, fee_limit_msat.map(Msat));
             println!("searches: {}, with a route: {route_count}", durations.len());
             if let Some(p99) = durations.get(durations.len() * 99 / 100) {
                 println!("mean: {:.1?}, p99: {p99:.1?}", durations.iter().sum::<Duration>() / durations.len() as u32);

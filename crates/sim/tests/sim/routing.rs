@@ -258,3 +258,77 @@ fn plain_lock_is_reserved_only_if_the_balance_covers_both_upfront_fees() {
         assert_eq!((view.status, view.upfront_fee_msat.0), expected, "{view:?}");
     }
 }
+
+/// Moves the whole balance of each of `payer`'s `channel_count` channels with `payee` to that peer.
+fn deplete_channels(world: &mut World, [payer, payee]: [NodeIndex; 2], channel_count: usize) {
+    for _ in 0..channel_count {
+        assert_settled(&complete_payment(world, [payer, payee], DEPOSIT, PaymentOptions::default()), 1);
+    }
+}
+
+#[test]
+fn sender_leaves_a_forwarder_whose_parallel_channels_are_empty() {
+    let (cheap, dear) = (build_policy(0, 40), build_policy(1000, 40));
+    let mut channels = vec![([B, D], cheap); 8];
+    channels.extend([([A, B], cheap), ([A, C], cheap), ([C, D], dear)]);
+    let mut world = start_with_policies(&channels);
+    deplete_channels(&mut world, [B, D], 8);
+    assert_settled(&complete_payment(&mut world, [A, D], AMOUNT, PaymentOptions::default()), 2);
+    assert_promises(&mut world);
+}
+
+#[test]
+fn sender_makes_one_attempt_towards_a_receiver_that_is_known_to_be_full() {
+    let mut channels = vec![([B, C], build_policy(0, 40)); 4];
+    channels.push(([A, B], build_policy(0, 40)));
+    let mut world = start_with_policies(&channels);
+    deplete_channels(&mut world, [B, C], 4);
+    for expected_attempt_count in [4, 1, 1] {
+        let view = complete_payment(&mut world, [A, C], AMOUNT, PaymentOptions::default());
+        assert_eq!(view.failure_reason.as_deref(), Some("insufficient_balance"));
+        assert_eq!(view.attempt_count, expected_attempt_count);
+    }
+    assert_promises(&mut world);
+}
+
+#[test]
+fn sender_returns_to_a_refilled_channel_within_seconds() {
+    let (cheap, dear) = (build_policy(100, 40), build_policy(1000, 40));
+    let mut world = start_with_policies(&[([A, B], cheap), ([B, D], cheap), ([A, C], cheap), ([C, D], dear)]);
+    deplete_channels(&mut world, [B, D], 1);
+    let pay_each_second = |world: &mut World, payment_count: usize| -> Vec<PaymentView> {
+        let pay = |_| {
+            world.run_for(1000);
+            complete_payment(world, [A, D], AMOUNT, PaymentOptions::default())
+        };
+        (0..payment_count).map(pay).collect()
+    };
+    let views = pay_each_second(&mut world, 30);
+    assert!(views.iter().all(|view| view.success_fee_msat == Msat(1000)));
+    let wasted_count: u32 = views.iter().map(|view| view.attempt_count - 1).sum();
+    assert!(wasted_count <= 9, "{wasted_count} failed attempts in 30 s");
+
+    assert_settled(&complete_payment(&mut world, [D, B], DEPOSIT, PaymentOptions::default()), 1);
+    for view in &pay_each_second(&mut world, 8)[5..] {
+        assert_eq!((view.success_fee_msat, view.attempt_count), (Msat(100), 1));
+    }
+    assert_promises(&mut world);
+}
+
+#[test]
+fn held_payments_spread_over_parallel_channels() {
+    let policy = ChannelPolicy { max_htlc_count: 10, ..ChannelPolicy::default() };
+    let mut world = start_with_policies(&[
+        ([A, B], ChannelPolicy::default()),
+        ([B, C], policy),
+        ([B, C], policy),
+        ([B, C], policy),
+    ]);
+    for _ in 0..24 {
+        let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 2000));
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+    }
+    assert_promises(&mut world);
+    assert_eq!(world.resolved_payments.len(), 24);
+    world.resolved_payments.iter().for_each(|(_, _, view)| assert_settled(view, 1));
+}

@@ -34,6 +34,7 @@ pub(crate) fn handle_attempt_failure(
 ) {
     let expiry_code = switch.classify_expiry(key);
     let Switch { context, state, router, .. } = switch;
+    router.finish_attempt(index);
     // The removal frees the balance for the payment's next HTLC, and so must precede it.
     context.waits.wake(Task::Htlc(HtlcRef::Outgoing(key)));
     let active = state.payments.get_active(index).filter(|active| active.lock_kind == LockKind::Plain);
@@ -45,6 +46,7 @@ pub(crate) fn handle_attempt_failure(
 /// Handles the decision to pay the HTLC `key` of the payment `index`.
 pub(crate) fn handle_attempt_settle(switch: &mut Switch, index: u64, key: HtlcKey, lock: HashLock, opening: Opening) {
     let payment_hash = switch.state.payments.history().get(index).map(|record| record.payment_hash);
+    switch.router.finish_attempt(index);
     switch.start_own_settle(key, index, opening);
     switch.wake_orphans(lock.hash);
     if let Some(payment_hash) = payment_hash {

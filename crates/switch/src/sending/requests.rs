@@ -1,7 +1,7 @@
 //! Accepts the node's own payments, and starts their attempts.
 
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView};
-use sablewire_proto::{Scid, Tick, invoice::Invoice};
+use sablewire_proto::{Scid, Tick, Timestamp, invoice::Invoice};
 
 use crate::{
     Switch,
@@ -88,11 +88,14 @@ impl Switch {
         else {
             return;
         };
-        let (scid, upfront_fee, lock_kind) = (offer.scid, offer.upfront_fee, offer.lock.hash.kind());
+        let (scid, amount, upfront_fee, lock_kind) =
+            (offer.scid, offer.amount, offer.upfront_fee, offer.lock.hash.kind());
         match self.offer_htlc(Source::Payment { index }, offer) {
             Ok(_) => {
                 self.send_invoice_time(scid, index);
                 self.state.accounting.book_attempt(upfront_fee);
+                let now = Timestamp(self.context.now().0);
+                self.router.start_attempt(now, index, self.context.node_id, &attempt.hops, amount);
                 self.state.payments.start_attempt(self.context.now(), index, attempt, upfront_fee, lock_kind);
             }
             Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),

@@ -5,7 +5,7 @@ use sablewire_proto::{
     lock::LockKind,
     onion::{HopPayload, MAX_HOP_COUNT},
 };
-use sablewire_routing::{ExpiryLimits, HtlcTerms, Limit, RouteHop, RouteQuery, Router};
+use sablewire_routing::{AttemptKind, ExpiryLimits, HtlcTerms, Limit, RouteHop, RouteQuery, Router};
 
 use super::record::{ActivePayment, ExpiryTerms};
 use crate::{channel::LinkTable, forwarding::MIN_EXPIRY_TICKS, runtime::Context};
@@ -61,6 +61,14 @@ impl RoutePlanner<'_> {
             max_upfront_fee_ppm: context.config.max_upfront_fee_ppm,
             expiry: self.apply_max_expiry(self.compute_expiry_limits()),
             excluded_channels: &payment.excluded_channels,
+            kind: match payment.last_failure {
+                Some(_) => AttemptKind::Retry,
+                // A plain lock that fails has spent its reservation.
+                None if payment.terms.max_attempt_count == 1 || payment.lock_kind == LockKind::Plain => {
+                    AttemptKind::Single
+                }
+                None => AttemptKind::First,
+            },
             get_spendable_balance: &|scid| {
                 links
                     .find(scid)

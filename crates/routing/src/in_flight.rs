@@ -1,0 +1,116 @@
+//! The slots and the liquidity that this node's own attempts hold on each channel.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use sablewire_proto::{Msat, Scid, Timestamp};
+
+use crate::{
+    cost::FULL_EDGE_COST,
+    knowledge::{Hop, Pair, remap_pair},
+    overlay::GraphOverlay,
+};
+
+/// An attempt whose end has not been reported is dropped after one to two times this age.
+const MAX_AGE_MS: u64 = 600_000;
+/// The penalty, in hops, of a channel whose slots or in-flight cap the own attempts exhaust.
+const EXHAUSTED_PENALTY: f32 = 32.0;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    htlc_count: u32,
+    pub amount: Msat,
+    max_htlc_count: u16,
+    max_in_flight: Msat,
+}
+
+#[derive(Clone)]
+pub(crate) struct Attempt {
+    pub hops: Vec<Hop>,
+    amount: Msat,
+    pub started_at: Timestamp,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct InFlightTable {
+    attempts: HashMap<u64, Attempt>,
+    loads: HashMap<Hop, Load>,
+    /// The number of entries in `loads`, which spares a search the scid of most edges.
+    channel_counts: HashMap<Pair, u32>,
+    pruned_at: Timestamp,
+}
+
+impl Load {
+    /// Returns what this load adds, in hops, to the cost of one more HTLC of `amount`.
+    pub fn compute_penalty(&self, amount: f32) -> f32 {
+        let slot_share = self.htlc_count as f32 / f32::from(self.max_htlc_count);
+        let [own_share, total_share] =
+            [amount, amount + self.amount.0 as f32].map(|amount| amount / self.max_in_flight.0 as f32);
+        if slot_share < 1.0 && total_share <= 1.0 {
+            FULL_EDGE_COST * (slot_share * slot_share + total_share * total_share - own_share * own_share)
+        } else {
+            EXHAUSTED_PENALTY
+        }
+    }
+}
+
+impl InFlightTable {
+    #[inline]
+    pub fn find_load(&self, pair: Pair, get_scid: impl Fn() -> Scid) -> Option<&Load> {
+        self.channel_counts.get(&pair).and_then(|_| self.loads.get(&(pair, get_scid())))
+    }
+
+    /// Replaces any earlier attempt with `id`.
+    pub fn insert_attempt(&mut self, graph: &GraphOverlay, now: Timestamp, id: u64, hops: Vec<Hop>, amount: Msat) {
+        self.remove_attempt(id);
+        for &(pair @ (payer, payee), scid) in &hops {
+            let load = self.loads.entry((pair, scid)).or_insert_with(|| {
+                *self.channel_counts.entry(pair).or_default() += 1;
+                let policy = graph.find_edge(payer, payee, scid).map(|edge| edge.to_policy()).unwrap_or_default();
+                let (max_htlc_count, max_in_flight) = (policy.max_htlc_count, policy.max_in_flight_msat);
+                Load { htlc_count: 0, amount: Msat::ZERO, max_htlc_count, max_in_flight }
+            });
+            (load.htlc_count, load.amount) = (load.htlc_count + 1, load.amount.saturating_add(amount));
+        }
+        self.attempts.insert(id, Attempt { hops, amount, started_at: now });
+    }
+
+    pub fn remove_attempt(&mut self, id: u64) -> Option<Attempt> {
+        let attempt = self.attempts.remove(&id)?;
+        for &hop @ (pair, _) in &attempt.hops {
+            let load = self.loads.get_mut(&hop).expect("every hop of an attempt has a load");
+            (load.htlc_count, load.amount) = (load.htlc_count - 1, load.amount.saturating_sub(attempt.amount));
+            if load.htlc_count == 0 {
+                self.loads.remove(&hop);
+                if let Entry::Occupied(entry) = self.channel_counts.entry(pair).and_modify(|count| *count -= 1)
+                    && *entry.get() == 0
+                {
+                    entry.remove();
+                }
+            }
+        }
+        Some(attempt)
+    }
+
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        if now.ms_since(self.pruned_at) >= MAX_AGE_MS {
+            self.pruned_at = now;
+            let expired = self.attempts.iter().filter(|(_, attempt)| now.ms_since(attempt.started_at) >= MAX_AGE_MS);
+            for id in expired.map(|(id, _)| *id).collect::<Vec<_>>() {
+                self.remove_attempt(id);
+            }
+        }
+    }
+
+    /// Returns the table for `graph`, in which the node `index` has the index `remap(index)`.
+    pub fn remap_nodes(self, graph: &GraphOverlay, remap: &impl Fn(u32) -> Option<u32>) -> Self {
+        let mut table = Self::default();
+        for (id, Attempt { hops, amount, started_at }) in self.attempts {
+            let hops = hops.into_iter().map(|(pair, scid)| Some((remap_pair(pair, remap)?, scid)));
+            if let Some(hops) = hops.collect() {
+                table.insert_attempt(graph, started_at, id, hops, amount);
+            }
+        }
+        table
+    }
+}

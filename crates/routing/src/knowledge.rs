@@ -1,0 +1,86 @@
+//! What a sender has learned from its own attempts. Nodes are named by their indices in the graph.
+
+use sablewire_proto::{Msat, Scid, Timestamp};
+
+use crate::{in_flight::InFlightTable, liquidity::LiquidityTable, overlay::GraphOverlay, penalties::Penalties};
+
+/// A payer and its payee.
+pub(crate) type Pair = (u32, u32);
+/// One direction of a channel.
+pub(crate) type Hop = (Pair, Scid);
+
+/// What an attempt shows about the liquidity of its channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptOutcome {
+    Settled,
+    /// The payer of hop `hop_index` lacked the balance.
+    InsufficientBalance {
+        hop_index: usize,
+    },
+    /// The HTLC crossed `hop_count` channels and then failed for another reason.
+    Failed {
+        hop_count: usize,
+    },
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Knowledge {
+    pub penalties: Penalties,
+    pub liquidity: LiquidityTable,
+    pub in_flight: InFlightTable,
+}
+
+pub(crate) fn remap_pair((payer, payee): Pair, remap: &impl Fn(u32) -> Option<u32>) -> Option<Pair> {
+    remap(payer).zip(remap(payee))
+}
+
+impl Knowledge {
+    pub fn has_failures(&self) -> bool {
+        !self.penalties.is_empty() || !self.liquidity.is_empty()
+    }
+
+    /// Learns whether the forwarder of `hop` had the balance for `amount`, and whether the HTLC has moved it.
+    pub fn record_hop(&mut self, graph: &GraphOverlay, now: Timestamp, hop: Hop, amount: Msat, result: HopResult) {
+        let (((payer, payee), scid), amount) = (hop, amount.0 as f32);
+        let reverse_hop = ((payee, payer), scid);
+        self.liquidity.record_result(now, hop, amount, result == HopResult::InsufficientBalance);
+        match result {
+            HopResult::InsufficientBalance => {
+                self.penalties.penalize_refusing_node(now, payer);
+                // The rest of the capacity, of which `max_amount` is a lower bound, is the payee's or in flight.
+                let capacity = graph.find_edge(payer, payee, scid).map_or(0, |edge| edge.max_amount().0);
+                self.liquidity.raise_lower_bound(now, reverse_hop, capacity as f32 - amount);
+            }
+            HopResult::Settled => {
+                self.liquidity.shift_bounds(hop, -amount);
+                self.liquidity.shift_bounds(reverse_hop, amount);
+                self.liquidity.raise_lower_bound(now, reverse_hop, amount);
+            }
+            HopResult::Forwarded => {}
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        self.penalties.remove_expired(now);
+        self.liquidity.remove_expired(now);
+        self.in_flight.remove_expired(now);
+    }
+
+    /// Returns the same knowledge for the node indices of `new_graph`.
+    pub fn remap_nodes(self, old_graph: &GraphOverlay, new_graph: &GraphOverlay) -> Self {
+        let remap = |index| new_graph.find_node_index(&old_graph.get_keys(index).0);
+        Self {
+            penalties: self.penalties.remap_nodes(&remap),
+            liquidity: self.liquidity.remap_nodes(&remap),
+            in_flight: self.in_flight.remap_nodes(new_graph, &remap),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum HopResult {
+    InsufficientBalance,
+    /// The HTLC failed at a later hop.
+    Forwarded,
+    Settled,
+}
