@@ -124,6 +124,9 @@ pub struct NodeInfo {
     pub network_id: NodeId,
     pub alias: String,
     pub address: String,
+    /// The release that the process runs. Empty from a release that did not report it.
+    #[serde(default)]
+    pub version: String,
     /// An estimate from the last heartbeat.
     pub tick: Tick,
     /// The node has a ledger connection, and a recent heartbeat on it. Otherwise channels may be missing, and `tick` and

@@ -1,5 +1,6 @@
 //! What an operator monitors and controls.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{BucketUsage, PeerReputation, PolicyKind};
 use sablewire_proto::{Msat, NodeId, Scid, Timestamp, graph::ChannelPolicy};
 use schemars::JsonSchema;
@@ -106,16 +107,46 @@ pub struct ForwardView {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
     /// Many HTLCs were refused for congestion, or failed downstream while the general bucket was full.
-    Congestion,
+    Congestion = 0,
     /// Many HTLCs, and at least half of those forwarded, failed downstream.
-    FailureFlood,
+    FailureFlood = 1,
     /// Slow HTLCs hold most of the slots that the channel offers without a price.
-    SlotsHeld,
+    SlotsHeld = 2,
     /// Slow HTLCs hold most of the liquidity that the channel offers without a price.
-    LiquidityHeld,
+    LiquidityHeld = 3,
+}
+
+/// The forwards to an alert's channel, from the start of the alert to its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(BorshSerialize, BorshDeserialize)]
+#[serde(default)]
+pub struct AlertCounts {
+    /// All that have ended, refusals included.
+    pub forward_count: u64,
+    pub settled_count: u64,
+    /// Refusals for congestion or held balance, including those that observe-only mode did not enforce.
+    pub refused_count: u64,
+    /// Downstream failures.
+    pub failed_count: u64,
+    /// What this node has earned. While the alert is active, it includes the pending forwards.
+    pub upfront_fee_msat: Msat,
+    pub success_fee_msat: Msat,
+}
+
+impl AlertCounts {
+    pub fn add_counts(&mut self, other: Self) {
+        self.forward_count += other.forward_count;
+        self.settled_count += other.settled_count;
+        self.refused_count += other.refused_count;
+        self.failed_count += other.failed_count;
+        self.upfront_fee_msat = self.upfront_fee_msat.saturating_add(other.upfront_fee_msat);
+        self.success_fee_msat = self.success_fee_msat.saturating_add(other.success_fee_msat);
+    }
 }
 
 /// A possible jam of the outgoing channel `scid`.
@@ -128,8 +159,8 @@ pub struct AttackAlert {
     pub is_active: bool,
     pub started_at_ms: Timestamp,
     pub updated_at_ms: Timestamp,
-    pub refused_count: u64,
-    pub failed_count: u64,
+    #[serde(flatten)]
+    pub counts: AlertCounts,
     /// The incoming channels, in descending order of what their peer has held, or in a flood of their failures.
     pub sources: Vec<AlertSource>,
 }
@@ -139,8 +170,8 @@ pub struct AlertSource {
     pub scid: Scid,
     pub peer: NodeId,
     pub peer_alias: String,
-    pub refused_count: u64,
-    pub failed_count: u64,
+    #[serde(flatten)]
+    pub counts: AlertCounts,
     /// The slots of the alert's channel that this source holds now. 0 once the alert has ended.
     pub pending_htlc_count: u64,
     pub pending_msat: Msat,

@@ -164,7 +164,8 @@ impl Daemon {
         workers.spawn(terminations.stop_on_signal(handle.clone(), Arc::clone(&pair)));
         workers.spawn(reloader.handle_signals(Arc::clone(&api), handle));
         let network = Arc::new(Network {
-            transport: Transport::new(keyring, config.ledger.network_id, MAX_MESSAGE_BYTES),
+            transport: Transport::new(keyring, config.ledger.network_id, MAX_MESSAGE_BYTES)
+                .set_budget(create_peer_budget(descriptor_limit)),
             codec: switch.codec(),
             access: Default::default(),
             inputs: input_sender,
@@ -180,7 +181,7 @@ impl Daemon {
         let ledger = pair.create_ledger_client();
         let open_host_log = |directory| driver_runtime.block_on(async { HostLog::open(directory, &mut files.wal) });
         let host_log = config.host_directory.clone().map(open_host_log).transpose()?;
-        let driver = Box::new(Driver::new(
+        let mut driver = Box::new(Driver::new(
             switch,
             Storage::new(files, host_log, worker_count > 0, replication)?,
             results,
@@ -189,6 +190,7 @@ impl Daemon {
             (ledger, tokens),
             pacer,
         ));
+        driver.load_alerts(&config.data_directory);
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
         workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 pub use sablewire_http::ndjson::MAX_BODY_BYTES;
-use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
+use sablewire_transport::{RESERVED_DESCRIPTOR_COUNT, SocketBudget};
 
 pub const MIN_DESCRIPTOR_COUNT: u64 = 2 * RESERVED_DESCRIPTOR_COUNT as u64;
 
@@ -21,9 +21,12 @@ pub const MAX_INPUT_COUNT: usize = 1024;
 /// The capacity of the driver's queue of API calls, and the most that share one commit.
 pub const MAX_CALL_COUNT: usize = 128;
 
-pub const MAX_API_CONNECTION_COUNT: usize = 512;
-/// One in this many API connections is reserved for the admin token, and another one for it and the invoice token.
-pub const RESERVED_API_CONNECTION_DIVISOR: usize = 16;
+pub const MAX_API_CONNECTION_COUNT: usize = 544;
+/// One in this many API connections is reserved for requests that do not wait, another one for the admin token, and a third for
+/// it and the invoice token.
+pub const RESERVED_API_CONNECTION_DIVISOR: usize = 17;
+/// The API calls whose work on the driver grows with the node's channels or with a page, and that may be outstanding.
+pub const MAX_SCAN_COUNT: usize = 2;
 pub const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Applies separately to the TLS handshake, to idleness plus a request's headers, and to its body.
 pub const API_READ_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,8 +46,28 @@ pub const MAX_UNSENT_EVENT_COUNT: usize = 32;
 pub const MAX_EVENT_COUNT: usize = 4096;
 /// The attack alerts that are retained.
 pub const MAX_INCIDENT_COUNT: usize = 64;
+/// The log lines that may await stderr.
+pub const MAX_QUEUED_LOG_BYTES: usize = 1 << 20;
+/// How long the end of the process waits for them.
+pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Result files keep at most one in this many of the descriptors that connections can use.
+pub const RESULT_DESCRIPTOR_DIVISOR: u64 = 8;
+/// For the connections to the ledger's replicas and to a standby, and the one that the API's listener holds while it is full.
+const SERVICE_DESCRIPTOR_COUNT: u64 = 12;
+/// A dial has up to two sockets, so all dials take at most a quarter of the descriptors for peers.
+const DIAL_DESCRIPTOR_DIVISOR: u64 = 8;
 
-/// Each of the two listeners may fill a quarter of the descriptors for sockets, which leaves half for channel peers.
+/// Each of the two listeners may fill a quarter of the descriptors for sockets.
 pub fn limit_listener_connections(max_count: usize, descriptor_limit: u64) -> usize {
     (descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT.into()) / 4).min(max_count as u64) as usize
+}
+
+/// Leaves the API, the result files and the ledger their descriptors, however many peers are connected or dialled.
+pub fn create_peer_budget(descriptor_limit: u64) -> SocketBudget {
+    let reserved_count = u64::from(RESERVED_DESCRIPTOR_COUNT);
+    let other_count = limit_listener_connections(MAX_API_CONNECTION_COUNT, descriptor_limit) as u64
+        + (descriptor_limit - reserved_count) / RESULT_DESCRIPTOR_DIVISOR
+        + SERVICE_DESCRIPTOR_COUNT;
+    let ceiling = descriptor_limit - other_count;
+    SocketBudget::new(ceiling, ((ceiling - reserved_count) / DIAL_DESCRIPTOR_DIVISOR).min(u32::MAX.into()) as usize)
 }

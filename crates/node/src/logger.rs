@@ -4,7 +4,10 @@ use tracing_subscriber::{
     Layer, Registry, filter::LevelFilter, fmt, layer::SubscriberExt, reload, util::SubscriberInitExt,
 };
 
-use crate::config::{LogConfig, LogFormat, LogLevel};
+use crate::{
+    config::{LogConfig, LogFormat, LogLevel},
+    log_queue::LogWriter,
+};
 
 pub struct Logger(reload::Handle<LevelFilter, Registry>);
 
@@ -20,8 +23,8 @@ fn convert_level(level: LogLevel) -> LevelFilter {
 impl Logger {
     pub fn install(config: LogConfig) -> Self {
         let (filter, handle) = reload::Layer::new(convert_level(config.level));
-        // The layer would report a failed write with `eprintln!`, which then panics.
-        let layer = fmt::layer().with_writer(std::io::stderr).log_internal_errors(false).with_target(false);
+        // The layer would report its own errors with `eprintln!`, which can block or panic.
+        let layer = fmt::layer().with_writer(|| LogWriter).log_internal_errors(false).with_target(false);
         let layer = match config.format {
             LogFormat::Text => layer.boxed(),
             LogFormat::Json => layer.json().flatten_event(true).boxed(),

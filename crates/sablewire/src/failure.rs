@@ -1,13 +1,15 @@
 //! The ways in which a command fails, and their exit statuses.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     panic,
     process::{self, ExitCode},
+    thread,
 };
 
 use sablewire_audit::Audit;
 
-use crate::stderr::print_diagnostic;
+use crate::stderr::{has_log, print_last_diagnostic};
 
 const INVALID_INPUT_STATUS: u8 = 2;
 
@@ -37,22 +39,33 @@ impl Failure {
             Self::InvalidInput(error) => (INVALID_INPUT_STATUS, format!("{error:#}")),
             Self::Incomplete(error) => (3, format!("{error:#}")),
         };
-        print_diagnostic(format_args!("error: {message}"));
+        print_last_diagnostic(format_args!("error: {message}"));
         ExitCode::from(exit_status)
     }
+}
+
+fn log_panic(panic: &panic::PanicHookInfo) {
+    let (thread, backtrace) = (thread::current(), Backtrace::capture());
+    let frames = if backtrace.status() == BacktraceStatus::Captured { format!("\n{backtrace}") } else { String::new() };
+    print_last_diagnostic(format_args!("thread '{}' {panic}{frames}", thread.name().unwrap_or("<unnamed>")));
 }
 
 /// Makes an assertion that fails while stored data is loaded an error that names its path.
 pub fn install_panic_hook() {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        let Some(path) = sablewire_node::get_loaded_path() else { return default_hook(panic) };
+        let Some(path) = sablewire_node::get_loaded_path() else {
+            return if has_log() { log_panic(panic) } else { default_hook(panic) };
+        };
         let payload = panic.payload();
         let cause = (payload.downcast_ref::<&str>().copied())
             .or_else(|| payload.downcast_ref::<String>().map(String::as_str))
             .unwrap_or("an assertion has failed");
         let location = panic.location().map(ToString::to_string).unwrap_or_default();
-        print_diagnostic(format_args!("error: the data in {} is inconsistent: {cause} ({location})", path.display()));
+        print_last_diagnostic(format_args!(
+            "error: the data in {} is inconsistent: {cause} ({location})",
+            path.display()
+        ));
         process::exit(INVALID_INPUT_STATUS.into())
     }));
 }

@@ -40,7 +40,10 @@ fn main() -> ExitCode {
     init_process::emulate_default_signal_actions();
     let binding = sablewire_testnet::bind_to_supervisor().map_err(Into::into);
     match binding.and_then(|()| CommandLine::parse().command.run()) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            sablewire_node::flush_log();
+            ExitCode::SUCCESS
+        }
         Err(failure) => failure.report(),
     }
 }

@@ -27,6 +27,7 @@ impl Switch {
             network_id: context.identity.network_id,
             alias: context.identity.alias.clone(),
             address: context.identity.address.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
             tick: context.tick(),
             is_synced: self.ledger.is_ready() && self.ledger.has_recent_heartbeat(context.now()),
             is_draining: state.admission_control.is_draining(),

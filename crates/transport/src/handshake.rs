@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    Connection, MessageReader, MessageWriter, TAG_BYTES, TransportError,
+    Connection, MessageReader, MessageWriter, SocketBudget, TAG_BYTES, TransportError,
     primitives::AwsLcResolver,
     socket::{HostResolver, connect_stream},
 };
@@ -75,6 +75,7 @@ pub struct Transport {
     /// How often a TCP connection that gets no answer is attempted again.
     pub connect_retry_interval: Duration,
     host_resolver: HostResolver,
+    budget: SocketBudget,
 }
 
 impl Transport {
@@ -87,14 +88,21 @@ impl Transport {
             handshake_timeout: DEFAULT_HANDSHAKE_TIMEOUT,
             connect_retry_interval: DEFAULT_CONNECT_RETRY_INTERVAL,
             host_resolver: HostResolver::new(),
+            budget: SocketBudget::default(),
         }
+    }
+
+    pub fn set_budget(self, budget: SocketBudget) -> Self {
+        Self { budget, ..self }
     }
 
     /// Connects to a `host:port`. The local identity is revealed only after the remote end has proved `expected_id`.
     pub async fn connect(&self, address: impl ToString, expected_id: NodeId) -> Result<Connection, TransportError> {
+        let _permit = self.budget.acquire_dial_permit().await;
         self.run_with_timeout(Box::pin(async {
             let addresses = self.host_resolver.resolve_address(address.to_string()).await?;
-            let mut stream = connect_stream(&addresses, self.handshake_timeout, self.connect_retry_interval).await?;
+            let mut stream =
+                connect_stream(&addresses, self.handshake_timeout, self.connect_retry_interval, &self.budget).await?;
             stream.set_nodelay(true)?;
             let mut noise = create_builder()?.build_initiator()?;
             stream.write_all(&self.write_hello(&mut noise)?).await?;
@@ -114,7 +122,8 @@ impl Transport {
     }
 
     /// Runs the responder's handshake on an accepted `stream`. The caller bounds the number of concurrent calls.
-    pub async fn accept(&self, mut stream: TcpStream) -> Result<Connection, TransportError> {
+    pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
+        let mut stream = self.budget.admit_socket(stream)?;
         self.run_with_timeout(Box::pin(async {
             stream.set_nodelay(true)?;
             let mut noise = create_builder()?.build_responder()?;

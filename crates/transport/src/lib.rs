@@ -4,6 +4,7 @@
 //! key. Messages are length-prefixed in a byte stream that is cut into Noise frames, so one frame can carry many
 //! messages and one message can span many frames.
 
+mod budget;
 mod decoder;
 mod encoder;
 #[doc(hidden)]
@@ -17,6 +18,7 @@ mod writer;
 
 use std::time::Duration;
 
+pub use budget::SocketBudget;
 pub use decoder::MessageDecoder;
 pub use encoder::MessageEncoder;
 pub use handshake::Transport;

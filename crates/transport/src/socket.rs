@@ -19,6 +19,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::SocketBudget;
+
 const LISTEN_BACKLOG: u32 = 4096;
 /// The blocking threads that the host name lookups of one [`crate::Transport`] and its clones can occupy.
 pub const MAX_LOOKUP_COUNT: usize = 8;
@@ -63,11 +65,12 @@ pub(crate) async fn connect_stream(
     addresses: &[SocketAddr],
     total_timeout: Duration,
     retry_interval: Duration,
+    budget: &SocketBudget,
 ) -> io::Result<TcpStream> {
     let Some((&last_address, earlier_addresses)) = addresses.split_last() else {
         return Err(io::Error::new(io::ErrorKind::NotFound, "the host name resolves to no address"));
     };
-    let connect = |address| connect_with_retries(address, retry_interval);
+    let connect = |address| connect_with_retries(address, retry_interval, budget);
     for &address in earlier_addresses {
         if let Ok(Ok(stream)) = timeout(total_timeout / addresses.len() as u32, connect(address)).await {
             return Ok(stream);
@@ -78,8 +81,12 @@ pub(crate) async fn connect_stream(
 
 /// The kernel waits 1 s and more before it repeats a SYN, so a second socket sends a new one every `retry_interval`.
 /// The first stays open for a round trip that is longer than that.
-async fn connect_with_retries(address: SocketAddr, retry_interval: Duration) -> io::Result<TcpStream> {
-    let connect = || async move { connect_socket(create_socket(address)?, address).await };
+async fn connect_with_retries(
+    address: SocketAddr,
+    retry_interval: Duration,
+    budget: &SocketBudget,
+) -> io::Result<TcpStream> {
+    let connect = || async move { connect_socket(budget.admit_socket(create_socket(address)?)?, address).await };
     let retries = async {
         sleep(retry_interval).await;
         loop {
@@ -153,8 +160,12 @@ mod tests {
         let _listeners = [full_socket, socket].map(|socket| socket.listen(0).unwrap());
         let _backlog_entry = TcpStream::connect(full_address).await.unwrap();
         let addresses = [full_address, address];
-        let stream =
-            timeout(Duration::from_secs(30), connect_stream(&addresses, SHORT_TIMEOUT, SHORT_TIMEOUT)).await.unwrap();
+        let stream = timeout(
+            Duration::from_secs(30),
+            connect_stream(&addresses, SHORT_TIMEOUT, SHORT_TIMEOUT, &SocketBudget::default()),
+        )
+        .await
+        .unwrap();
         assert_eq!(stream.unwrap().peer_addr().unwrap(), address);
     }
 
@@ -164,7 +175,8 @@ mod tests {
         let listener = socket.listen(0).unwrap();
         let _backlog_entry = TcpStream::connect(address).await.unwrap();
         let mut plain_attempt = std::pin::pin!(TcpStream::connect(address));
-        let mut retried_attempt = std::pin::pin!(connect_with_retries(address, SHORT_TIMEOUT));
+        let budget = SocketBudget::default();
+        let mut retried_attempt = std::pin::pin!(connect_with_retries(address, SHORT_TIMEOUT, &budget));
         assert!(timeout(SHORT_TIMEOUT, &mut plain_attempt).await.is_err());
         assert!(timeout(SHORT_TIMEOUT, &mut retried_attempt).await.is_err());
         listener.accept().await.unwrap();

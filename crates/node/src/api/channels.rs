@@ -27,7 +27,7 @@ fn get_opened_channel(switch: &Switch, scid: Scid, request: &OpenChannelRequest)
 
 impl Api {
     pub(super) async fn list_peers(&self) -> ApiResult<Vec<PeerView>> {
-        self.driver.call(|driver| Ok(driver.list_peers())).await
+        self.scan_driver(|driver| Ok(driver.list_peers())).await
     }
 
     pub(super) async fn set_peer_limits(&self, node_id: NodeId, limits: PeerLimits) -> ApiResult<PeerLimits> {
@@ -46,19 +46,19 @@ impl Api {
     }
 
     pub(super) async fn list_channels(&self) -> ApiResult<Vec<ChannelView>> {
-        self.driver.call(|driver| Ok(driver.switch.list_channels().collect())).await
+        self.scan_driver(|driver| Ok(driver.switch.list_channels().collect())).await
     }
 
     pub(super) async fn list_htlcs(&self) -> ApiResult<Vec<HtlcView>> {
-        self.driver.call(|driver| Ok(driver.switch.list_htlcs().collect())).await
+        self.scan_driver(|driver| Ok(driver.switch.list_htlcs().collect())).await
     }
 
     pub(super) async fn get_admission(&self) -> ApiResult<AdmissionView> {
-        self.driver.call(|driver| Ok(driver.describe_admission())).await
+        self.scan_driver(|driver| Ok(driver.describe_admission())).await
     }
 
     pub(super) async fn list_alerts(&self) -> ApiResult<Vec<AttackAlert>> {
-        self.driver.call(|driver| Ok(driver.list_alerts())).await
+        self.scan_driver(|driver| Ok(driver.list_alerts())).await
     }
 
     pub(super) async fn open_channel(&self, request: OpenChannelRequest) -> ApiResult<ChannelView> {

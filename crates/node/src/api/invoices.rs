@@ -74,7 +74,7 @@ impl Api {
 
     pub(super) async fn list_invoices(&self, query: PageQuery) -> ApiResult<Page<InvoiceView>> {
         validate_page_limit(query.limit)?;
-        let call = self.driver.call(move |driver| {
+        let call = self.scan_driver(move |driver| {
             let page = collect_page(driver.switch.list_invoices(query.start_index), query.limit, |view| view.index);
             Ok(Page { warnings: driver.switch.list_invoice_damage(), ..page })
         });

@@ -47,7 +47,13 @@ use self::{
     quota::{ClientConnection, ConnectionQuotas},
     socket::{BodyReaders, SharedStream, wait_for_failure},
 };
-use crate::{config::NodeConfig, driver::DriverHandle, limits::*, standby::Pair, token_store::TokenStore};
+use crate::{
+    config::NodeConfig,
+    driver::{Driver, DriverHandle},
+    limits::*,
+    standby::Pair,
+    token_store::TokenStore,
+};
 
 pub type ApiResult<T> = Result<T, ApiError>;
 
@@ -67,6 +73,7 @@ pub struct Api {
     export_permits: Arc<Semaphore>,
     backup_permits: Arc<Semaphore>,
     history_permits: Arc<Semaphore>,
+    scan_permits: Arc<Semaphore>,
     transaction_permits: Arc<Semaphore>,
     /// One entry for each held permit of `transaction_permits`.
     pending_nonces: Arc<std::sync::Mutex<Vec<u64>>>,
@@ -97,10 +104,23 @@ impl Api {
             export_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             backup_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
+            scan_permits: Arc::new(Semaphore::new(MAX_SCAN_COUNT)),
             transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
             pending_nonces: Arc::default(),
             read_timeout: API_READ_TIMEOUT,
         }
+    }
+
+    /// Like [`DriverHandle::call`], for a function whose work grows with the channels or with a page. Few of them share a
+    /// cycle, however many clients ask.
+    async fn scan_driver<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Driver) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = Arc::clone(&self.scan_permits).acquire_owned().await.expect("the semaphore is never closed");
+        // The reply holds the permit, because the call runs even if the client disconnects.
+        let reply = self.driver.enqueue_call(move |driver| (function(driver), permit)).await;
+        DriverHandle::receive_reply(reply).await?.0
     }
 
     /// New connections get the new certificate.
@@ -112,37 +132,41 @@ impl Api {
         stream.set_nodelay(true)?;
         // Ends an event stream whose client has vanished.
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-        let readers = BodyReaders::default();
+        let quotas = self.quotas.get_or_init(|| ConnectionQuotas::new(slot.get_table_capacity()));
+        let (client, readers) = (ClientConnection::new(&slot, quotas), BodyReaders::default());
         tokio::select! {
             biased;
             () = clock_guard::detect_invalid_clock() => anyhow::bail!("the system clock is before 1970"),
             // A pipeline or an event stream presents its token only once.
             () = self.tokens.wait_for_revocation(self.tokens.get_generation()) => anyhow::bail!("the tokens were revoked"),
-            result = Arc::clone(&self).serve_stream(SharedStream(&stream, &readers), &slot) => result,
-            result = wait_for_failure(&stream, &slot, &readers) => Ok(result?),
+            result = Arc::clone(&self).serve_stream(SharedStream(&stream, &readers), &client) => result,
+            result = wait_for_failure(&stream, &client, &readers) => Ok(result?),
         }
     }
 
-    async fn serve_stream(self: Arc<Self>, stream: SharedStream<'_>, slot: &ConnectionSlot) -> anyhow::Result<()> {
+    async fn serve_stream(
+        self: Arc<Self>,
+        stream: SharedStream<'_>,
+        client: &ClientConnection<'_>,
+    ) -> anyhow::Result<()> {
         let (tls, readers) = (self.tls.read().unwrap().clone(), stream.1);
         match tls {
             Some(tls) => {
                 let handshake = timeout(self.read_timeout, tls.accept(stream));
-                let handshake = slot.run_until_evicted(async { handshake.await? });
-                Box::pin(self.serve_http(handshake.await?, slot, readers)).await
+                let handshake = client.slot.run_until_evicted(async { handshake.await? });
+                Box::pin(self.serve_http(handshake.await?, client, readers)).await
             }
-            None => self.serve_http(stream, slot, readers).await,
+            None => self.serve_http(stream, client, readers).await,
         }
     }
 
     async fn serve_http(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        slot: &ConnectionSlot,
+        client: &ClientConnection<'_>,
         readers: &BodyReaders,
     ) -> anyhow::Result<()> {
-        let quotas = self.quotas.get_or_init(|| ConnectionQuotas::new(slot.get_table_capacity()));
-        let (api, client) = (&self, &ClientConnection::new(slot, quotas));
+        let api = &self;
         let service = service_fn(move |mut request: request::Request| {
             request.extensions_mut().insert(readers.clone());
             let api = Arc::clone(api);
@@ -155,6 +179,6 @@ impl Api {
             .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(2 * MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        slot.run_until_evicted(async { Ok(connection.await?) }).await
+        client.slot.run_until_evicted(async { Ok(connection.await?) }).await
     }
 }

@@ -9,16 +9,34 @@ use tokio::sync::oneshot;
 use super::{
     Api, ApiResult,
     openapi::Operation,
-    request::{Body, Call, Input, parse_json, reject_argument, validate_page_limit},
+    request::{Body, Call, Input, Query, parse_json, reject_argument, validate_page_limit},
     response::collect_page,
 };
 use crate::driver::{Driver, DriverHandle};
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct WaitQuery {
+struct WaitQuery {
     /// Waits for the result. The default is true for a `POST`, and false for a `GET`.
     wait: Option<bool>,
+}
+
+/// Whether a request waits for its payment's result. A refusal is left to the handler, so that it follows the body:
+/// closing a connection with unread input would reset it.
+pub struct Wait(pub ApiResult<bool>);
+
+impl Input for Wait {
+    const HAS_QUERY: bool = true;
+
+    async fn extract(call: &mut Call) -> ApiResult<Self> {
+        let Query(WaitQuery { wait }) = Query::extract(call).await?;
+        let wait = wait.unwrap_or(call.request.method() == hyper::Method::POST);
+        Ok(Self(if wait { call.require_wait_permit().map(|()| true) } else { Ok(false) }))
+    }
+
+    fn describe(operation: &mut Operation) {
+        Query::<WaitQuery>::describe(operation);
+    }
 }
 
 /// serde loses the names of flattened and untagged fields, so an error is looked for among those first.
@@ -44,8 +62,8 @@ impl Input for PaymentRequest {
 }
 
 impl Api {
-    pub(super) async fn send_payment(&self, request: PaymentRequest, query: WaitQuery) -> ApiResult<PaymentView> {
-        self.enqueue_payment(request, query.wait.unwrap_or(true)).await?.await
+    pub(super) async fn send_payment(&self, request: PaymentRequest, wait: bool) -> ApiResult<PaymentView> {
+        self.enqueue_payment(request, wait).await?.await
     }
 
     /// Queues the payment for the driver, and returns the future of its result.
@@ -63,8 +81,8 @@ impl Api {
         Ok(async move { DriverHandle::receive_reply(reply).await? })
     }
 
-    pub(super) async fn get_payment(&self, idempotency_key: String, query: WaitQuery) -> ApiResult<PaymentView> {
-        let reply = self.watch_payment(query.wait.unwrap_or(false), move |driver| {
+    pub(super) async fn get_payment(&self, idempotency_key: String, wait: bool) -> ApiResult<PaymentView> {
+        let reply = self.watch_payment(wait, move |driver| {
             driver.switch.find_payment(&idempotency_key).ok_or_else(|| {
                 let message = format!("no payment has idempotency_key {idempotency_key:?}");
                 ApiError::new(ErrorCode::NotFound, message).add_damage(&driver.switch.list_payment_damage())
@@ -89,7 +107,7 @@ impl Api {
 
     pub(super) async fn list_payments(&self, query: PageQuery) -> ApiResult<Page<PaymentView>> {
         validate_page_limit(query.limit)?;
-        let call = self.driver.call(move |driver| {
+        let call = self.scan_driver(move |driver| {
             let page = collect_page(driver.switch.list_payments(query.start_index), query.limit, |view| view.index);
             Ok(Page { warnings: driver.switch.list_payment_damage(), ..page })
         });

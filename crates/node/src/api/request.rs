@@ -8,7 +8,7 @@ use sablewire_api::{ApiError, ErrorCode, MAX_PAGE_LIMIT};
 use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 
-use super::{Api, ApiResult, openapi::Operation, response::JSON_CONTENT_TYPE};
+use super::{Api, ApiResult, openapi::Operation, quota::WaitRefusal, response::JSON_CONTENT_TYPE};
 use crate::{limits::MAX_BODY_BYTES, token::Scope};
 
 pub type Request = hyper::Request<hyper::body::Incoming>;
@@ -35,6 +35,8 @@ pub trait Input: Sized + Send + 'static {
 pub struct Path<T>(pub T);
 pub struct Query<T>(pub T);
 pub struct Body<T>(pub T);
+/// The input of a handler whose response can take arbitrarily long.
+pub struct WaitPermit;
 
 /// The body of a request that has no fields.
 #[derive(serde::Deserialize)]
@@ -95,6 +97,12 @@ impl<T: DeserializeOwned + JsonSchema + Send + 'static> Input for Body<T> {
     }
 }
 
+impl Input for WaitPermit {
+    async fn extract(call: &mut Call) -> ApiResult<Self> {
+        call.require_wait_permit().map(|()| Self)
+    }
+}
+
 impl Input for EmptyBody {
     async fn extract(call: &mut Call) -> ApiResult<Self> {
         parse_json(&call.read_body().await?)
@@ -121,6 +129,11 @@ pub fn validate_page_limit(limit: usize) -> ApiResult<()> {
 }
 
 impl Call {
+    /// Call it before a response that can take arbitrarily long.
+    pub fn require_wait_permit(&self) -> ApiResult<()> {
+        self.request.extensions().get::<WaitRefusal>().map_or(Ok(()), |refusal| Err(refusal.0.clone()))
+    }
+
     pub async fn read_body(&mut self) -> ApiResult<Bytes> {
         let read_timeout = self.api.read_timeout;
         match tokio::time::timeout(read_timeout, Limited::new(self.request.body_mut(), MAX_BODY_BYTES).collect()).await

@@ -53,7 +53,11 @@ fn find_endpoint(request: &Request) -> ApiResult<(&'static Endpoint, Option<(Str
 }
 
 impl Api {
-    pub(super) async fn handle_request(self: Arc<Self>, request: Request, client: &ClientConnection<'_>) -> Response {
+    pub(super) async fn handle_request(
+        self: Arc<Self>,
+        mut request: Request,
+        client: &ClientConnection<'_>,
+    ) -> Response {
         if !self.tokens.is_confirmed() {
             Box::pin(self.tokens.wait_for_confirmation()).await;
         }
@@ -61,15 +65,16 @@ impl Api {
             let message = "the header `Authorization: Bearer <token>` is missing, or the token is invalid";
             ApiError::new(ErrorCode::Unauthenticated, message)
         });
-        let scope = scope.and_then(|scope| client.admit_scope(scope).map(|()| scope));
-        let is_refused = scope.is_err();
+        let wait_refusal = scope.as_ref().ok().and_then(|scope| client.admit_scope(*scope).err());
+        let is_last_request = scope.is_err() || wait_refusal.is_some();
+        wait_refusal.into_iter().for_each(|refusal| _ = request.extensions_mut().insert(refusal));
         let mut response = match (find_asset(request.uri().path()), scope) {
             (Some((content_type, content)), _) => build_text_response(content_type, content),
             (None, Ok(scope)) if self.pair.is_member() => Box::pin(self.route_member_request(request, scope)).await,
             (None, Ok(scope)) => self.route_request(request, scope).await.unwrap_or_else(build_error_response),
             (None, Err(error)) => build_error_response(error),
         };
-        if is_refused {
+        if is_last_request {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         response

@@ -4,7 +4,8 @@ use sablewire_api::{Event, PipelineRequest, PipelineResponse};
 
 use super::{
     endpoint::{Endpoint, Route},
-    request::{Body, EmptyBody, Path, Query},
+    payments::Wait,
+    request::{Body, EmptyBody, Path, Query, WaitPermit},
     response::NDJSON_CONTENT_TYPE,
 };
 use crate::token::Scope;
@@ -27,7 +28,7 @@ fn list_node_endpoints() -> Vec<Endpoint> {
             .serve_json(|api, ()| async move { api.get_info().await }),
         Route::get("/v1/events", "streamEvents", "Streams events after the cursor, or from now.").serve_response(
             |operation| operation.set_response_body::<Event>(NDJSON_CONTENT_TYPE),
-            |api, Query(query)| async move { api.stream_events(query).await },
+            |api, (Query(query), WaitPermit)| async move { api.stream_events(query).await },
         ),
         Route::get("/metrics", "getMetrics", "Prometheus metrics.").serve_response(
             |operation| operation.set_response_type("text/plain"),
@@ -157,10 +158,10 @@ fn list_payment_endpoints() -> Vec<Endpoint> {
         Route::post("/v1/payments", "sendPayment", "Pays an invoice. Idempotent.")
             .allow_unconfirmed_tokens()
             .require_node_records()
-            .serve_json(|api, (Query(query), request)| async move { api.send_payment(request, query).await }),
+            .serve_json(|api, (Wait(wait), request)| async move { api.send_payment(request, wait?).await }),
         Route::get("/v1/payments/{idempotency_key}", "getPayment", "One payment.")
             .require_node_records()
-            .serve_json(|api, (Path(key), Query(query))| async move { api.get_payment(key, query).await }),
+            .serve_json(|api, (Path(key), Wait(wait))| async move { api.get_payment(key, wait?).await }),
         Route::post(
             "/v1/pipeline",
             "openPipeline",
@@ -172,7 +173,12 @@ fn list_payment_endpoints() -> Vec<Endpoint> {
         .serve_duplex(
             |operation| operation.set_request_body::<PipelineRequest>(NDJSON_CONTENT_TYPE),
             |operation| operation.set_response_body::<PipelineResponse>(NDJSON_CONTENT_TYPE),
-            |call| Box::pin(async move { Ok(call.api.open_pipeline(call.request, call.scope).await) }),
+            |call| {
+                Box::pin(async move {
+                    call.require_wait_permit()?;
+                    Ok(call.api.open_pipeline(call.request, call.scope).await)
+                })
+            },
         ),
     ]
 }

@@ -8,12 +8,13 @@ use std::{
 };
 
 use rustix::net::sockopt;
-use sablewire_transport::ConnectionSlot;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
     sync::watch,
 };
+
+use super::quota::ClientConnection;
 
 const HALF_CLOSED_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -26,10 +27,14 @@ pub struct BodyReaders(pub watch::Sender<()>);
 ///
 /// A client that has only stopped sending still expects its response, and looks like one that has closed its socket
 /// until a write or a probe is reset. Either may be evicted meanwhile.
-pub async fn wait_for_failure(stream: &TcpStream, slot: &ConnectionSlot, readers: &BodyReaders) -> io::Result<()> {
+pub async fn wait_for_failure(
+    stream: &TcpStream,
+    client: &ClientConnection<'_>,
+    readers: &BodyReaders,
+) -> io::Result<()> {
     // The socket is not registered for urgent data, so only the end of its input satisfies this interest.
     stream.ready(Interest::PRIORITY).await?;
-    slot.allow_eviction();
+    client.record_half_close();
     sockopt::set_tcp_keepidle(stream, HALF_CLOSED_PROBE_INTERVAL)?;
     sockopt::set_tcp_keepintvl(stream, HALF_CLOSED_PROBE_INTERVAL)?;
     stream.ready(Interest::ERROR).await?;

@@ -33,9 +33,7 @@ impl Driver {
             self.results.start_jobs(&mut self.switch);
             self.dispatch_durable_outputs()?;
         }
-        for incident in self.detector.check_slots(&self.switch, self.wall_time) {
-            self.publish_incident(&incident);
-        }
+        self.update_alerts()?;
         self.storage.submit_events_if_full()?;
         if self.storage.has_snapshot() {
             if self.storage.is_blocking() {

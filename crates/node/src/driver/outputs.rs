@@ -41,7 +41,7 @@ impl Driver {
                 }
                 Output::InvoiceUpdated(invoice) => self.events.publish(|| EventKind::Invoice(invoice)),
                 Output::Forward(event) => {
-                    if let Some(incident) = self.detector.record_event(&event) {
+                    if let Some(incident) = self.detector.record_event(&event, &self.switch) {
                         self.publish_incident(&incident);
                     }
                     self.storage.append_event(*event);

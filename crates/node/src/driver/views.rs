@@ -1,13 +1,15 @@
 //! Views that combine the switch's state with the driver's.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use foldhash::HashMap;
-use sablewire_api::{AdmissionView, AlertSource, AttackAlert, ChannelBuckets, ChannelState, HtlcState, PeerView};
+use sablewire_api::{
+    AdmissionView, AlertCounts, AlertSource, AttackAlert, ChannelBuckets, ChannelState, HtlcState, PeerView,
+};
 use sablewire_proto::Msat;
 
 use super::Driver;
-use crate::alerts::{FailureCounts, Incident, measure_holdings, remove_idle_sources};
+use crate::alerts::{AttackDetector, Incident, measure_holdings, remove_idle_sources};
 
 const MAX_ALERT_SOURCE_COUNT: usize = 10;
 
@@ -67,6 +69,21 @@ impl Driver {
         }
     }
 
+    pub fn load_alerts(&mut self, data_directory: &Path) {
+        self.detector = AttackDetector::load(data_directory);
+    }
+
+    pub(super) fn update_alerts(&mut self) -> anyhow::Result<()> {
+        for incident in self.detector.check_channels(&self.switch, self.wall_time) {
+            self.publish_incident(&incident);
+        }
+        let Some(write_file) = self.detector.take_due_write(self.wall_time, self.is_stopping) else { return Ok(()) };
+        self.storage.submit_history_job(|_| {
+            write_file();
+            Ok(())
+        })
+    }
+
     /// Newest first.
     pub fn list_alerts(&self) -> Vec<AttackAlert> {
         self.detector.incidents().filter_map(|incident| self.describe_incident(incident)).collect()
@@ -80,7 +97,13 @@ impl Driver {
         for scid in holdings.keys() {
             counts_by_scid.entry(*scid).or_default();
         }
-        let mut total = FailureCounts::default();
+        for (scid, upfront_fee_msat) in self.switch.list_pending_upfront_fees(incident.scid).filter(|_| is_active) {
+            counts_by_scid
+                .entry(scid)
+                .or_default()
+                .add_counts(AlertCounts { upfront_fee_msat, ..AlertCounts::default() });
+        }
+        let mut total = AlertCounts::default();
         let mut sources = Vec::new();
         for (scid, counts) in counts_by_scid {
             total.add_counts(counts);
@@ -90,8 +113,7 @@ impl Driver {
                 scid,
                 peer: incoming_channel.peer,
                 peer_alias: incoming_channel.peer_alias,
-                refused_count: counts.refused_count,
-                failed_count: counts.failed_count,
+                counts,
                 pending_htlc_count: holding.htlc_count,
                 pending_msat: holding.amount,
             });
@@ -107,8 +129,7 @@ impl Driver {
             is_active,
             started_at_ms: incident.started_at,
             updated_at_ms: incident.updated_at,
-            refused_count: total.refused_count,
-            failed_count: total.failed_count,
+            counts: total,
             sources,
         })
     }

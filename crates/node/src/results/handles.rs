@@ -17,9 +17,6 @@ use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
 
 use super::directory::FileSection;
 
-/// Result files keep at most one in this many of the descriptors that connections can use.
-const DESCRIPTOR_SHARE_DIVISOR: u64 = 8;
-
 static OPEN_FILE_COUNT: AtomicU64 = AtomicU64::new(0);
 static PATH_USES: Mutex<BTreeMap<PathBuf, PathUse>> = Mutex::new(BTreeMap::new());
 
@@ -43,7 +40,7 @@ fn lock_path_uses() -> MutexGuard<'static, BTreeMap<PathBuf, PathUse>> {
 /// The result stays readable after [`delete_file`].
 pub fn open_file(path: PathBuf) -> io::Result<Arc<dyn ReadAt>> {
     let (file, limit) = (File::open(&path)?, getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
-    let max_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT.into()) / DESCRIPTOR_SHARE_DIVISOR;
+    let max_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT.into()) / crate::limits::RESULT_DESCRIPTOR_DIVISOR;
     // A file that stays open must leave the reserved descriptors to the WAL and the history.
     if OPEN_FILE_COUNT.fetch_add(1, Relaxed) < max_count
         && let Ok(descriptor) = rustix::io::fcntl_dupfd_cloexec(file, RESERVED_DESCRIPTOR_COUNT.into())

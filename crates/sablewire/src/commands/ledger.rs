@@ -79,14 +79,16 @@ async fn run_daemon(config: LedgerConfig) -> CommandResult {
     // `openraft` logs every retry to an unreachable replica as an error; the ledger logs each outage once.
     let filter = Targets::new().with_default(LevelFilter::INFO).with_target("openraft", LevelFilter::OFF);
     tracing_subscriber::registry()
-        .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false))
+        .with(tracing_subscriber::fmt::layer().with_writer(|| sablewire_node::LogWriter).log_internal_errors(false))
         .with(filter)
         .init();
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut hangup = signal(SignalKind::hangup())?;
     let mut server = LedgerServer::start(config).map_err(convert_error)?;
-    println!("network_id = \"{}\"\nlisten_address = \"{}\"", server.network_id(), server.local_address());
+    let (network_id, address) = (server.network_id(), server.local_address());
+    // stdout can be a full pipe.
+    std::thread::spawn(move || println!("network_id = \"{network_id}\"\nlisten_address = \"{address}\""));
     loop {
         tokio::select! {
             error = server.wait_for_failure() => return Err(convert_error(error)),

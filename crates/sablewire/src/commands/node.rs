@@ -33,6 +33,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         None if !error.is::<Demoted>() => error.into(),
         Some(ExitReason::Rollback(_) | ExitReason::MissingDiskToken) | None => {
             set_hangup_blocked(true);
+            sablewire_node::flush_log();
             let mut arguments = env::args_os();
             // This path is valid even if the file has been replaced since the start.
             let cause =

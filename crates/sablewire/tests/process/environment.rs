@@ -2,8 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io,
-    net::TcpStream,
+    io::{self, Write},
+    net::{TcpListener, TcpStream},
     os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
     path::Path,
     process::{Command, Stdio},
@@ -11,12 +11,15 @@ use std::{
 
 use rustix::{
     fs::OFlags,
-    process::{Pid, Resource, Rlimit, geteuid, prlimit},
+    process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit},
 };
-use sablewire_node::config::SyncMode;
+use sablewire_node::{
+    config::SyncMode,
+    limits::{MAX_QUEUED_LOG_BYTES, MIN_DESCRIPTOR_COUNT},
+};
 use serde_json::json;
 
-use crate::network::*;
+use crate::{network::*, testbed::Testbed};
 
 /// Restarts the node from a shell that first runs `setup`.
 fn restart_in_shell(node: &mut Node, setup: &str, stdin: Stdio) {
@@ -50,6 +53,98 @@ fn node_and_commands_continue_with_an_unwritable_stderr() {
             assert_eq!(output.status.code(), Some(expected_status), "{arguments:?}");
         }
     }
+}
+
+/// Returns a pipe in which every write blocks until its reader reads.
+fn create_full_pipe() -> (io::PipeReader, io::PipeWriter) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer)
+}
+
+fn spawn_with_output(directory: &Path, arguments: &[&str], output: &io::PipeWriter) -> Process {
+    let mut command = Command::new("sh");
+    command.current_dir(directory).stdin(output.try_clone().unwrap()).args(["-c", r#"exec "$0" "$@" >&0 2>&0"#]);
+    command.arg(create_command(directory, &[]).get_program()).args(arguments);
+    Process::spawn(command, directory.join("shell.log"))
+}
+
+#[track_caller]
+fn wait_for_exit(process: &mut Process) -> Option<i32> {
+    wait_until("the process exits", || process.child.try_wait().unwrap().is_some());
+    process.child.wait().unwrap().code()
+}
+
+#[test]
+fn daemons_work_and_stop_while_their_stderr_is_a_full_pipe() {
+    let mut network = Network::start();
+    let (path, (_reader, writer)) = (network.directory.path().to_owned(), create_full_pipe());
+    network.bob.stop_process();
+    network.bob.set_config_value("host_directory", path.join("host").to_str().unwrap());
+    kill_process(Pid::from_child(&network.ledger.child), Signal::TERM).unwrap();
+    wait_for_exit(&mut network.ledger);
+    network.ledger = spawn_with_output(&path, &["ledger"], &writer);
+    let _host = spawn_with_output(&path, &["host", "host", "--threads=1"], &writer);
+    network.bob.process = Some(spawn_with_output(&network.bob.directory, &["node"], &writer));
+    wait_until("bob's API listens", || TcpStream::connect(network.bob.config.api.listen_address).is_ok());
+    network.wait_for_channels();
+    get_payment_cost(&network.pay(1000));
+
+    let mut second_copy = spawn_with_output(&network.bob.directory, &["node"], &writer);
+    assert_eq!(wait_for_exit(&mut second_copy), Some(2));
+    for process in [network.bob.process.as_mut().unwrap(), &mut network.ledger] {
+        kill_process(Pid::from_child(&process.child), Signal::TERM).unwrap();
+        assert_eq!(wait_for_exit(process), Some(0));
+    }
+}
+
+#[test]
+fn log_counts_the_lines_that_it_has_dropped() {
+    let (_testbed, [mut node]) = Testbed::create(["node"]);
+    node.set_config_value("log.level", "debug");
+    let (reader, writer) = create_full_pipe();
+    node.process = Some(spawn_with_output(&node.directory, &["node"], &writer));
+    wait_until("the API listens", || TcpStream::connect(node.config.api.listen_address).is_ok());
+    // Each invalid request is logged with more than 100 bytes.
+    for _ in 0..MAX_QUEUED_LOG_BYTES / 100 {
+        let mut stream = TcpStream::connect(node.config.api.listen_address).unwrap();
+        stream.write_all(b"\0\r\n").unwrap();
+        io::read_to_string(stream).unwrap();
+    }
+    drop(writer);
+    let log = std::thread::spawn(|| io::read_to_string(reader).unwrap());
+    node.stop_process();
+    let log = log.join().unwrap();
+    assert!(log.contains("node started") && log.contains("in time dropped_count="), "{}", &log[log.len() - 1000..]);
+}
+
+#[test]
+fn dials_to_silent_peers_leave_descriptors_for_the_api() {
+    const PEER_COUNT: usize = 70;
+    let aliases: [String; PEER_COUNT + 1] = std::array::from_fn(|index| format!("node{index}"));
+    let (testbed, mut nodes) = Testbed::create(aliases.each_ref().map(String::as_str));
+    // The kernel completes each connection to this address, and nothing answers its handshake.
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    for node in &mut nodes[1..] {
+        node.set_config_value("announced_address", silent_listener.local_addr().unwrap().to_string());
+    }
+    testbed.start_nodes(&mut nodes);
+    let [hub, peers @ ..] = &mut nodes;
+    peers.iter_mut().for_each(Node::kill_process);
+    std::thread::scope(|scope| {
+        for peer in &*peers {
+            let request = json!({"peer": peer.node_id, "capacity_msat": 1_000_000});
+            scope.spawn(|| hub.post("/v1/channels", request));
+        }
+    });
+    restart_in_shell(hub, &format!("ulimit -n {MIN_DESCRIPTOR_COUNT}"), Stdio::null());
+    hub.wait_until_synced();
+    let _connections: Vec<_> = (0..8).map(|_| TcpStream::connect(hub.config.api.listen_address).unwrap()).collect();
+    assert_eq!(hub.get("/v1/getinfo")["channel_count"], PEER_COUNT);
+    let log = hub.process.as_ref().unwrap().read_log();
+    assert!(!log.contains("Too many open files"), "{log}");
 }
 
 #[test]

@@ -48,6 +48,32 @@ fn clients_that_abandon_their_requests_do_not_exclude_others() {
         send_head(&network.alice, "GET", &format!("/v1/payments/{payment_hash}?wait=true"), "");
     }
     assert_eq!(network.alice.get("/v1/getinfo")["pending_payment_count"], 1);
+    let token = network.alice.read_token(Scope::Admin);
+    wait_until("a request may wait", || {
+        network.alice.send_request(&token, "GET", "/v1/payments/a?wait=true", "").0 == 404
+    });
+}
+
+#[test]
+fn requests_that_wait_leave_connections_for_those_that_do_not() {
+    sablewire_node::files::raise_descriptor_limit().unwrap();
+    let network = Network::start();
+    let (alice, payment_hash) = (&network.alice, network.start_held_payment(1000));
+    let path = format!("/v1/payments/{payment_hash}?wait=true");
+    let mut readers: Vec<_> = (0..MAX_API_CONNECTION_COUNT + 100).map(|_| send_head(alice, "GET", &path, "")).collect();
+    assert_eq!(read_status(&mut send_head(alice, "GET", "/v1/getinfo", "")), 200);
+
+    let request = json!({"invoice": network.carol.create_invoice().text, "idempotency_key": "second"});
+    let token = alice.read_token(Scope::Admin);
+    assert_eq!(alice.send_request(&token, "POST", "/v1/payments", &request.to_string()).0, 503);
+    assert_eq!(alice.send_request(&token, "GET", "/v1/payments/second", "").0, 404, "the refusal has no effect");
+    alice.post("/v1/payments?wait=false", request);
+    wait_until("the second payment settles", || alice.get("/v1/payments/second")["status"] == "settled");
+
+    network.carol.run_command(&["settleinvoice", &payment_hash]);
+    let statuses: Vec<_> = readers.iter_mut().map(read_status).collect();
+    let count_status = |expected| statuses.iter().filter(|status| **status == expected).count();
+    assert_eq!([200, 503].map(count_status), [512, readers.len() - 512]);
 }
 
 #[test]

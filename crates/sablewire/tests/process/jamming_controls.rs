@@ -236,3 +236,37 @@ fn reputation_survives_a_reopened_channel() {
         network.wait_for_channels();
     }
 }
+
+#[test]
+fn pause_of_an_honest_peer_raises_no_alert_and_a_jam_raises_one_that_survives_a_restart() {
+    let mut network = Network::start();
+    let [alice, bob, carol] = network.nodes();
+    bob.run_command(&["updatechanpolicy", "--max-htlc-count", "10", "--scid", &network.scids[1].to_string()]);
+    let expiry_tick = get_integer(&bob.get("/v1/getinfo"), "/tick") + 2000;
+    let options = json!({"route": [bob.node_id, carol.node_id], "expiry_tick": expiry_tick});
+    let start_payments =
+        |invoices: Vec<_>| invoices.iter().for_each(|invoice| _ = alice.start_payment(invoice, options.clone()));
+    let invoices = (0..40).map(|_| carol.create_invoice()).collect();
+    carol.pause_process();
+    start_payments(invoices);
+    // Held slots are checked every 2 s from an age of 10 s.
+    wait_until("the HTLCs are 13 s old", || bob.get("/v1/htlcs")[0]["age_ms"].as_u64() > Some(13_000));
+    carol.resume_process();
+    network.wait_until_drained();
+    assert!(bob.get_total("refused_forward_count") >= 30);
+    assert_eq!(bob.get("/v1/alerts"), json!([]));
+
+    wait_until("a jam raises an alert", || {
+        start_payments((0..10).map(|_| carol.create_hold_invoice(90_000)).collect());
+        bob.get("/v1/alerts") != json!([])
+    });
+    let alert = bob.get("/v1/alerts")[0].clone();
+    let htlc_count =
+        get_integer(&alert, "/sources/0/forward_count") + get_integer(&alert, "/sources/0/pending_htlc_count");
+    let fee_msat = get_integer(&bob.get("/v1/forwards?reverse=true"), "/items/0/upfront_fee_msat");
+    assert_eq!(alert["upfront_fee_msat"], htlc_count * fee_msat, "{alert}");
+    network.bob.restart();
+    let restored = &network.bob.get("/v1/alerts")[0];
+    assert_eq!([&restored["started_at_ms"], &restored["scid"]], [&alert["started_at_ms"], &alert["scid"]]);
+    assert_eq!(network.bob.run_json_command(&["getinfo"])["version"], env!("CARGO_PKG_VERSION"));
+}

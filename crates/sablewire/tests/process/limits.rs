@@ -236,11 +236,14 @@ fn streams_of_a_narrower_token_leave_connections_for_the_wider_ones() {
             assert_eq!(&status, b"HTTP/1.1 200");
             streams.push(stream);
         }
-        let (status, body) = node.send_request(&token, "GET", "/v1/getinfo", "");
+        assert_eq!(node.send_request(&token, "GET", "/v1/getinfo", "").0, 200);
+        let (status, body) = node.send_request(&token, "GET", "/v1/events", "");
         assert!(status == 503 && body.contains(&format!("{expected_count} connections")), "{status}: {body}");
     }
     node.create_invoice();
     streams.clear();
     let token = node.read_token(Scope::ReadOnly);
-    wait_until("the connections are free", || node.send_request(&token, "GET", "/v1/getinfo", "").0 == 200);
+    wait_until("the connections are free", || {
+        node.send_request(&token, "GET", "/v1/payments/a?wait=true", "").0 == 404
+    });
 }

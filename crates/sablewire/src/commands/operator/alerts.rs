@@ -7,7 +7,7 @@ use crate::{
     stderr::print_warning,
 };
 
-/// Lists possible attacks since the node started: one row for each jammed channel and incoming peer.
+/// Lists the newest possible attacks: one row for each jammed channel and incoming peer.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -40,6 +40,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
         ("FAILED", "/source/failed_count"),
         ("PENDING", "/source/pending_htlc_count"),
         ("PENDING_MSAT", "/source/pending_msat"),
+        ("SETTLED", "/source/settled_count"),
+        ("UPFRONT_FEE_MSAT", "/source/upfront_fee_msat"),
         ("STARTED_AT_MS", "/alert/started_at_ms"),
         ("IN_ALIAS", "/source/peer_alias"),
     ];

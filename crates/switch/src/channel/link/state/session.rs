@@ -297,8 +297,17 @@ impl Link {
 
     /// Bounds the queue of a slow connection, which acknowledges often enough but ever later. Settles wait in it too.
     pub(super) fn set_add_deadline(&mut self, context: &Context, sequence: u64) {
-        let timeout_ms = 2 * context.config.peer_timeout_ms + self.compute_path_allowance_ms();
-        self.add_deadlines.push_back((sequence, context.now().add_ms(timeout_ms)));
+        self.add_deadlines.push_back((sequence, self.compute_add_deadline(context)));
+    }
+
+    fn compute_add_deadline(&self, context: &Context) -> NodeTime {
+        context.now().add_ms(2 * context.config.peer_timeout_ms + self.compute_path_allowance_ms())
+    }
+
+    /// Returns the sequence and the age in ms of the oldest unacknowledged update with an add.
+    pub fn find_unacknowledged_add(&self, context: &Context) -> Option<(u64, u64)> {
+        let (sequence, deadline) = *self.add_deadlines.front()?;
+        Some((sequence, self.compute_add_deadline(context).ms_since(deadline)))
     }
 
     fn send_ping(&mut self, context: &mut Context, is_keepalive: bool) {
