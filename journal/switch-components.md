@@ -58,3 +58,15 @@ A hub lost 15% of its rate ([figures](../docs/performance.md)) at nearly the sam
 We first blamed an incremental build, but a full build was as slow. A profile of the incremental one showed no single cause: HTLC
 look-ups took 5.3% of that thread, other B-tree searches 4.3%, and sorting 3.1%. HTLCs are now in hash maps, and repeated changes
 and deadlines are skipped. The effect of that has not been measured.
+
+## Directories by owner
+
+The components kept their fields private, but the 317 methods that joined them shared one directory, and 28 of its 32 files formed one call cycle.
+Each concern now has a directory with its state and its methods. A method that no other directory calls is invisible to them, which leaves 153.
+The forwarding path calls `sending::handle_attempt_failure` and four such functions in place of its inline arms for payments and invoices.
+
+A type for each directory, with the others passed as arguments, was the alternative (reasoned). One settle changes a circuit, a link, an invoice and the
+accounts, so most functions would take all of them. The cycle between `forwarding`, `resolution` and `recovery` therefore remains, and `recovery` alone
+exports 56 methods.
+
+The move was made by a script, and checked by the digest of every node's WAL records: campaign seeds 0 to 2,999 gave the same digests before and after.
