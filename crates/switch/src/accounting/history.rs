@@ -159,7 +159,9 @@ impl<T: HistoryEntry> History<T> {
 
     pub fn get_mut(&mut self, index: u64) -> Option<&mut T> {
         let entry = self.entries.get_mut(&index)?;
-        self.changed_indices.push(index);
+        if self.changed_indices.last() != Some(&index) {
+            self.changed_indices.push(index);
+        }
         if let Some(class) = entry.classify_result() {
             self.partitions[class as usize].waiting_indices.remove(&index);
             self.partitions[class as usize].batch_indices.remove(&index);

@@ -8,4 +8,4 @@ mod totals;
 pub(crate) use history::{History, HistoryEntry, HistoryManifest, Key, ResultClass};
 pub use results::ArchiveId;
 pub(crate) use results::compute_record_bounds;
-pub(crate) use totals::{Accounting, Counter, TotalsRecord};
+pub(crate) use totals::{Accounting, Counter, TotalsDelta, TotalsRecord};

@@ -1,6 +1,6 @@
 //! The lifetime totals and the forward history. One function books a fee in both.
 
-use std::{mem::take, sync::Arc};
+use std::{io, mem::take, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_api::{ForwardEvent, ForwardStatus, SupersededForwards, Totals};
@@ -26,6 +26,10 @@ pub(crate) enum Counter {
 /// The stored form of [`Totals`]: the values of `list_fields`. Missing ones are 0.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct TotalsRecord(pub Vec<u64>);
+
+/// The index in `list_fields` and the new value of each total that has changed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct TotalsDelta(Vec<(u8, u64)>);
 
 #[derive(Default)]
 pub(crate) struct Accounting {
@@ -156,6 +160,25 @@ impl Accounting {
 
     pub fn encode_totals(&self) -> TotalsRecord {
         TotalsRecord(list_fields(&mut self.totals.clone()).map(|field| *field).into())
+    }
+
+    pub fn build_totals_delta(&self, mut previous: Totals) -> TotalsDelta {
+        let mut totals = self.totals;
+        let fields = (0..).zip(list_fields(&mut totals)).zip(list_fields(&mut previous));
+        let mut changes = Vec::with_capacity(fields.size_hint().0);
+        changes.extend(
+            fields.filter(|((_, value), previous)| value != previous).map(|((index, value), _)| (index, *value)),
+        );
+        TotalsDelta(changes)
+    }
+
+    pub fn apply_totals_delta(&mut self, delta: TotalsDelta) -> io::Result<()> {
+        let mut fields = list_fields(&mut self.totals);
+        for (index, value) in delta.0 {
+            let field = fields.get_mut(usize::from(index));
+            **field.ok_or_else(|| io::Error::other(format!("total index {index} is unknown")))? = value;
+        }
+        Ok(())
     }
 
     pub fn restore_totals(&mut self, record: TotalsRecord) {

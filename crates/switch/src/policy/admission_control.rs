@@ -1,6 +1,6 @@
 //! Decides whether an HTLC may enter or leave: the hard limits, the forwarding terms and the admission policy.
 
-use std::{collections::BTreeMap, mem::take};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{
@@ -16,7 +16,7 @@ use crate::{
     channel::{Link, LinkTable},
     forwarding::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
     policy::{HoldCache, ReplayFilter, ReplayTag},
-    runtime::Context,
+    runtime::{Context, clear_buffer},
 };
 
 /// The entries of a proof that only HTLCs of a low rank may take, so that withheld settles cannot fill it.
@@ -235,8 +235,9 @@ impl AdmissionControl {
         !self.unsaved_events.is_empty()
     }
 
-    pub fn take_events(&mut self) -> Vec<AdmissionEvent> {
-        take(&mut self.unsaved_events)
+    pub fn drain_events(&mut self, write: impl FnMut(AdmissionEvent)) {
+        self.unsaved_events.drain(..).for_each(write);
+        clear_buffer(&mut self.unsaved_events);
     }
 
     fn apply_event(&mut self, event: &AdmissionEvent) {

@@ -1,5 +1,6 @@
 //! The cycle of a switch, and the [`Context`] that every other module uses.
 
+mod buffers;
 mod clock;
 mod codec;
 mod commit;
@@ -10,6 +11,7 @@ mod tasks;
 mod tick_clock;
 mod waits;
 
+pub(crate) use buffers::clear_buffer;
 pub use clock::Time;
 pub(crate) use clock::{Clock, NodeTime};
 pub use codec::{MessageCodec, VerifiedMessage, VerifyError};

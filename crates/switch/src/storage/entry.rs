@@ -10,9 +10,9 @@ use sablewire_proto::{
 };
 
 use crate::{
-    accounting::{HistoryManifest, TotalsRecord},
+    accounting::{HistoryManifest, TotalsDelta, TotalsRecord},
     channel::{LinkEvent, LinkInfo},
-    forwarding::{Fingerprint, HtlcKey, IncomingHtlc, OutgoingHtlc},
+    forwarding::{Fingerprint, HtlcKey, IncomingDelta, IncomingHtlc, OutgoingDelta, OutgoingHtlc},
     ledger::{OwnershipRecord, ReceivedSettlesRecord, SignedCheckpoint},
     policy::{AdmissionEvent, ReplayTag},
     receiving::InvoiceRecord,
@@ -111,4 +111,7 @@ pub(crate) enum Entry<'a> {
     OutgoingOnion(HtlcKey, OnionPacket) = 34,
     /// The records through this sequence were durable when this one was committed.
     DurableSequence(u64) = 35,
+    ProgressDelta(NodeTime, TotalsDelta) = 36,
+    IncomingDelta(HtlcKey, IncomingDelta) = 37,
+    OutgoingDelta(HtlcKey, OutgoingDelta) = 38,
 }

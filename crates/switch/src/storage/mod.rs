@@ -1,6 +1,6 @@
 //! The format of WAL records and snapshots.
 //!
-//! A record holds the events of one commit and the new value of each entry that changed. A snapshot is a record that
+//! A record holds the events of one commit and the new value of each entry that changed, or of its changed part. A snapshot is a record that
 //! holds every entry. Replay makes no decision, so it depends neither on the configuration nor on the time.
 
 mod entry;

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     accounting::{Accounting, Counter},
     channel::{LinkInfo, LinkTable},
-    forwarding::{CircuitMap, HtlcRef, Successor},
+    forwarding::{CircuitMap, Extent, HtlcKey, HtlcRef, Successor},
     ledger::{LedgerCheckpoint, NodeOwnership, ReceivedSettles},
     policy::AdmissionControl,
     receiving::{InvoiceRegistry, InvoiceState},
@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Reserved for a record, beyond the length of the previous one, to avoid reallocation.
-const RECORD_CAPACITY_BYTES: usize = 4096;
+const RECORD_CAPACITY_BYTES: usize = 2048;
 
 pub(crate) struct State {
     pub links: LinkTable,
@@ -92,13 +92,16 @@ impl State {
             let mut results = last_results.borrow_mut();
             let sequence = state.accounting.totals().wal_record_count;
             match &entry {
-                Entry::Progress(time, _) => stored_time = Some(*time),
+                Entry::Progress(time, _) | Entry::ProgressDelta(time, _) => stored_time = Some(*time),
                 // One frame can hold many records.
                 Entry::DurableSequence(durable_sequence) => results.retain(|(sequence, _)| sequence > durable_sequence),
                 Entry::Invoice(record) if record.state == InvoiceState::Cancelled => {
                     results.push((sequence, ResultIndex::CancelledInvoice(record.index)))
                 }
                 Entry::Incoming(key, Some(incoming)) if matches!(incoming.successor, Successor::Invoice { .. }) => {
+                    results.push((sequence, ResultIndex::Hold(*key)))
+                }
+                Entry::IncomingDelta(key, delta) if matches!(delta.successor, Successor::Invoice { .. }) => {
                     results.push((sequence, ResultIndex::Hold(*key)))
                 }
                 Entry::Payment(record) if record.active().is_none() => {
@@ -219,7 +222,7 @@ impl State {
         self.accounting.increment(Counter::WalRecord);
         let mut record = Vec::with_capacity(self.last_record_bytes + RECORD_CAPACITY_BYTES);
         append_entry(&mut record, Entry::Version(STORAGE_VERSION));
-        append_entry(&mut record, Entry::Progress(now, self.accounting.encode_totals()));
+        append_entry(&mut record, Entry::ProgressDelta(now, self.accounting.build_totals_delta(self.saved_totals)));
         append_entry(&mut record, Entry::DurableSequence(durable_sequence.0));
         self.write_changes(Sequence(self.accounting.totals().wal_record_count), |entry| {
             append_entry(&mut record, entry)
@@ -297,14 +300,17 @@ impl State {
             info.into_iter().for_each(|info| write(Entry::Link(Borrowed(info))));
             events.into_iter().for_each(|event| write(Entry::LinkEvent(scid, event)));
         });
-        self.admission_control.take_events().into_iter().for_each(|event| write(Entry::AdmissionEvent(event)));
+        self.admission_control.drain_events(|event| write(Entry::AdmissionEvent(event)));
         for event in self.accounting.take_events() {
             if let Some(failed_event) = self.accounting.get_superseded_forwards().get(&event.index).cloned() {
                 write(Entry::SupersededForward { settled_index: event.index, failed_event });
             }
             write(Entry::Forward(event));
         }
-        self.circuits.take_changes().into_iter().for_each(|htlc| write_htlc_entries(&self.circuits, htlc, &mut write));
+        self.circuits.drain_changes(|circuits, htlc, extent| match extent {
+            Extent::Whole => write_htlc_entries(circuits, htlc, &mut write),
+            Extent::Delta => write(build_htlc_delta(circuits, htlc).expect("a removal changes the whole record")),
+        });
         self.invoices.drain_changes().for_each(|invoice| write(Entry::Invoice(Borrowed(invoice))));
         self.payments.drain_changes().flat_map(list_payment_entries).for_each(&mut write);
         for key in self.own_settles.take_changes() {
@@ -336,6 +342,15 @@ impl State {
         match entry {
             Entry::Version(_) => {}
             Entry::Progress(_, totals) => self.accounting.restore_totals(totals),
+            Entry::ProgressDelta(_, delta) => self.accounting.apply_totals_delta(delta)?,
+            Entry::IncomingDelta(key, delta) => self
+                .circuits
+                .update_incoming(key, |incoming| incoming.apply_delta(delta))
+                .ok_or_else(|| describe_missing_htlc(key))?,
+            Entry::OutgoingDelta(key, delta) => self
+                .circuits
+                .update_outgoing(key, |outgoing| outgoing.apply_delta(delta))
+                .ok_or_else(|| describe_missing_htlc(key))?,
             Entry::Settings(settings) => {
                 check_node_id(context, settings.node_id)?;
                 self.admission_control
@@ -443,6 +458,17 @@ fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {
         HtlcRef::Incoming(key) => Entry::Incoming(key, circuits.get_incoming(key).map(Borrowed)),
         HtlcRef::Outgoing(key) => Entry::Outgoing(key, circuits.get_outgoing(key).map(Borrowed)),
     }
+}
+
+fn build_htlc_delta(circuits: &CircuitMap, htlc: HtlcRef) -> Option<Entry<'static>> {
+    Some(match htlc {
+        HtlcRef::Incoming(key) => Entry::IncomingDelta(key, circuits.get_incoming(key)?.build_delta()),
+        HtlcRef::Outgoing(key) => Entry::OutgoingDelta(key, circuits.get_outgoing(key)?.build_delta()),
+    })
+}
+
+fn describe_missing_htlc(key: HtlcKey) -> io::Error {
+    io::Error::other(format!("a record changes HTLC {} of channel {}, which no earlier one holds", key.id, key.scid))
 }
 
 /// Turns stored bytes of any format into current entries.

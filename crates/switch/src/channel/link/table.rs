@@ -1,9 +1,6 @@
 //! Owns every link, groups them by peer, and decides in which cycle their staged changes are signed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem::take,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use sablewire_proto::{NodeId, Scid, proof::Htlc};
 
@@ -13,7 +10,7 @@ use super::{
 };
 use crate::{
     forwarding::{HtlcKey, Offer},
-    runtime::{Context, NodeTime, Sequence, Task},
+    runtime::{Context, NodeTime, Sequence, Task, clear_buffer},
 };
 
 /// The staged removals of one channel at which they stop waiting for an add.
@@ -172,9 +169,10 @@ impl LinkTable {
         sequence: Sequence,
         mut write: impl FnMut(Scid, Option<&LinkInfo>, Vec<LinkEvent>),
     ) {
-        for scid in take(&mut self.touched) {
+        for &scid in &self.touched {
             let (info, events) = self.links.get_mut(&scid).expect("links are never removed").take_changes(sequence);
             write(scid, info, events);
         }
+        clear_buffer(&mut self.touched);
     }
 }

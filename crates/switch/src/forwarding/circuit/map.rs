@@ -1,6 +1,6 @@
 //! Owns every HTLC record, and keeps the counters, the orphan index and the list of unsaved changes current.
 
-use std::{collections::BTreeSet, mem::take};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_admission::{UnsettledCounts, UnsettledHtlcs};
@@ -10,6 +10,7 @@ use super::htlc::{
     HtlcKey, HtlcRef, IncomingHtlc, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, ReleaseDelay, Source,
     Successor,
 };
+use crate::runtime::clear_buffer;
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Usage {
@@ -55,7 +56,14 @@ pub(crate) struct CircuitMap {
     /// A peer can create any number of these with one lock, so no event of one of them may visit the others.
     incoming_indices: IncomingIndices,
     outgoing_orphans: OrphanIndex,
-    changed: Vec<HtlcRef>,
+    changed: Vec<(HtlcRef, Extent)>,
+}
+
+/// How much of an HTLC's record has changed since the last WAL record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Extent {
+    Whole,
+    Delta,
 }
 
 #[derive(Clone, Copy)]
@@ -150,9 +158,10 @@ fn list_by_id<T>(scid: Scid, htlcs: &foldhash::HashMap<HtlcId, Box<T>>) -> Vec<(
     entries
 }
 
-fn record_change(changed: &mut Vec<HtlcRef>, htlc: HtlcRef) {
-    if changed.last() != Some(&htlc) {
-        changed.push(htlc);
+fn record_change(changed: &mut Vec<(HtlcRef, Extent)>, htlc: HtlcRef, extent: Extent) {
+    match changed.last_mut() {
+        Some((last_htlc, last_extent)) if *last_htlc == htlc => *last_extent = extent.min(*last_extent),
+        _ => changed.push((htlc, extent)),
     }
 }
 
@@ -234,7 +243,7 @@ impl CircuitMap {
 
     /// Inserts, replaces or removes an incoming HTLC, and returns the previous one.
     pub fn replace_incoming(&mut self, key: HtlcKey, incoming: Option<IncomingHtlc>) -> Option<Box<IncomingHtlc>> {
-        record_change(&mut self.changed, HtlcRef::Incoming(key));
+        record_change(&mut self.changed, HtlcRef::Incoming(key), Extent::Whole);
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.incoming.remove(&key.id);
         if let Some(previous) = &previous {
@@ -248,7 +257,7 @@ impl CircuitMap {
     }
 
     pub fn replace_outgoing(&mut self, key: HtlcKey, outgoing: Option<OutgoingHtlc>) -> Option<Box<OutgoingHtlc>> {
-        record_change(&mut self.changed, HtlcRef::Outgoing(key));
+        record_change(&mut self.changed, HtlcRef::Outgoing(key), Extent::Whole);
         let channel = self.channels.entry(key.scid).or_default();
         let previous = channel.outgoing.remove(&key.id);
         if let Some(previous) = &previous {
@@ -276,9 +285,12 @@ impl CircuitMap {
     pub fn update_incoming<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut IncomingHtlc) -> R) -> Option<R> {
         let channel = self.channels.get_mut(&key.scid)?;
         let incoming = channel.incoming.get_mut(&key.id)?;
-        record_change(&mut self.changed, HtlcRef::Incoming(key));
+
         Change::Remove.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, incoming);
+        let base = incoming.get_base();
         let result = update(incoming);
+        let extent = if incoming.get_base() == base { Extent::Delta } else { Extent::Whole };
+        record_change(&mut self.changed, HtlcRef::Incoming(key), extent);
         Change::Add.count_incoming(&mut channel.counters, &mut self.incoming_indices, key, incoming);
         Some(result)
     }
@@ -286,7 +298,7 @@ impl CircuitMap {
     pub fn update_outgoing<R>(&mut self, key: HtlcKey, update: impl FnOnce(&mut OutgoingHtlc) -> R) -> Option<R> {
         let channel = self.channels.get_mut(&key.scid)?;
         let outgoing = channel.outgoing.get_mut(&key.id)?;
-        record_change(&mut self.changed, HtlcRef::Outgoing(key));
+
         Change::Remove.count_outgoing(
             &mut channel.counters,
             &mut channel.unsettled_htlcs,
@@ -294,7 +306,10 @@ impl CircuitMap {
             key,
             outgoing,
         );
+        let base = outgoing.get_base();
         let result = update(outgoing);
+        let extent = if outgoing.get_base() == base { Extent::Delta } else { Extent::Whole };
+        record_change(&mut self.changed, HtlcRef::Outgoing(key), extent);
         Change::Add.count_outgoing(
             &mut channel.counters,
             &mut channel.unsettled_htlcs,
@@ -332,10 +347,11 @@ impl CircuitMap {
         !self.changed.is_empty()
     }
 
-    pub fn take_changes(&mut self) -> Vec<HtlcRef> {
-        let mut changed = take(&mut self.changed);
-        changed.sort_unstable();
-        changed.dedup();
-        changed
+    /// Passes each changed HTLC to `write` once.
+    pub fn drain_changes(&mut self, mut write: impl FnMut(&Self, HtlcRef, Extent)) {
+        self.changed.sort_unstable();
+        self.changed.dedup_by_key(|(htlc, _)| *htlc);
+        self.changed.iter().for_each(|&(htlc, extent)| write(self, htlc, extent));
+        clear_buffer(&mut self.changed);
     }
 }
