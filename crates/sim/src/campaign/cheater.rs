@@ -313,7 +313,7 @@ fn send_payment_for_replay(world: &mut World, node: NodeIndex, peer: NodeIndex, 
         route: Some(route),
         ..PaymentOptions::default()
     };
-    world.execute_command(node, |switch| {
+    let result = world.execute_command(node, |switch| {
         // The invoice grants the reservation without which the node sends no plain lock.
         let request = InvoiceRequest {
             amount_msat: htlc.amount + Msat(1),
@@ -321,6 +321,15 @@ fn send_payment_for_replay(world: &mut World, node: NodeIndex, peer: NodeIndex, 
             ..InvoiceRequest::default()
         };
         let invoice = switch.create_invoice(request)?.invoice;
-        switch.send_payment(invoice, options)
+        switch.send_payment(invoice.clone(), options.clone()).map(|_| invoice)
     });
+    // If the detour fails its reservation, the replay never leaves. This route lacks only the upfront fee.
+    if let Some(Ok(invoice)) = result {
+        let route = [peer, node].map(|index| world.plan.node_ids[index as usize]).into();
+        world.schedule_action(300, move |world| {
+            world.execute_command(node, |switch| {
+                switch.send_payment(invoice, PaymentOptions { route: Some(route), ..options })
+            });
+        });
+    }
 }
