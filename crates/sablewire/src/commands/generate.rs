@@ -36,6 +36,15 @@ pub struct Arguments {
     /// The skew of the senders' and receivers' popularity; 0 is uniform
     #[arg(long, value_name = "EXPONENT")]
     zipf_exponent: Option<f64>,
+    /// The share of the honest payments that one merchant receives
+    #[arg(long, value_name = "SHARE")]
+    hot_merchant_share: Option<f64>,
+    /// The share of the honest payments that one node sends
+    #[arg(long, value_name = "SHARE")]
+    hot_sender_share: Option<f64>,
+    /// Mostly one-sided channels without added capacity, and circulating demand that a maximum flow carries
+    #[arg(long, conflicts_with = "topology")]
+    unpadded: bool,
 
     /// The duration of a ledger tick
     #[arg(long, value_name = "MS", help_heading = "Timing")]
@@ -71,6 +80,12 @@ pub struct Arguments {
     /// The hold of the slow jams and of the mass expiry
     #[arg(long, value_name = "TICKS", help_heading = "Attack")]
     slow_jam_ticks: Option<u64>,
+    /// Jams per target that are each sent again as soon as they have failed
+    #[arg(long, value_name = "N", help_heading = "Attack")]
+    renewed_holds: Option<usize>,
+    /// The hold of a renewed jam
+    #[arg(long, value_name = "MS", help_heading = "Attack")]
+    renewed_hold_ms: Option<u64>,
     /// HTLCs across the whole network that expire on one tick
     #[arg(long, value_name = "N", help_heading = "Attack")]
     mass_expiry_htlcs: Option<usize>,
@@ -102,6 +117,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let mut parameters = arguments.preset.build_parameters(node_count, arguments.seed);
     parameters.topology = topology;
     parameters.target_node = arguments.target_node;
+    parameters.is_unpadded = arguments.unpadded;
     macro_rules! apply_overrides {
         ($($option:ident => $parameter:ident,)*) => {
             $(parameters.$parameter = arguments.$option.unwrap_or(parameters.$parameter);)*
@@ -110,6 +126,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     apply_overrides! {
         rate => honest_rate,
         zipf_exponent => zipf_exponent,
+        hot_merchant_share => hot_merchant_share,
+        hot_sender_share => hot_sender_share,
+        renewed_holds => renewed_hold_count,
+        renewed_hold_ms => renewed_hold_ms,
         tick_ms => tick_ms,
         warmup_ms => warmup_ms,
         baseline_ms => baseline_ms,

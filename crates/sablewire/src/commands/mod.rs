@@ -27,6 +27,7 @@ use crate::failure::CommandResult;
 macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
+        #[allow(clippy::large_enum_variant, reason = "a process has one value")]
         pub enum Command {
             $($variant($module::Arguments),)*
         }

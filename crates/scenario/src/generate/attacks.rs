@@ -1,4 +1,4 @@
-//! Quick jams, slow jams and the mass expiry.
+//! Quick jams, slow jams, renewed holds and the mass expiry.
 
 use foldhash::HashMap;
 use rand::{Rng, seq::IndexedRandom};
@@ -79,6 +79,18 @@ pub(super) fn generate_jams(parameters: &Parameters, targets: &[Target], random:
                 hold_ms: random.random_range(hold_range_ms.clone()),
                 ..template
             });
+        }
+    }
+    let (hold_count, hold_ms) = (parameters.renewed_hold_count, parameters.renewed_hold_ms);
+    for hold_index in 0..hold_count {
+        let first_time_ms = start_ms + hold_ms * hold_index as u64 / hold_count as u64;
+        for time_ms in (first_time_ms..start_ms + parameters.attack_ms).step_by(hold_ms as usize) {
+            jams.extend(select_templates(hold_index).map(|template| Payment {
+                time_ms,
+                outcome: Outcome::Fail,
+                hold_ms,
+                ..template
+            }));
         }
     }
     jams

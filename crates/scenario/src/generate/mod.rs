@@ -1,6 +1,7 @@
 //! Seeded scenario generators.
 
 mod attacks;
+mod circulation;
 mod faults;
 mod network;
 mod parameters;
@@ -15,7 +16,7 @@ pub use paths::{Edge, Neighbor, PathFinder};
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
-use crate::{Phase, PhaseName, Scenario};
+use crate::{Phase, PhaseName, Placement, Scenario};
 
 pub type Random = rand_chacha::ChaCha8Rng;
 
@@ -32,20 +33,26 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
         random.set_stream(stream);
         random
     };
-    let (topology, targets, traffic) = match &parameters.topology {
+    let (topology, targets, traffic, regions) = match &parameters.topology {
         None => {
             let mut network = network::build_network(parameters, &mut create_stream(0))?;
-            let traffic =
+            let mut traffic =
                 traffic::generate_traffic(parameters, &network.topology, &network.endpoints, &mut create_stream(1))?;
-            network::fund_channels(&mut network.topology, &traffic.flows_msat);
-            (network.topology, network.targets, traffic)
+            if parameters.is_unpadded {
+                let random = &mut create_stream(5);
+                network::skew_balances(&mut network.topology, network.core_count, random);
+                traffic.payments = circulation::circulate_payments(&network.topology, traffic.payments, random);
+            } else {
+                network::fund_channels(&mut network.topology, &traffic.flows_msat);
+            }
+            (network.topology, network.targets, traffic, network.regions)
         }
         Some(topology) => {
-            let endpoints = traffic::Endpoints { core_count: topology.node_count(), merchants: Vec::new() };
+            let endpoints = traffic::Endpoints { core_count: topology.node_count(), ..Default::default() };
             let mut traffic = traffic::generate_traffic(parameters, topology, &endpoints, &mut create_stream(1))?;
             let mut topology = topology.clone();
             let targets = targets::choose_targets(parameters, &mut topology, &mut traffic)?;
-            (topology, targets, traffic)
+            (topology, targets, traffic, None)
         }
     };
     let phases = [
@@ -65,7 +72,7 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
         attackers: targets.iter().flat_map(attacks::Target::list_attackers).collect(),
         target_channels: targets.iter().map(|target| target.scid).collect(),
         phases: phases.filter(|phase| phase.duration_ms > 0).collect(),
-        placement: Default::default(),
+        placement: Placement { regions, ..Placement::default() },
     };
     if parameters.attack_ms > 0 {
         scenario.payments.extend(attacks::generate_jams(parameters, &targets, &mut create_stream(2)));

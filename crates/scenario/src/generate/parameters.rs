@@ -12,6 +12,7 @@ const MAX_PHASE_DURATION_MS: u64 = 30 * 86_400_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Preset {
     Mission,
+    Global,
     Demo,
     QuickJam,
     SlowJam,
@@ -37,6 +38,13 @@ pub struct Parameters {
     /// Honest and swap rows per second.
     pub honest_rate: f64,
     pub zipf_exponent: f64,
+    /// The shares of the honest rows that one node receives, and that another one sends.
+    pub hot_merchant_share: f64,
+    pub hot_sender_share: f64,
+    /// Spreads the network over five regions.
+    pub has_regions: bool,
+    /// Channels keep their sampled capacities and are mostly one-sided, and the demand circulates.
+    pub is_unpadded: bool,
     pub target_count: usize,
     /// Per second and target.
     pub quick_jam_rate: f64,
@@ -46,6 +54,9 @@ pub struct Parameters {
     pub slow_jam_count: usize,
     /// How long the last slow jam or mass-expiry HTLC is held.
     pub slow_jam_ticks: u64,
+    /// Per target, the jams that are each sent again as soon as they have failed.
+    pub renewed_hold_count: usize,
+    pub renewed_hold_ms: u64,
     /// HTLCs that are spread over the whole network and expire on one tick.
     pub mass_expiry_count: usize,
     /// Kills, pauses and isolations in the less busy half of the honest nodes.
@@ -58,12 +69,13 @@ pub struct Parameters {
 }
 
 impl Preset {
-    pub const ALL: [Self; 6] =
-        [Self::Mission, Self::Demo, Self::QuickJam, Self::SlowJam, Self::Peacetime, Self::MassExpiry];
+    pub const ALL: [Self; 7] =
+        [Self::Mission, Self::Global, Self::Demo, Self::QuickJam, Self::SlowJam, Self::Peacetime, Self::MassExpiry];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Mission => "mission",
+            Self::Global => "global",
             Self::Demo => "demo",
             Self::QuickJam => "quick-jam",
             Self::SlowJam => "slow-jam",
@@ -75,6 +87,7 @@ impl Preset {
     pub fn default_node_count(self) -> usize {
         match self {
             Self::Mission => 5000,
+            Self::Global => 20_000,
             Self::MassExpiry => 100,
             Self::Demo | Self::QuickJam | Self::SlowJam | Self::Peacetime => 50,
         }
@@ -95,11 +108,17 @@ impl Preset {
             recovery_ms: 5000,
             honest_rate: HONEST_RATE_PER_NODE * node_count as f64,
             zipf_exponent: 0.8,
+            hot_merchant_share: 0.0,
+            hot_sender_share: 0.0,
+            has_regions: false,
+            is_unpadded: false,
             target_count: (node_count / NODES_PER_TARGET).max(1),
             quick_jam_rate: 200.0,
             quick_jam_hold_ms: 4000,
             slow_jam_count: 190,
             slow_jam_ticks: 2000,
+            renewed_hold_count: 0,
+            renewed_hold_ms: 950,
             mass_expiry_count: 0,
             outage_count: (node_count / 250).max(3),
             fault_count: 0,
@@ -116,6 +135,15 @@ impl Preset {
         };
         match self {
             Self::Mission => mission,
+            Self::Global => Parameters {
+                honest_rate: 2.5 * node_count as f64,
+                hot_merchant_share: 0.2,
+                hot_sender_share: 0.12,
+                has_regions: true,
+                target_count: (node_count / 400).max(1),
+                renewed_hold_count: 100,
+                ..mission
+            },
             Self::Demo => Parameters {
                 target_count: (node_count / 25).clamp(1, 2),
                 slow_jam_count: 300,
@@ -139,9 +167,16 @@ impl Parameters {
         self.compute_attack_start_ms() + self.attack_ms + self.recovery_ms
     }
 
+    pub(super) fn has_hot_nodes(&self) -> bool {
+        self.hot_merchant_share + self.hot_sender_share > 0.0
+    }
+
     pub(super) fn validate(&self) -> Result<(), GenerateError> {
         if self.topology.is_none() {
             check_parameter("nodes", self.node_count, MIN_NODE_COUNT, MAX_NODE_COUNT)?;
+        } else if self.has_regions || self.is_unpadded || self.has_hot_nodes() {
+            let message = "regions, hot nodes and unpadded channels need a generated network, so omit topology";
+            return Err(GenerateError(message.into()));
         }
         // TOML integers are signed.
         check_parameter("seed", self.seed, 0, i64::MAX as u64)?;
@@ -160,10 +195,15 @@ impl Parameters {
         check_parameter("rate", self.honest_rate, 0.0, 1e7)?;
         check_parameter("quick-jam-rate", self.quick_jam_rate, 0.0, 1e7)?;
         check_parameter("zipf-exponent", self.zipf_exponent, 0.0, 3.0)?;
+        check_parameter("hot-merchant-share", self.hot_merchant_share, 0.0, 0.4)?;
+        check_parameter("hot-sender-share", self.hot_sender_share, 0.0, 0.3)?;
+        check_parameter("renewed-hold-ms", self.renewed_hold_ms, 1, MAX_PHASE_DURATION_MS)?;
         check_parameter("slow-jam-ticks", self.slow_jam_ticks, 1, 2000)?;
         check_parameter("targets", self.target_count, 0, MAX_NODE_COUNT)?;
         check_parameter("the number of fault kinds", self.fault_actions.len(), 1, 100)?;
-        let jams_per_target = self.quick_jam_rate * self.attack_ms as f64 / 1000.0 + self.slow_jam_count as f64;
+        let jams_per_target = self.quick_jam_rate * self.attack_ms as f64 / 1000.0
+            + self.slow_jam_count as f64
+            + self.renewed_hold_count as f64 * self.attack_ms.div_ceil(self.renewed_hold_ms) as f64;
         let row_count = self.honest_rate * self.compute_duration_ms() as f64 / 1000.0
             + jams_per_target * self.target_count as f64
             + self.mass_expiry_count as f64;

@@ -18,7 +18,7 @@ use crate::{NodeIndex, Outcome, Payment, PaymentClass, Topology};
 
 const HOP_COUNTS: RangeInclusive<usize> = 3..=6;
 const AMOUNT_SIGMA: f64 = 1.2;
-const MIN_AMOUNT_MSAT: u64 = 10_000;
+pub(super) const MIN_AMOUNT_MSAT: u64 = 10_000;
 const MAX_AMOUNT_MSAT: u64 = 2_000_000_000;
 const SWAP_SHARE: f64 = 0.005;
 const SWAP_AMOUNT_FACTOR: f64 = 5.0;
@@ -34,11 +34,14 @@ const MAX_SENDER_COUNT: usize = 5000;
 const DRAWS_PER_AMOUNT: usize = 100;
 const MAX_DRAW_COUNT: usize = 5000;
 
+#[derive(Default)]
 pub(super) struct Endpoints {
     /// The nodes below this index send and receive.
     pub core_count: usize,
     /// The receivers behind each target channel.
     pub merchants: Vec<Vec<NodeIndex>>,
+    /// The hot merchant and the hot sender, which are not below `core_count`.
+    pub hot_nodes: Option<[NodeIndex; 2]>,
 }
 
 pub(super) struct Traffic {
@@ -72,7 +75,8 @@ pub(super) fn generate_traffic(
 ) -> Result<Traffic, GenerateError> {
     let times_ms = sample_arrivals(random, parameters.honest_rate, 0..parameters.compute_duration_ms());
     let merchant_share = MERCHANT_RATE * endpoints.merchants.len() as f64 / parameters.honest_rate;
-    let merchant_share = merchant_share.clamp(MERCHANT_SHARES.0, MERCHANT_SHARES.1);
+    let hot_share = parameters.hot_merchant_share + parameters.hot_sender_share;
+    let merchant_share = (merchant_share.clamp(MERCHANT_SHARES.0, MERCHANT_SHARES.1) / (1.0 - hot_share)).min(1.0);
     let paths = PathFinder::new(topology);
     let mut generator = TrafficGenerator {
         traffic: Traffic {
@@ -88,10 +92,16 @@ pub(super) fn generate_traffic(
     };
     for time_ms in times_ms {
         let random = &mut *generator.random;
-        let region = endpoints.merchants.choose(random).filter(|_| random.random_bool(merchant_share));
-        let merchant = region.and_then(|merchants| merchants.choose(random)).copied();
+        let fixed_ends = match endpoints.hot_nodes.map(|nodes| (nodes, random.random::<f64>())) {
+            Some(([merchant, _], draw)) if draw < parameters.hot_merchant_share => [None, Some(merchant)],
+            Some(([_, sender], draw)) if draw < hot_share => [Some(sender), None],
+            _ => {
+                let branch = endpoints.merchants.choose(random).filter(|_| random.random_bool(merchant_share));
+                [None, branch.and_then(|merchants| merchants.choose(random)).copied()]
+            }
+        };
         let payment = sample_payment(time_ms, parameters.tick_ms, random);
-        generator.add_payment(payment, merchant)?;
+        generator.add_payment(payment, fixed_ends)?;
     }
     Ok(generator.traffic)
 }
@@ -125,13 +135,13 @@ impl Popularity {
 }
 
 impl TrafficGenerator<'_> {
-    /// Draws endpoints until their predicted route has a permitted length and can carry the payment.
-    fn add_payment(&mut self, payment: Payment, merchant: Option<NodeIndex>) -> Result<(), GenerateError> {
+    /// Draws the sender and the receiver, unless fixed, until their predicted route has a permitted length and can carry the payment.
+    fn add_payment(&mut self, payment: Payment, fixed_ends: [Option<NodeIndex>; 2]) -> Result<(), GenerateError> {
         for draw_index in 0..MAX_DRAW_COUNT {
             let halving_count = if self.has_fixed_capacities { draw_index / DRAWS_PER_AMOUNT } else { 0 };
             let amount_msat = Msat((payment.amount_msat.0 >> halving_count).max(MIN_AMOUNT_MSAT));
-            let sender = self.senders.sample_node(self.random);
-            let receiver = merchant.unwrap_or_else(|| self.receivers.sample_node(self.random));
+            let sender = fixed_ends[0].unwrap_or_else(|| self.senders.sample_node(self.random));
+            let receiver = fixed_ends[1].unwrap_or_else(|| self.receivers.sample_node(self.random));
             let path = self.traffic.paths.find_path(sender, receiver);
             if (self.min_hop_count..=*HOP_COUNTS.end()).contains(&path.len()) && self.reserve_flow(&path, amount_msat) {
                 self.traffic.payments.push(Payment { sender, receiver, amount_msat, ..payment });
@@ -146,7 +156,7 @@ impl TrafficGenerator<'_> {
         }
         // The topology is too small for routes of this length.
         self.min_hop_count -= 1;
-        self.add_payment(payment, merchant)
+        self.add_payment(payment, fixed_ends)
     }
 
     /// With fixed capacities, all flows use at most half of a balance, and one payment at most a twentieth of it.

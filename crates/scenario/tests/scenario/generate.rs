@@ -1,7 +1,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use sablewire_scenario::{
-    FaultAction, FaultTarget, NodeIndex, Outcome, PaymentClass, Scenario,
+    FaultAction, FaultTarget, NodeIndex, Outcome, Payment, PaymentClass, Scenario,
     generate::{Parameters, Preset, generate_scenario},
 };
 
@@ -55,6 +55,88 @@ fn mission_has_its_shape_at_each_size() {
         let expiry_ticks: BTreeSet<_> = scenario.payments.iter().filter_map(|row| Some(row.expiry_tick?.0)).collect();
         assert_eq!(expiry_ticks, [19_000 / 25 + 2000].into());
     }
+}
+
+#[test]
+fn global_has_regions_hot_nodes_and_renewed_holds() {
+    for node_count in [16, 100, 800] {
+        let parameters =
+            Parameters { attack_ms: 9500, honest_rate: 400.0, ..Preset::Global.build_parameters(node_count, 7) };
+        let scenario = write_and_read(&generate_scenario(&parameters).unwrap());
+        assert_eq!((scenario.topology.node_count(), scenario.topology.channels.len()), (node_count, 8 * node_count));
+        let regions = scenario.placement.regions.as_ref().unwrap();
+        assert_eq!(BTreeSet::from_iter(regions.assignment.nodes.clone()), (0..5).collect());
+        assert_eq!(regions.assignment.replicas, [0, 1, 2]);
+        let (honest, jams): (Vec<_>, Vec<_>) =
+            scenario.payments.iter().partition(|row| row.class != PaymentClass::Attack);
+        let get_alias = |node| scenario.topology.get_alias(node);
+        let merchant_count = honest.iter().filter(|row| get_alias(row.receiver) == "hot-merchant").count();
+        let sender_count = honest.iter().filter(|row| get_alias(row.sender) == "hot-sender").count();
+        for (count, expected_share) in [(merchant_count, 0.2), (sender_count, 0.12)] {
+            assert!((count as f64 / honest.len() as f64 - expected_share).abs() < 0.015, "{node_count}: {count}");
+        }
+        let held_count =
+            jams.iter().filter(|row| row.hold_ms == 950 && (20_000..20_950).contains(&row.time_ms)).count();
+        assert_eq!(held_count, 100 * scenario.target_channels.len());
+    }
+}
+
+/// Moves up to `amount_msat` along augmenting paths, and returns what remains.
+fn push_flow(balances_msat: &mut [Vec<u64>], [source, sink]: [usize; 2], mut amount_msat: u64) -> u64 {
+    while amount_msat > 0 {
+        let (mut parents, mut queue) = (vec![None; balances_msat.len()], VecDeque::from([source]));
+        while let Some(node) = queue.pop_front().filter(|_| parents[sink].is_none()) {
+            for peer in (0..balances_msat.len()).filter(|&peer| peer != source && balances_msat[node][peer] > 0) {
+                if parents[peer].is_none() {
+                    parents[peer] = Some(node);
+                    queue.push_back(peer);
+                }
+            }
+        }
+        let nodes = std::iter::successors(Some(sink), |&node| parents[node]);
+        let hops: Vec<_> = nodes.filter_map(|node| Some((parents[node]?, node))).collect();
+        let Some(part_msat) = hops.iter().map(|&(payer, payee)| balances_msat[payer][payee].min(amount_msat)).min()
+        else {
+            break;
+        };
+        for (payer, payee) in hops {
+            balances_msat[payer][payee] -= part_msat;
+            balances_msat[payee][payer] += part_msat;
+        }
+        amount_msat -= part_msat;
+    }
+    amount_msat
+}
+
+#[test]
+fn maximum_flow_carries_every_row_on_unpadded_channels() {
+    let base = Preset::Global.build_parameters(40, 5);
+    let parameters = Parameters { is_unpadded: true, honest_rate: 200.0, baseline_ms: 150_000, attack_ms: 0, ..base };
+    let scenario = write_and_read(&generate_scenario(&parameters).unwrap());
+    let (mut balances_msat, mut one_sided_count) = (vec![vec![0; 40]; 40], 0);
+    for channel in &scenario.topology.channels {
+        let ([first, second], deposits) = (channel.nodes.map(|node| node as usize), channel.compute_deposits());
+        balances_msat[first][second] += deposits[0].0;
+        balances_msat[second][first] += deposits[1].0;
+        one_sided_count += usize::from(deposits[0].min(deposits[1]).0 <= channel.capacity_msat.0 / 20);
+    }
+    assert!(one_sided_count > scenario.topology.channels.len() * 2 / 3, "{one_sided_count}");
+    let merchant = scenario.topology.aliases.iter().position(|alias| alias == "hot-merchant").unwrap();
+    let inbound_msat: u64 = balances_msat.iter().map(|balances_msat| balances_msat[merchant]).sum();
+    let rows = scenario.payments.iter().filter(|row| row.outcome == Outcome::Settle);
+    for row in rows.clone() {
+        let ends = [row.sender, row.receiver].map(|node| node as usize);
+        assert_eq!(push_flow(&mut balances_msat, ends, row.amount_msat.0), 0, "{row:?}");
+    }
+    let received_msat: u64 =
+        rows.clone().filter(|row| row.receiver as usize == merchant).map(|row| row.amount_msat.0).sum();
+    assert!(received_msat > inbound_msat, "the merchant receives {received_msat} over {inbound_msat} msat of inbound");
+    let exceeds_every_channel = |row: &&Payment| {
+        let mut channels = scenario.topology.channels.iter().filter(|channel| channel.nodes.contains(&row.sender));
+        channels.all(|channel| channel.capacity_msat < row.amount_msat)
+    };
+    assert!(rows.filter(exceeds_every_channel).count() > 0);
+    assert!(scenario.payments.len() >= 200 * 163 * 99 / 100);
 }
 
 #[test]
