@@ -1,6 +1,7 @@
 //! The node's TOML configuration. docs/operating.md lists every key.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroU16,
@@ -140,7 +141,7 @@ pub enum LogFormat {
 }
 
 /// Settings for test networks. They only degrade a node, so they are off by default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TestingConfig {
     /// Enables `POST /v1/faults/isolation`.
@@ -149,6 +150,9 @@ pub struct TestingConfig {
     pub trace_interval: Option<std::num::NonZeroU32>,
     /// Delays every message to a peer. A link's round trip is the sum of both ends' values.
     pub link_delay_ms: u32,
+    /// Delays every message from each of these peers, also through a host daemon.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub peer_delays_ms: BTreeMap<NodeId, u32>,
     /// Limits what the node sends to each peer.
     pub link_kbit_per_second: Option<std::num::NonZeroU32>,
 }

@@ -35,7 +35,7 @@ use crate::{
     clock::Clock,
     config::NodeConfig,
     connection::Network,
-    driver::{DataFiles, Driver, DriverHandle, HostLog, Pacer, ResumeTime, Storage},
+    driver::{DataFiles, DelayQueue, Driver, DriverHandle, HostLog, Pacer, ResumeTime, Storage},
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
@@ -180,7 +180,7 @@ impl Daemon {
         let ledger = pair.create_ledger_client();
         let open_host_log = |directory| driver_runtime.block_on(async { HostLog::open(directory, &mut files.wal) });
         let host_log = config.host_directory.clone().map(open_host_log).transpose()?;
-        let driver = Box::new(Driver::new(
+        let mut driver = Box::new(Driver::new(
             switch,
             Storage::new(files, host_log, worker_count > 0, replication)?,
             results,
@@ -189,6 +189,7 @@ impl Daemon {
             (ledger, tokens),
             pacer,
         ));
+        driver.delays = DelayQueue::new(&config.testing.peer_delays_ms);
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
         workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);

@@ -23,7 +23,6 @@ use crate::{
     network::{
         LocalNode, Network, RESPONSE_TIMEOUT,
         directory::{NetworkDirectory, write_private_file},
-        layout::Layout,
         provision::provision_network,
     },
 };
@@ -82,9 +81,8 @@ pub async fn serve_cluster(
     on_ready: impl AsyncFnOnce(Cluster) -> Result<()>,
 ) -> Result<(), TestnetError> {
     // The keys and tokens follow from the seed, and a cluster lives long enough for them to matter.
-    let scenario = Scenario { seed: rand::random(), payments: Vec::new(), faults: Vec::new(), ..scenario };
-    let network = (options.select_replica_count(&scenario))
-        .and_then(|replica_count| Layout::reserve_loopback(scenario.topology.node_count(), replica_count))
+    let mut scenario = Scenario { seed: rand::random(), payments: Vec::new(), faults: Vec::new(), ..scenario };
+    let network = (options.place_locally(&mut scenario))
         .and_then(|layout| provision_network(&scenario, options, layout, directory))
         .map_err(TestnetError::InvalidInput)?;
     network.supervise(network.start()).await?;

@@ -115,8 +115,16 @@ impl<'a> Context<'a> {
         self.long_outages.iter().any(|outage| outage.target == FaultTarget::Node(node))
     }
 
+    /// Returns whether `fault` hits `target`, which is a node or the ledger, by itself or with its host or region.
+    pub fn is_hit(&self, target: FaultTarget, fault: &Fault) -> bool {
+        match target {
+            FaultTarget::Node(node) => self.scenario.placement.contains_node(fault.target, node),
+            _ => self.scenario.placement.contains_replica(fault.target),
+        }
+    }
+
     pub fn had_fault(&self, target: FaultTarget) -> bool {
-        self.scenario.faults.iter().any(|fault| fault.target == target)
+        self.scenario.faults.iter().any(|fault| self.is_hit(target, fault))
     }
 
     /// A fault lasts until its target has restarted. A row whose result is lost has no known end.
@@ -150,7 +158,7 @@ impl<'a> Context<'a> {
 
 /// Merges each node's overlapping faults and keeps those of at least `max_stall_ticks`.
 fn list_long_outages(scenario: &Scenario, max_stall_ticks: u64) -> Vec<Fault> {
-    let mut outages = scenario.faults.clone();
+    let mut outages: Vec<_> = scenario.list_node_faults().map(|(_, fault)| fault).collect();
     outages.sort_by_key(|fault| (fault.target, fault.time_ms));
     outages.dedup_by(|later, earlier| {
         let overlaps = later.target == earlier.target && later.time_ms <= earlier.compute_end_ms();
@@ -159,8 +167,6 @@ fn list_long_outages(scenario: &Scenario, max_stall_ticks: u64) -> Vec<Fault> {
         }
         overlaps
     });
-    outages.retain(|outage| {
-        outage.target != FaultTarget::Ledger && outage.duration_ms / scenario.tick_ms >= max_stall_ticks
-    });
+    outages.retain(|outage| outage.duration_ms / scenario.tick_ms >= max_stall_ticks);
     outages
 }

@@ -122,7 +122,9 @@ fn compute_lost_period_end_ms(context: &Context, node: NodeIndex, loss: &Fault) 
         let targets = [FaultTarget::Node(node), peer, FaultTarget::Ledger];
         let find_later_end = |&time_ms: &u64| {
             let faults = context.scenario.faults.iter();
-            let started = faults.filter(|fault| targets.contains(&fault.target) && fault.time_ms <= time_ms);
+            let started = faults.filter(|fault| {
+                targets.iter().any(|&target| context.is_hit(target, fault)) && fault.time_ms <= time_ms
+            });
             started.map(|fault| fault.compute_end_ms() + MAX_RESTART_MS).find(|end_ms| *end_ms > time_ms)
         };
         std::iter::successors(Some(loss.compute_end_ms() + MAX_RESTART_MS), find_later_end).last()
@@ -134,7 +136,12 @@ fn compute_lost_period_end_ms(context: &Context, node: NodeIndex, loss: &Fault) 
 /// ledger. Only such an outage can delay a failure past its deadline.
 fn count_interrupted_htlcs(context: &Context, node: NodeIndex) -> u64 {
     let targets: Vec<_> = list_dependencies(context, node).collect();
-    let faults: Vec<_> = context.scenario.faults.iter().filter(|fault| targets.contains(&fault.target)).collect();
+    let faults: Vec<_> = context
+        .scenario
+        .faults
+        .iter()
+        .filter(|fault| targets.iter().any(|&target| context.is_hit(target, fault)))
+        .collect();
     let rows = context.list_rows().filter(|row| faults.iter().any(|fault| context.is_pending_during(row, fault)));
     rows.map(|row| {
         let visit_count =

@@ -1,6 +1,7 @@
 //! The task that owns the switch and the disk. Each cycle handles all queued input and submits one WAL record.
 
 mod commit;
+mod delays;
 mod handle;
 mod host_log;
 mod hosted_peers;
@@ -16,6 +17,7 @@ mod worker;
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
+pub use delays::DelayQueue;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
@@ -60,6 +62,7 @@ pub struct Driver {
     now: Timestamp,
     pub wall_time: Timestamp,
     pub is_stopping: bool,
+    pub delays: DelayQueue,
     storage: Storage,
     /// The outputs of the records through this one have been dispatched.
     dispatched_sequence: Sequence,
@@ -107,6 +110,7 @@ impl Driver {
             now: clock.read_time().monotonic,
             wall_time: clock.read_time().wall,
             is_stopping: false,
+            delays: DelayQueue::default(),
             storage,
             dispatched_sequence: Sequence::default(),
             committed_replies: VecDeque::new(),
@@ -185,6 +189,7 @@ impl Driver {
                 })?;
             }
             self.receive_hosted_messages(&mut batch)?;
+            self.delays.exchange_inputs(&mut batch, &self.clock);
             let input_count = batch.len();
             self.handle_batch(&mut batch, ready_calls.take(MAX_CALL_COUNT));
             loop {
@@ -233,7 +238,8 @@ impl Driver {
 
     fn schedule_next_cycle(&mut self) -> std::io::Result<()> {
         // With a full log, the timeouts run in the next commit, for which the log wakes the driver.
-        let deadline = self.switch.poll_timeout().into_iter().chain(self.peers.get_next_dial_time()).min();
+        let deadlines = [self.switch.poll_timeout(), self.peers.get_next_dial_time(), self.delays.get_next_due_time()];
+        let deadline = deadlines.into_iter().flatten().min();
         match deadline.filter(|_| !self.storage.is_log_full()) {
             // The host daemon's timer costs no system call, and shares a wake-up with messages.
             deadline if self.storage.has_host() => {

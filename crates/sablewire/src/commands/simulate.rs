@@ -6,6 +6,7 @@ use anstream::println;
 use indicatif::{ProgressBar, ProgressStyle};
 use sablewire_admission::{AdmissionConfig, PolicyKind};
 use sablewire_scenario::{Scenario, files::create_directory};
+use sablewire_testnet::Manifest;
 
 use crate::failure::{CommandResult, Failure};
 
@@ -20,11 +21,20 @@ pub struct Arguments {
     /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280
     #[arg(long, value_name = "NAME", default_value = "headroom")]
     policy: PolicyKind,
+    /// Places the nodes as `run` would, for the faults of hosts
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { scenario_directory, output_directory, policy } = arguments;
-    let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
+    let Arguments { scenario_directory, output_directory, policy, manifest } = arguments;
+    let mut scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
+    if let Some(path) = manifest {
+        Manifest::read(&path)
+            .and_then(|manifest| manifest.place_scenario(&mut scenario))
+            .map_err(Failure::InvalidInput)?;
+    }
+    scenario.check_host_faults().map_err(Failure::invalid_input)?;
     create_directory(&output_directory).map_err(Failure::invalid_input)?;
     let style = ProgressStyle::with_template("simulating {wide_bar} {percent}%")?;
     let (progress, start_time) = (ProgressBar::new(scenario.compute_duration_ms()).with_style(style), Instant::now());

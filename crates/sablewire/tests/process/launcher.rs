@@ -1,11 +1,6 @@
-//! `sablewire run` and `sablewire merge`.
+//! `sablewire run` on one host.
 
-use std::{
-    fmt::Write,
-    fs,
-    net::{Ipv4Addr, TcpListener},
-    path::Path,
-};
+use std::{fs, path::Path};
 
 use rustix::process::{Pid, Signal, kill_process};
 use sablewire_api::InvoiceStatus;
@@ -19,13 +14,13 @@ use crate::network::{Process, assert_command_fails, create_command, run_command,
 
 const RUN_ARGUMENTS: [&str; 4] = ["run", "scenario", "--output-directory", "output"];
 const SENDER: u32 = 0;
-const RECEIVER: u32 = 3;
+pub const RECEIVER: u32 = 3;
 const AMOUNT: Msat = Msat(1_000_000);
 const ROW_INTERVAL_MS: u64 = 100;
 const FAULT_INTERVAL_MS: u64 = 1500;
 
 /// A chain of four nodes. Half of the rows are held, so that every fault meets pending HTLCs.
-fn build_scenario(faults: &[(FaultAction, FaultTarget)]) -> Scenario {
+pub fn build_scenario(faults: &[(FaultAction, FaultTarget)]) -> Scenario {
     let mut topology = build_ring_topology(4);
     topology.channels.pop();
     let duration_ms = (faults.len() as u64 + 2) * FAULT_INTERVAL_MS;
@@ -53,7 +48,7 @@ fn build_scenario(faults: &[(FaultAction, FaultTarget)]) -> Scenario {
     }
 }
 
-fn write_scenario(scenario: &Scenario) -> TempDir {
+pub fn write_scenario(scenario: &Scenario) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     scenario.write(&directory.path().join("scenario")).unwrap();
     directory
@@ -78,7 +73,7 @@ fn run_scenario(scenario: &Scenario) -> RunRecords {
 }
 
 /// Checks the end nodes' balances against the results, independently of the audit.
-fn read_checked_records(output_directory: &Path) -> RunRecords {
+pub fn read_checked_records(output_directory: &Path) -> RunRecords {
     let (scenario, records) = read_run(output_directory).unwrap();
     let deposit = scenario.topology.channels[0].compute_deposits()[0];
     let get_balance = |node| records.channels.iter().find(|end| end.node == node).unwrap().local_balance_msat;
@@ -97,7 +92,7 @@ fn read_checked_records(output_directory: &Path) -> RunRecords {
     records
 }
 
-fn count_failures(records: &RunRecords, reason: &str) -> usize {
+pub fn count_failures(records: &RunRecords, reason: &str) -> usize {
     records.results.iter().filter(|result| result.failure_reason.as_deref() == Some(reason)).count()
 }
 
@@ -227,35 +222,6 @@ fn unscheduled_exit_of_a_daemon_ends_the_run() {
     assert_eq!(launcher.child.wait().unwrap().code(), Some(3));
     assert!(launcher.read_log().contains("node \"node3\" exited unexpectedly"));
     assert_eq!(list_daemons(directory.path()), []);
-}
-
-#[test]
-fn two_hosts_merge_into_one_audited_run() {
-    let directory = write_scenario(&build_scenario(&[(FaultAction::Kill, FaultTarget::Node(RECEIVER))]));
-    let hosts = [("east", 2, ["node1", "node3"]), ("west", 1, ["node2", "node4"])];
-    let (mut manifest, mut address_locks) = (String::new(), Vec::new());
-    for (name, replica_count, nodes) in hosts {
-        let address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        address_locks.push(TcpListener::bind((address, 9999)).unwrap());
-        writeln!(
-            manifest,
-            "[[host]]\nname = '{name}'\naddress = '{address}'\nledger_replicas = {replica_count}\nnodes = {nodes:?}"
-        )
-        .unwrap();
-    }
-    fs::write(directory.path().join("hosts.toml"), manifest).unwrap();
-    let launchers = hosts.map(|(name, ..)| {
-        let arguments = ["run", "scenario", "--manifest", "hosts.toml", "--host", name, "--output-directory", name];
-        Process::spawn(create_command(directory.path(), &arguments), directory.path().join(format!("{name}.log")))
-    });
-    for mut launcher in launchers {
-        assert!(launcher.child.wait().unwrap().success());
-    }
-    let arguments = ["merge", "scenario", "--output-directory", "output", "west", "east"];
-    assert_command_fails(directory.path(), &arguments[..5], 2, "the run had 2 hosts");
-    run_command(directory.path(), &arguments);
-    run_command(directory.path(), &["audit", "output"]);
-    assert!(count_failures(&read_checked_records(&directory.path().join("output")), "receiver_down") > 0);
 }
 
 #[test]

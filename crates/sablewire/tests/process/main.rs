@@ -7,6 +7,7 @@ mod cluster;
 mod commands;
 mod compatibility;
 mod damage;
+mod deployment;
 mod environment;
 mod experiments;
 mod fee_accounting;

@@ -162,9 +162,11 @@ impl World {
         };
         world.list_nodes().for_each(|node| world.add_neighbors(node, LEDGER));
         scenario.topology.channels.iter().for_each(|channel| world.add_neighbors(channel.nodes[0], channel.nodes[1]));
+        let max_round_trip_ms = scenario.placement.regions.as_ref().map_or(0, |regions| world.delay_links(regions));
         world.list_nodes().chain([LEDGER]).for_each(|node| world.start_host(world.get_primary(node)));
         world.run_for(
             2 * network::MAX_RECONNECT_DELAY_MS
+                + 10 * max_round_trip_ms
                 + 20 * (world.config.max_latency_us + world.config.write_latency_us) / US_PER_MS,
         );
         world.origin_us = world.now_us;

@@ -6,7 +6,7 @@ use sablewire_proto::{
     proof::Signed,
     wire::PeerMessage,
 };
-use sablewire_scenario::NodeIndex;
+use sablewire_scenario::{NodeIndex, Regions};
 
 use super::{Event, HostId, LEDGER, US_PER_MS, World};
 use crate::Situation;
@@ -100,6 +100,21 @@ impl World {
     ) {
         let connection = self.get_connection_mut(self.get_primary(first), self.get_primary(second));
         (connection.delay_us, connection.kbit_per_second) = (round_trip_ms * US_PER_MS / 2, kbit_per_second);
+    }
+
+    /// Gives every link the round trip of its regions, and returns the longest. The ledger is where its first replica is.
+    pub(super) fn delay_links(&mut self, regions: &Regions) -> u64 {
+        let get_region =
+            |node| if node == LEDGER { regions.assignment.replicas[0] } else { regions.get_node_region(node) };
+        let mut max_round_trip_ms = 0;
+        for node in self.list_nodes() {
+            for neighbor in self.list_neighbors(node).to_vec() {
+                let round_trip_ms = regions.get_round_trip_ms(get_region(node), get_region(neighbor));
+                self.set_link_conditions([node, neighbor], round_trip_ms, None);
+                max_round_trip_ms = max_round_trip_ms.max(round_trip_ms);
+            }
+        }
+        max_round_trip_ms
     }
 
     /// Sends `payload` on the current connection without showing it to the interceptor or the checker.

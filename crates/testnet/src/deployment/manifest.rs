@@ -6,13 +6,18 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use sablewire_scenario::{AliasIndex, Topology, files::read_text};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use sablewire_scenario::{
+    AliasIndex, Assignment, HostIndex, Placement, RegionIndex, Regions, Scenario, Topology, files::read_text,
+};
 use serde::Deserialize;
 
-use crate::network::{
-    layout::{Endpoint, Layout, Location},
-    loopback::LoopbackBlock,
+use crate::{
+    NetworkOptions,
+    network::{
+        layout::{Endpoint, Layout, Location},
+        loopback::LoopbackBlock,
+    },
 };
 
 const MAX_HOST_COUNT: usize = 1000;
@@ -33,6 +38,8 @@ pub(crate) struct Host {
     /// The launcher's port. Each replica takes the next two, and each node the next one.
     #[serde(default = "get_default_first_port")]
     first_port: u16,
+    /// With it, the host runs only nodes of this region, and the real network supplies the delay.
+    region: Option<RegionIndex>,
     #[serde(default)]
     ledger_replicas: u8,
     /// The aliases of nodes that must run on this host.
@@ -72,18 +79,21 @@ impl Manifest {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let mut manifest: Self = toml::from_str(text).map_err(|error| {
+        let manifest: Self = toml::from_str(text).map_err(|error| {
             anyhow::anyhow!(sablewire_proto::redaction::describe_toml_error(text, error.span(), error.message()))
         })?;
         let host_count = manifest.hosts.len();
         ensure!((1..=MAX_HOST_COUNT).contains(&host_count), "found {host_count} hosts, expected 1 to {MAX_HOST_COUNT}");
         let mut names = HashSet::new();
-        for Host { name, first_port, .. } in &manifest.hosts {
+        for Host { name, first_port, region, .. } in &manifest.hosts {
             ensure!(names.insert(name), "host name {name:?} is repeated");
             ensure!(*first_port != 0, "host {name:?}: first_port is 0");
-        }
-        if manifest.count_replicas() == 0 {
-            manifest.hosts[0].ledger_replicas = 1;
+            let first_host = &manifest.hosts[0];
+            ensure!(
+                region.is_some() == first_host.region.is_some(),
+                "only one of the hosts {:?} and {name:?} has a region; set it on all hosts or on none",
+                first_host.name
+            );
         }
         Ok(manifest)
     }
@@ -95,61 +105,121 @@ impl Manifest {
             .with_context(|| format!("the manifest has no host {name:?}"))
     }
 
-    pub(crate) fn count_replicas(&self) -> usize {
-        self.hosts.iter().map(|host| usize::from(host.ledger_replicas)).sum()
+    /// Gives each node and ledger replica of `scenario` a host. Every host computes the same placement.
+    pub fn place_scenario(&self, scenario: &mut Scenario) -> Result<()> {
+        let declared_count = self.hosts.iter().map(|host| usize::from(host.ledger_replicas)).sum();
+        let options =
+            NetworkOptions { ledger_replicas: Some(declared_count).filter(|count| *count > 0), ..Default::default() };
+        let replica_count = options.select_replica_count(scenario)?;
+        scenario.placement.set_replica_count(replica_count);
+        let mut regions = scenario.placement.regions.clone();
+        let host_regions = self.list_host_regions(scenario)?;
+        let required_regions = regions.as_ref().filter(|_| host_regions.is_some());
+        let nodes = self.assign_nodes(&scenario.topology, required_regions)?;
+        let replicas = self.assign_replicas(replica_count, required_regions)?;
+        if let Some((regions, host_regions)) = regions.as_mut().zip(host_regions) {
+            regions.assignment.replicas = replicas.iter().map(|&host| host_regions[host as usize]).collect();
+        }
+        let host_names = self.hosts.iter().map(|host| host.name.clone()).collect();
+        Ok(scenario.set_placement(Placement { regions, host_names, hosts: Some(Assignment { nodes, replicas }) })?)
     }
 
-    /// Returns each node's host index. Every host computes the same assignment.
-    fn assign_nodes(&self, topology: &Topology) -> Result<Vec<usize>> {
+    /// Returns `None` unless both the scenario and the hosts have regions.
+    fn list_host_regions(&self, scenario: &Scenario) -> Result<Option<Vec<RegionIndex>>> {
+        let Some(regions) = &scenario.placement.regions else { return Ok(None) };
+        let last_region = regions.round_trip_ms.len() as RegionIndex - 1;
+        for Host { name, region, .. } in &self.hosts {
+            let region = region.unwrap_or(0);
+            ensure!(
+                region <= last_region,
+                "host {name:?}: region is {region}, and the scenario has 0 to {last_region}"
+            );
+        }
+        Ok(self.hosts.iter().map(|host| host.region).collect())
+    }
+
+    /// Returns the indices of the hosts in `region`, or of all hosts.
+    fn list_hosts(&self, region: Option<RegionIndex>) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len()).filter(move |&index| region.is_none() || self.hosts[index].region == region)
+    }
+
+    /// Without `ledger_replicas`, the replicas go to the first hosts of their regions.
+    fn assign_replicas(&self, replica_count: usize, regions: Option<&Regions>) -> Result<Vec<HostIndex>> {
+        let repeat_host = |(index, host): (HostIndex, &Host)| std::iter::repeat_n(index, host.ledger_replicas.into());
+        let mut assignment: Vec<_> = (0..).zip(&self.hosts).flat_map(repeat_host).collect();
+        for replica_index in assignment.len()..replica_count {
+            let region = regions.map(|regions| regions.assignment.replicas[replica_index]);
+            let count_replicas = |index: &usize| assignment.iter().filter(|host| **host as usize == *index).count();
+            let host_index = self.list_hosts(region).min_by_key(count_replicas).with_context(|| {
+                format!("ledger-{replica_index} is in region {}, which has no host", region.unwrap_or(0))
+            })?;
+            assignment.push(host_index as HostIndex);
+        }
+        Ok(assignment)
+    }
+
+    fn assign_nodes(&self, topology: &Topology, regions: Option<&Regions>) -> Result<Vec<HostIndex>> {
+        let get_region = |node: usize| regions.map(|regions| regions.assignment.nodes[node]);
         let degrees = topology.compute_degrees();
         let (mut assignment, mut loads) = (vec![None; degrees.len()], vec![0; self.hosts.len()]);
         let aliases = AliasIndex::new(topology);
-        for (host_index, Host { name, nodes, .. }) in self.hosts.iter().enumerate() {
+        for (host_index, Host { name, nodes, region, .. }) in self.hosts.iter().enumerate() {
             for alias in nodes {
                 let node =
                     aliases.find_node(alias).map_err(|reason| anyhow!("host {name:?}: node {alias:?}: {reason}"))?;
                 ensure!(assignment[node as usize].replace(host_index).is_none(), "node {alias:?} is assigned twice");
+                if let Some(node_region) = get_region(node as usize).filter(|node_region| Some(*node_region) != *region)
+                {
+                    bail!("host {name:?}: node {alias:?} is in region {node_region}, and the host is not");
+                }
                 loads[host_index] += degrees[node as usize];
             }
         }
         let mut unassigned_nodes: Vec<_> = (0..degrees.len()).filter(|&node| assignment[node].is_none()).collect();
         unassigned_nodes.sort_by_key(|&node| std::cmp::Reverse(degrees[node]));
         for node in unassigned_nodes {
-            let host_index = (0..self.hosts.len())
+            let host_index = (self.list_hosts(get_region(node)))
                 .filter(|&index| self.hosts[index].weight > 0)
                 .min_by_key(|&index| ((loads[index] + degrees[node]) << 32) / u64::from(self.hosts[index].weight))
-                .with_context(|| format!("node {:?} has no host, because every weight is 0", topology.aliases[node]))?;
+                .with_context(|| {
+                    let reason = match get_region(node) {
+                        Some(region) => format!("no host has region {region} and a weight above 0"),
+                        None => "every weight is 0".to_owned(),
+                    };
+                    format!("node {:?} has no host, because {reason}", topology.aliases[node])
+                })?;
             loads[host_index] += degrees[node];
             assignment[node] = Some(host_index);
         }
-        Ok(assignment.into_iter().flatten().collect())
+        Ok(assignment.into_iter().flatten().map(|index| index as HostIndex).collect())
     }
 
-    /// Each node's API stays on loopback, because only the launcher of the same host uses it.
-    pub(crate) fn build_layout(&self, topology: &Topology, local_host_index: usize) -> Result<Layout> {
+    /// Places `scenario`. Each node's API stays on loopback, because only the launcher of the same host uses it.
+    pub(crate) fn build_layout(&self, scenario: &mut Scenario, local_host_index: usize) -> Result<Layout> {
+        self.place_scenario(scenario)?;
+        let hosts = scenario.placement.hosts.as_ref().expect("the scenario was just placed");
         let mut port_offsets = vec![0; self.hosts.len()];
         let mut allocate_endpoint = |host_index: usize| {
             port_offsets[host_index] += 1;
             self.hosts[host_index].get_endpoint(port_offsets[host_index])
         };
         let (mut replicas, mut nodes) = (Vec::new(), Vec::new());
-        for (host_index, host) in self.hosts.iter().enumerate() {
-            for _ in 0..host.ledger_replicas {
-                let (public, internal) = (allocate_endpoint(host_index)?, allocate_endpoint(host_index)?);
-                replicas.push(Location { host_index, public, internal });
-            }
+        for host_index in hosts.replicas.iter().map(|&host| host as usize) {
+            let (public, internal) = (allocate_endpoint(host_index)?, allocate_endpoint(host_index)?);
+            replicas.push(Location { host_index, public, internal });
         }
-        let assignment = self.assign_nodes(topology)?;
-        let count_nodes = |host_index| assignment.iter().filter(|&&index| index == host_index).count();
-        let block = LoopbackBlock::reserve((0..self.hosts.len()).map(count_nodes).max().unwrap_or(0))?;
         let mut node_counts = vec![0; self.hosts.len()];
-        for host_index in assignment {
+        hosts.nodes.iter().for_each(|&host| node_counts[host as usize] += 1);
+        let block = LoopbackBlock::reserve(node_counts.iter().copied().fold(0, usize::max))?;
+        node_counts.fill(0);
+        for host_index in hosts.nodes.iter().map(|&host| host as usize) {
             let internal = block.get_address(node_counts[host_index]).into();
             node_counts[host_index] += 1;
             nodes.push(Location { host_index, public: allocate_endpoint(host_index)?, internal });
         }
         Ok(Layout {
             host_index: local_host_index,
+            host_regions: self.list_host_regions(scenario)?,
             nodes,
             replicas,
             standbys: Vec::new(),
@@ -158,7 +228,7 @@ impl Manifest {
         })
     }
 
-    /// Spreads the standbys of each host's nodes over the other hosts. Each takes two ports after those of the nodes.
+    /// Spreads the standbys of each host's nodes over the other hosts, of the same region if there are any. Each takes two ports after those of the nodes.
     pub(crate) fn assign_standbys(&self, layout: &mut Layout) -> Result<()> {
         layout.reserve_standbys()?;
         let mut port_offsets = vec![0; self.hosts.len()];
@@ -167,7 +237,10 @@ impl Manifest {
         }
         for (node, (standby, relay)) in layout.nodes.iter().zip(&mut layout.standbys) {
             let other_hosts = (0..self.hosts.len()).filter(|index| *index != node.host_index);
-            let host_index = other_hosts.min_by_key(|index| (self.hosts[*index].weight == 0, port_offsets[*index]));
+            let host_index = other_hosts.min_by_key(|index| {
+                let Host { weight, region, .. } = self.hosts[*index];
+                (weight == 0, region != self.hosts[node.host_index].region, port_offsets[*index])
+            });
             standby.host_index = host_index.unwrap_or(node.host_index);
             let (host, port_offset) = (&self.hosts[standby.host_index], &mut port_offsets[standby.host_index]);
             (standby.public, *relay) =
@@ -186,8 +259,32 @@ mod tests {
     use super::*;
     use crate::cluster::build_ring_topology;
 
+    /// The nodes are in regions 0, 1 and 2 in turn, and so are three replicas if `has_regions`.
+    fn build_ring_scenario(has_regions: bool) -> Scenario {
+        let assignment = Assignment { nodes: (0..9).map(|node| node % 3).collect(), replicas: vec![0, 1, 2] };
+        let regions = has_regions.then(|| Regions { round_trip_ms: vec![vec![0; 3]; 3], assignment });
+        let placement = Placement { regions, ..Placement::default() };
+        Scenario { topology: build_ring_topology(9), placement, ..Scenario::default() }
+    }
+
     fn build_ring_layout(manifest_text: &str) -> Result<Layout> {
-        Manifest::parse(manifest_text)?.build_layout(&build_ring_topology(9), 0)
+        Manifest::parse(manifest_text)?.build_layout(&mut build_ring_scenario(manifest_text.contains("region")), 0)
+    }
+
+    #[test]
+    fn nodes_and_replicas_run_in_their_regions() {
+        let text = "host = [{name='a', region=2}, {name='b', region=0}, {name='c', region=1}, {name='d', region=1}]";
+        let layout = build_ring_layout(text).unwrap();
+        let list_hosts = |locations: &[Location]| Vec::from_iter(locations.iter().map(|location| location.host_index));
+        assert_eq!(list_hosts(&layout.nodes), [1, 2, 0, 1, 3, 0, 1, 2, 0]);
+        assert_eq!(list_hosts(&layout.replicas), [1, 2, 0]);
+
+        let mut scenario = build_ring_scenario(true);
+        Manifest::parse(&text.replace("'d',", "'d', ledger_replicas=1,"))
+            .unwrap()
+            .place_scenario(&mut scenario)
+            .unwrap();
+        assert_eq!(scenario.placement.regions.unwrap().assignment.replicas, [1]);
     }
 
     #[test]
@@ -204,7 +301,7 @@ mod tests {
     #[test]
     fn each_standby_is_on_another_host_and_has_ports_of_its_own() {
         let manifest = Manifest::parse("host = [{name='a'}, {name='b'}, {name='c'}]").unwrap();
-        let mut layout = manifest.build_layout(&build_ring_topology(9), 0).unwrap();
+        let mut layout = manifest.build_layout(&mut build_ring_scenario(false), 0).unwrap();
         manifest.assign_standbys(&mut layout).unwrap();
         let mut addresses = HashSet::from([&layout.replicas[0].public.address, &layout.replicas[0].internal.address]);
         for (node, (standby, relay)) in layout.nodes.iter().zip(&layout.standbys) {
@@ -225,7 +322,10 @@ mod tests {
         };
         let aliases = (0..70_000).map(|node| format!("n{node}")).collect();
         let topology = Topology { aliases, channels: (0..35_000).map(create_channel).collect() };
-        let layout = Manifest::parse("host = [{name='a'}, {name='b'}]").unwrap().build_layout(&topology, 1).unwrap();
+        let layout = Manifest::parse("host = [{name='a'}, {name='b'}]")
+            .unwrap()
+            .build_layout(&mut Scenario { topology, ..Scenario::default() }, 1)
+            .unwrap();
         let local_nodes = layout.nodes.iter().filter(|node| layout.is_local(node));
         let addresses: HashSet<_> = local_nodes.map(|node| node.internal.listen_address).collect();
         assert_eq!([addresses.len(), layout.count_max_nodes_per_host()], [35_000; 2]);
@@ -241,6 +341,10 @@ mod tests {
             ("host = [{name='a', nodes=['node1', 'node1']}]", "assigned twice"),
             ("host = [{name='a', weight=0}]", "every weight is 0"),
             ("host = [{name='a', first_port=65530}]", "first_port 65530"),
+            ("host = [{name='a', region=0}, {name='b'}]", "set it on all hosts or on none"),
+            ("host = [{name='a', region=3}]", "region is 3, and the scenario has 0 to 2"),
+            ("host = [{name='a', region=0}]", "no host has region 1"),
+            ("host = [{name='a', region=0, nodes=['node2']}]", "is in region 1, and the host is not"),
         ] {
             let message = format!("{:#}", build_ring_layout(text).err().expect(text));
             assert!(message.contains(expected_message), "{text}: {message}");

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
+use sablewire_scenario::RegionIndex;
 
 use super::loopback::LoopbackBlock;
 
@@ -25,6 +26,8 @@ pub struct Location {
 pub struct Layout {
     /// The host on which this launcher runs.
     pub host_index: usize,
+    /// By host, if the nodes are placed by region, so that the real network supplies the delay.
+    pub host_regions: Option<Vec<RegionIndex>>,
     pub nodes: Vec<Location>,
     pub replicas: Vec<Location>,
     /// Where each node's standby would run, with the endpoint that relays its API if that is another host.
@@ -50,7 +53,15 @@ impl Layout {
         };
         let nodes = (0..node_count).map(locate_daemon).collect();
         let replicas = (node_count..node_count + replica_count).map(locate_daemon).collect();
-        Ok(Self { host_index: 0, nodes, replicas, standbys: Vec::new(), _standby_block: None, _loopback_block: block })
+        Ok(Self {
+            host_index: 0,
+            host_regions: None,
+            nodes,
+            replicas,
+            standbys: Vec::new(),
+            _standby_block: None,
+            _loopback_block: block,
+        })
     }
 
     /// Puts each node's standby on a private loopback address of this machine.

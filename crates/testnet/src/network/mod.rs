@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod layout;
+mod links;
 pub mod loopback;
 pub mod options;
 pub mod provision;
@@ -86,7 +87,7 @@ pub struct Network {
     pub ledger: AdminClient,
     pub ledger_endpoint: LedgerEndpoint,
     pub ledger_parameters: LedgerParameters,
-    pub ledger_proxy: Option<LedgerProxy>,
+    pub ledger_proxy: LedgerProxy,
     pub max_stall_ticks: u64,
     pub layout: Layout,
     pub directory: NetworkDirectory,

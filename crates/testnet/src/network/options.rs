@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::PolicyKind;
-use sablewire_scenario::{FaultTarget, NodeIndex, Scenario};
+use sablewire_scenario::{FaultTarget, NodeIndex, REPLICA_COUNTS, Scenario};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
-use super::sizing::count_cores;
+use super::{layout::Layout, sizing::count_cores};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct NetworkOptions {
     /// The admission policy: headroom, none, upfront-only, bolt-1071 or bolt-1280.
     #[arg(long, value_name = "NAME", default_value = "headroom")]
     pub policy: PolicyKind,
-    /// 1, 3 or 5. The default is 1, or 3 if a fault replaces the ledger's disk.
+    /// 1, 3 or 5. The default is the number that the scenario places, or 1, and at least 3 if a fault replaces the ledger's disk.
     #[arg(long, value_name = "COUNT")]
     pub ledger_replicas: Option<usize>,
 
@@ -50,11 +50,20 @@ impl NetworkOptions {
         count_cores().min(self.daemon_cores.map_or(usize::MAX, usize::from))
     }
 
+    /// Completes the placement of `scenario` for a run on this machine, and reserves the addresses.
+    pub(crate) fn place_locally(&self, scenario: &mut Scenario) -> Result<Layout> {
+        let replica_count = self.select_replica_count(scenario)?;
+        scenario.placement.set_replica_count(replica_count);
+        scenario.check_host_faults()?;
+        Layout::reserve_loopback(scenario.topology.node_count(), replica_count)
+    }
+
     pub(crate) fn select_replica_count(&self, scenario: &Scenario) -> Result<usize> {
         let disk_fault =
             scenario.faults.iter().find(|fault| fault.target == FaultTarget::Ledger && fault.action.loses_history());
-        let count = self.ledger_replicas.unwrap_or(if disk_fault.is_some() { 3 } else { 1 });
-        ensure!(matches!(count, 1 | 3 | 5), "the ledger replica count is {count}, expected 1, 3 or 5");
+        let placed_count = scenario.placement.count_replicas().unwrap_or(1);
+        let count = self.ledger_replicas.unwrap_or(placed_count.max(if disk_fault.is_some() { 3 } else { 1 }));
+        ensure!(REPLICA_COUNTS.contains(&count), "the ledger replica count is {count}, expected 1, 3 or 5");
         if let (1, Some(fault)) = (count, disk_fault) {
             bail!("the fault at time_ms {} replaces the ledger's disk, which needs 3 or 5 replicas", fault.time_ms);
         }

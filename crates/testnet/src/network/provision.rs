@@ -11,18 +11,19 @@ use sablewire_ledger::{LedgerConfig, ReplicationConfig};
 use sablewire_ledger_client::AdminClient;
 use sablewire_node::{NodeConfig, Scope, config::LedgerEndpoint, derive_token};
 use sablewire_proto::{
+    NodeId,
     crypto::{Keyring, Keys, Seed},
     ledger::SHORT_DISPUTE_WINDOW_TICKS,
 };
 use sablewire_routing::Graph;
-use sablewire_scenario::{FaultAction, FaultTarget, NetworkPlan, NodeIndex, Scenario};
+use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};
 
 use super::{
     Daemon, LocalNode, Network, Node, RESPONSE_TIMEOUT,
     directory::{NetworkDirectory, write_private_file},
     layout::{Layout, Location},
+    links::Links,
     options::apply_settings,
-    proxy::LedgerProxy,
     sizing::{NodeSize, compute_node_sizes},
     supervisor::{Supervisor, raise_descriptor_limit},
 };
@@ -41,7 +42,8 @@ struct Provisioner<'a> {
     directory: &'a NetworkDirectory,
     plan: NetworkPlan,
     supervisor: Supervisor,
-    ledger_proxy: Option<LedgerProxy>,
+    network_id: NodeId,
+    links: Links<'a>,
     host_directory: Option<PathBuf>,
 }
 
@@ -61,11 +63,11 @@ pub fn provision_network(
     let ledger_keys = Arc::new(Keys::from_seed(&plan.ledger_seed));
     let network_id = ledger_keys.node_id();
 
-    let isolates_ledger =
-        scenario.faults.iter().any(|fault| (fault.target, fault.action) == (FaultTarget::Ledger, FaultAction::Isolate));
-    let local_node_count = layout.nodes.iter().filter(|location| layout.is_local(location)).count();
-    let descriptors_per_node = if isolates_ledger { 3 + 2 * layout.replicas.len() } else { 3 };
-    raise_descriptor_limit((local_node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT) as u64)?;
+    let links = Links::new(scenario, &layout);
+    let local_nodes = (0..).zip(&layout.nodes).filter(|(_, location)| layout.is_local(location)).map(|(node, _)| node);
+    let local_node_count = local_nodes.clone().count();
+    let descriptor_count: usize = local_nodes.map(|node| 3 + 2 * links.count_relayed_connections(node)).sum();
+    raise_descriptor_limit((descriptor_count + SPARE_DESCRIPTOR_COUNT) as u64)?;
 
     let directory = NetworkDirectory::create(output_directory)?;
     (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(directory.path.join(GRAPH_FILE_NAME)))
@@ -81,30 +83,29 @@ pub fn provision_network(
         directory: &directory,
         plan,
         supervisor: Supervisor::new(std::env::current_exe()?, options.count_daemon_cores())?,
-        ledger_proxy: isolates_ledger.then(|| LedgerProxy::new(layout.replicas.len())),
+        network_id,
+        links,
         host_directory: has_host_daemon.then(|| directory.path.join(HOST_DIRECTORY_NAME)),
     };
 
-    let (mut replicas, mut addresses, mut ledger_parameters) = (Vec::new(), Vec::new(), Default::default());
+    let (mut replicas, mut ledger_parameters) = (Vec::new(), Default::default());
     for (replica_index, location) in layout.replicas.iter().enumerate() {
         let config = provisioner.build_ledger_config(replica_index)?;
         ledger_parameters = config.parameters;
         replicas
             .push(layout.is_local(location).then(|| provisioner.write_replica(replica_index, &config)).transpose()?);
-        addresses.push(provisioner.route_to_replica(&location.public.address, [replica_index; 2])?);
     }
-    let ledger_endpoint = LedgerEndpoint { network_id, addresses };
     let (mut nodes, mut max_stall_ticks) = (Vec::new(), 0);
     let mut standbys = std::collections::BTreeMap::new();
     for ((size, location), node) in sizes.iter().zip(&layout.nodes).zip(0..) {
         let standby = layout.standbys.get(node as usize).filter(|_| !scenario.attackers.contains(&node));
         if let Some((location, _)) = standby.filter(|(location, _)| layout.is_local(location)) {
-            let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
+            let config = provisioner.build_node_config(node, size)?;
             standbys.insert(node, provisioner.write_standby(node, config, location)?);
         }
         let mut local = None;
         if layout.is_local(location) {
-            let config = provisioner.build_node_config(node, size, ledger_endpoint.clone())?;
+            let config = provisioner.build_node_config(node, size)?;
             max_stall_ticks = config.switch.get_detach_ticks();
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment =
@@ -126,14 +127,14 @@ pub fn provision_network(
         });
     }
 
-    let Provisioner { plan, ledger_proxy, supervisor, host_directory, .. } = provisioner;
+    let Provisioner { plan, links: Links { proxy: ledger_proxy, .. }, supervisor, host_directory, .. } = provisioner;
     let define_host_daemon = |path: PathBuf| {
         let threads = format!("--threads={}", local_node_count.div_ceil(MAX_NODES_PER_HOST_THREAD).max(1));
         let arguments = vec!["host".into(), path.clone().into(), threads.into()];
         supervisor.define_process("host daemon".into(), arguments, path.with_extension("log"))
     };
-    let direct_addresses = layout.replicas.iter().map(|location| location.public.address.clone()).collect();
-    let mut ledger = AdminClient::new(ledger_keys, network_id, direct_addresses);
+    let addresses: Vec<_> = layout.replicas.iter().map(|location| location.public.address.clone()).collect();
+    let mut ledger = AdminClient::new(ledger_keys, network_id, addresses.clone());
     ledger.timeout = RESPONSE_TIMEOUT;
     Ok(Network {
         nodes,
@@ -142,7 +143,7 @@ pub fn provision_network(
         host_daemon: host_directory.map(define_host_daemon),
         replicas,
         ledger,
-        ledger_endpoint,
+        ledger_endpoint: LedgerEndpoint { network_id, addresses },
         ledger_parameters,
         ledger_proxy,
         max_stall_ticks,
@@ -152,14 +153,6 @@ pub fn provision_network(
 }
 
 impl Provisioner<'_> {
-    /// Returns the address to dial for a connection that ends at `address` and involves `replicas`.
-    fn route_to_replica(&mut self, address: &str, replicas: [usize; 2]) -> Result<String> {
-        match &mut self.ledger_proxy {
-            Some(proxy) => Ok(proxy.add_relay(address.to_owned(), replicas)?),
-            None => Ok(address.to_owned()),
-        }
-    }
-
     fn build_ledger_config(&mut self, replica_index: usize) -> Result<LedgerConfig> {
         let locations = &self.layout.replicas;
         let mut config = LedgerConfig {
@@ -173,9 +166,7 @@ impl Provisioner<'_> {
         // A run must be able to wait for the payout of a force-close.
         config.parameters.dispute_window_ticks = SHORT_DISPUTE_WINDOW_TICKS;
         if locations.len() > 1 {
-            let addresses = (locations.iter().enumerate())
-                .map(|(peer_index, peer)| self.route_to_replica(&peer.internal.address, [replica_index, peer_index]))
-                .collect::<Result<_>>()?;
+            let addresses = self.links.route_replica(replica_index)?;
             let listen_address = locations[replica_index].internal.listen_address;
             config.replication = Some(ReplicationConfig::new(listen_address, addresses, replica_index));
         }
@@ -184,7 +175,8 @@ impl Provisioner<'_> {
         Ok(config)
     }
 
-    fn build_node_config(&self, node: NodeIndex, size: &NodeSize, ledger: LedgerEndpoint) -> Result<NodeConfig> {
+    fn build_node_config(&mut self, node: NodeIndex, size: &NodeSize) -> Result<NodeConfig> {
+        let ledger = LedgerEndpoint { network_id: self.network_id, addresses: self.links.route_node(node)? };
         let location = &self.layout.nodes[node as usize];
         let alias = self.scenario.topology.get_alias(node).to_owned();
         let mut config = NodeConfig::new(alias, location.public.listen_address, ledger);
@@ -199,6 +191,7 @@ impl Provisioner<'_> {
         // Every invoice can be open at once, and a fault can cause a second invoice for a row.
         config.switch.history_limit = config.switch.history_limit.max(2 * size.row_count);
         config.testing.enable_fault_injection = true;
+        config.testing.peer_delays_ms = self.links.list_peer_delays(node, &self.plan.node_ids);
         let config =
             apply_settings(config, self.options.individual_node_settings.get(&node).map_or(&[], Vec::as_slice))?;
         apply_settings(config, &self.options.node_settings)

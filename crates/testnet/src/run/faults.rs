@@ -2,34 +2,32 @@
 //!
 //! Each host follows the whole schedule. It acts on its own daemons, and only tracks the availability of the others.
 
-use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use foldhash::HashSet;
 use rustix::process::Signal;
 use sablewire_api::{ChannelState, ChannelView};
 use sablewire_node::{get_history_directory, history::discard_unsynced_writes};
-use sablewire_scenario::{Fault, FaultAction, FaultTarget, NodeIndex};
+use sablewire_scenario::{Fault, FaultAction, NodeIndex, Scenario};
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, timeout_at},
 };
 
-use super::clock::ScenarioClock;
-use crate::network::{Daemon, LocalNode, Network, RESPONSE_TIMEOUT, directory::copy_directory};
+use super::{
+    clock::ScenarioClock,
+    fault_schedule::{FaultSchedule, Target},
+};
+use crate::network::{Daemon, LocalNode, Network, RESPONSE_TIMEOUT, directory::copy_directory, supervisor::Process};
 
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CHANNEL_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// How long after a node's return its channels are polled. One that has lost its disk first waits for its lease.
 pub(super) const RECOVERY_OBSERVATION_MS: u64 = 5000 + sablewire_proto::ledger::DEFAULT_LEASE_MS;
-/// A ledger fault that starts this soon after another has ended hits the same replica, which keeps a majority intact.
-const REPLICA_RECOVERY_MS: u64 = 3000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Target {
-    Node(NodeIndex),
-    Replica(usize),
-}
+/// After the fault of a group, this many of its local nodes share one poll in each interval.
+const NODES_PER_POLL: usize = 64;
 
 /// A node's return after one fault, or after several that overlap. With a standby, all times count from the first
 /// fault's start.
@@ -54,6 +52,14 @@ impl Target {
         match self {
             Self::Node(_) => self.find_local_node(network).map(|node| &node.daemon),
             Self::Replica(replica_index) => network.replicas[replica_index].as_ref(),
+            Self::HostDaemon => None,
+        }
+    }
+
+    fn find_process(self, network: &Network) -> Option<&Process> {
+        match self {
+            Self::HostDaemon => network.host_daemon.as_ref(),
+            _ => self.find_daemon(network).map(|daemon| &daemon.process),
         }
     }
 
@@ -63,33 +69,16 @@ impl Target {
     }
 }
 
-/// Groups `faults` by daemon, in the order of time. Ledger faults rotate over the replicas.
-fn group_faults(faults: &[Fault], replica_count: usize) -> BTreeMap<Target, Vec<Fault>> {
-    let mut faults = faults.to_vec();
-    faults.sort_by_key(|fault| fault.time_ms);
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    let (mut replica_index, mut replica_recovered_ms) = (replica_count - 1, 0);
-    for fault in faults {
-        let target = match fault.target {
-            FaultTarget::Node(node) => Target::Node(node),
-            FaultTarget::Ledger => {
-                if fault.time_ms >= replica_recovered_ms {
-                    replica_index = (replica_index + 1) % replica_count;
-                }
-                replica_recovered_ms = replica_recovered_ms.max(fault.compute_end_ms() + REPLICA_RECOVERY_MS);
-                Target::Replica(replica_index)
-            }
-            FaultTarget::Region(_) | FaultTarget::Host(_) => continue,
-        };
-        groups.entry(target).or_default().push(fault);
-    }
-    groups
+fn list_ledger_faults(scenario: &Scenario) -> impl Iterator<Item = &Fault> {
+    scenario.faults.iter().filter(|fault| scenario.placement.contains_replica(fault.target))
 }
 
 /// Returns the last end of a ledger fault from `start_ms` to `end_ms`.
-fn find_ledger_return(faults: &[Fault], start_ms: u64, end_ms: u64) -> Option<u64> {
-    let ledger_faults = faults.iter().filter(|fault| fault.target == FaultTarget::Ledger);
-    ledger_faults.map(Fault::compute_end_ms).filter(|time_ms| (start_ms..=end_ms).contains(time_ms)).max()
+fn find_ledger_return(scenario: &Scenario, start_ms: u64, end_ms: u64) -> Option<u64> {
+    list_ledger_faults(scenario)
+        .map(Fault::compute_end_ms)
+        .filter(|time_ms| (start_ms..=end_ms).contains(time_ms))
+        .max()
 }
 
 fn get_backup_path(daemon: &Daemon) -> PathBuf {
@@ -97,8 +86,8 @@ fn get_backup_path(daemon: &Daemon) -> PathBuf {
 }
 
 /// Copies the data directory of each daemon that has a `stale_disk` fault. The daemon is stopped meanwhile.
-pub async fn back_up_disks(network: &Network, faults: &[Fault]) -> Result<()> {
-    for (target, faults) in group_faults(faults, network.replicas.len()) {
+pub async fn back_up_disks(network: &Network, schedule: &FaultSchedule) -> Result<()> {
+    for (&target, faults) in &schedule.faults {
         if faults.iter().all(|fault| fault.action != FaultAction::StaleDisk) {
             continue;
         }
@@ -114,13 +103,24 @@ pub async fn back_up_disks(network: &Network, faults: &[Fault]) -> Result<()> {
 }
 
 /// Returns once every daemon is back.
-pub async fn inject_faults(network: &Arc<Network>, faults: &[Fault], clock: ScenarioClock) -> Result<Vec<Recovery>> {
-    let (mut tasks, all_faults) = (JoinSet::new(), Arc::from(faults));
-    for (target, faults) in group_faults(faults, network.replicas.len()) {
-        tasks.spawn(
-            FaultInjector { network: Arc::clone(network), all_faults: Arc::clone(&all_faults), target, clock }
-                .run_schedule(faults),
-        );
+pub async fn inject_faults(
+    network: &Arc<Network>,
+    scenario: &Arc<Scenario>,
+    schedule: FaultSchedule,
+    clock: ScenarioClock,
+) -> Result<Vec<Recovery>> {
+    let (mut tasks, schedule) = (JoinSet::new(), Arc::new(schedule));
+    for (&target, faults) in &schedule.faults {
+        let group_size = faults.iter().map(|fault| schedule.count_local_nodes(fault.target)).max().unwrap_or(0);
+        let injector = FaultInjector {
+            network: Arc::clone(network),
+            scenario: Arc::clone(scenario),
+            schedule: Arc::clone(&schedule),
+            target,
+            poll_factor: 1 + (group_size / NODES_PER_POLL) as u32,
+            clock,
+        };
+        tasks.spawn(injector.run_schedule(faults.clone()));
     }
     let mut recoveries = Vec::new();
     while let Some(result) = tasks.join_next().await {
@@ -155,8 +155,11 @@ pub(super) fn kills_process(action: FaultAction) -> bool {
 
 pub(super) struct FaultInjector {
     pub network: Arc<Network>,
-    all_faults: Arc<[Fault]>,
+    pub scenario: Arc<Scenario>,
+    pub schedule: Arc<FaultSchedule>,
     target: Target,
+    /// Multiplies the poll intervals.
+    poll_factor: u32,
     pub clock: ScenarioClock,
 }
 
@@ -202,6 +205,8 @@ impl FaultInjector {
         self.set_down(true);
         if let Some(daemon) = self.target.find_daemon(&self.network) {
             kill_and_replace_disk(daemon, action).await?;
+        } else if let Some(process) = self.target.find_process(&self.network) {
+            process.kill().await?;
         }
         if let (Target::Node(node), true) = (self.target, action.loses_history()) {
             self.network.get_node(node).availability.send_modify(|availability| availability.disk_generation += 1);
@@ -211,15 +216,16 @@ impl FaultInjector {
 
     /// Starts the daemon if necessary, and then isolates, pauses or releases it.
     async fn apply_state(&self, state: FaultState) -> Result<()> {
-        if let (Target::Replica(replica_index), Some(proxy)) = (self.target, &self.network.ledger_proxy) {
-            proxy.set_isolated(replica_index, state.is_isolated);
+        if let Target::Replica(replica_index) = self.target {
+            self.network.ledger_proxy.set_isolated(replica_index, state.is_isolated);
         }
-        if let Some(daemon) = self.target.find_daemon(&self.network) {
-            daemon.process.start().await?;
-            daemon.process.send_signal(if state.is_paused { Signal::STOP } else { Signal::CONT });
+        if let Some(process) = self.target.find_process(&self.network) {
+            process.start().await?;
+            process.send_signal(if state.is_paused { Signal::STOP } else { Signal::CONT });
         }
         if let (Some(node), false) = (self.target.find_local_node(&self.network), state.is_paused) {
-            node.wait_until(|_| true, RESTART_POLL_INTERVAL, Instant::now() + RESPONSE_TIMEOUT).await?;
+            node.wait_until(|_| true, RESTART_POLL_INTERVAL * self.poll_factor, Instant::now() + RESPONSE_TIMEOUT)
+                .await?;
             (node.client.set_isolated(state.is_isolated).await)
                 .with_context(|| format!("cannot set the isolation of {}", node.daemon.process.name()))?;
         }
@@ -229,15 +235,12 @@ impl FaultInjector {
 
     /// Waits for the channels to all peers that have no fault of their own around `time_ms`.
     pub async fn wait_for_channels(&self, node: &LocalNode, time_ms: u64) {
-        let find_faulty_node = |fault: &Fault| match fault.target {
-            FaultTarget::Node(peer)
-                if fault.time_ms < time_ms + RECOVERY_OBSERVATION_MS && time_ms < fault.compute_end_ms() =>
-            {
-                Some(self.network.node_ids[peer as usize])
-            }
-            _ => None,
-        };
-        let faulty_nodes: Vec<_> = self.all_faults.iter().filter_map(find_faulty_node).collect();
+        let is_near =
+            |fault: &&Fault| fault.time_ms < time_ms + RECOVERY_OBSERVATION_MS && time_ms < fault.compute_end_ms();
+        let faulty_nodes: HashSet<_> = (self.scenario.faults.iter().filter(is_near))
+            .flat_map(|fault| self.scenario.placement.list_nodes(fault.target))
+            .map(|peer| self.network.node_ids[peer as usize])
+            .collect();
         let is_recovered = |channel: &ChannelView| {
             channel.is_active || channel.state != ChannelState::Open || faulty_nodes.contains(&channel.peer)
         };
@@ -247,7 +250,7 @@ impl FaultInjector {
             .await
             .is_ok_and(|channels| !channels.is_empty() && channels.iter().all(is_recovered))
         {
-            sleep(CHANNEL_POLL_INTERVAL).await;
+            sleep(CHANNEL_POLL_INTERVAL * self.poll_factor).await;
         }
     }
 
@@ -260,8 +263,8 @@ impl FaultInjector {
         let active_ms = self.clock.get_time_ms();
         // A replicated ledger must stay available during the fault of one replica.
         let is_unreplicated = self.network.replicas.len() == 1;
-        let ledger_return_ms = find_ledger_return(&self.all_faults, time_ms, active_ms).filter(|_| is_unreplicated);
-        let was_ledger_down = !is_active && is_unreplicated && has_recent_ledger_fault(&self.all_faults, active_ms);
+        let ledger_return_ms = find_ledger_return(&self.scenario, time_ms, active_ms).filter(|_| is_unreplicated);
+        let was_ledger_down = !is_active && is_unreplicated && has_recent_ledger_fault(&self.scenario, active_ms);
         let channels_active_ms = is_active.then(|| active_ms - ledger_return_ms.unwrap_or(time_ms));
         node.client.close_idle_connections();
         Some(Recovery {
@@ -275,10 +278,8 @@ impl FaultInjector {
     }
 }
 
-fn has_recent_ledger_fault(faults: &[Fault], time_ms: u64) -> bool {
-    faults.iter().any(|fault| {
-        fault.target == FaultTarget::Ledger && (fault.time_ms..fault.compute_end_ms() + 1000).contains(&time_ms)
-    })
+fn has_recent_ledger_fault(scenario: &Scenario, time_ms: u64) -> bool {
+    list_ledger_faults(scenario).any(|fault| (fault.time_ms..fault.compute_end_ms() + 1000).contains(&time_ms))
 }
 
 pub(super) async fn kill_and_replace_disk(daemon: &Daemon, action: FaultAction) -> Result<()> {
@@ -305,6 +306,8 @@ fn apply_disk_fault(action: FaultAction, data_directory: PathBuf, backup_path: P
 
 #[cfg(test)]
 mod tests {
+    use sablewire_scenario::FaultTarget;
+
     use super::*;
 
     fn create_fault(time_ms: u64, action: FaultAction, duration_ms: u64) -> Fault {
@@ -314,9 +317,10 @@ mod tests {
     #[test]
     fn find_ledger_return_ignores_node_faults_and_other_periods() {
         let node_fault = Fault { target: FaultTarget::Node(0), ..create_fault(0, FaultAction::Kill, 35) };
-        let faults = [create_fault(10, FaultAction::Kill, 20), node_fault];
+        let scenario =
+            Scenario { faults: vec![create_fault(10, FaultAction::Kill, 20), node_fault], ..Scenario::default() };
         for (start_ms, end_ms, expected) in [(15, 40, Some(30)), (15, 29, None), (31, 40, None)] {
-            assert_eq!(find_ledger_return(&faults, start_ms, end_ms), expected);
+            assert_eq!(find_ledger_return(&scenario, start_ms, end_ms), expected);
         }
     }
 
@@ -336,19 +340,10 @@ mod tests {
     }
 
     #[test]
-    fn ledger_faults_move_to_the_next_replica_only_after_a_recovery() {
-        let faults = [0, 1500, 10_000, 20_000, 30_000].map(|time_ms| create_fault(time_ms, FaultAction::Kill, 1000));
-        let groups = group_faults(&faults, 3);
-        let times_ms: Vec<Vec<_>> =
-            groups.values().map(|faults| faults.iter().map(|fault| fault.time_ms).collect()).collect();
-        assert_eq!(times_ms, [vec![0, 1500, 30_000], vec![10_000], vec![20_000]]);
-    }
-
-    #[test]
     fn ledger_fault_is_recent_until_a_second_after_its_end() {
-        let faults = [create_fault(1000, FaultAction::Kill, 2000)];
+        let scenario = Scenario { faults: vec![create_fault(1000, FaultAction::Kill, 2000)], ..Scenario::default() };
         assert_eq!(
-            [999, 1000, 3999, 4000].map(|time_ms| has_recent_ledger_fault(&faults, time_ms)),
+            [999, 1000, 3999, 4000].map(|time_ms| has_recent_ledger_fault(&scenario, time_ms)),
             [false, true, true, false]
         );
     }

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use sablewire_audit::{ChannelEnd, LedgerRecord, NodeRecord, ResourceSample, RunInfo, RunRecords, Samples};
 use sablewire_report::{Report, write_output_directory};
 use sablewire_scenario::{
-    Scenario,
+    Placement, Scenario,
     files::table::{escape_formula, write_table},
 };
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub struct HostRecords {
     pub(crate) run_id: u64,
     pub(crate) host_index: usize,
     pub(crate) host_count: usize,
+    /// Only the first host records it.
+    pub(crate) placement: Option<Placement>,
     pub(crate) run: RunInfo,
     pub(crate) rows: Vec<RowRecord>,
     pub(crate) nodes: Vec<NodeState>,
@@ -76,6 +78,18 @@ pub(crate) fn remove_reports(output_directory: &Path) -> Result<()> {
 }
 
 impl HostRecords {
+    /// Tells `scenario` where the run had its processes, and so which of them the fault of a host has hit.
+    pub fn place_scenario(&self, scenario: &mut Scenario) -> Result<()> {
+        let Some(placement) = &self.placement else { return Ok(()) };
+        let node_count = placement.hosts.as_ref().map_or(0, |hosts| hosts.nodes.len());
+        let has_same_regions = placement.regions.is_some() == scenario.placement.regions.is_some();
+        ensure!(
+            node_count == scenario.topology.node_count() && has_same_regions,
+            "the records, with {node_count} nodes, belong to a different scenario"
+        );
+        Ok(scenario.set_placement(placement.clone())?)
+    }
+
     pub fn write(&self, directory: &Path) -> Result<()> {
         let path = directory.join(HOST_FILE_NAME);
         let write_file = || {

@@ -2,8 +2,8 @@
 
 mod clock;
 mod drain;
+mod fault_schedule;
 mod faults;
-mod host_faults;
 pub mod load;
 pub mod merge;
 mod records;
@@ -26,8 +26,8 @@ use tokio::{
 use self::{
     clock::ScenarioClock,
     drain::{compute_drain_timeout, wait_until_drained},
+    fault_schedule::FaultSchedule,
     faults::{back_up_disks, inject_faults},
-    host_faults::inject_host_faults,
     load::{LoadGenerator, LoadProgress},
     merge::{merge_hosts, remove_reports},
     records::{read_ledger, read_nodes, watch_invoices},
@@ -38,7 +38,7 @@ use self::{
 use crate::{
     Deployment, HostRecords, NetworkOptions, RunOutput, TestnetError,
     deployment::HostGroup,
-    network::{Network, layout::Layout, provision::provision_network, sizing::count_cores, usage::measure_disk_bytes},
+    network::{Network, provision::provision_network, sizing::count_cores, usage::measure_disk_bytes},
     progress::create_progress_bar,
 };
 
@@ -75,13 +75,13 @@ impl Run {
     }
 
     /// Plays the whole scenario on this machine, audits it and writes the output directory.
-    pub async fn execute(self) -> Result<RunOutput, TestnetError> {
+    pub async fn execute(mut self) -> Result<RunOutput, TestnetError> {
         let records = self.execute_host(None).await?;
         Ok(spawn_blocking(move || merge_hosts(&self.scenario, vec![records], &self.output_directory)).await??)
     }
 
     /// Plays one host's share of the scenario, or all of it without a `deployment`.
-    pub async fn execute_host(&self, deployment: Option<&Deployment>) -> Result<HostRecords, TestnetError> {
+    pub async fn execute_host(&mut self, deployment: Option<&Deployment>) -> Result<HostRecords, TestnetError> {
         let launch_time = Instant::now();
         let network = Arc::new(self.provision_host(deployment).map_err(TestnetError::InvalidInput)?);
         let records = network.supervise(self.play_scenario(&network, deployment, launch_time)).await;
@@ -89,22 +89,20 @@ impl Run {
         Ok(records?)
     }
 
-    fn provision_host(&self, deployment: Option<&Deployment>) -> Result<Network> {
-        let mut options = self.options.clone();
-        if let Some(deployment) = deployment {
-            ensure!(options.ledger_replicas.is_none(), "the manifest sets the replicas, so omit --ledger-replicas");
-            options.ledger_replicas = Some(deployment.manifest.count_replicas());
-        }
-        let replica_count = options.select_replica_count(&self.scenario)?;
-        let mut layout = match deployment {
-            Some(Deployment { manifest, host_index }) => manifest.build_layout(&self.scenario.topology, *host_index)?,
-            None => Layout::reserve_loopback(self.scenario.topology.node_count(), replica_count)?,
+    fn provision_host(&mut self, deployment: Option<&Deployment>) -> Result<Network> {
+        let (scenario, options) = (Arc::make_mut(&mut self.scenario), &self.options);
+        let layout = match deployment {
+            Some(Deployment { manifest, host_index }) => {
+                ensure!(options.ledger_replicas.is_none(), "the manifest sets the replicas, so omit --ledger-replicas");
+                let mut layout = manifest.build_layout(scenario, *host_index)?;
+                if options.standby {
+                    manifest.assign_standbys(&mut layout)?;
+                }
+                layout
+            }
+            None => options.place_locally(scenario)?,
         };
-        if let Some(Deployment { manifest, .. }) = deployment.filter(|_| options.standby) {
-            manifest.assign_standbys(&mut layout)?;
-        }
-
-        let network = provision_network(&self.scenario, &options, layout, &self.output_directory)?;
+        let network = provision_network(scenario, options, layout, &self.output_directory)?;
         remove_reports(&self.output_directory)?;
         Ok(network)
     }
@@ -121,12 +119,17 @@ impl Run {
         network.start().await?;
         hosts.wait_for_all().await?;
         let startup_ms = launch_time.elapsed().as_millis() as u64;
-        back_up_disks(network, &scenario.faults).await?;
+        let duration_ms = scenario.compute_duration_ms();
+        let schedule = FaultSchedule::new(scenario, network, deployment.is_some()).add_host_daemon_faults(
+            network.layout.host_index,
+            self.options.host_fault_interval_ms,
+            duration_ms,
+        );
+        back_up_disks(network, &schedule).await?;
         hosts.wait_for_all().await?;
         let generator = LoadGenerator::new(Arc::clone(scenario), Arc::clone(network), Arc::clone(&hosts));
         let invoice_schedule = generator.prepare_rows().await?;
         let sampler = Sampler::new(scenario, Arc::clone(network));
-        let duration_ms = scenario.compute_duration_ms();
         Arc::clone(&sampler).record_sample(0, true).await;
         hosts.wait_for_all().await?;
         if hosts.is_first_host() {
@@ -148,10 +151,9 @@ impl Run {
         let drain_timeout = self.drain_timeout.unwrap_or_else(|| compute_drain_timeout(scenario, network));
         let last_event_ms = scenario.faults.iter().map(Fault::compute_end_ms).fold(duration_ms, u64::max);
         let deadline = clock.to_instant(last_event_ms) + drain_timeout;
-        let (recoveries, restarts, (), (), ()) = tokio::try_join!(
-            inject_faults(network, &scenario.faults, clock),
+        let (recoveries, restarts, (), ()) = tokio::try_join!(
+            inject_faults(network, scenario, schedule, clock),
             restart_nodes(network, &self.restarts, clock),
-            inject_host_faults(network, self.options.host_fault_interval_ms, duration_ms, clock),
             self.request_force_closes(network, clock),
             self.wait_for_rows(&generator, clock, deadline),
         )?;
@@ -166,6 +168,7 @@ impl Run {
             run_id,
             host_index: network.layout.host_index,
             host_count: deployment.map_or(1, |deployment| deployment.manifest.hosts.len()),
+            placement: hosts.is_first_host().then(|| scenario.placement.clone()),
             rows: generator.collect_records().await?,
             nodes: read_nodes(network).await?,
             ledger: if hosts.is_first_host() { Some(read_ledger(network).await?) } else { None },

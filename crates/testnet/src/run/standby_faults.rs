@@ -1,12 +1,12 @@
 //! Applies the faults of a node that has a standby. Each hits the current primary, once the pair is in sync. Faults that
-//! overlap hit the same member.
+//! overlap hit the same member. The fault of a host or a region hits the members that run there.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use sablewire_api::MemberRole;
-use sablewire_scenario::{Fault, NodeIndex};
+use sablewire_scenario::{Fault, FaultTarget, NodeIndex};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::faults::{
@@ -28,26 +28,37 @@ impl FaultInjector {
                 (count, end_ms) = (count + 1, end_ms.max(fault.compute_end_ms()));
             }
             self.clock.sleep_until(first.time_ms.saturating_sub(SELECTION_LEAD_MS)).await;
-            let (mut primary, mut incarnation) = (None, 0);
-            for member in local_node.into_iter().chain(self.network.standbys.get(&node)) {
+            let members = [local_node, self.network.standbys.get(&node)];
+            let (mut is_primary, mut incarnation) = ([false; 2], 0);
+            for (member, is_primary) in members.iter().zip(&mut is_primary) {
+                let Some(member) = member else { continue };
                 let status = member.wait_until_in_sync().await?;
-                incarnation = status.incarnation;
-                primary = (status.role == MemberRole::Primary).then_some(member).or(primary);
+                (*is_primary, incarnation) = (status.role == MemberRole::Primary, status.incarnation);
             }
             let time_ms = first.time_ms.max(self.clock.get_time_ms() + SELECTION_LEAD_MS / 2);
             let delay_fault = |fault: &Fault| Fault { time_ms: fault.time_ms + time_ms - first.time_ms, ..*fault };
             let outage = Vec::from_iter(faults[..count].iter().map(delay_fault));
-            let (result, recovery) = tokio::join!(
-                self.apply_outage(primary, &outage),
+            let [first_faults, second_faults] = [0, 1].map(|member_index| {
+                let is_hit = |fault: &Fault| match fault.target {
+                    FaultTarget::Node(_) => is_primary[member_index],
+                    group if member_index == 0 => self.scenario.placement.contains_node(group, node),
+                    group => self.schedule.contains_standby(group, node),
+                };
+                Vec::from_iter(outage.iter().copied().filter(is_hit))
+            });
+            let (first_result, second_result, recovery) = tokio::join!(
+                self.apply_outage(members[0], &first_faults),
+                self.apply_outage(members[1], &second_faults),
                 self.observe_takeover(local_node, &outage[0], incarnation)
             );
-            recoveries.extend(result.map(|()| recovery)?);
+            recoveries.extend(first_result.and(second_result).map(|()| recovery)?);
+            self.clock.sleep_until(end_ms + time_ms - first.time_ms).await;
             faults = &faults[count..];
         }
         Ok(recoveries)
     }
 
-    /// `member` is `None` if the primary is on another host.
+    /// `member` is `None` if it runs on another host.
     async fn apply_outage(&self, member: Option<&LocalNode>, faults: &[Fault]) -> Result<()> {
         let mut times_ms: Vec<_> = faults.iter().flat_map(|fault| [fault.time_ms, fault.compute_end_ms()]).collect();
         times_ms.sort_unstable();
