@@ -12,7 +12,7 @@ use sablewire_proto::{
     ledger::LedgerRequest,
 };
 use sablewire_routing::Graph;
-use sablewire_scenario::{Fault, FaultAction, FaultTarget, Payment, Phase, PhaseName};
+use sablewire_scenario::{Assignment, Fault, FaultAction, FaultTarget, Payment, Phase, PhaseName, Placement, Regions};
 use sablewire_sim::{Payload, SimulatedDisk};
 use sablewire_store::{Wal, WalOptions};
 use serde_json::json;
@@ -190,6 +190,14 @@ fn add_scenario_seeds(add_seed: AddSeed) {
     scenario.payments = vec![Payment { receiver: 2, amount_msat: Msat(1_000_000), ..Payment::default() }; 2];
     scenario.faults =
         vec![Fault { time_ms: 500, action: FaultAction::EmptyDisk, target: FaultTarget::Node(0), duration_ms: 5 }];
+    let nodes = (0..scenario.topology.node_count() as u32).map(|node| node % 2).collect();
+    let assignment = Assignment { nodes, replicas: vec![0] };
+    let regions = Regions { round_trip_ms: vec![vec![0, 10], vec![10, 0]], assignment: assignment.clone() };
+    scenario.placement =
+        Placement { regions: Some(regions), host_names: vec!["east".into(), "west".into()], hosts: Some(assignment) };
+    for target in [FaultTarget::Region(1), FaultTarget::Host(1)] {
+        scenario.faults.push(Fault { time_ms: 900, action: FaultAction::Pause, target, duration_ms: 5 });
+    }
     let records = sablewire_sim::simulate_scenario(&scenario, &Default::default(), |_| {}).unwrap();
     sablewire_audit::write_run(directory.path(), &scenario, &records).unwrap();
     add_seed("run_files", &RUN_FILE_NAMES.map(read_file));

@@ -10,7 +10,7 @@ use sablewire_scenario::import::{Neighborhood, import_topology};
 use crate::{input::split_parts, keyring::UnverifiedKeyring};
 
 pub const NODE_CONFIG: &str = include_str!("../../crates/sablewire/tests/fixtures/format-3/bob/node.toml");
-pub const RUN_FILE_NAMES: [&str; 13] = [
+pub const RUN_FILE_NAMES: [&str; 15] = [
     "scenario/scenario.toml",
     "scenario/topology.json",
     "scenario/payments.csv",
@@ -24,6 +24,8 @@ pub const RUN_FILE_NAMES: [&str; 13] = [
     "revenue_samples.csv",
     "slot_samples.csv",
     "resource_samples.csv",
+    "scenario/regions.csv",
+    "scenario/hosts.csv",
 ];
 
 /// Checks `bytes` as text, and as the content of a text with a valid checksum and signature.

@@ -12,7 +12,7 @@ use sablewire_proto::{
     Msat, NodeId, Scid, Side, Tick,
     ledger::{ChannelRecord, ChannelStatus, CloseReason},
 };
-use sablewire_scenario::{Fault, FaultAction, FaultTarget, Outcome, Scenario};
+use sablewire_scenario::{Assignment, Fault, FaultAction, FaultTarget, Outcome, Scenario};
 
 type Edit = fn(&mut Scenario, &mut RunRecords);
 
@@ -165,6 +165,22 @@ fn fault_explains_only_the_late_failures_of_rows_that_it_overlaps() {
             records.nodes[1].totals.late_failure_count = late_failure_count;
         });
         assert_eq!(audit.promises[1].verdict, expected, "{audit}");
+    }
+}
+
+#[test]
+fn fault_of_a_host_explains_late_failures_only_next_to_its_processes() {
+    // Node 2 has one channel, to node 1.
+    for (nodes, replica, expected) in
+        [([0, 1, 0], 0, Verdict::Held), ([0, 0, 0], 1, Verdict::Held), ([1, 0, 0], 0, Verdict::Violated)]
+    {
+        let audit = audit_edited_run(|scenario, records| {
+            scenario.placement.hosts = Some(Assignment { nodes: nodes.into(), replicas: vec![replica] });
+            let (action, target) = (FaultAction::Pause, FaultTarget::Host(1));
+            scenario.faults.push(Fault { time_ms: 7000, action, target, duration_ms: 100 });
+            records.nodes[2].totals.late_failure_count = 1;
+        });
+        assert_eq!(audit.promises[1].verdict, expected, "{nodes:?}: {audit}");
     }
 }
 

@@ -6,7 +6,7 @@ mod links;
 pub mod loopback;
 pub mod options;
 pub mod provision;
-mod proxy;
+pub mod proxy;
 pub mod sizing;
 mod standbys;
 pub mod supervisor;
