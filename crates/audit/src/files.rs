@@ -17,6 +17,8 @@ use crate::*;
 
 const SCENARIO_DIRECTORY: &str = "scenario";
 const RUN_FILE: &str = "run.json";
+/// The records of earlier releases lack it.
+const PROFILE_FILE: &str = "profile.json";
 const LEDGER_FILE: &str = "ledger.json";
 
 /// A file name and its comma-separated columns.
@@ -51,6 +53,7 @@ pub fn write_run(directory: &Path, scenario: &Scenario, records: &RunRecords) ->
     scenario.write(&directory.join(SCENARIO_DIRECTORY))?;
     write_json(&directory.join(RUN_FILE), &records.run)?;
     write_json(&directory.join(LEDGER_FILE), &records.ledger)?;
+    write_json(&directory.join(PROFILE_FILE), &records.samples.profile)?;
     let get_alias = |node: NodeIndex| escape_formula(scenario.topology.get_alias(node));
 
     let results = records.results.iter().enumerate().map(|(row_index, result)| {
@@ -242,5 +245,7 @@ fn read_samples(directory: &Path, aliases: &AliasIndex) -> Result<Samples, FileE
             history_bytes: row.parse_optional("history_bytes", parse_integer)?,
         })
     })?;
-    Ok(Samples { revenue, slots, resources })
+    let profile_path = directory.join(PROFILE_FILE);
+    let profile = if profile_path.exists() { JsonFile::read(&profile_path)?.parse()? } else { Profile::default() };
+    Ok(Samples { revenue, slots, resources, profile })
 }

@@ -5,10 +5,12 @@
 
 mod checks;
 mod files;
+mod profile;
 mod records;
 mod verdict;
 
 pub use checks::{VictimSuccess, audit_records, measure_victim_success};
 pub use files::{read_run, write_run};
+pub use profile::*;
 pub use records::*;
 pub use verdict::{Audit, PromiseResult, Verdict};

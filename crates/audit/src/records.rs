@@ -122,7 +122,7 @@ impl PaymentResult {
 }
 
 /// A channel as one of its nodes reported it after the drain.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelEnd {
     pub scid: Scid,
     pub node: NodeIndex,
@@ -220,6 +220,7 @@ pub struct Samples {
     pub slots: Vec<SlotSample>,
     /// Empty for a simulation.
     pub resources: Vec<ResourceSample>,
+    pub profile: crate::Profile,
 }
 
 impl Samples {

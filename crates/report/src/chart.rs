@@ -4,8 +4,8 @@ use sablewire_scenario::{Scenario, files::values::format_variant};
 
 const WIDTH: f64 = 540.0;
 const HEIGHT: f64 = 230.0;
-const LEFT: f64 = 46.0;
-const RIGHT: f64 = WIDTH - 16.0;
+const LEFT: f64 = 52.0;
+const RIGHT: f64 = WIDTH - 24.0;
 const TOP: f64 = 24.0;
 const BOTTOM: f64 = HEIGHT - 28.0;
 
@@ -37,7 +37,7 @@ impl Chart {
         for (name, range) in scenario.list_phase_ranges() {
             let (name, x, width) = (format_variant(name), to_x(range.start), to_x(range.end) - to_x(range.start));
             svg += &format!(r#"<rect class="phase {name}" x="{x:.1}" width="{width:.1}" y="0" height="{BOTTOM}"/>"#);
-            if width > 6.0 * name.len() as f64 {
+            if width > 8.5 * name.len() as f64 {
                 svg += &render_text(x + width / 2.0, 14.0, "middle", &name);
             }
         }

@@ -1,5 +1,27 @@
 //! Numbers and tables as text.
 
+use std::ops::Range;
+
+/// A table that the terminal and the HTML page both show. Its `Display` is for the terminal.
+pub(crate) struct Table {
+    /// The first is the header.
+    pub rows: Vec<Vec<String>>,
+    pub numeric_columns: Range<usize>,
+}
+
+impl Table {
+    pub fn new(header: &[&str], numeric_columns: Range<usize>, rows: impl IntoIterator<Item = Vec<String>>) -> Self {
+        let header = header.iter().map(|&label| label.to_owned()).collect();
+        Self { rows: [header].into_iter().chain(rows).collect(), numeric_columns }
+    }
+}
+
+impl std::fmt::Display for Table {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&align_columns(&self.rows, &self.numeric_columns))
+    }
+}
+
 pub(crate) fn format_optional<T>(value: Option<T>, format_value: impl FnOnce(T) -> String) -> String {
     value.map_or("-".into(), format_value)
 }
@@ -29,12 +51,16 @@ pub fn format_mebibytes(bytes: Option<u64>) -> String {
 
 /// Aligns the first `text_column_count` columns to the left and the others to the right.
 pub fn format_table(rows: &[Vec<String>], text_column_count: usize) -> String {
+    align_columns(rows, &(text_column_count..usize::MAX))
+}
+
+fn align_columns(rows: &[Vec<String>], numeric_columns: &Range<usize>) -> String {
     let measure_column =
         |index: usize| rows.iter().filter_map(|row| Some(row.get(index)?.chars().count())).max().unwrap_or(0);
     let widths: Vec<usize> = (0..rows.iter().map(Vec::len).max().unwrap_or(0)).map(measure_column).collect();
     let pad_cell = |(index, cell): (usize, &String)| {
         let width = widths[index];
-        if index < text_column_count { format!("{cell:<width$}  ") } else { format!("{cell:>width$}  ") }
+        if numeric_columns.contains(&index) { format!("{cell:>width$}  ") } else { format!("{cell:<width$}  ") }
     };
     rows.iter()
         .map(|row| row.iter().enumerate().map(pad_cell).collect::<String>().trim_end().to_owned() + "\n")

@@ -1,5 +1,7 @@
 //! The report of a run: `report.json`, `report.html` and the terminal summary.
 
+mod availability;
+mod bar_chart;
 mod chart;
 mod format;
 mod html;
@@ -7,9 +9,11 @@ mod report;
 mod series;
 mod statistics;
 mod summary;
+pub mod timing;
 
 use std::path::Path;
 
+pub use availability::{Availability, FaultScores, Outage, RouteScores, Score, find_healthy_rows};
 pub use format::{format_mebibytes, format_percentage, format_table};
 pub use html::escape_html;
 pub use report::{Condition, MainFigure, PeriodReport, Report, ResourceReport, Revenue};
@@ -21,7 +25,7 @@ use sablewire_scenario::{
         write_text,
     },
 };
-pub use statistics::{Group, GroupStatistics, Latency, get_percentile};
+pub use statistics::{Group, GroupStatistics, Latency, get_percentile, is_immediate};
 pub use summary::format_comparison;
 
 const REPORT_FILE_NAME: &str = "report.json";
@@ -42,7 +46,7 @@ pub fn write_output_directory(
     write_run(output_directory, scenario, records)?;
     let report = Report::build(scenario, records);
     write_json(&output_directory.join(REPORT_FILE_NAME), &report)?;
-    let page = html::render_page(&report, scenario, &series::build_charts(scenario, records));
+    let page = html::render_page(&report, scenario, records);
     write_text(&output_directory.join("report.html"), &page)?;
     Ok(report)
 }

@@ -9,12 +9,21 @@ use sablewire_scenario::{NodeIndex, PhaseName, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    availability::Availability,
     format::{format_optional, format_percentage},
-    statistics::{Group, GroupStatistics, Row, compute_ratio, list_rows, select_rows},
+    statistics::{Group, GroupStatistics, Latency, Row, compute_ratio, list_rows, select_rows},
+    timing::Timing,
 };
 
 const MIN_HONEST_SUCCESS_RATE: f64 = 0.95;
-const MAX_P99_LATENCY_MS: u64 = 250;
+
+/// Returns the highest p50 and p99 latency in milliseconds with which the main figure counts.
+pub(crate) fn get_latency_limits(scenario: &Scenario) -> (Option<u64>, u64) {
+    match &scenario.placement.regions {
+        Some(regions) if regions.round_trip_ms.len() > 1 => (Some(500), 1000),
+        _ => (None, 250),
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -42,6 +51,10 @@ pub struct Report {
     /// All rows. Its revenue includes the drain.
     pub total: PeriodReport,
     pub audit: Audit,
+    /// `None` in the report of an earlier release.
+    pub availability: Option<Availability>,
+    /// `None` for a simulation.
+    pub timing: Option<Timing>,
 }
 
 /// Honest payments settled per second in the attack phase. It counts only if every condition is met.
@@ -123,7 +136,7 @@ impl Report {
         let audit = audit_records(scenario, records);
         let victim_success = measure_victim_success(scenario, &records.results);
         let hop_count = records.nodes.iter().map(|record| record.totals.outgoing_add_count).sum();
-        Self {
+        let report = Self {
             scenario_name: scenario.name.clone(),
             seed: scenario.seed,
             tick_ms: scenario.tick_ms,
@@ -133,7 +146,7 @@ impl Report {
             target_channel_count: scenario.target_channels.len(),
             fault_count: scenario.faults.len(),
             run: records.run.clone(),
-            main_figure: MainFigure::build(&phases, &victim_success, &audit),
+            main_figure: MainFigure::build(scenario, &phases, &victim_success, &audit),
             victim_success,
             attacker_net_cost_msat,
             force_close_count: records.ledger.transaction_counts.force_close,
@@ -142,7 +155,10 @@ impl Report {
             phases,
             total,
             audit,
-        }
+            availability: Some(Availability::build(scenario, &rows)),
+            timing: None,
+        };
+        Self { timing: Timing::build(scenario, records, &rows, &report), ..report }
     }
 
     pub fn get_statistics(&self, phase: PhaseName, group: Group) -> Option<&GroupStatistics> {
@@ -151,23 +167,32 @@ impl Report {
 }
 
 impl MainFigure {
-    fn build(phases: &BTreeMap<PhaseName, PeriodReport>, victims: &VictimSuccess, audit: &Audit) -> Option<Self> {
+    fn build(
+        scenario: &Scenario,
+        phases: &BTreeMap<PhaseName, PeriodReport>,
+        victims: &VictimSuccess,
+        audit: &Audit,
+    ) -> Option<Self> {
         let honest_settled_per_second = phases.get(&PhaseName::Attack)?.classes[&Group::Honest].settled_per_second;
         let honest = || phases.values().map(|phase| &phase.classes[&Group::Honest]);
         let success_rate = honest().filter_map(|statistics| statistics.success_rate).reduce(f64::min);
-        let p99_ms = honest().filter_map(|statistics| Some(statistics.latency?.p99_ms)).max();
+        let check_latency = |percentage: u8, select: fn(Latency) -> u64, limit_ms: u64| {
+            let latency_ms = honest().filter_map(|statistics| statistics.latency.map(select)).max();
+            Condition {
+                requirement: format!("honest p{percentage} latency at most {limit_ms} ms in each phase"),
+                measured: format_optional(latency_ms, |latency_ms| format!("{latency_ms} ms")),
+                is_met: latency_ms.is_some_and(|latency_ms| latency_ms <= limit_ms),
+            }
+        };
+        let (max_p50_ms, max_p99_ms) = get_latency_limits(scenario);
         let violation_count: u64 = audit.promises.iter().map(|promise| promise.violation_count).sum();
-        let conditions = vec![
+        let mut conditions = vec![
             Condition {
                 requirement: format!("honest success at least {:.0}% in each phase", MIN_HONEST_SUCCESS_RATE * 100.0),
                 measured: format_percentage(success_rate),
                 is_met: success_rate.is_some_and(|rate| rate >= MIN_HONEST_SUCCESS_RATE),
             },
-            Condition {
-                requirement: format!("honest p99 latency at most {MAX_P99_LATENCY_MS} ms in each phase"),
-                measured: format_optional(p99_ms, |p99_ms| format!("{p99_ms} ms")),
-                is_met: p99_ms.is_some_and(|p99_ms| p99_ms <= MAX_P99_LATENCY_MS),
-            },
+            check_latency(99, |latency| latency.p99_ms, max_p99_ms),
             Condition {
                 requirement: "victims keep at least 90% of their success".into(),
                 measured: format_percentage(victims.ratio),
@@ -179,6 +204,7 @@ impl MainFigure {
                 is_met: violation_count == 0,
             },
         ];
+        conditions.extend(max_p50_ms.map(|limit_ms| check_latency(50, |latency| latency.p50_ms, limit_ms)));
         Some(Self {
             honest_settled_per_second,
             is_valid: conditions.iter().all(|condition| condition.is_met),

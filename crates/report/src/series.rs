@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use sablewire_audit::{RevenueSample, RunRecords, Samples};
+use sablewire_audit::{Profile, RevenueSample, RunRecords, Samples};
 use sablewire_scenario::Scenario;
 
 use crate::{
+    availability::{Availability, Score},
     chart::{Chart, Point, Series},
     report::compute_cpu_ms,
     statistics::{Group, GroupStatistics, compute_ratio, list_rows, select_rows},
+    timing::{Shares, compute_tick_rate},
 };
 
 const MAX_INTERVAL_COUNT: u64 = 120;
@@ -19,6 +21,54 @@ pub(crate) fn build_charts(scenario: &Scenario, records: &RunRecords) -> Vec<Cha
     let duration_ms = scenario.compute_duration_ms();
     let mut charts = build_payment_charts(scenario, records, duration_ms);
     charts.extend([build_slot_chart, build_revenue_chart, build_cpu_chart].map(|build| build(&records.samples)));
+    drop_empty_charts(charts, duration_ms)
+}
+
+pub(crate) fn build_timing_charts(profile: &Profile, duration_ms: u64) -> Vec<Chart> {
+    let mut times_by_second = BTreeMap::<_, Vec<_>>::new();
+    for (time_ms, times) in profile.hosts.iter().flat_map(|host| &host.cpu_samples) {
+        times_by_second.entry(time_ms / 1000).or_default().push(*times);
+    }
+    let list_shares = |index: usize| {
+        let compute_point = |(second, times): (&u64, &Vec<_>)| {
+            (second * 1000 + 500, 100.0 * Shares::from_times(times.iter().copied(), 0).to_array()[index])
+        };
+        (Shares::LABELS[index], times_by_second.iter().map(compute_point).collect())
+    };
+    let tick_pairs = profile.hosts.iter().flat_map(|host| host.ticks.windows(2));
+    let tick_rates = tick_pairs.filter_map(|pair| Some((pair[0].0.midpoint(pair[1].0), compute_tick_rate(pair)?)));
+    let charts = vec![
+        build_chart("Use of all hosts' cores (%)", [0, 1, 2, 3, 4].map(list_shares)),
+        build_chart("Ticks per second", [("ledger", tick_rates.collect())]),
+    ];
+    drop_empty_charts(charts, duration_ms)
+}
+
+pub(crate) fn build_availability_charts(availability: &Availability, duration_ms: u64) -> Vec<Chart> {
+    let extract = |is_healthy: bool, get_value: fn(Score) -> Option<f64>| {
+        let seconds = availability.seconds.iter();
+        let scores = seconds.map(|(second, scores)| (second, if is_healthy { scores.healthy } else { scores.other }));
+        scores.filter_map(|(second, score)| Some((second * 1000 + 500, get_value(score)?))).collect()
+    };
+    let get_success = |score: Score| Some(100.0 * score.success_rate?);
+    let charts = vec![
+        build_chart(
+            "Settled within 10 s (%)",
+            [("with a healthy route", extract(true, get_success)), ("others", extract(false, get_success))],
+        ),
+        build_chart(
+            "Latency with a healthy route (ms)",
+            [
+                ("p50", extract(true, |score| Some(score.latency?.p50_ms as f64))),
+                ("p99", extract(true, |score| Some(score.latency?.p99_ms as f64))),
+            ],
+        ),
+    ];
+    drop_empty_charts(charts, duration_ms)
+}
+
+/// Also drops the points after `duration_ms`.
+fn drop_empty_charts(mut charts: Vec<Chart>, duration_ms: u64) -> Vec<Chart> {
     for chart in &mut charts {
         chart.series.iter_mut().for_each(|series| series.points.retain(|(time_ms, _)| *time_ms <= duration_ms));
         chart.series.retain(|series| !series.points.is_empty());

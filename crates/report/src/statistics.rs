@@ -45,6 +45,7 @@ pub struct GroupStatistics {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Row<'a> {
+    pub index: usize,
     pub payment: &'a Payment,
     pub result: &'a PaymentResult,
     is_victim: bool,
@@ -65,9 +66,19 @@ impl Group {
     }
 }
 
+/// Returns whether `payment` is honest, and should settle without a hold.
+pub fn is_immediate(payment: &Payment) -> bool {
+    (payment.class, payment.outcome, payment.hold_ms) == (PaymentClass::Honest, Outcome::Settle, 0)
+}
+
 impl Row<'_> {
+    /// As [`is_immediate`], for a row whose result is known.
+    pub fn is_immediate(&self) -> bool {
+        is_immediate(self.payment) && !self.result.is_unknown()
+    }
+
     /// A `settle` row that failed may never have reached its receiver, so no hold is subtracted.
-    fn compute_net_latency_ms(&self) -> u64 {
+    pub fn compute_net_latency_ms(&self) -> u64 {
         let was_held = self.result.is_settled();
         self.result.latency_ms.saturating_sub(if was_held { self.payment.hold_ms } else { 0 })
     }
@@ -75,8 +86,9 @@ impl Row<'_> {
 
 /// Returns the rows in the order of `time_ms`.
 pub(crate) fn list_rows<'a>(scenario: &'a Scenario, results: &'a [PaymentResult]) -> Vec<Row<'a>> {
-    let rows = scenario.payments.iter().zip(results).zip(scenario.find_victims());
-    let mut rows: Vec<_> = rows.map(|((payment, result), is_victim)| Row { payment, result, is_victim }).collect();
+    let rows = scenario.payments.iter().zip(results).zip(scenario.find_victims()).enumerate();
+    let mut rows: Vec<_> =
+        rows.map(|(index, ((payment, result), is_victim))| Row { index, payment, result, is_victim }).collect();
     rows.sort_by_key(|row| row.payment.time_ms);
     rows
 }
@@ -131,6 +143,11 @@ impl GroupStatistics {
 }
 
 impl Latency {
+    /// Omits the rows whose result is unknown.
+    pub(crate) fn from_rows(rows: &[Row]) -> Option<Self> {
+        Self::compute(rows.iter().filter(|row| !row.result.is_unknown()).map(Row::compute_net_latency_ms).collect())
+    }
+
     /// Uses nearest-rank percentiles.
     fn compute(mut latencies_ms: Vec<u64>) -> Option<Self> {
         latencies_ms.sort_unstable();
@@ -140,6 +157,6 @@ impl Latency {
 }
 
 /// Returns the nearest-rank percentile of `sorted_values`, which must not be empty.
-pub fn get_percentile(sorted_values: &[u64], percentage: usize) -> u64 {
+pub fn get_percentile<T: Copy>(sorted_values: &[T], percentage: usize) -> T {
     sorted_values[(sorted_values.len() * percentage).div_ceil(100) - 1]
 }

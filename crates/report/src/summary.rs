@@ -11,16 +11,36 @@ use sablewire_scenario::{
 
 use crate::{Group, Report, format::*};
 
+/// The hosts, senders and faults that the terminal lists.
+const MAX_RANKED_ROW_COUNT: usize = 5;
+
 impl Report {
     /// Returns the summary that `run` and `simulate` print.
     pub fn format_summary(&self) -> String {
         let figures: Vec<_> = self.list_figures().into_iter().map(|(label, value)| vec![label.into(), value]).collect();
         let mut sections = vec![
             format!("{}\n{}\n", escape_control_characters(&self.format_title()), self.describe_run()),
-            format_table(&self.build_class_table(), 2),
+            self.build_class_table().to_string(),
             format_table(&figures, 1),
-            self.audit.to_string(),
         ];
+        if let Some(timing) = &self.timing {
+            sections.push(format!("Set-up: {}\n", escape_control_characters(&timing.setup)));
+            let tables = [
+                timing.build_limit_table(),
+                timing.build_stage_table(),
+                timing.build_hop_table(),
+                timing.build_latency_table(),
+                timing.build_host_table(MAX_RANKED_ROW_COUNT),
+                timing.build_sender_table(MAX_RANKED_ROW_COUNT),
+            ];
+            sections.extend(tables.iter().filter(|table| table.rows.len() > 1).map(Table::to_string));
+        }
+        if let Some(availability) = &self.availability
+            && let Some((_, verdict)) = availability.describe_verdict()
+        {
+            sections.push(format!("{}{verdict}\n", availability.build_table(MAX_RANKED_ROW_COUNT)));
+        }
+        sections.push(self.audit.to_string());
         if let Some(figure) = &self.main_figure {
             let rate = format_rate(figure.honest_settled_per_second);
             let mut section = format!("Main figure: {rate} honest payments settled per second under attack");
@@ -103,7 +123,10 @@ impl Report {
         ];
         if let Some(resources) = &self.resources {
             figures.extend([
-                ("CPU per hop", format_optional(resources.cpu_per_hop_us, |cpu_us| format!("{cpu_us:.0} µs"))),
+                (
+                    "CPU per hop",
+                    format_optional(resources.cpu_per_hop_us, |cpu_us| format!("{} µs", format_rate(cpu_us))),
+                ),
                 ("Memory per node, mean", format_mebibytes(resources.mean_node_memory_bytes)),
                 ("Memory per node, maximum", format_mebibytes(resources.max_node_memory_bytes)),
                 ("Startup", format!("{:.1} s", self.run.startup_ms as f64 / 1000.0)),
@@ -113,9 +136,9 @@ impl Report {
     }
 
     /// Returns a header and one row for each phase and group that has payments.
-    pub(crate) fn build_class_table(&self) -> Vec<Vec<String>> {
+    pub(crate) fn build_class_table(&self) -> Table {
         let header = ["Phase", "Class", "Rows", "Success", "First attempt", "p50 ms", "p99 ms", "Settled/s", "Hops"];
-        let mut table = vec![header.map(String::from).to_vec()];
+        let mut table = Vec::new();
         for (name, period) in self.list_periods() {
             for (group, statistics) in period.classes.iter().filter(|(_, statistics)| statistics.row_count > 0) {
                 table.push(vec![
@@ -131,7 +154,7 @@ impl Report {
                 ]);
             }
         }
-        table
+        Table::new(&header, 2..header.len(), table)
     }
 
     pub(crate) fn list_periods(&self) -> impl Iterator<Item = (String, &crate::PeriodReport)> {

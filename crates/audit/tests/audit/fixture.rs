@@ -79,6 +79,7 @@ pub fn build_run() -> (Scenario, RunRecords) {
             revenue: revenue.to_vec(),
             slots: vec![SlotSample { time_ms: 1000, scid: Scid(2), node: 1, outgoing_htlc_count: 1 }],
             resources: vec![ResourceSample::default(), last_sample],
+            profile: Profile::default(),
         },
     };
     (scenario, records)

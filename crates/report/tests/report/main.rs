@@ -1,5 +1,7 @@
+mod availability;
 #[path = "../../../audit/tests/audit/fixture.rs"]
 mod fixture;
+mod timing;
 
 use fixture::build_run;
 use sablewire_audit::{PaymentResult, RunMode};

@@ -10,7 +10,10 @@ use std::{
 };
 
 use sablewire_audit::{PaymentResult, RunRecords, read_run};
-use sablewire_scenario::{Assignment, Fault, FaultAction, FaultTarget, PaymentClass, Placement, Regions, Scenario};
+use sablewire_report::Report;
+use sablewire_scenario::{
+    Assignment, Fault, FaultAction, FaultTarget, Payment, PaymentClass, Placement, Regions, Scenario,
+};
 
 use crate::{
     launcher::{RECEIVER, build_scenario, count_failures, list_daemons, read_checked_records, write_scenario},
@@ -196,4 +199,34 @@ fn standbys_take_over_from_a_killed_host() {
             && row.time_ms + result.latency_ms < fault.compute_end_ms()
     };
     assert!(scenario.payments.iter().zip(&records.results).any(is_settled_during_fault));
+}
+
+#[test]
+fn report_attributes_the_round_trips_of_regions_to_the_network() {
+    let mut scenario = build_regional_scenario(&[]);
+    let payment = scenario.payments[0].clone();
+    scenario.payments = (0..200).map(|index| Payment { time_ms: 10 * index, ..payment.clone() }).collect();
+    let directory = write_scenario(&scenario);
+    for option in ["--host-daemon", "--no-host-daemon"] {
+        let records = play_on_one_host(directory.path(), &["run", option]);
+        let profile = &records.samples.profile;
+        assert!(profile.payments.len() >= 5 && profile.incomplete_trace_count == 0, "{option}: {profile:?}");
+        assert!(!profile.receiver_lags_ms.is_empty(), "{option}");
+        for trace in &profile.payments {
+            // The route has round trips of 61 and 80 ms. The arrival of each of its messages is known to a tick.
+            // With a host daemon, a simulated delay starts with the sender's write, and not after it.
+            let overlap_us = if option == "--host-daemon" { trace.disk_us } else { 0 };
+            assert!(
+                trace.network_us + overlap_us > 100_000 && trace.disk_us > 0 && trace.computing_us > 0,
+                "{option}: {trace:?}"
+            );
+            assert!(trace.sender_queue_us >= 0 && trace.response_us > -1000, "{option}: {trace:?}");
+        }
+        let timing = Report::read(&directory.path().join("single")).unwrap().timing.unwrap();
+        let costs = timing.per_hop;
+        let counts = [costs.message_count, costs.wake_count, costs.tcp_segment_count];
+        assert!(counts.iter().all(|count| *count > Some(0.0)), "{option}: {costs:?}");
+        assert!(timing.stages[1].ticks_per_second > Some(0.0), "{option}: {:?}", timing.stages);
+        assert_eq!(timing.setup.contains("host daemons: 1"), option == "--host-daemon");
+    }
 }

@@ -7,4 +7,5 @@ mod roofline;
 
 pub use hub::{HubOptions, HubResult, measure_hub};
 pub use pathfinding::measure_pathfinding;
+pub(crate) use roofline::estimate_unit_costs;
 pub use roofline::{UnitCost, measure_unit_costs};

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use sablewire_api::InvoiceStatus;
 use sablewire_proto::{
     NodeId,
     crypto::{Keyring, Keys},
@@ -19,7 +20,13 @@ use tokio::{
 };
 
 use super::Deployment;
-use crate::{network::Network, run::load::create_local_invoices};
+use crate::{
+    network::{Network, RESPONSE_TIMEOUT},
+    run::{
+        load::create_local_invoices,
+        records::{InvoiceKey, find_invoice_statuses},
+    },
+};
 
 /// The longest time between the starts of two hosts' launchers.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
@@ -41,6 +48,8 @@ enum Request {
         receiver: NodeIndex,
         row_indices: Vec<usize>,
     },
+    /// Is answered in JSON.
+    FindInvoiceStatuses(Vec<InvoiceKey>),
 }
 
 struct RemoteHost {
@@ -166,6 +175,27 @@ impl HostGroup {
         receiver: NodeIndex,
         row_indices: &[usize],
     ) -> Result<Result<Vec<Invoice>, String>> {
+        let request = Request::CreateInvoices { receiver, row_indices: row_indices.to_vec() };
+        self.send_request(host_index, request, INVOICE_TIMEOUT).await
+    }
+
+    pub async fn request_invoice_statuses(
+        &self,
+        host_index: usize,
+        keys: Vec<InvoiceKey>,
+    ) -> Result<Vec<Option<InvoiceStatus>>> {
+        let response = self.send_request(host_index, Request::FindInvoiceStatuses(keys), RESPONSE_TIMEOUT).await;
+        let bytes: Vec<u8> =
+            response.with_context(|| format!("cannot read the invoices of host {:?}", self.hosts[host_index].name))?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    async fn send_request<T: BorshDeserialize>(
+        &self,
+        host_index: usize,
+        request: Request,
+        request_timeout: Duration,
+    ) -> Result<T> {
         let host = &self.hosts[host_index];
         let exchange = async {
             let _permit = host.connection_permits.acquire().await?;
@@ -174,15 +204,12 @@ impl HostGroup {
                 Some(connection) => connection,
                 None => self.transport.connect(host.address.as_str(), self.launcher_id).await?,
             };
-            connection
-                .writer
-                .send_value(&Request::CreateInvoices { receiver, row_indices: row_indices.to_vec() })
-                .await?;
+            connection.writer.send_value(&request).await?;
             let response = connection.reader.receive_value().await?;
             host.idle_connections.lock().await.push(connection);
             Ok(response)
         };
-        timeout(INVOICE_TIMEOUT, exchange).await?
+        timeout(request_timeout, exchange).await?
     }
 }
 
@@ -213,6 +240,10 @@ impl Server {
             match connection.reader.receive_value().await? {
                 Request::Join { host_index } => {
                     return self.joins.send((host_index, connection)).await.ok().context("all hosts have joined");
+                }
+                Request::FindInvoiceStatuses(keys) => {
+                    let statuses = find_invoice_statuses(&self.network, &keys).await;
+                    connection.writer.send_value(&serde_json::to_vec(&statuses)?).await?;
                 }
                 Request::CreateInvoices { receiver, row_indices } => {
                     let node = self.network.nodes.get(receiver as usize).and_then(|node| node.local.as_ref());

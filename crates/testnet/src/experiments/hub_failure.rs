@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use foldhash::HashMap;
 use sablewire_audit::read_run;
+use sablewire_report::{Outage, find_healthy_rows, is_immediate};
 use sablewire_scenario::{
     Fault, FaultAction, FaultTarget, NodeIndex, PaymentClass, PhaseName, Scenario, generate::Preset,
 };
@@ -77,7 +78,7 @@ fn add_figures(measurement: &mut Measurement) -> anyhow::Result<()> {
     );
     measurement.add_figure("Killed hub", description);
 
-    let components = scenario.topology.label_components(|channel| !channel.nodes.contains(&hub));
+    let is_healthy = find_healthy_rows(&scenario, [Outage { node: hub, range_ms: 0..u64::MAX }]);
     let (pre_kill_ms, return_ms) = (kill_ms.saturating_sub(500), kill_ms + duration_ms);
     for (period, range_ms) in [
         ("before the kill", attack_ms.start..pre_kill_ms),
@@ -86,8 +87,8 @@ fn add_figures(measurement: &mut Measurement) -> anyhow::Result<()> {
         ("in the whole outage", kill_ms..return_ms),
         ("after the return", return_ms..u64::MAX),
     ] {
-        let rows = (measurement.list_honest_rows(range_ms))
-            .filter(|(payment, _)| components[payment.sender as usize] == components[payment.receiver as usize]);
+        let rows = measurement.list_rows().zip(&is_healthy).filter_map(|(row, is_healthy)| is_healthy.then_some(row));
+        let rows = rows.filter(|(payment, _)| is_immediate(payment) && range_ms.contains(&payment.time_ms));
         measurement.add_figure(format!("Payments that can avoid it, {period}"), format_rows(rows));
     }
     Ok(())

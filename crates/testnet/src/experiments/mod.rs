@@ -16,7 +16,7 @@ use std::{ops::Range, path::PathBuf, sync::Arc};
 use sablewire_audit::PaymentResult;
 use sablewire_proto::Msat;
 use sablewire_scenario::{
-    Outcome, Payment, PaymentClass, Scenario,
+    Payment, Scenario,
     generate::{Parameters, Preset, generate_scenario},
 };
 
@@ -170,10 +170,8 @@ impl Measurement {
 
     /// Returns the honest rows that should settle at once and were sent in `range_ms`.
     fn list_honest_rows(&self, range_ms: Range<u64>) -> impl Iterator<Item = (&Payment, &PaymentResult)> {
-        self.list_rows().filter(move |(payment, _)| {
-            (payment.class, payment.outcome, payment.hold_ms) == (PaymentClass::Honest, Outcome::Settle, 0)
-                && range_ms.contains(&payment.time_ms)
-        })
+        self.list_rows()
+            .filter(move |(payment, _)| sablewire_report::is_immediate(payment) && range_ms.contains(&payment.time_ms))
     }
 
     fn add_ledger_figures(&mut self) {

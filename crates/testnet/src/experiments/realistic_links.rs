@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use sablewire_audit::{NodeRecord, PaymentResult};
 use sablewire_proto::{graph::ChannelPolicy, onion::FailureCode};
+use sablewire_report::{Outage, find_healthy_rows};
 use sablewire_scenario::{
-    Fault, FaultAction, FaultTarget, NodeIndex, Outcome, Payment, PaymentClass, Scenario, generate::Preset,
+    Fault, FaultAction, FaultTarget, NodeIndex, Outcome, PaymentClass, Scenario, generate::Preset,
 };
 
 use super::{Experiment, ExperimentResult, Measurement, format_distribution, format_rows};
@@ -127,28 +128,19 @@ fn format_failures<'a>(results: impl Iterator<Item = &'a PaymentResult>) -> Stri
 }
 
 impl Measurement {
-    /// Returns whether the topology connects the payment's endpoints without a node that is slow, flapping, hung or
-    /// restarting at its time. The payment's result has no part in that.
-    fn has_healthy_route(&self, payment: &Payment, faulty_nodes: &[NodeIndex], cache: &mut ComponentCache) -> bool {
-        let restarts = self.output.restarts.iter().filter(|restart| {
-            let end_ms = restart.time_ms + restart.synced_ms + RESTART_MARGIN_MS;
-            (restart.time_ms.saturating_sub(RESTART_MARGIN_MS)..end_ms).contains(&payment.time_ms)
-        });
-        let mut nodes: Vec<_> = restarts.map(|restart| restart.node).chain(faulty_nodes.iter().copied()).collect();
-        nodes.sort_unstable();
-        if nodes != cache.excluded_nodes {
-            let is_healthy = |node: &NodeIndex| nodes.binary_search(node).is_err();
-            cache.labels = self.scenario.topology.label_components(|channel| channel.nodes.iter().all(is_healthy));
-            cache.excluded_nodes = nodes;
-        }
-        cache.labels[payment.sender as usize] == cache.labels[payment.receiver as usize]
-    }
-
     fn add_payment_verdicts(&mut self, faulty_nodes: &[NodeIndex]) {
-        let mut cache = ComponentCache::default();
-        let (healthy_rows, other_rows): (Vec<_>, Vec<_>) = (self.list_rows())
-            .filter(|(payment, _)| payment.class != PaymentClass::Attack && payment.outcome == Outcome::Settle)
-            .partition(|(payment, _)| self.has_healthy_route(payment, faulty_nodes, &mut cache));
+        let restarts = self.output.restarts.iter().map(|restart| {
+            let end_ms = restart.time_ms + restart.synced_ms + RESTART_MARGIN_MS;
+            Outage { node: restart.node, range_ms: restart.time_ms.saturating_sub(RESTART_MARGIN_MS)..end_ms }
+        });
+        let faults = faulty_nodes.iter().map(|&node| Outage { node, range_ms: 0..u64::MAX });
+        let is_healthy = find_healthy_rows(&self.scenario, restarts.chain(faults));
+        let [healthy_rows, other_rows] = [true, false].map(|expected| {
+            let rows = self.list_rows().zip(&is_healthy).filter(|(_, is_healthy)| **is_healthy == expected);
+            rows.map(|(row, _)| row)
+                .filter(|(payment, _)| payment.class != PaymentClass::Attack && payment.outcome == Outcome::Settle)
+                .collect::<Vec<_>>()
+        });
         let (row_count, failure_count) =
             (healthy_rows.len(), healthy_rows.iter().filter(|(_, result)| !result.is_settled()).count());
         let [[healthy_summary, healthy_failures], other_summaries] = [healthy_rows, other_rows]
@@ -185,11 +177,4 @@ impl Measurement {
         );
         self.add_verdict("No forwarder pays over 1% of its income to the ledger", excess_count == 0, summary);
     }
-}
-
-/// The connected components of the topology without `excluded_nodes`, which consecutive payments mostly share.
-#[derive(Default)]
-struct ComponentCache {
-    excluded_nodes: Vec<NodeIndex>,
-    labels: Vec<NodeIndex>,
 }

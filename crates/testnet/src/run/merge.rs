@@ -9,8 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use foldhash::HashMap;
-use sablewire_audit::{ChannelEnd, LedgerRecord, NodeRecord, ResourceSample, RunInfo, RunRecords, Samples};
+use sablewire_audit::{
+    HostProfile, LedgerRecord, NodeRecord, Profile, ResourceSample, RunInfo, RunMode, RunRecords, Samples,
+};
 use sablewire_report::{Report, write_output_directory};
 use sablewire_scenario::{
     Placement, Scenario,
@@ -18,7 +19,7 @@ use sablewire_scenario::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{faults::Recovery, load::RowRecord, records::NodeState, restarts::RestartRecord};
+use super::{faults::Recovery, records::LocalRecords, restarts::RestartRecord, traces::join_traces};
 
 const HOST_FILE_NAME: &str = "host.json";
 const RECOVERY_COLUMNS: [&str; 5] = ["time_ms", "node", "action", "api_ready_ms", "channels_active_ms"];
@@ -33,8 +34,7 @@ pub struct HostRecords {
     /// Only the first host records it.
     pub(crate) placement: Option<Placement>,
     pub(crate) run: RunInfo,
-    pub(crate) rows: Vec<RowRecord>,
-    pub(crate) nodes: Vec<NodeState>,
+    pub(crate) local: LocalRecords,
     /// Only the first host reads the ledger.
     pub(crate) ledger: Option<LedgerRecord>,
     pub(crate) samples: Samples,
@@ -119,9 +119,17 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
         "the run had {host_count} hosts, and the records are those of the hosts at indices {host_indices:?}"
     );
     let run = RunInfo {
+        // Each host decides by its own load.
+        mode: hosts
+            .iter()
+            .map(|host| host.run.mode)
+            .find(|mode| *mode != RunMode::Processes)
+            .unwrap_or(RunMode::Processes),
         max_stall_ticks: hosts.iter().map(|host| host.run.max_stall_ticks).max().unwrap_or(0),
         undrained_node_count: hosts.iter().map(|host| host.run.undrained_node_count).sum(),
-        core_count: hosts.iter().map(|host| host.run.core_count).sum(),
+        core_count: HostProfile::list_core_owners(hosts.iter().map(|host| &host.local.profile))
+            .map(|host| host.core_count)
+            .sum(),
         disk_bytes: hosts.iter().map(|host| host.run.disk_bytes).sum(),
         stale_periods: hosts.iter().flat_map(|host| &host.run.stale_periods).copied().collect(),
         ..first_host.run.clone()
@@ -130,36 +138,41 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
 
     let restarts = hosts.iter().flat_map(|host| &host.restarts).copied().collect();
     let (mut rows, mut nodes, mut recoveries, mut samples) = (Vec::new(), Vec::new(), Vec::new(), Samples::default());
+    let (mut profiles, mut traces) = (Vec::new(), Vec::new());
     for host in hosts {
-        rows.extend(host.rows);
-        nodes.extend(host.nodes);
+        let host_rows = host.local.rows.list_rows();
+        rows.extend(
+            host_rows.with_context(|| format!("the rows of the host at index {} are damaged", host.host_index))?,
+        );
+        nodes.extend(host.local.nodes);
+        profiles.push(host.local.profile);
+        traces.push(host.local.traces);
         recoveries.extend(host.recoveries);
         samples.revenue.extend(host.samples.revenue);
         samples.slots.extend(host.samples.slots);
         samples.resources.extend(host.samples.resources);
     }
-    rows.sort_by_key(|row| row.row_index);
+    rows.sort_by_key(|(row_index, ..)| *row_index);
     nodes.sort_by_key(|state| state.node);
     recoveries.sort_by_key(|recovery| (recovery.time_ms, recovery.node));
     samples.revenue.sort_by_key(|sample| (sample.time_ms, sample.node));
     samples.slots.sort_by_key(|sample| (sample.time_ms, sample.scid, sample.node));
     samples.resources = sum_resource_samples(&samples.resources, host_count);
     ensure!(
-        rows.iter().map(|row| row.row_index).eq(0..scenario.payments.len())
+        rows.iter().map(|(row_index, ..)| *row_index).eq(0..scenario.payments.len())
             && nodes.iter().map(|state| &state.info.alias).eq(&scenario.topology.aliases),
         "the records, with {} rows and {} nodes, belong to a different scenario",
         rows.len(),
         nodes.len()
     );
 
-    let statuses: HashMap<_, _> = nodes.iter().flat_map(|state| state.invoices.iter().copied()).collect();
+    let (results, invoices): (Vec<_>, _) = rows.into_iter().map(|(_, result, invoice)| (result, invoice)).unzip();
+    samples.profile = Profile { hosts: profiles, ..join_traces(scenario, &results, &traces) };
     let records = RunRecords {
         run,
-        invoices: rows.iter().map(|row| statuses.get(&row.payment_hash?).copied()).collect(),
-        results: rows.into_iter().map(|row| row.result).collect(),
-        channels: (nodes.iter())
-            .flat_map(|state| state.channels.iter().map(|view| ChannelEnd::from_view(state.node, view)))
-            .collect(),
+        results,
+        invoices,
+        channels: nodes.iter().flat_map(|state| &state.channels).cloned().collect(),
         nodes: nodes.iter().map(|state| NodeRecord::from_info(state.node, &state.info, &ledger)).collect(),
         ledger,
         samples,

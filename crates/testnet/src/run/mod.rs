@@ -1,21 +1,25 @@
 //! The stages of a run: launch, play, drain, read the records, stop.
 
 mod clock;
+mod counters;
 mod drain;
 mod fault_schedule;
 mod faults;
 pub mod load;
 pub mod merge;
-mod records;
+mod profiler;
+pub(crate) mod records;
 pub(crate) mod restarts;
+mod row_table;
 mod sampling;
 mod stale_periods;
 mod standby_faults;
+mod traces;
 
 use std::{io::Write, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use sablewire_audit::{RunInfo, RunMode};
+use sablewire_audit::{RunInfo, RunMode, Stage};
 use sablewire_proto::Scid;
 use sablewire_scenario::{Fault, NodeIndex, Scenario, files::values::format_variant};
 use tokio::{
@@ -23,6 +27,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub(crate) use self::traces::choose_trace_interval;
 use self::{
     clock::ScenarioClock,
     drain::{compute_drain_timeout, wait_until_drained},
@@ -30,7 +35,8 @@ use self::{
     faults::{back_up_disks, inject_faults},
     load::{LoadGenerator, LoadProgress},
     merge::{merge_hosts, remove_reports},
-    records::{read_ledger, read_nodes, watch_invoices},
+    profiler::Profiler,
+    records::{read_ledger, read_local_records, watch_invoices},
     restarts::{PlannedRestart, restart_nodes},
     sampling::Sampler,
     stale_periods::StalePeriodRecorder,
@@ -114,9 +120,11 @@ impl Run {
         launch_time: Instant,
     ) -> Result<HostRecords> {
         let scenario = &self.scenario;
+        let profiler = Profiler::start(scenario, network, deployment, launch_time)?;
         let hosts =
             Arc::new(HostGroup::join(deployment, &self.compute_fingerprint(deployment), scenario, network).await?);
         network.start().await?;
+        profiler.record_readiness();
         hosts.wait_for_all().await?;
         let startup_ms = launch_time.elapsed().as_millis() as u64;
         let duration_ms = scenario.compute_duration_ms();
@@ -131,6 +139,8 @@ impl Run {
         let invoice_schedule = generator.prepare_rows().await?;
         let sampler = Sampler::new(scenario, Arc::clone(network));
         Arc::clone(&sampler).record_sample(0, true).await;
+        hosts.wait_for_all().await?;
+        profiler.end_stage(Stage::Launch).await?;
         hosts.wait_for_all().await?;
         if hosts.is_first_host() {
             network.ledger.start_clock().await?;
@@ -155,7 +165,7 @@ impl Run {
             inject_faults(network, scenario, schedule, clock),
             restart_nodes(network, &self.restarts, clock),
             self.request_force_closes(network, clock),
-            self.wait_for_rows(&generator, clock, deadline),
+            profiler.follow_load(scenario, clock, self.wait_for_rows(&generator, clock, deadline)),
         )?;
         hosts.wait_for_all().await?;
         let undrained_node_count = wait_until_drained(network, &hosts, deadline).await?;
@@ -163,14 +173,14 @@ impl Run {
         background_tasks.shutdown().await;
         let end_ms = hosts.exchange_maximum(clock.get_time_ms() + 1).await?;
         Arc::clone(&sampler).record_sample(end_ms, true).await;
+        profiler.end_stage(Stage::Drain).await?;
 
         let records = HostRecords {
             run_id,
             host_index: network.layout.host_index,
             host_count: deployment.map_or(1, |deployment| deployment.manifest.hosts.len()),
             placement: hosts.is_first_host().then(|| scenario.placement.clone()),
-            rows: generator.collect_records().await?,
-            nodes: read_nodes(network).await?,
+            local: read_local_records(scenario, network, &hosts, &generator, &profiler, clock).await?,
             ledger: if hosts.is_first_host() { Some(read_ledger(network).await?) } else { None },
             samples: sampler.take_samples(),
             recoveries,

@@ -20,7 +20,6 @@ use invoices::{InvoiceBatch, plan_batches};
 use sablewire_audit::PaymentResult;
 use sablewire_proto::PaymentHash;
 use sablewire_scenario::{Scenario, format_idempotency_key};
-use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
@@ -29,7 +28,7 @@ use crate::{
     run::clock::ScenarioClock,
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RowRecord {
     pub row_index: usize,
     pub result: PaymentResult,
