@@ -23,7 +23,7 @@ const PAYOUT_DIVISOR: u64 = 4;
 const SETTLEMENT_MS: u64 = 1000;
 const MAX_PART_COUNT: u64 = 8;
 /// The share of the rows for which an amount above the capacity of each of the sender's channels is tried.
-const LARGE_PAYMENT_SHARE: f64 = 0.002;
+const LARGE_PAYMENT_SHARE: f64 = 0.0004;
 
 /// Edge `2 * channel_index + side` is that side's direction, so `edge ^ 1` is the opposite one.
 struct BalanceModel {
@@ -165,15 +165,28 @@ impl Circulation {
         }
     }
 
-    /// Settles the net flow of `node`, if it is due, with the node that has the greatest opposite one.
+    /// Makes the payouts that are due for `ends`. If `is_blocked`, no flow leads from the first to the second.
+    fn add_due_payouts(&mut self, ends: [NodeIndex; 2], time_ms: u64, is_blocked: bool) {
+        for (side, node) in ends.into_iter().enumerate() {
+            let net_flow_msat = self.net_flows_msat[node as usize] * [-1, 1][side];
+            if net_flow_msat > if is_blocked { 0 } else { self.payout_thresholds_msat[node as usize][side] as i64 } {
+                self.add_payout(node, time_ms);
+            }
+        }
+    }
+
+    /// Settles the net flow of `node` with the node that has the greatest opposite one.
     fn add_payout(&mut self, node: NodeIndex, time_ms: u64) {
         let net_flow_msat = self.net_flows_msat[node as usize];
         let is_creditor = net_flow_msat > 0;
-        if net_flow_msat.unsigned_abs() <= self.payout_thresholds_msat[node as usize][usize::from(is_creditor)] {
-            return;
-        }
         let opposite = if is_creditor { self.nodes_by_net_flow.first() } else { self.nodes_by_net_flow.last() };
-        let &(opposite_flow_msat, opposite_node) = opposite.expect("the net flows sum to 0");
+        let Some(&(opposite_flow_msat, opposite_node)) =
+            opposite.filter(|(flow_msat, _)| flow_msat.signum() == -net_flow_msat.signum())
+        else {
+            return;
+        };
+        // A payment puts it back. Without one, a node that no flow reaches would block all later payouts.
+        self.nodes_by_net_flow.remove(&(opposite_flow_msat, opposite_node));
         let [sender, receiver] = if is_creditor { [node, opposite_node] } else { [opposite_node, node] };
         let amount_msat = Msat(net_flow_msat.unsigned_abs().min(opposite_flow_msat.unsigned_abs()));
         self.add_reduced_payment(Payment { time_ms, sender, receiver, amount_msat, ..Payment::default() });
@@ -202,10 +215,11 @@ pub(super) fn circulate_payments(topology: &Topology, payments: Vec<Payment>, ra
             let amount_msat = Msat(max_capacities_msat[sender as usize] / 100 * random.random_range(101..=125));
             circulation.add_payment(Payment { amount_msat, ..payment.clone() })
         };
-        if !is_large {
+        let is_blocked = !is_large && !circulation.add_payment(payment.clone());
+        if is_blocked {
             circulation.add_reduced_payment(payment);
         }
-        [sender, receiver].into_iter().for_each(|node| circulation.add_payout(node, time_ms));
+        circulation.add_due_payouts([sender, receiver], time_ms, is_blocked);
     }
     circulation.payments
 }
