@@ -111,7 +111,7 @@ fn push_flow(balances_msat: &mut [Vec<u64>], [source, sink]: [usize; 2], mut amo
 #[test]
 fn maximum_flow_carries_every_row_on_unpadded_channels() {
     let base = Preset::Global.build_parameters(40, 5);
-    let parameters = Parameters { is_unpadded: true, honest_rate: 200.0, baseline_ms: 150_000, attack_ms: 0, ..base };
+    let parameters = Parameters { is_unpadded: true, honest_rate: 200.0, baseline_ms: 250_000, attack_ms: 0, ..base };
     let scenario = write_and_read(&generate_scenario(&parameters).unwrap());
     let (mut balances_msat, mut one_sided_count) = (vec![vec![0; 40]; 40], 0);
     for channel in &scenario.topology.channels {
@@ -136,7 +136,7 @@ fn maximum_flow_carries_every_row_on_unpadded_channels() {
         channels.all(|channel| channel.capacity_msat < row.amount_msat)
     };
     assert!(rows.filter(exceeds_every_channel).count() > 0);
-    assert!(scenario.payments.len() >= 200 * 163 * 99 / 100);
+    assert!(scenario.payments.len() >= 200 * 263);
 }
 
 #[test]
