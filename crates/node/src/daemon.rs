@@ -35,7 +35,7 @@ use crate::{
     clock::Clock,
     config::NodeConfig,
     connection::Network,
-    driver::{DataFiles, Driver, DriverHandle, HostLog, Pacer, ResumeTime, Storage},
+    driver::{DataFiles, DelayQueue, Driver, DriverHandle, HostLog, Pacer, ResumeTime, Storage},
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
@@ -191,6 +191,7 @@ impl Daemon {
             pacer,
         ));
         driver.load_alerts(&config.data_directory);
+        driver.delays = DelayQueue::new(&config.testing.peer_delays_ms);
         let accept_peer = move |stream, slot| Arc::clone(&network).accept_peer(stream, slot);
         workers.spawn(create_table(MAX_INBOUND_HANDSHAKE_COUNT).accept_connections(peer_listener, accept_peer));
         let serve_client = move |stream, slot| Arc::clone(&api).serve_connection(stream, slot);
