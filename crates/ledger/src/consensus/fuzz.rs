@@ -8,7 +8,11 @@ use sablewire_proto::{
     ledger::{LedgerService, LedgerState},
 };
 
-use super::{fence::MessageHeader, image::Image, network::ReplicaRequest};
+use super::{
+    fence::MessageHeader,
+    image::{Image, decode_blocks},
+    network::ReplicaRequest,
+};
 
 /// Decodes the first of `parts` as a request of another replica. Also recovers it as a WAL snapshot whose records are
 /// the other parts, and applies the blocks.
@@ -24,8 +28,8 @@ pub fn check_replica_input(parts: &[&[u8]]) {
     let mut service = LedgerService::new(state, Arc::new(Keys::from_seed(&[0; 32])));
     for entry in image.entries.values() {
         if let EntryPayload::Normal(bytes) = &entry.payload {
-            let Ok(block) = borsh::from_slice(bytes) else { return };
-            service.apply_block(&block);
+            let Ok(blocks) = decode_blocks(bytes) else { return };
+            blocks.iter().for_each(|block| service.apply_block(block));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The durable data of a replica, and its encoding as a WAL snapshot and records.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use anyhow::{Context, ensure};
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -18,14 +18,15 @@ use super::{
     identity::ClusterIdentity,
 };
 
-/// Covers [`Image`], [`Record`] and the encodings of the state and the blocks in them.
-const FORMAT_VERSION: u16 = 4;
+/// Covers [`Image`], [`Record`] and the encodings of the state and the blocks in them. Format 5 reads
+/// format 4 unchanged, and allows several blocks in an entry.
+const FORMAT_VERSION: u16 = 5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StoredSnapshot {
     /// The genesis has no `last_log_id`.
     pub meta: SnapshotMeta,
-    pub state: ByteBuf,
+    pub state: Arc<ByteBuf>,
 }
 
 /// All durable data of a replica.
@@ -57,13 +58,18 @@ pub(super) enum Record {
     Disk(DiskRecord),
 }
 
+/// Decodes the payload of an entry.
+pub(super) fn decode_blocks(mut bytes: &[u8]) -> io::Result<Vec<Block>> {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| borsh::BorshDeserialize::deserialize(&mut bytes))).collect()
+}
+
 impl Image {
     pub fn from_genesis(state: &LedgerState, network_id: NodeId, replica_count: u64) -> Self {
         let genesis_hash = blake3::hash(&format_1::encode_genesis(state)).to_string();
         Self {
             identity: ClusterIdentity { network_id, replica_count, parameters: *state.parameters(), genesis_hash },
             vote: None,
-            snapshot: StoredSnapshot { meta: SnapshotMeta::default(), state: encode(state).into() },
+            snapshot: StoredSnapshot { meta: SnapshotMeta::default(), state: Arc::new(encode(state).into()) },
             entries: BTreeMap::new(),
             disk: DiskRecord::default(),
         }
@@ -135,7 +141,8 @@ impl Image {
         decode_state: fn(&[u8]) -> io::Result<LedgerState>,
         decode_block: fn(&[u8]) -> io::Result<Block>,
     ) -> anyhow::Result<()> {
-        self.snapshot.state = encode(&decode_state(&self.snapshot.state).context("cannot decode the snapshot")?).into();
+        let state = decode_state(&self.snapshot.state).context("cannot decode the snapshot")?;
+        self.snapshot.state = Arc::new(encode(&state).into());
         for (index, entry) in &mut self.entries {
             if let EntryPayload::Normal(bytes) = &mut entry.payload {
                 let block = decode_block(bytes).with_context(|| format!("cannot decode block {index}"))?;

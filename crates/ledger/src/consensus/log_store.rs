@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use openraft::{
-    AnyError, LogIdOptionExt, LogState, RaftLogReader, StorageError, StorageIOError,
+    AnyError, EntryPayload, LogIdOptionExt, LogState, RaftLogReader, StorageError, StorageIOError,
     storage::{LogFlushed, RaftLogStorage},
 };
 use sablewire_proto::NodeId;
@@ -28,6 +28,9 @@ use crate::{
     LedgerConfig, LedgerError,
     key_file::{LogLengthMarker, ensure_key_unused},
 };
+
+/// A call to a follower ends with the entry that reaches this size.
+const MAX_APPEND_BYTES: usize = 4 << 20;
 
 struct DurableImage {
     wal: Wal,
@@ -293,6 +296,16 @@ impl RaftLogReader<TypeConfig> for LogStore {
     ) -> StorageResult<Vec<Entry>> {
         Ok(self.lock().image.entries.range(range).map(|(_, entry)| entry.clone()).collect())
     }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> StorageResult<Vec<Entry>> {
+        let (durable, mut byte_count) = (self.lock(), 0);
+        let entries = durable.image.entries.range(start..end).map(|(_, entry)| entry).take_while(|entry| {
+            let length = if let EntryPayload::Normal(bytes) = &entry.payload { bytes.len() } else { 0 };
+            byte_count += length;
+            byte_count - length < MAX_APPEND_BYTES
+        });
+        Ok(entries.cloned().collect())
+    }
 }
 
 impl RaftLogStorage<TypeConfig> for LogStore {
@@ -338,7 +351,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
 
 #[cfg(test)]
 mod tests {
-    use openraft::{CommittedLeaderId, EntryPayload, SnapshotMeta};
+    use openraft::{CommittedLeaderId, SnapshotMeta};
 
     use super::*;
 

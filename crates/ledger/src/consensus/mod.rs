@@ -1,5 +1,6 @@
 //! Ordering and durability of blocks through Raft. An unreplicated ledger is a cluster of one.
 
+mod calls;
 mod disk;
 mod election;
 mod fence;
@@ -8,6 +9,7 @@ mod identity;
 mod image;
 mod log_store;
 mod network;
+mod pipeline;
 mod recovery;
 mod state_machine;
 
@@ -22,6 +24,7 @@ pub(crate) use fence::IncarnationFence;
 pub(crate) use log_store::LogStore;
 pub(crate) use network::{ReplicaNetwork, ReplicaServer, encode_relay_request};
 use openraft::{EmptyNode, SnapshotPolicy};
+pub(crate) use pipeline::{Leadership, Pipeline};
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 pub(crate) use state_machine::SharedService;
@@ -30,7 +33,7 @@ use state_machine::StateMachine;
 use crate::{LedgerConfig, LedgerError, key_file};
 
 openraft::declare_raft_types!(
-    /// A log entry holds one encoded block. A replica's id is its index.
+    /// A log entry holds one or more encoded blocks. A replica's id is its index.
     pub(crate) TypeConfig: D = ByteBuf, R = (), Node = EmptyNode,
 );
 
@@ -56,7 +59,8 @@ pub(crate) async fn start_raft(
         // The sequencer triggers a snapshot when the WAL asks for one.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 128,
-        max_payload_entries: 16,
+        // One call is in flight for each follower, so it must hold the blocks of a round trip. The log store bounds its bytes.
+        max_payload_entries: 1024,
         snapshot_max_chunk_size: 1 << 20,
         install_snapshot_timeout: network::RPC_TIMEOUT.as_millis() as u64,
         heartbeat_interval: 50,
@@ -78,7 +82,7 @@ pub(crate) async fn start_raft(
     }
     let start = async {
         let state_machine = StateMachine::restore(store.clone(), service)?;
-        let peers = network.clients().cloned().collect();
+        let peers: Vec<_> = network.clients().cloned().collect();
         let mut raft_config = raft_config.validate()?;
         if timer.is_some() {
             // Now only the timeout of an append. If it were below the election timeout, as `validate` requires for the
@@ -91,6 +95,9 @@ pub(crate) async fn start_raft(
         }
         key_file::mark_key_used(config);
         if let Some(timer) = timer {
+            for peer in &peers {
+                tokio::spawn(peer.clone().maintain_connections());
+            }
             tokio::spawn(timer.run(raft.clone(), peers));
         }
         anyhow::Ok(raft)

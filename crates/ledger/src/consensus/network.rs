@@ -18,11 +18,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::{ByteBuf, Bytes};
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{
     ElectionTimer, LogStore, RaftCell, TypeConfig,
+    calls::{Call, IDLE_TIMEOUT, execute_calls},
     election::Candidacy,
     encode_postcard,
     fence::{IncarnationFence, MessageHeader},
@@ -33,13 +34,9 @@ use crate::LedgerConfig;
 pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(5);
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const IMAGE_CHUNK_BYTES: usize = 4 << 20;
-/// Frees the connections of replicas that disappeared without closing them.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUEUED_CALL_COUNT: usize = 64;
-/// A confirmation of leadership skips a replica with this many queued calls. Confirmations arrive at the rate of the
-/// fastest quorum, and would otherwise keep a slower replica from receiving entries.
-const MAX_CONFIRMATION_BACKLOG: usize = 2;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 type RpcResult<T, E = Infallible> = Result<T, RPCError<u64, EmptyNode, RaftError<u64, E>>>;
 
@@ -72,17 +69,14 @@ impl ReplicaRequest {
     }
 }
 
-struct Call {
-    request: Vec<u8>,
-    timeout: Duration,
-    response_sender: oneshot::Sender<anyhow::Result<Vec<u8>>>,
-}
-
-/// A task owns the connection, so that it survives the calls that `openraft` cancels once a quorum has answered.
+/// A task owns each connection, so that it survives the calls that `openraft` cancels once a quorum has answered.
 #[derive(Clone)]
 pub(crate) struct ReplicaClient {
     pub(super) replica_index: u64,
     call_sender: mpsc::Sender<Call>,
+    /// Confirmations of leadership have their own connection. They then neither wait for the transfer of a large block,
+    /// nor keep a slow replica from receiving entries.
+    confirmation_sender: mpsc::Sender<Call>,
     fence: Arc<IncarnationFence>,
     /// `openraft` creates a client for each confirmation of leadership, and keeps one for replication.
     has_appended: bool,
@@ -97,9 +91,12 @@ impl ReplicaNetwork {
         let addresses = config.replication.iter().flat_map(|replication| &replication.replica_addresses);
         let mut clients = BTreeMap::new();
         for (replica_index, address) in (0..).zip(addresses).filter(|(index, _)| *index != config.replica_index()) {
-            let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
-            tokio::spawn(execute_calls(transport.clone(), address.clone(), call_receiver));
-            clients.insert(replica_index, ReplicaClient::new(replica_index, call_sender, fence.clone()));
+            let senders = [(); 2].map(|()| {
+                let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
+                tokio::spawn(execute_calls(transport.clone(), address.clone(), call_receiver));
+                call_sender
+            });
+            clients.insert(replica_index, ReplicaClient::new(replica_index, senders, fence.clone()));
         }
         Self(clients)
     }
@@ -109,50 +106,36 @@ impl ReplicaNetwork {
     }
 }
 
-async fn execute_calls(transport: Transport, address: String, mut call_receiver: mpsc::Receiver<Call>) {
-    let (mut idle_connection, mut is_reachable) = (None, true);
-    loop {
-        let call = match timeout(IDLE_TIMEOUT / 2, call_receiver.recv()).await {
-            Ok(Some(call)) if call.response_sender.is_closed() => continue,
-            Ok(Some(call)) => call,
-            Ok(None) => return,
-            Err(_) => {
-                idle_connection = None;
-                continue;
-            }
-        };
-        let exchange = async {
-            let mut connection = match idle_connection.take() {
-                Some(connection) => connection,
-                None => transport.connect(&address, transport.network_id).await?,
-            };
-            connection.writer.send(&call.request).await?;
-            let response = connection.reader.receive().await?.to_vec();
-            idle_connection = Some(connection);
-            anyhow::Ok(response)
-        };
-        let result = timeout(call.timeout, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        match (&result, is_reachable) {
-            (Err(error), true) => tracing::warn!(address, %error, "a replica is unreachable"),
-            (Ok(_), false) => tracing::info!(address, "a replica is reachable"),
-            _ => {}
-        }
-        is_reachable = result.is_ok();
-        let _ = call.response_sender.send(result.with_context(|| format!("replica at {address}")));
-    }
-}
-
 impl ReplicaClient {
-    fn new(replica_index: u64, call_sender: mpsc::Sender<Call>, fence: Arc<IncarnationFence>) -> Self {
-        Self { replica_index, call_sender, fence, has_appended: false, is_suspended: watch::Sender::new(false) }
+    fn new(replica_index: u64, senders: [mpsc::Sender<Call>; 2], fence: Arc<IncarnationFence>) -> Self {
+        let ([call_sender, confirmation_sender], is_suspended) = (senders, watch::Sender::new(false));
+        Self { replica_index, call_sender, confirmation_sender, fence, has_appended: false, is_suspended }
+    }
+
+    /// Keeps both connections established, so that a failover includes no handshake.
+    pub(super) async fn maintain_connections(self) {
+        loop {
+            for sender in [&self.call_sender, &self.confirmation_sender] {
+                let _ = self.call_through::<bool>(sender, ReplicaRequest::HasJoined).await;
+            }
+            sleep(KEEPALIVE_INTERVAL).await;
+        }
     }
 
     pub(super) async fn call<T: DeserializeOwned>(&self, request: ReplicaRequest) -> anyhow::Result<T> {
+        self.call_through(&self.call_sender, request).await
+    }
+
+    async fn call_through<T: DeserializeOwned>(
+        &self,
+        sender: &mpsc::Sender<Call>,
+        request: ReplicaRequest,
+    ) -> anyhow::Result<T> {
         let timeout = if matches!(request, ReplicaRequest::GetImage { .. }) { IMAGE_TIMEOUT } else { RPC_TIMEOUT };
         let (response_sender, response_receiver) = oneshot::channel();
         let is_fenced = request.is_fenced();
         let request = encode_postcard(&(self.fence.create_header(), self.replica_index, request));
-        self.call_sender.send(Call { request, timeout, response_sender }).await?;
+        sender.send(Call { request, timeout, response_sender }).await?;
         let response = response_receiver.await??;
         let (header, body) = postcard::take_from_bytes(&response)?;
         ensure!(
@@ -182,11 +165,14 @@ impl ReplicaClient {
 
     async fn call_raft<T: DeserializeOwned, E: std::error::Error + Serialize + DeserializeOwned>(
         &self,
+        sender: &mpsc::Sender<Call>,
         request: ReplicaRequest,
     ) -> RpcResult<T, E> {
         let _ = self.is_suspended.subscribe().wait_for(|is_suspended| !is_suspended).await;
-        let response: Result<T, RaftError<u64, E>> =
-            self.call(request).await.map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))?;
+        let response: Result<T, RaftError<u64, E>> = self
+            .call_through(sender, request)
+            .await
+            .map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))?;
         Ok(response.map_err(|error| RemoteError::new(self.replica_index, error))?)
     }
 }
@@ -206,10 +192,11 @@ impl RaftNetwork<TypeConfig> for ReplicaClient {
         _: RPCOption,
     ) -> RpcResult<AppendEntriesResponse<u64>> {
         let may_be_confirmation = !std::mem::replace(&mut self.has_appended, true) && request.entries.is_empty();
-        if may_be_confirmation && MAX_QUEUED_CALL_COUNT - self.call_sender.capacity() >= MAX_CONFIRMATION_BACKLOG {
+        if may_be_confirmation && self.confirmation_sender.capacity() == 0 {
             return Err(Unreachable::new(&AnyError::error("the replica has a backlog of calls")).into());
         }
-        self.call_raft(ReplicaRequest::AppendEntries(request)).await
+        let sender = if may_be_confirmation { &self.confirmation_sender } else { &self.call_sender };
+        self.call_raft(sender, ReplicaRequest::AppendEntries(request)).await
     }
 
     async fn install_snapshot(
@@ -217,11 +204,11 @@ impl RaftNetwork<TypeConfig> for ReplicaClient {
         request: InstallSnapshotRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<InstallSnapshotResponse<u64>, InstallSnapshotError> {
-        self.call_raft(ReplicaRequest::InstallSnapshot(request)).await
+        self.call_raft(&self.call_sender, ReplicaRequest::InstallSnapshot(request)).await
     }
 
     async fn vote(&mut self, request: VoteRequest<u64>, _: RPCOption) -> RpcResult<VoteResponse<u64>> {
-        self.call_raft(ReplicaRequest::Vote(request)).await
+        self.call_raft(&self.call_sender, ReplicaRequest::Vote(request)).await
     }
 
     fn backoff(&self) -> Backoff {
@@ -323,9 +310,10 @@ mod tests {
 
     #[tokio::test]
     async fn backlog_refuses_confirmations_but_not_replication() {
-        let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
+        let [(call_sender, call_receiver), (confirmation_sender, confirmation_receiver)] =
+            [(); 2].map(|()| mpsc::channel(MAX_QUEUED_CALL_COUNT));
         let directory = tempfile::tempdir().unwrap();
-        let mut client = ReplicaClient::new(1, call_sender, create_fence(&directory));
+        let mut client = ReplicaClient::new(1, [call_sender, confirmation_sender], create_fence(&directory));
         let is_queued = async |client: &mut ReplicaClient| {
             let (vote, prev_log_id, entries, leader_commit) = Default::default();
             let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
@@ -333,11 +321,11 @@ mod tests {
                 .await
                 .is_err()
         };
-        for _ in 0..MAX_CONFIRMATION_BACKLOG {
+        for _ in 0..MAX_QUEUED_CALL_COUNT {
             assert!(is_queued(&mut client.clone()).await);
         }
         assert_eq!([is_queued(&mut client).await, is_queued(&mut client).await], [false, true]);
-        assert_eq!(call_receiver.len(), MAX_CONFIRMATION_BACKLOG + 1);
+        assert_eq!([confirmation_receiver.len(), call_receiver.len()], [MAX_QUEUED_CALL_COUNT, 1]);
     }
 
     #[tokio::test]
@@ -349,7 +337,7 @@ mod tests {
         let config = LedgerConfig { data_directory: directory.path().join("data"), ..LedgerConfig::default() };
         let store = LogStore::open(&config, network_id).unwrap();
         let mut image = store.get_image();
-        image.snapshot.state = [1, 2, 3].repeat(MAX_MESSAGE_BYTES / 3 + 1).into();
+        image.snapshot.state = Arc::new([1, 2, 3].repeat(MAX_MESSAGE_BYTES / 3 + 1).into());
         store.replace_log(image.clone()).unwrap();
         let (fence, timer) =
             (IncarnationFence::new(1, store.clone()), ElectionTimer::new(1, RPC_TIMEOUT, store.clone()));

@@ -2,9 +2,10 @@
 
 use std::{
     io::Cursor,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, mpsc},
 };
 
+use anyhow::Context;
 use openraft::{
     EmptyNode, EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, StorageIOError, StoredMembership,
     storage::RaftStateMachine,
@@ -14,38 +15,67 @@ use sablewire_proto::{
     encode,
     ledger::{LedgerService, LedgerState},
 };
+use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
     Entry, LogId, SnapshotMeta, StorageResult, TypeConfig,
-    image::StoredSnapshot,
+    image::{StoredSnapshot, decode_blocks},
     log_store::{LogStore, convert_storage_error},
 };
 
-/// Shared by the state machine and the sequencer, which run on the same thread.
+type Task = Box<dyn FnOnce(&mut LedgerService) + Send>;
+
+/// The committed state. It has no connections: the leader's sequencer has a copy of its own.
+///
+/// The *state* thread applies the blocks, so that neither a large block nor a snapshot delays Raft.
 #[derive(Clone)]
 pub(crate) struct SharedService {
     service: Arc<Mutex<LedgerService>>,
     keyring: Arc<dyn Keyring>,
+    task_sender: mpsc::Sender<Task>,
 }
 
 impl SharedService {
-    /// The state is empty until [`StateMachine::restore`] loads it.
+    /// The state is empty until [`StateMachine::restore`] loads it. The thread ends after the last clone.
     pub fn new(keyring: Arc<dyn Keyring>) -> Self {
-        Self { service: Arc::new(Mutex::new(LedgerService::new(LedgerState::default(), keyring.clone()))), keyring }
+        let service = Arc::new(Mutex::new(LedgerService::new(LedgerState::default(), keyring.clone())));
+        let ((task_sender, tasks), thread_service) = (mpsc::channel::<Task>(), service.clone());
+        let run = move || tasks.into_iter().for_each(|task| task(&mut lock_service(&thread_service)));
+        std::thread::Builder::new().name("state".into()).spawn(run).expect("the state thread starts");
+        Self { service, keyring, task_sender }
     }
 
+    /// The state may lack the newest committed blocks. The call waits while a snapshot is encoded.
     pub fn lock(&self) -> MutexGuard<'_, LedgerService> {
-        self.service.lock().expect("no thread panics while it holds the service")
+        lock_service(&self.service)
     }
 
-    fn load_state(&self, bytes: &[u8]) -> anyhow::Result<()> {
+    /// Returns a copy with every block that was committed before this call.
+    pub async fn copy_state(&self) -> anyhow::Result<LedgerState> {
+        self.queue_task(|service| service.state().clone()).await.context("the state thread has stopped")
+    }
+
+    /// Tasks run in the order of these calls.
+    fn queue_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut LedgerService) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (result_sender, result_receiver) = oneshot::channel();
+        let _ = self.task_sender.send(Box::new(move |service| drop(result_sender.send(task(service)))));
+        result_receiver
+    }
+
+    fn decode_service(&self, bytes: &[u8]) -> anyhow::Result<LedgerService> {
         let state: LedgerState = borsh::from_slice(bytes)?;
         if let Some(scid) = state.find_missing_channel() {
             anyhow::bail!("the snapshot in data_directory is inconsistent: it lacks the record of channel {scid}");
         }
-        *self.lock() = LedgerService::new(state, self.keyring.clone());
-        Ok(())
+        Ok(LedgerService::new(state, self.keyring.clone()))
     }
+}
+
+fn lock_service(service: &Mutex<LedgerService>) -> MutexGuard<'_, LedgerService> {
+    service.lock().expect("no thread panics while it holds the service")
 }
 
 pub(super) struct StateMachine {
@@ -57,27 +87,33 @@ pub(super) struct StateMachine {
 
 pub(super) struct SnapshotBuilder {
     store: LogStore,
-    snapshot: StoredSnapshot,
+    meta: SnapshotMeta,
+    state_receiver: oneshot::Receiver<Vec<u8>>,
 }
 
 impl StateMachine {
     pub fn restore(store: LogStore, service: SharedService) -> anyhow::Result<Self> {
         let StoredSnapshot { meta, state } = store.get_snapshot();
-        service.load_state(&state)?;
+        *service.lock() = service.decode_service(&state)?;
         Ok(Self { store, service, last_applied: meta.last_log_id, membership: meta.last_membership })
     }
 }
 
-impl From<StoredSnapshot> for Snapshot<TypeConfig> {
-    fn from(StoredSnapshot { meta, state }: StoredSnapshot) -> Self {
-        Self { meta, snapshot: Box::new(Cursor::new(state.into_vec())) }
-    }
+/// Runs `work`, whose time grows with the state, on another thread.
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> StorageResult<T> {
+    spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())).map_err(convert_storage_error)
 }
 
 impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> StorageResult<Snapshot<TypeConfig>> {
-        self.store.write_snapshot(self.snapshot.clone()).map_err(convert_storage_error)?;
-        Ok(self.snapshot.clone().into())
+        let state = (&mut self.state_receiver).await.map_err(|error| convert_storage_error(error.into()))?;
+        let (store, snapshot) =
+            (self.store.clone(), StoredSnapshot { meta: self.meta.clone(), state: Arc::new(state.into()) });
+        run_blocking(move || store.write_snapshot(snapshot)).await?;
+        // `openraft` reads only `meta` here, and the data through `get_current_snapshot`.
+        Ok(Snapshot { meta: self.meta.clone(), snapshot: Box::default() })
     }
 }
 
@@ -97,8 +133,11 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                     self.membership = StoredMembership::new(Some(log_id), membership)
                 }
                 EntryPayload::Normal(bytes) => {
-                    let block = borsh::from_slice(&bytes).map_err(|error| StorageIOError::apply(log_id, &error))?;
-                    self.service.lock().apply_block(&block);
+                    let blocks = decode_blocks(&bytes).map_err(|error| StorageIOError::apply(log_id, &error))?;
+                    drop(
+                        self.service
+                            .queue_task(move |service| blocks.iter().for_each(|block| service.apply_block(block))),
+                    );
                 }
             }
             self.last_applied = Some(log_id);
@@ -114,8 +153,8 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
             // The encoding is deterministic, so the log index identifies the bytes.
             snapshot_id: self.last_applied.next_index().to_string(),
         };
-        let state = encode(self.service.lock().state()).into();
-        SnapshotBuilder { store: self.store.clone(), snapshot: StoredSnapshot { meta, state } }
+        let state_receiver = self.service.queue_task(|service| encode(service.state()));
+        SnapshotBuilder { store: self.store.clone(), meta, state_receiver }
     }
 
     async fn begin_receiving_snapshot(&mut self) -> StorageResult<Box<Cursor<Vec<u8>>>> {
@@ -123,14 +162,19 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Box<Cursor<Vec<u8>>>) -> StorageResult<()> {
-        self.service.load_state(data.get_ref()).map_err(convert_storage_error)?;
+        let snapshot = StoredSnapshot { meta: meta.clone(), state: Arc::new(data.into_inner().into()) };
         (self.last_applied, self.membership) = (meta.last_log_id, meta.last_membership.clone());
-        let snapshot = StoredSnapshot { meta: meta.clone(), state: data.into_inner().into() };
+        let new_service = self.service.decode_service(&snapshot.state).map_err(convert_storage_error)?;
+        drop(self.service.queue_task(|service| *service = new_service));
         self.store.write_snapshot(snapshot).map_err(convert_storage_error)
     }
 
     async fn get_current_snapshot(&mut self) -> StorageResult<Option<Snapshot<TypeConfig>>> {
-        let snapshot = self.store.get_snapshot();
-        Ok(snapshot.meta.last_log_id.is_some().then(|| snapshot.into()))
+        let StoredSnapshot { meta, state } = self.store.get_snapshot();
+        let has_snapshot = meta.last_log_id.is_some();
+        run_blocking(move || {
+            Ok(has_snapshot.then(|| Snapshot { meta, snapshot: Box::new(Cursor::new(state.to_vec())) }))
+        })
+        .await
     }
 }

@@ -43,7 +43,7 @@ impl TickSchedule {
         can_postpone
     }
 
-    /// Schedules the block after the one that was committed at `now`. Returns whether the ticks had stalled.
+    /// Schedules the block after the one that was proposed at `now`. Returns whether the ticks had stalled.
     pub fn advance(&mut self, now: Instant) -> bool {
         let timely_schedule = self.scheduled_time.filter(|scheduled_time| now <= *scheduled_time + STALL_THRESHOLD);
         let scheduled_time = timely_schedule.unwrap_or(now) + self.interval;
@@ -73,7 +73,7 @@ mod tests {
     fn delays_are_made_up_gradually_and_stalls_are_skipped() {
         let start = Instant::now();
         let mut schedule = TickSchedule::start(Duration::from_millis(50), start);
-        for (commit_ms, expected_stall, expected_next_ms) in [
+        for (proposal_ms, expected_stall, expected_next_ms) in [
             (60, false, 100),
             (170, false, 195),
             (195, false, 220),
@@ -81,8 +81,12 @@ mod tests {
             (5000, true, 5050),
             (5051, false, 5100),
         ] {
-            assert_eq!(schedule.advance(start + Duration::from_millis(commit_ms)), expected_stall, "{commit_ms} ms");
-            assert_eq!(schedule.next_block_time - start, Duration::from_millis(expected_next_ms), "{commit_ms} ms");
+            assert_eq!(
+                schedule.advance(start + Duration::from_millis(proposal_ms)),
+                expected_stall,
+                "{proposal_ms} ms"
+            );
+            assert_eq!(schedule.next_block_time - start, Duration::from_millis(expected_next_ms), "{proposal_ms} ms");
         }
     }
 }

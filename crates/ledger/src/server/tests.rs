@@ -1,6 +1,6 @@
 //! The frontend's limits, with the test in the role of the sequencer.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
 use sablewire_ledger_client::protocol::{CheckpointStatement, SessionRequest};
 use sablewire_proto::{
@@ -13,7 +13,7 @@ use sablewire_transport::Connection;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
-    sequencer::{EventSender, Input, dispatch_events},
+    sequencer::{EventSender, Input, Outputs},
     session::{
         MAX_BATCH_REQUEST_COUNT, MAX_GRAPH_DOWNLOAD_COUNT, MAX_QUEUED_EVENT_COUNT, MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT,
         Timeouts,
@@ -170,15 +170,16 @@ async fn connection_has_one_bounded_batch_at_the_sequencer() {
 async fn event_beyond_the_queue_limit_closes_the_session() {
     let mut harness = Harness::connect(LONG_TIMEOUTS).await;
     let (connection_id, keyring) = (ConnectionId(0), Arc::new(Keys::from_seed(&[1; 32])));
-    let mut event_senders = HashMap::from([(connection_id, harness.open_session().await)]);
+    let mut outputs = Outputs::new(keyring.clone());
+    outputs.add_connection(connection_id, harness.open_session().await);
     let mut service = LedgerService::new(LedgerState::default(), keyring.clone());
     service.open_connection(connection_id, keyring.node_id());
-    let statement = Signed::without_signature(CheckpointStatement { checkpoint: Default::default(), reset_count: 0 });
     // The loop never yields, so the session's task drains nothing.
     for _ in 0..=MAX_QUEUED_EVENT_COUNT {
         assert_eq!(service.connection_count(), 1);
         service.handle_request(connection_id, QUERY);
-        dispatch_events(&mut service, &mut event_senders, &statement);
+        outputs.hold_events(&mut service, 1);
+        outputs.release_through(&mut service, 1);
     }
     assert_eq!(service.connection_count(), 0);
     assert!(matches!(harness.receive_input().await, Input::Close(_)));

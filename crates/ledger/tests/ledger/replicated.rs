@@ -178,6 +178,30 @@ async fn isolated_leader_answers_no_heartbeat() {
     assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
 }
 
+/// The leader applies the transaction to its own copy of the state, but can never commit it.
+#[tokio::test]
+async fn uncommitted_block_is_never_reported_and_leaves_no_trace_in_its_leader() {
+    let mut cluster = Cluster::start_with_config(3, |config| config.parameters.tick_ms = 25);
+    open_channel(&mut create_client(&cluster.configs), 1).await;
+    let leader = cluster.wait_for_leader().await;
+    let mut client = create_client(slice::from_ref(&cluster.configs[leader]));
+    open_channel(&mut client, 2).await;
+    cluster.isolated_index.send_replace(Some(leader));
+    client.send_request(&create_open_request(9));
+    assert_eq!(receive_event(&mut client).await, ClientEvent::Disconnected);
+
+    let others = [1, 2].map(|offset| cluster.configs[(leader + offset) % 3].clone());
+    assert_eq!(open_channel(&mut create_client(&others), 3).await, Scid(3));
+    cluster.isolated_index.send_replace(None);
+    // The first leader has the only current log once its successor stops, and so serves again.
+    let successor = create_admin(&others).get_status().await.unwrap().leader_index as usize;
+    cluster.isolated_index.send_replace(Some(3 - leader - successor));
+    assert_eq!(open_channel(&mut create_client(&others), 4).await, Scid(4));
+    cluster.servers[successor] = None;
+    cluster.isolated_index.send_replace(None);
+    assert_channels(&create_admin(&cluster.configs), 4).await;
+}
+
 /// The tick is long and the client sends nothing, so neither the old leader nor a timeout ends the session.
 #[tokio::test]
 async fn idle_client_moves_from_a_silent_leader_to_its_successor() {

@@ -20,6 +20,7 @@ mod ownership;
 mod payout;
 mod reconnections;
 mod service;
+mod signatures;
 mod standby;
 mod state;
 mod storage_fee;
@@ -35,5 +36,6 @@ pub use ownership::{ConnectionId, DEFAULT_LEASE_MS, MAX_CONNECTIONS_PER_IDENTITY
 pub use payout::compute_payouts;
 pub use reconnections::MAX_RECONNECTION_WAIT_MS;
 pub use service::LedgerService;
+pub use signatures::{SignatureResult, SignatureTask};
 pub use standby::{DiskClaim, Member, SessionId, StandbyEvent, StandbyRecord, StandbyRequest, Succession};
 pub use state::{AccountRecord, Block, ClockAction, LedgerState, RuleSet, TransactionCounts};

@@ -13,10 +13,11 @@ use super::{
     mempool::{Mempool, NodeSetting, TransactionClass},
     ownership::{ConnectionId, EventQueue, OwnershipTable},
     reconnections::ReconnectionWait,
+    signatures::{SignatureResult, SignatureTask, Task, Verification},
 };
 use crate::{
-    NodeId, Side, Timestamp,
-    crypto::{Keyring, Signable},
+    NodeId, Timestamp,
+    crypto::Keyring,
     graph::MAX_ADDRESS_BYTES,
     proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
 };
@@ -33,7 +34,7 @@ struct Connection {
 /// The ledger as its clients see it.
 ///
 /// Once per tick the driver calls [`Self::propose_block`], makes the block durable and passes it to
-/// [`Self::apply_block`]. Requests are answered from applied blocks only. After a restart, the driver creates a
+/// [`Self::apply_block`]. It may also apply the block first, and hold all later events until it is durable. After a restart, the driver creates a
 /// service from a stored [`LedgerState`] and applies the later blocks again.
 ///
 /// Grants, standby records, token generations and disk tokens do not wait for a tick.
@@ -192,8 +193,33 @@ impl LedgerService {
         self.evicted_connections.push_back(connection_id);
     }
 
+    /// Returns the signatures that `request` needs now. A request that is rejected without them needs none.
+    pub fn prepare_request(&self, connection_id: ConnectionId, request: &LedgerRequest) -> Option<SignatureTask> {
+        let submitter = self.connections.get(&connection_id)?.node_id;
+        let task = match request {
+            LedgerRequest::Submit(signed) => {
+                let verification = self.state.plan_verification(submitter, &signed.body).ok()??;
+                self.check_submission(submitter, &signed.body).ok()?;
+                Task::Verify(verification)
+            }
+            LedgerRequest::QueryRegistry { locks, .. } => Task::Sign(self.state.build_expiry_statement(locks)?),
+            _ => return None,
+        };
+        Some(SignatureTask(task))
+    }
+
     /// Ignores requests of a connection that is not open.
     pub fn handle_request(&mut self, connection_id: ConnectionId, request: LedgerRequest) {
+        self.handle_prepared_request(connection_id, request, SignatureResult::default());
+    }
+
+    /// Like [`Self::handle_request`], but computes only what `prepared` lacks. The state may have changed since.
+    pub fn handle_prepared_request(
+        &mut self,
+        connection_id: ConnectionId,
+        request: LedgerRequest,
+        prepared: SignatureResult,
+    ) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
         let remote_id = connection.node_id;
         let event = match request {
@@ -249,12 +275,12 @@ impl LedgerService {
                 }
                 Some(build_heartbeat(&self.state, remote_id, Some(sent_at), lease_ms))
             }
-            LedgerRequest::Submit(transaction) => match self.check_submission(remote_id, &transaction) {
+            LedgerRequest::Submit(transaction) => match self.verify_submission(remote_id, &transaction, prepared) {
                 Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
                 Err(receipt) => Some(LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt }),
             },
             LedgerRequest::QueryRegistry { request_id, locks } => {
-                Some(self.answer_registry_query(connection_id, request_id, locks))
+                Some(self.answer_registry_query(connection_id, request_id, locks, prepared.statement))
             }
             LedgerRequest::QueryPayout { scid, lock_hashes } => {
                 self.state.answer_payout_query(&remote_id, scid, &lock_hashes).map(Box::new).map(LedgerEvent::Payout)
@@ -403,10 +429,17 @@ impl LedgerService {
 
     /// Sends an unrequested heartbeat to every subscriber, to correct its tick estimate after a stall.
     pub fn push_heartbeats(&mut self) {
-        for &(_, connection_id) in &self.subscriptions {
-            let heartbeat = build_heartbeat(&self.state, self.connections[&connection_id].node_id, None, 0);
-            self.events.push_back((connection_id, heartbeat));
-        }
+        self.list_subscribers().into_iter().for_each(|connection_id| self.push_heartbeat(connection_id));
+    }
+
+    /// With [`Self::push_heartbeat`], lets a driver spread [`Self::push_heartbeats`] over time.
+    pub fn list_subscribers(&self) -> Vec<ConnectionId> {
+        self.subscriptions.iter().map(|(_, connection_id)| *connection_id).collect()
+    }
+
+    pub fn push_heartbeat(&mut self, connection_id: ConnectionId) {
+        let Some(connection) = self.connections.get(&connection_id) else { return };
+        self.events.push_back((connection_id, build_heartbeat(&self.state, connection.node_id, None, 0)));
     }
 
     /// Returns the next event to send. The driver drops it if that connection has closed since.
@@ -414,8 +447,9 @@ impl LedgerService {
         self.events.pop_front()
     }
 
-    fn check_submission(&self, submitter: NodeId, signed: &Signed<Transaction>) -> Result<(), Receipt> {
-        let (transaction, author) = (&signed.body, signed.body.author);
+    /// Makes every check that needs no signature.
+    fn check_submission(&self, submitter: NodeId, transaction: &Transaction) -> Result<(), Receipt> {
+        let author = transaction.author;
         // Since only the author can submit, nobody else can replay a transaction whose nonce has been pruned.
         if submitter != author && !self.state.is_dispute_response(transaction) {
             return Err(Receipt::Rejected(format!("submitter {submitter} differs from author {author}")));
@@ -424,39 +458,20 @@ impl LedgerService {
         if !self.submitters.contains_key(&(author, transaction.nonce)) {
             self.state.check_pending_transaction(transaction)?;
         }
-        self.verify_signatures(signed).map_err(Receipt::Rejected)
+        Ok(())
     }
 
-    fn verify_signatures(&self, signed: &Signed<Transaction>) -> Result<(), String> {
-        let (author, keyring, network_id) = (&signed.body.author, &*self.keyring, &self.keyring.node_id());
-        if !signed.is_signed_by(author, keyring, network_id) {
-            return Err(format!("invalid transaction signature for author {author}"));
-        }
-        if let Operation::SettleLateInChannel { settle, receipt, .. } = &signed.body.operation {
-            let (channel, payer) = self.state.find_own_channel(author, settle.scid)?;
-            let payee = &channel.nodes[payer.opposite().index()];
-            if !receipt.is_signed_by(payee, keyring, network_id) {
-                return Err(format!("invalid carrier receipt of node {payee} for channel {}", settle.scid));
-            }
-        }
-        for side in Side::BOTH {
-            match &signed.body.operation {
-                Operation::CooperativeClose { agreement, signatures } => {
-                    let signer = &self.state.find_own_channel(author, agreement.scid)?.0.nodes[side.index()];
-                    if !agreement.is_signed_by(signer, &signatures[side.index()], keyring, network_id) {
-                        return Err(format!("invalid close signature of node {signer} for channel {}", agreement.scid));
-                    }
-                }
-                Operation::ForceClose { scid, evidence, .. } => {
-                    let nodes = &self.state.find_own_channel(author, *scid)?.0.nodes;
-                    if !evidence[side.index()].is_valid(*scid, side, nodes, keyring, network_id) {
-                        return Err(format!("invalid evidence for payer {} of channel {scid}", nodes[side.index()]));
-                    }
-                }
-                _ => {}
-            }
-        }
-        Ok(())
+    fn verify_submission(
+        &self,
+        submitter: NodeId,
+        signed: &Signed<Transaction>,
+        prepared: SignatureResult,
+    ) -> Result<(), Receipt> {
+        self.check_submission(submitter, &signed.body)?;
+        let verify = |verification: Verification| verification.execute(signed, &*self.keyring);
+        (prepared.verification)
+            .unwrap_or_else(|| self.state.plan_verification(submitter, &signed.body)?.map_or(Ok(()), verify))
+            .map_err(Receipt::Rejected)
     }
 
     fn enqueue_transaction(&mut self, connection_id: ConnectionId, transaction: Transaction) {
@@ -564,15 +579,17 @@ impl LedgerService {
         connection_id: ConnectionId,
         request_id: u64,
         mut locks: Vec<HashLock>,
+        prepared_statement: Option<Signed<ExpiryStatement>>,
     ) -> LedgerEvent {
         let tick = self.state.tick;
         locks.truncate(MAX_STATEMENT_LOCK_COUNT);
         let registrations = locks.iter().filter_map(|lock| self.state.get_registration(&lock.hash)).collect();
         let author = self.connections[&connection_id].node_id;
         let claimed_htlcs = self.state.list_claimed_htlcs(&author, &locks);
-        locks.retain(|lock| lock.expiry <= tick && !self.state.is_registered_in_time(lock));
-        let statement = (!locks.is_empty())
-            .then(|| Signed::new(ExpiryStatement { locks }, &*self.keyring, &self.keyring.node_id()));
+        let statement = self.state.build_expiry_statement(&locks).map(|body| {
+            (prepared_statement.filter(|statement| statement.body == body))
+                .unwrap_or_else(|| Signed::new(body, &*self.keyring, &self.keyring.node_id()))
+        });
         let mut pending = self.pending_registrations.range((author, 0)..=(author, u64::MAX));
         let has_foreign_submission = pending.any(|key| !self.submitters[key].contains(&connection_id));
         LedgerEvent::Registry(RegistryAnswer {

@@ -22,10 +22,59 @@ fn invalid_transactions_are_rejected_without_a_fee() {
     ] {
         assert_rejected(harness.execute_operation(A, operation), expected_text);
     }
-    let mut transaction = harness.create_transaction(A, create_open(peer, 1_000_000, 0));
-    transaction.body.nonce += 1;
-    assert_rejected(harness.execute_transaction(A, &transaction), "invalid transaction signature");
     assert_eq!(harness.get_account(A).balance_msat, BALANCE);
+}
+
+#[test]
+fn only_a_response_with_its_authors_signature_can_be_relayed() {
+    let mut harness = Harness::new(1);
+    harness.execute_operation(B, create_force_close(create_initial_evidence(SCID)));
+    let transfer =
+        harness.create_transaction(A, Operation::Transfer { payee: harness.keys[C].node_id(), amount: Msat(1) });
+    assert_rejected(harness.execute_transaction(C, &transfer), "differs from author");
+    let response = harness.create_transaction(A, create_force_close(create_initial_evidence(SCID)));
+    let forged_response = harness.sign(C, response.body.clone());
+    assert_rejected(harness.execute_transaction(C, &forged_response), "invalid transaction signature");
+
+    let request = LedgerRequest::Submit(Box::new(forged_response));
+    let prepared = prepare_request(&harness, C, &request).unwrap();
+    harness.service.handle_prepared_request(ConnectionId(C as u64), request, prepared);
+    assert!(matches!(harness.drain_events()[..], [LedgerEvent::Receipt { receipt: Receipt::Rejected(_), .. }]));
+    assert_eq!(harness.execute_transaction(C, &response), Receipt::Applied);
+}
+
+fn prepare_request(harness: &Harness, sender: usize, request: &LedgerRequest) -> Option<SignatureResult> {
+    let task = harness.service.prepare_request(ConnectionId(sender as u64), request)?;
+    Some(task.execute(request, &Keys::from_seed(&LEDGER_SEED)))
+}
+
+#[test]
+fn only_a_close_that_passes_every_other_check_needs_a_verification() {
+    let mut harness = Harness::new(1);
+    let close = create_force_close(create_initial_evidence(SCID));
+    for (author, submitter, operation, expected) in [
+        (A, A, close.clone(), true),
+        (A, C, close.clone(), false),
+        (C, C, close, false),
+        (A, A, create_registration(0..1, 9), false),
+    ] {
+        let request = LedgerRequest::Submit(Box::new(harness.create_transaction(author, operation)));
+        assert_eq!(prepare_request(&harness, submitter, &request).is_some(), expected, "{request:?}");
+    }
+}
+
+#[test]
+fn statement_that_was_prepared_before_a_tick_is_signed_again() {
+    let (mut harness, locks) = (Harness::new(0), vec![create_lock(0, 0), create_lock(1, 1)]);
+    let request = LedgerRequest::QueryRegistry { request_id: 1, locks: locks.clone() };
+    let prepared = prepare_request(&harness, A, &request).unwrap();
+    harness.advance_ticks(1);
+    harness.service.handle_prepared_request(ConnectionId(A as u64), request, prepared);
+    let [LedgerEvent::Registry(RegistryAnswer { statement: Some(statement), .. })] = &harness.drain_events()[..] else {
+        panic!("expected a statement")
+    };
+    assert_eq!(statement.body.locks, locks);
+    assert!(statement.is_signed_by(&harness.network_id, &harness.keys[A], &harness.network_id));
 }
 
 #[test]
