@@ -10,6 +10,7 @@ mod protocol;
 mod ring;
 mod server;
 mod session;
+mod stream;
 
 pub use client::HostClient;
 pub use protocol::{
@@ -18,3 +19,4 @@ pub use protocol::{
 };
 pub use server::{HostOptions, HostServer, TrunkOptions};
 pub use session::Session;
+pub use stream::{HostRoute, HostedStream};

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::Context;
-use sablewire_host::{HostAddress, TrunkEndpoint};
+use sablewire_host::{HostAddress, HostRoute, TrunkEndpoint};
 use sablewire_proto::{
     NodeId,
     ledger::NodeGrant,
@@ -38,7 +38,7 @@ use tokio::{
 
 use crate::{
     driver::read_socket_wait,
-    input::{Candidate, Generation, HostRoute, Input},
+    input::{Candidate, Generation, Input},
     limits::{MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
 };
@@ -68,6 +68,8 @@ pub struct Network {
     /// The bytes of peer messages that are being verified or await the driver. It bounds the duration of a cycle.
     pub input_budget: Arc<Semaphore>,
     pub workers: runtime::Handle,
+    /// 0 if `workers` is the driver's own runtime.
+    pub worker_count: usize,
     pub link_delay: Duration,
     pub link_time_per_byte: Option<Duration>,
     pub is_isolated: AtomicBool,
@@ -261,6 +263,7 @@ mod tests {
             inputs,
             input_budget,
             workers: runtime::Handle::current(),
+            worker_count: 0,
             link_delay: Duration::ZERO,
             link_time_per_byte: None,
             is_isolated: false.into(),

@@ -173,6 +173,7 @@ impl Daemon {
                 MIN_INPUT_BUDGET_BYTES + worker_count * INPUT_BUDGET_BYTES_PER_WORKER,
             )),
             workers: workers.clone(),
+            worker_count,
             link_delay: Duration::from_millis(config.testing.link_delay_ms.into()),
             link_time_per_byte: config.testing.link_kbit_per_second.map(|rate| Duration::from_millis(8) / rate.get()),
             is_isolated: false.into(),

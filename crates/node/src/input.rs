@@ -1,7 +1,7 @@
 //! What the connection tasks and the ledger client pass to the driver.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_host::{HostAddress, TrunkEndpoint};
+use sablewire_host::HostRoute;
 use sablewire_ledger_client::ClientEvent;
 use sablewire_proto::{NodeId, ledger::NodeGrant, proof::Signed};
 use sablewire_switch::VerifiedMessage;
@@ -63,15 +63,6 @@ impl Generation {
     pub fn is_older_than(self, other: Self) -> bool {
         self.process_nonce == other.process_nonce && self.connection_id < other.connection_id
     }
-}
-
-/// Where a node with a host daemon receives the messages of one connection.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct HostRoute {
-    pub address: HostAddress,
-    /// 63 random bits.
-    pub route_id: u64,
-    pub trunk: Option<TrunkEndpoint>,
 }
 
 /// An authenticated connection that the driver may adopt.

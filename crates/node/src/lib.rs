@@ -37,6 +37,7 @@ pub mod token;
 mod token_store;
 pub mod unused_seed;
 
+pub use clock::register_descriptor;
 pub use config::NodeConfig;
 pub use daemon::Daemon;
 pub use driver::find_exit_reason;

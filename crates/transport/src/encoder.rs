@@ -35,6 +35,10 @@ impl MessageEncoder {
         header.copy_from_slice(&encode_message_header(message.len()));
     }
 
+    pub fn count_queued_bytes(&self) -> usize {
+        self.plaintext.len()
+    }
+
     /// Empties the queue, and returns its frames.
     pub fn encrypt_queue(&mut self) -> Result<Vec<u8>, TransportError> {
         const OVERHEAD_BYTES: usize = FRAME_HEADER_BYTES + TAG_BYTES;

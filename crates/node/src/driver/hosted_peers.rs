@@ -3,18 +3,36 @@
 //! Their TCP connection carries the handshake, and the messages until their [`HostedStream`] opens. It then shows only
 //! its end.
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
 use foldhash::HashMap;
-use sablewire_host::{DeliveryKind, HostAddress, read_clock_ms};
+use sablewire_host::{DeliveryKind, HostAddress, HostedStream, read_clock_ms};
 use sablewire_proto::{NodeId, wire::PeerMessage};
-use sablewire_switch::{MessageCodec, Output, VerifiedMessage};
-use sablewire_transport::MessageDecoder;
+use sablewire_switch::{MessageCodec, Output};
 use tokio::time::Instant;
 
-use super::{Driver, hosted_stream::HostedStream, tracer::Path};
+use super::{
+    Driver,
+    shared_batch::{BatchItem, SharedBatch},
+    tracer::Path,
+};
 use crate::input::{Candidate, Input};
+
+/// A buffer frees the capacity that a larger burst has left.
+const MAX_RETAINED_MESSAGE_COUNT: usize = 1024;
+
+/// A delivery that is not verified yet.
+enum Arrival {
+    Message { peer: NodeId, connection_id: u64, queued_at: Instant, message: PeerMessage },
+    Notice(Input),
+}
+
+struct OutgoingMessage {
+    peer: NodeId,
+    message: PeerMessage,
+    is_ordered: bool,
+}
 
 #[derive(Default)]
 pub struct HostedPeers {
@@ -23,7 +41,11 @@ pub struct HostedPeers {
     streams: HashMap<NodeId, HostedStream>,
     /// By `own_route_id`.
     node_ids: HashMap<u64, NodeId>,
-    buffer: Vec<(NodeId, PeerMessage)>,
+    arrivals: Vec<Arrival>,
+    /// The arrivals that workers verify while the driver handles earlier ones.
+    shared_arrivals: Option<Arc<SharedBatch<Arrival>>>,
+    committed_messages: Vec<(NodeId, PeerMessage)>,
+    outgoing_messages: Vec<OutgoingMessage>,
 }
 
 impl HostedPeers {
@@ -35,18 +57,58 @@ impl HostedPeers {
     pub fn contains(&self, node_id: &NodeId) -> bool {
         self.streams.get(node_id).is_some_and(HostedStream::is_open)
     }
+
+    /// Returns whether the next cycle has input without a further delivery.
+    pub fn has_shared_batch(&self) -> bool {
+        self.shared_arrivals.is_some()
+    }
+
+    /// If `is_ordered`, the peer receives `message` only once every submitted record is durable.
+    pub fn queue_message(&mut self, peer: NodeId, message: PeerMessage, is_ordered: bool) {
+        self.outgoing_messages.push(OutgoingMessage { peer, message, is_ordered });
+    }
 }
 
-fn verify_messages(
-    decoder: &mut MessageDecoder,
-    codec: &MessageCodec,
-    node_id: NodeId,
-) -> anyhow::Result<Vec<VerifiedMessage>> {
-    let mut messages = Vec::with_capacity(1);
-    while let Some(bytes) = decoder.pop_message()? {
-        messages.push(codec.verify(node_id, PeerMessage::decode(bytes)?)?);
+impl BatchItem for Arrival {
+    type Output = Input;
+
+    fn count_operations(&self) -> usize {
+        match self {
+            Self::Message { message: PeerMessage::Update(update), .. } => 1 + update.routing.len(),
+            Self::Message { message: PeerMessage::Release { .. }, .. } => 1,
+            _ => 0,
+        }
     }
-    Ok(messages)
+
+    fn process(self, codec: &MessageCodec) -> Input {
+        match self {
+            Self::Message { peer, connection_id, queued_at, message } => match codec.verify(peer, message) {
+                Ok(message) => Input::PeerMessages {
+                    peer,
+                    connection_id,
+                    messages: vec![message],
+                    queued_at,
+                    socket_wait: Duration::ZERO,
+                    _permits: None,
+                },
+                Err(error) => Input::PeerDisconnected { peer, connection_id, error: error.into() },
+            },
+            Self::Notice(input) => input,
+        }
+    }
+}
+
+impl BatchItem for OutgoingMessage {
+    type Output = Self;
+
+    fn count_operations(&self) -> usize {
+        matches!(self.message, PeerMessage::Update(_) | PeerMessage::Release { .. }).into()
+    }
+
+    fn process(mut self, codec: &MessageCodec) -> Self {
+        codec.sign(&mut self.message);
+        self
+    }
 }
 
 impl Driver {
@@ -91,95 +153,110 @@ impl Driver {
         }
     }
 
-    /// Appends the messages that the host daemon has delivered to `inputs`.
+    /// Appends the messages that the host daemon has delivered to `inputs`. Workers verify a large batch for the next cycle.
     pub(super) fn receive_hosted_messages(&mut self, inputs: &mut Vec<Input>) -> anyhow::Result<()> {
         let address = self.storage.get_host_session().map(|session| session.get_address());
         // The previous session may have lost messages in both directions.
         if mem::replace(&mut self.hosted.address, address) != address {
+            self.hosted.shared_arrivals = None;
             self.disconnect_all_peers(&"the host daemon has restarted");
         }
-        let Some(session) = self.storage.get_host_session() else { return Ok(()) };
-        let (HostedPeers { streams, node_ids, .. }, mut time) = (&mut self.hosted, None);
-        let (mut opened_peers, mut credited_peers) = (Vec::new(), Vec::new());
-        session.receive_frames(|delivery, bytes| {
-            let Some(&node_id) = node_ids.get(&(delivery.stream_id >> 1)) else { return };
-            let Some(stream) =
-                streams.get_mut(&node_id).filter(|stream| stream.destination.session_id == delivery.source)
-            else {
-                return;
-            };
-            let connection_id = stream.connection_id;
-            let result = match delivery.kind {
-                DeliveryKind::Data => stream
-                    .receive_bytes(delivery.stream_id, bytes)
-                    .and_then(|decoder| verify_messages(decoder, &self.network.codec, node_id)),
-                DeliveryKind::Credit(byte_count) => {
-                    stream.add_credit(byte_count);
-                    return credited_peers.push(node_id);
-                }
-                DeliveryKind::Reset => {
-                    Err(anyhow!("the stream has exceeded a limit of the host daemon, or lost its trunk"))
-                }
-                DeliveryKind::Opened => return opened_peers.push(node_id),
-                DeliveryKind::Silent => return inputs.push(Input::PeerSilent { peer: node_id, connection_id }),
-            };
-            if stream.is_credit_due() {
-                credited_peers.push(node_id);
-            }
-            let (now, now_ms) = *time.get_or_insert_with(|| (Instant::now(), read_clock_ms()));
-            let queued_at =
-                now.checked_sub(Duration::from_millis(now_ms.saturating_sub(delivery.queued_at_ms))).unwrap_or(now);
-            inputs.push(match result {
-                Ok(messages) => Input::PeerMessages {
-                    peer: node_id,
-                    connection_id,
-                    messages,
-                    queued_at,
-                    socket_wait: Duration::ZERO,
-                    _permits: None,
-                },
-                Err(error) => {
-                    node_ids.remove(&stream.own_route_id);
-                    Input::PeerDisconnected { peer: node_id, connection_id, error }
-                }
-            });
-        })?;
-        for node_id in credited_peers {
-            streams.get_mut(&node_id).expect("no stream was removed").exchange_credit(session);
+        if address.is_none() {
+            return Ok(());
         }
-        if !self.network.is_isolated() {
-            opened_peers.into_iter().for_each(|node_id| self.open_hosted_stream(node_id));
+        self.read_deliveries()?;
+        let HostedPeers { arrivals, shared_arrivals, .. } = &mut self.hosted;
+        if let Some(batch) = mem::replace(shared_arrivals, SharedBatch::start(&self.network, arrivals)) {
+            batch.finish(inputs);
         }
+        inputs.extend(arrivals.drain(..).map(|arrival| arrival.process(&self.network.codec)));
+        arrivals.shrink_to(MAX_RETAINED_MESSAGE_COUNT);
         // These messages can acknowledge records whose write the node has slept through.
         self.dispatch_durable_outputs().map(drop)
     }
 
-    /// Hands the host daemon the messages that await only the records that it has. It knows nothing of a standby.
-    pub(super) fn send_committed_messages(&mut self) {
+    fn read_deliveries(&mut self) -> anyhow::Result<()> {
+        let Some(session) = self.storage.get_host_session() else { return Ok(()) };
+        let (HostedPeers { streams, node_ids, arrivals, .. }, mut time) = (&mut self.hosted, None);
+        let (mut opened_peers, mut credited_peers) = (Vec::new(), Vec::new());
+        session.receive_frames(|delivery, bytes| {
+            let Some(&peer) = node_ids.get(&(delivery.stream_id >> 1)) else { return };
+            let Some(stream) = streams.get_mut(&peer).filter(|stream| stream.destination.session_id == delivery.source)
+            else {
+                return;
+            };
+            let (connection_id, mut result) = (stream.connection_id, Ok(()));
+            match delivery.kind {
+                DeliveryKind::Data => {
+                    let (now, now_ms) = *time.get_or_insert_with(|| (Instant::now(), read_clock_ms()));
+                    let delay = Duration::from_millis(now_ms.saturating_sub(delivery.queued_at_ms));
+                    let queued_at = now.checked_sub(delay).unwrap_or(now);
+                    result = stream.receive_bytes(delivery.stream_id, bytes, |message| {
+                        arrivals.push(Arrival::Message { peer, connection_id, queued_at, message });
+                    });
+                    credited_peers.extend(stream.is_credit_due().then_some(peer));
+                }
+                DeliveryKind::Credit(byte_count) => {
+                    stream.add_credit(byte_count);
+                    credited_peers.push(peer);
+                }
+                DeliveryKind::Reset => {
+                    result = Err(anyhow!("the stream has exceeded a limit of the host daemon, or lost its trunk"));
+                }
+                DeliveryKind::Opened => opened_peers.push(peer),
+                DeliveryKind::Silent => arrivals.push(Arrival::Notice(Input::PeerSilent { peer, connection_id })),
+            }
+            if let Err(error) = result {
+                node_ids.remove(&stream.own_route_id);
+                arrivals.push(Arrival::Notice(Input::PeerDisconnected { peer, connection_id, error }));
+            }
+        })?;
+        for peer in credited_peers {
+            streams.get_mut(&peer).expect("no stream was removed").exchange_credit(session);
+        }
+        if !self.network.is_isolated() {
+            opened_peers.into_iter().for_each(|peer| self.open_hosted_stream(peer));
+        }
+        Ok(())
+    }
+
+    /// Takes the messages that await only the records that the host daemon has. It knows nothing of a standby.
+    pub(super) fn queue_committed_messages(&mut self) {
         if self.hosted.streams.is_empty() || self.storage.replication.is_active() {
             return;
         }
-        let mut messages = mem::take(&mut self.hosted.buffer);
+        let mut messages = mem::take(&mut self.hosted.committed_messages);
         self.switch.take_committed_messages(|node_id| self.hosted.contains(node_id), &mut messages);
         for (node_id, message) in messages.drain(..) {
             if !self.network.is_isolated() {
-                self.send_hosted_message(node_id, message, true);
+                self.hosted.queue_message(node_id, message, true);
             }
         }
-        self.hosted.buffer = messages;
+        self.hosted.committed_messages = messages;
     }
 
-    /// If `is_ordered`, the peer receives `message` only once every submitted record is durable.
-    pub(super) fn send_hosted_message(&mut self, node_id: NodeId, mut message: PeerMessage, is_ordered: bool) {
-        let (Some(stream), Some(session)) = (self.hosted.streams.get_mut(&node_id), self.storage.get_host_session())
-        else {
-            return;
+    /// Signs the queued messages, and hands the host daemon one frame for each peer and lane.
+    pub(super) fn send_hosted_messages(&mut self) {
+        let HostedPeers { streams, outgoing_messages: messages, .. } = &mut self.hosted;
+        let Some(session) = self.storage.get_host_session().filter(|_| !messages.is_empty()) else {
+            return messages.clear();
         };
-        self.network.codec.sign(&mut message);
-        self.tracer.observe_message(&message, Path::Host { is_ordered });
-        if let Err(error) = stream.send_message(session, &message, is_ordered) {
-            self.disconnect_peer(node_id, &error);
+        match SharedBatch::start(&self.network, messages) {
+            Some(batch) => batch.finish(messages),
+            None => messages.iter_mut().for_each(|outgoing| self.network.codec.sign(&mut outgoing.message)),
         }
+        let mut errors = Vec::new();
+        for OutgoingMessage { peer, message, is_ordered } in &*messages {
+            self.tracer.observe_message(message, Path::Host { is_ordered: *is_ordered });
+            let result = streams.get_mut(peer).map(|stream| stream.enqueue_message(session, message, *is_ordered));
+            errors.extend(result.and_then(Result::err).map(|error| (*peer, error)));
+        }
+        for OutgoingMessage { peer, .. } in messages.drain(..) {
+            let result = streams.get_mut(&peer).map(|stream| stream.flush_messages(session));
+            errors.extend(result.and_then(Result::err).map(|error| (peer, error)));
+        }
+        messages.shrink_to(MAX_RETAINED_MESSAGE_COUNT);
+        errors.into_iter().for_each(|(peer, error)| self.disconnect_peer(peer, &error));
     }
 
     /// Ends a cycle of a node with a host daemon. It wakes for a write only if someone awaits one of its outputs.

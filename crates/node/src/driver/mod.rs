@@ -4,12 +4,12 @@ mod commit;
 mod handle;
 mod host_log;
 mod hosted_peers;
-mod hosted_stream;
 mod load;
 mod outputs;
 mod pacing;
 mod peers;
 mod receipts;
+mod shared_batch;
 mod storage;
 mod tracer;
 mod views;
@@ -209,7 +209,7 @@ impl Driver {
 
             self.schedule_next_cycle()?;
             self.tracer.end_cycle();
-            if !inputs.is_empty() || !calls.is_empty() {
+            if !inputs.is_empty() || !calls.is_empty() || self.hosted.has_shared_batch() {
                 // A runtime that never idles would not notice that the ledger's socket is readable.
                 task::yield_now().await;
             }
@@ -223,6 +223,7 @@ impl Driver {
                 Some(input) = inputs.recv() => first_input = Some(input),
                 Some(call) = calls.recv() => first_call = Some(call),
                 result = self.clock.wait_for_deadline() => result?,
+                () = std::future::ready(()), if self.hosted.has_shared_batch() => {}
             }
             if self.pacer.is_active() {
                 // A pipeline yields once before it enqueues its commands, which belong in this batch too.

@@ -15,7 +15,7 @@ pub type PaymentWaiter = oneshot::Sender<ApiResult<PaymentView>>;
 impl Driver {
     /// Returns whether there were any.
     pub(super) fn dispatch_outputs(&mut self) -> bool {
-        self.send_committed_messages();
+        self.queue_committed_messages();
         let (mut dispatch_time, mut has_outputs) = (None, false);
         while let Some(output) = self.switch.poll_output() {
             has_outputs = true;
@@ -24,7 +24,7 @@ impl Driver {
                 Output::Message { .. } | Output::Disconnect { .. } | Output::Ledger(_)
                     if self.network.is_isolated() => {}
                 Output::Message { peer, message } if self.hosted.contains(&peer) => {
-                    self.send_hosted_message(peer, message, self.storage.replication.is_active())
+                    self.hosted.queue_message(peer, message, self.storage.replication.is_active())
                 }
                 Output::Message { peer, message } => {
                     self.send_to_peer(peer, (*dispatch_time.get_or_insert_with(Instant::now), message))
@@ -53,6 +53,7 @@ impl Driver {
                 }
             }
         }
+        self.send_hosted_messages();
         has_outputs
     }
 

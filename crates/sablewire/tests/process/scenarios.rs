@@ -44,13 +44,23 @@ fn run_and_simulate_accept_every_policy_name() {
     }
 }
 
-#[test]
-fn the_hub_benchmark_forwards_without_failures() {
+fn assert_hub_benchmark_has_no_failure(options: &str) {
     let directory = tempfile::tempdir().unwrap();
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
-    let options = "--peers 2 --in-flight 1 --warmup-ms 0 --duration-ms 5000";
     let command_line = format!("benchmark hub --hub-cores {cores} --peer-cores {cores} {options}");
     let output = run_command(directory.path(), &split_arguments(&command_line));
     assert!(output.contains("failed payments: 0\n"), "{output}");
+}
+
+#[test]
+fn the_hub_benchmark_forwards_without_failures() {
+    assert_hub_benchmark_has_no_failure("--peers 2 --in-flight 1 --warmup-ms 0 --duration-ms 5000");
+}
+
+/// The batches are large enough for the workers. A message that overtook another would violate the protocol.
+#[test]
+fn hosted_hub_keeps_the_order_of_messages_that_workers_verify() {
+    let options = "--peers 4 --in-flight 32 --warmup-ms 0 --duration-ms 5000";
+    assert_hub_benchmark_has_no_failure(&format!("{options} --host-daemon --node-setting worker_threads=2"));
 }

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use sablewire_host::HostClient;
 use sablewire_proto::{MAX_AMOUNT, Msat, crypto::Keys};
 use sablewire_scenario::{NetworkPlan, Scenario};
 use tokio::{
@@ -24,7 +25,11 @@ use super::{
 };
 use crate::{
     NetworkOptions, TestnetError,
-    network::{LocalNode, Network, RESPONSE_TIMEOUT, layout::Layout, provision::provision_network},
+    network::{
+        LocalNode, Network, RESPONSE_TIMEOUT,
+        layout::Layout,
+        provision::{HOST_DIRECTORY_NAME, provision_network},
+    },
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -81,6 +86,7 @@ struct Sample {
     wal_record_count: u64,
     hub_cpu_time: Duration,
     standby_cpu_time: Option<Duration>,
+    host_cpu_time: Option<Duration>,
     peer_cpu_time: Duration,
 }
 
@@ -118,12 +124,16 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
     for replica in network.replicas.iter().flatten() {
         replica.process.start().await?;
     }
+    if let Some(process) = &network.host_daemon {
+        process.start().await?;
+    }
     network.ledger.start_clock().await?;
     let channels = &plan.genesis.channels;
     let load = Arc::new(Load {
         network_id: network.ledger_endpoint.network_id,
         ledger_keys: Keys::from_seed(&plan.ledger_seed),
         hub: plan.genesis.nodes[0].clone(),
+        host: network.host_daemon.as_ref().map(|_| HostClient::new(network.directory.path.join(HOST_DIRECTORY_NAME))),
         hub_policy: channels[0].policies[0],
         amount: Msat(options.amount_msat),
         in_flight_limit: options.in_flight.into(),
@@ -154,24 +164,19 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
         });
     }
     tokio::select! {
-        result = sample_hub(hub, network.standbys.values().next(), &load, options) => result,
+        result = sample_hub(hub, network, &load, options) => result,
         Some(joined) = peers.join_next() => match joined?.context("a peer failed")? {},
     }
 }
 
-async fn sample_hub(
-    hub: &LocalNode,
-    standby: Option<&LocalNode>,
-    load: &Load,
-    options: &HubOptions,
-) -> Result<HubResult> {
+async fn sample_hub(hub: &LocalNode, network: &Network, load: &Load, options: &HubOptions) -> Result<HubResult> {
     let deadline = Instant::now() + RESPONSE_TIMEOUT;
     hub.wait_until(|info| info.active_channel_count == info.channel_count, POLL_INTERVAL, deadline).await?;
     load.start_signal.set(())?;
     sleep(Duration::from_millis(options.warmup_ms)).await;
-    let first = take_sample(hub, standby, load).await?;
+    let first = take_sample(hub, network, load).await?;
     let longest_pause = measure_longest_pause(load, Duration::from_millis(options.duration_ms)).await;
-    let last = take_sample(hub, standby, load).await?;
+    let last = take_sample(hub, network, load).await?;
     load.is_stopping.store(true, Relaxed);
     verify_totals(hub, load).await?;
     ensure!(last.forward_count > first.forward_count, "the hub forwarded nothing in {} ms", options.duration_ms);
@@ -193,7 +198,7 @@ async fn measure_longest_pause(load: &Load, duration: Duration) -> Duration {
     longest_pause
 }
 
-async fn take_sample(hub: &LocalNode, standby: Option<&LocalNode>, load: &Load) -> Result<Sample> {
+async fn take_sample(hub: &LocalNode, network: &Network, load: &Load) -> Result<Sample> {
     let sablewire_api::NodeInfo { totals, standby: status, .. } = hub.client.get_info().await?;
     ensure!(status.as_ref().is_none_or(|status| status.warning.is_none()), "the standby is not in sync: {status:?}");
     Ok(Sample {
@@ -204,7 +209,8 @@ async fn take_sample(hub: &LocalNode, standby: Option<&LocalNode>, load: &Load) 
         signed_proof_count: totals.signed_proof_count,
         wal_record_count: totals.wal_record_count,
         hub_cpu_time: hub.daemon.process.read_cpu_time(),
-        standby_cpu_time: standby.map(|standby| standby.daemon.process.read_cpu_time()),
+        standby_cpu_time: network.standbys.values().next().map(|standby| standby.daemon.process.read_cpu_time()),
+        host_cpu_time: network.host_daemon.as_ref().map(|process| process.read_cpu_time()),
         peer_cpu_time: read_own_cpu_time(),
     })
 }
@@ -250,10 +256,12 @@ impl fmt::Display for HubResult {
         let forward_count = (last.forward_count - first.forward_count) as f64;
         writeln!(formatter, "forwards per second: {:.0}", forward_count / seconds)?;
         let standby = last.standby_cpu_time.zip(first.standby_cpu_time).map(|(last, first)| ("standby", last - first));
+        let host = last.host_cpu_time.zip(first.host_cpu_time).map(|(last, first)| ("host daemon", last - first));
         for (name, cpu_time) in
             [("hub", last.hub_cpu_time - first.hub_cpu_time), ("peer", last.peer_cpu_time - first.peer_cpu_time)]
                 .into_iter()
                 .chain(standby)
+                .chain(host)
         {
             writeln!(formatter, "{name} CPU per forward: {:.1} us", cpu_time.as_secs_f64() * 1e6 / forward_count)?;
             writeln!(formatter, "{name} cores busy: {:.2}", cpu_time.as_secs_f64() / seconds)?;

@@ -3,6 +3,7 @@
 mod hub;
 mod pathfinding;
 mod peer;
+mod peer_link;
 mod roofline;
 
 pub use hub::{HubOptions, HubResult, measure_hub};

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use sablewire_admission::Headroom;
-use sablewire_node::Generation;
+use sablewire_host::HostClient;
 use sablewire_proto::{
     AttemptSecret, CircuitTag, HtlcId, InstanceId, Msat, NodeId, OnionKey, PaymentHash, PaymentSecret, Preimage, Scid,
     Side, Signature, Tick,
@@ -27,7 +27,9 @@ use sablewire_proto::{
     proof::{HashLock, Htlc, Signed},
     wire::*,
 };
-use sablewire_transport::{Connection, MessageWriter, Transport};
+use sablewire_transport::Transport;
+
+use super::peer_link::PeerLink;
 
 const FINAL_EXPIRY_TICKS: u64 = 120;
 /// Marks the onion layer of a receiving peer.
@@ -39,6 +41,8 @@ pub struct Load {
     /// Signs the peers' grants, so that they need no connection to the ledger.
     pub ledger_keys: Keys,
     pub hub: GraphNode,
+    /// The hub's host daemon, which the peers share.
+    pub host: Option<HostClient>,
     pub hub_policy: ChannelPolicy,
     pub amount: Msat,
     pub in_flight_limit: usize,
@@ -59,7 +63,7 @@ struct Peer<'a> {
     keyring: Arc<PeerKeyring>,
     channel: Channel,
     receiver_scid: Scid,
-    writer: MessageWriter,
+    link: PeerLink,
     is_established: bool,
     removals: Vec<Removal>,
 }
@@ -74,27 +78,17 @@ pub async fn run_peer(
 ) -> Result<Infallible> {
     let keyring = Arc::new(PeerKeyring(keys));
     let transport = Transport::new(keyring.clone(), load.network_id, MAX_MESSAGE_BYTES);
-    let Connection { mut reader, mut writer, .. } = transport.connect(&*load.hub.address, load.hub.node_id).await?;
+    let connection = transport.connect(&*load.hub.address, load.hub.node_id).await?;
     let grant =
         NodeGrant { node_id: keyring.node_id(), instance_id: InstanceId(1), incarnation: 1, base_incarnation: 1 };
-    // The greeting ends with the absent route through a host daemon.
-    writer.send_value(&(Signed::new(grant, &load.ledger_keys, &load.network_id), None::<()>)).await?;
-    reader.receive_value::<Signed<NodeGrant>>().await?;
-    if keyring.node_id() < load.hub.node_id {
-        writer.enqueue_value(&Generation { process_nonce: 0, connection_id: 1 });
-    } else {
-        reader.receive_value::<Generation>().await?;
-    }
+    let grant = Signed::new(grant, &load.ledger_keys, &load.network_id);
+    let link = PeerLink::open(connection, grant, load.host.as_ref()).await?;
     let channel = Channel::new(genesis_channel.scid, Side::Second, genesis_channel.deposits);
-    let mut peer = Peer { load, keyring, channel, receiver_scid, writer, is_established: false, removals: Vec::new() };
+    let mut peer = Peer { load, keyring, channel, receiver_scid, link, is_established: false, removals: Vec::new() };
     loop {
-        peer.writer.flush().await?;
-        peer.handle_message(PeerMessage::decode(reader.receive().await?)?)?;
-        while let Some(bytes) = reader.try_receive()? {
-            peer.handle_message(PeerMessage::decode(bytes)?)?;
-        }
+        peer.link.exchange_messages().await?.into_iter().try_for_each(|message| peer.handle_message(message))?;
         // The fulfills do not wait for new onions.
-        peer.writer.try_flush()?;
+        peer.link.send_messages()?;
         if peer.is_established {
             load.start_signal.wait().await;
         }
@@ -129,7 +123,7 @@ impl Peer<'_> {
                     tags: Default::default(),
                     received_settles: Vec::new(),
                 };
-                self.writer.enqueue_value(&PeerMessage::Reestablish(Box::new(message)));
+                self.link.enqueue_message(&PeerMessage::Reestablish(Box::new(message)))?;
                 self.is_established = true;
             }
             PeerMessage::Update(update) => self.handle_update(&update)?,
@@ -147,7 +141,7 @@ impl Peer<'_> {
             }
             PeerMessage::Ping { .. } if self.is_established => {
                 let sequence = self.channel.incoming.proof.header.body.sequence;
-                self.writer.enqueue_value(&PeerMessage::Ack { scid, sequence });
+                self.link.enqueue_message(&PeerMessage::Ack { scid, sequence })?;
             }
             PeerMessage::Ack { sequence, .. } => self.channel.acknowledge_sequence(sequence),
             other => bail!("unexpected message from the hub: {other:?}"),
@@ -165,7 +159,7 @@ impl Peer<'_> {
             match routing.onion.peel(keyring, &htlc.lock.hash).map(|peeled| peeled.payload) {
                 Some(HopPayload::Forward { scid: Scid(seed), amount, .. }) if amount == htlc.amount => {
                     let opening = derive_opening(seed);
-                    self.writer.enqueue_value(&PeerMessage::Fulfill { scid, id: htlc.id, opening, timing: None });
+                    self.link.enqueue_message(&PeerMessage::Fulfill { scid, id: htlc.id, opening, timing: None })?;
                 }
                 payload => bail!("the hub forwarded {htlc:?} with payload {payload:?}"),
             }
@@ -194,12 +188,12 @@ impl Peer<'_> {
             tags: Vec::new(),
         });
         let tags = routing.iter().map(|_| CircuitTag(rand::random())).collect();
-        self.writer.enqueue_value(&PeerMessage::Update(Box::new(Update {
+        self.link.enqueue_message(&PeerMessage::Update(Box::new(Update {
             delta,
             routing,
             statements: Vec::new(),
             tags,
-        })));
+        })))?;
         Ok(true)
     }
 

@@ -30,7 +30,7 @@ use crate::NetworkOptions;
 
 const GRAPH_FILE_NAME: &str = "graph.bin";
 const GENESIS_FILE_NAME: &str = "genesis.json";
-const HOST_DIRECTORY_NAME: &str = "host";
+pub(crate) const HOST_DIRECTORY_NAME: &str = "host";
 const MAX_NODES_PER_HOST_THREAD: usize = 500;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 

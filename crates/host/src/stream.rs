@@ -8,15 +8,29 @@
 
 use std::collections::VecDeque;
 
-use sablewire_host::{STREAM_WINDOW_BYTES, Session, StreamAddress, TRUNK_SESSION_ID};
+use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::wire::{MAX_MESSAGE_BYTES, PeerMessage};
 use sablewire_transport::{MessageDecoder, MessageEncoder, MessageWriter};
 
-use crate::{input::HostRoute, limits::MAX_OUTBOX_BYTES, outbox::OutboxFull};
+use crate::{
+    Session,
+    protocol::{HostAddress, MAX_PAYLOAD_BYTES, STREAM_WINDOW_BYTES, StreamAddress, TRUNK_SESSION_ID, TrunkEndpoint},
+};
 
+/// Of the messages that await credit.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// The node returns credit in portions of this size.
 const CREDIT_PORTION_BYTES: usize = STREAM_WINDOW_BYTES as usize / 8;
 const _: () = assert!(2 * MAX_MESSAGE_BYTES + CREDIT_PORTION_BYTES <= STREAM_WINDOW_BYTES as usize);
+
+/// Where a node with a host daemon receives the messages of one connection.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct HostRoute {
+    pub address: HostAddress,
+    /// 63 random bits.
+    pub route_id: u64,
+    pub trunk: Option<TrunkEndpoint>,
+}
 
 pub struct HostedStream {
     pub connection_id: u64,
@@ -95,8 +109,9 @@ impl HostedStream {
         self.destination.route_id << 1 | u64::from(lane)
     }
 
-    /// If `is_ordered`, the peer receives `message` only once every submitted record is durable.
-    pub fn send_message(
+    /// If `is_ordered`, the peer receives `message` only once every submitted record is durable. Messages share a frame
+    /// until [`Self::flush_messages`].
+    pub fn enqueue_message(
         &mut self,
         session: &mut Session,
         message: &PeerMessage,
@@ -104,24 +119,44 @@ impl HostedStream {
     ) -> anyhow::Result<()> {
         let (encoder, _) = &mut self.lanes[usize::from(is_ordered)];
         encoder.enqueue_value(message);
+        if encoder.count_queued_bytes() < MAX_PAYLOAD_BYTES { Ok(()) } else { self.flush_lane(session, is_ordered) }
+    }
+
+    pub fn flush_messages(&mut self, session: &mut Session) -> anyhow::Result<()> {
+        [false, true].into_iter().try_for_each(|is_ordered| self.flush_lane(session, is_ordered))
+    }
+
+    fn flush_lane(&mut self, session: &mut Session, is_ordered: bool) -> anyhow::Result<()> {
+        let (encoder, _) = &mut self.lanes[usize::from(is_ordered)];
+        if encoder.count_queued_bytes() == 0 {
+            return Ok(());
+        }
         let bytes = encoder.encrypt_queue()?;
         if self.unsent_messages.is_empty() && bytes.len() <= self.send_credit {
             self.send_credit -= bytes.len();
             session.send_bytes(self.destination.session_id, self.get_stream_id(is_ordered), is_ordered, &bytes);
         } else {
-            anyhow::ensure!(self.unsent_bytes < MAX_OUTBOX_BYTES, OutboxFull);
+            anyhow::ensure!(self.unsent_bytes < MAX_UNSENT_BYTES, "the peer has left {MAX_UNSENT_BYTES} bytes unread");
             self.unsent_bytes += bytes.len();
             self.unsent_messages.push_back((is_ordered, bytes));
         }
         Ok(())
     }
 
-    /// Returns the decoder that has the plaintext of `bytes`.
-    pub fn receive_bytes(&mut self, stream_id: u64, bytes: &[u8]) -> anyhow::Result<&mut MessageDecoder> {
+    /// Passes each message that `bytes` complete to `handle`. After an error, close the connection.
+    pub fn receive_bytes(
+        &mut self,
+        stream_id: u64,
+        bytes: &[u8],
+        mut handle: impl FnMut(PeerMessage),
+    ) -> anyhow::Result<()> {
         let (_, decoder) = &mut self.lanes[(stream_id & 1) as usize];
         decoder.push_ciphertext(bytes)?;
         self.received_bytes += bytes.len();
-        Ok(decoder)
+        while let Some(bytes) = decoder.pop_message()? {
+            handle(PeerMessage::decode(bytes)?);
+        }
+        Ok(())
     }
 
     pub fn add_credit(&mut self, byte_count: u32) {

@@ -1,0 +1,91 @@
+//! Public-key work that the driver shares with the worker threads. The driver takes part, so it never waits for a
+//! worker to be scheduled, only for the chunks that workers have started.
+
+use std::{
+    mem,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use sablewire_switch::MessageCodec;
+use tokio::task;
+
+use crate::connection::Network;
+
+/// The signatures and onions of a chunk: about 0.2 ms.
+const CHUNK_OPERATION_COUNT: usize = 8;
+/// A worker is woken for each this many, so that wake-ups cost a few percent of the work at most.
+const OPERATIONS_PER_WORKER: usize = 32;
+
+pub trait BatchItem: Send + 'static {
+    type Output: Send;
+
+    /// Returns the number of public-key operations that [`Self::process`] needs.
+    fn count_operations(&self) -> usize;
+    fn process(self, codec: &MessageCodec) -> Self::Output;
+}
+
+struct Chunk<T: BatchItem> {
+    items: Vec<T>,
+    outputs: Vec<T::Output>,
+}
+
+pub struct SharedBatch<T: BatchItem> {
+    codec: MessageCodec,
+    chunks: Vec<Mutex<Chunk<T>>>,
+    next_index: AtomicUsize,
+}
+
+impl<T: BatchItem> SharedBatch<T> {
+    /// Takes `items`, unless the node has no workers or the work is too little to share.
+    pub fn start(network: &Network, items: &mut Vec<T>) -> Option<Arc<Self>> {
+        let total_count = if network.worker_count == 0 { 0 } else { items.iter().map(T::count_operations).sum() };
+        let worker_count = network.worker_count.min(total_count / OPERATIONS_PER_WORKER);
+        if worker_count == 0 {
+            return None;
+        }
+        let (mut chunks, mut chunk_items, mut operation_count) = (Vec::new(), Vec::new(), 0);
+        let mut items = items.drain(..).peekable();
+        while let Some(item) = items.next() {
+            operation_count += item.count_operations();
+            chunk_items.push(item);
+            if operation_count >= CHUNK_OPERATION_COUNT || items.peek().is_none() {
+                chunks.push(Mutex::new(Chunk { items: mem::take(&mut chunk_items), outputs: Vec::new() }));
+                operation_count = 0;
+            }
+        }
+        let batch = Arc::new(Self { codec: network.codec.clone(), chunks, next_index: 0.into() });
+        for _ in 0..worker_count {
+            let batch = Arc::clone(&batch);
+            network.workers.spawn(async move {
+                while batch.process_next_chunk() {
+                    task::yield_now().await;
+                }
+            });
+        }
+        Some(batch)
+    }
+
+    /// Appends the outputs in the order of their items.
+    pub fn finish(&self, outputs: &mut Vec<T::Output>) {
+        while self.process_next_chunk() {}
+        for chunk in &self.chunks {
+            // A worker may have taken the chunk's index, and not its lock yet.
+            outputs.append(chunk.lock().unwrap().process_items(&self.codec));
+        }
+    }
+
+    fn process_next_chunk(&self) -> bool {
+        let chunk = self.chunks.get(self.next_index.fetch_add(1, Relaxed));
+        chunk.inspect(|chunk| _ = chunk.lock().unwrap().process_items(&self.codec)).is_some()
+    }
+}
+
+impl<T: BatchItem> Chunk<T> {
+    fn process_items(&mut self, codec: &MessageCodec) -> &mut Vec<T::Output> {
+        self.outputs.extend(self.items.drain(..).map(|item| item.process(codec)));
+        &mut self.outputs
+    }
+}
