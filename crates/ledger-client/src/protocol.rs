@@ -16,8 +16,11 @@ pub const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The longest pause of a client without a session between two attempts. The clock waits that long after an outage.
 pub const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
+/// How long a session for claims stays open after its last claim, and how long a follower holds one.
+pub const CLAIM_SESSION_DURATION: Duration = Duration::from_secs(5);
+
 /// The newest statement that a client has.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum ClientCheckpoint {
@@ -60,6 +63,22 @@ pub enum SessionRequest {
     /// Like `Node`, from a client that no replica has accepted in time. A follower that reaches the leader answers with
     /// its own index, and relays the session.
     Relay = 3,
+    /// Like `Node` or `Standby`, from a relay. The connection then carries the streams of a
+    /// [`sablewire_transport::Multiplexer`], each of which is a node's connection with the request `Node`.
+    Uplink { leader_index: Option<u64> } = 4,
+    /// Like `Node`, from a client that sends its checkpoint and its claims without waiting for the answer.
+    Claims = 5,
+}
+
+impl SessionRequest {
+    /// Returns the replica that serves the client already.
+    pub fn get_leader_index(&self) -> Option<u64> {
+        match *self {
+            Self::Standby { leader_index } => Some(leader_index),
+            Self::Uplink { leader_index } => leader_index,
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

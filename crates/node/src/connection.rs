@@ -192,7 +192,7 @@ impl Network {
                 next_bytes = reader.try_receive()?;
             }
             let queued_at = Instant::now();
-            let socket_wait = self.trace_interval.map(|_| read_socket_wait(reader.get_socket())).unwrap_or_default();
+            let socket_wait = self.trace_interval.and(reader.get_socket()).map(read_socket_wait).unwrap_or_default();
             let charged_bytes = byte_count.min(MIN_INPUT_BUDGET_BYTES) as u32;
             let _permits = Some([read_permit, Arc::clone(&self.input_budget).acquire_many_owned(charged_bytes).await?]);
             let messages =

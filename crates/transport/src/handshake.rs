@@ -20,11 +20,14 @@ use snow::HandshakeState;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::SemaphorePermit,
 };
 
 use crate::{
-    Connection, MessageReader, MessageWriter, SocketBudget, TAG_BYTES, TransportError,
+    Connection, ConnectionRequest, HandshakeAdmission, MessageReader, MessageWriter, SocketBudget, Stream, TAG_BYTES,
+    TransportError,
     primitives::AwsLcResolver,
+    request::decode_refusal,
     socket::{HostResolver, connect_stream},
 };
 
@@ -32,8 +35,9 @@ const NOISE_PROTOCOL: &str = "Noise_NN_25519_AESGCM_SHA256";
 const DEFAULT_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const HELLO_BYTES: usize = 2 + 32;
-const REQUEST_BYTES: usize = 32 + HELLO_BYTES;
-const RESPONSE_BYTES: usize = REQUEST_BYTES + TAG_BYTES;
+pub(crate) const KEY_BYTES: usize = 32;
+pub(crate) const REQUEST_BYTES: usize = KEY_BYTES + HELLO_BYTES;
+pub(crate) const RESPONSE_BYTES: usize = REQUEST_BYTES + TAG_BYTES;
 /// Leaves room for the fields of later releases.
 const MAX_IDENTITY_BYTES: usize = 512;
 
@@ -100,21 +104,23 @@ impl Transport {
     pub async fn connect(&self, address: impl ToString, expected_id: NodeId) -> Result<Connection, TransportError> {
         let _permit = self.budget.acquire_dial_permit().await;
         self.run_with_timeout(Box::pin(async {
-            let addresses = self.host_resolver.resolve_address(address.to_string()).await?;
-            let mut stream =
-                connect_stream(&addresses, self.handshake_timeout, self.connect_retry_interval, &self.budget).await?;
-            stream.set_nodelay(true)?;
+            let mut stream = self.open_socket(address.to_string()).await?;
             let mut noise = create_builder()?.build_initiator()?;
             stream.write_all(&self.write_hello(&mut noise)?).await?;
-            self.check_hello(&read_hello::<RESPONSE_BYTES>(&mut stream, &mut noise).await?)?;
+            let mut response = [0; RESPONSE_BYTES];
+            stream.read_exact(&mut response).await?;
+            if let Some(delay) = decode_refusal(&response) {
+                return Err(TransportError::Busy(delay));
+            }
+            self.check_hello(&read_hello(&response, &mut noise)?)?;
 
             let handshake_hash = noise.get_handshake_hash().to_vec();
-            let (mut reader, mut writer) = split_stream(stream, noise, Vec::new())?;
+            let (mut reader, mut writer) = split_stream(stream.into(), noise, Vec::new())?;
             let (remote_id, remote_features) = self.receive_identity(&mut reader, &handshake_hash, false).await?;
             if remote_id != expected_id {
                 return Err(TransportError::IdentityMismatch { expected: expected_id, remote: remote_id });
             }
-            self.send_identity(&mut writer, &handshake_hash, true).await?;
+            writer.send_value(&self.build_identity(&handshake_hash, true)).await?;
             writer.feature_bits = self.negotiate_features(remote_features)?;
             Ok(Connection { remote_id, reader, writer })
         }))
@@ -126,23 +132,78 @@ impl Transport {
         let mut stream = self.budget.admit_socket(stream)?;
         self.run_with_timeout(Box::pin(async {
             stream.set_nodelay(true)?;
-            let mut noise = create_builder()?.build_responder()?;
-            let hello = read_hello::<REQUEST_BYTES>(&mut stream, &mut noise).await?;
-            let response = self.write_hello(&mut noise)?;
-            if let Err(error) = self.check_hello(&hello) {
-                // The response lets the initiator report the mismatch too.
-                stream.write_all(&response).await?;
-                return Err(error);
-            }
-
-            let handshake_hash = noise.get_handshake_hash().to_vec();
-            let (mut reader, mut writer) = split_stream(stream, noise, response)?;
-            self.send_identity(&mut writer, &handshake_hash, false).await?;
-            let (remote_id, remote_features) = self.receive_identity(&mut reader, &handshake_hash, true).await?;
-            writer.feature_bits = self.negotiate_features(remote_features)?;
-            Ok(Connection { remote_id, reader, writer })
+            let request = ConnectionRequest::read_from(&mut stream).await?;
+            self.answer_request(stream.into(), request, None).await
         }))
         .await
+    }
+
+    /// As [`Self::accept`], after the caller has read `request`. A client that `admission` has no capacity for is told
+    /// when to return, and one that leaves while it waits costs no cryptography.
+    pub async fn admit_client(
+        &self,
+        mut stream: Stream,
+        request: ConnectionRequest,
+        admission: &HandshakeAdmission,
+    ) -> Result<Connection, TransportError> {
+        self.run_with_timeout(Box::pin(async {
+            let permit = tokio::select! {
+                biased;
+                // A client sends nothing more before the response.
+                _ = stream.read_half.read_u8() => return Err(TransportError::Closed),
+                permit = admission.acquire_permit() => permit,
+            };
+            match permit {
+                Ok(permit) => self.answer_request(stream, request, Some(permit)).await,
+                Err(delay) => {
+                    stream.refuse_handshake(delay);
+                    Err(TransportError::Busy(delay))
+                }
+            }
+        }))
+        .await
+    }
+
+    /// Connects to the plaintext protocol of the server at `address`. See [`ConnectionRequest`].
+    pub async fn connect_plaintext(&self, address: &str) -> std::io::Result<TcpStream> {
+        let mut stream = tokio::time::timeout(self.handshake_timeout, self.open_socket(address.to_owned())).await??;
+        stream.write_all(&ConnectionRequest::PLAINTEXT.0).await.map(|()| stream)
+    }
+
+    async fn open_socket(&self, address: String) -> std::io::Result<TcpStream> {
+        let addresses = self.host_resolver.resolve_address(address).await?;
+        let stream =
+            connect_stream(&addresses, self.handshake_timeout, self.connect_retry_interval, &self.budget).await?;
+        stream.set_nodelay(true).map(|()| stream)
+    }
+
+    async fn answer_request(
+        &self,
+        stream: Stream,
+        request: ConnectionRequest,
+        permit: Option<SemaphorePermit<'_>>,
+    ) -> Result<Connection, TransportError> {
+        let mut noise = create_builder()?.build_responder()?;
+        let hello = read_hello(&request.0, &mut noise)?;
+        let response = self.write_hello(&mut noise)?;
+        if let Err(error) = self.check_hello(&hello) {
+            // The response lets the initiator report the mismatch too.
+            stream.write_half.write_last_response(&response);
+            return Err(error);
+        }
+
+        let handshake_hash = noise.get_handshake_hash().to_vec();
+        let (mut reader, mut writer) = split_stream(stream, noise, response)?;
+        writer.enqueue_value(&self.build_identity(&handshake_hash, false));
+        writer.try_flush()?;
+        if let Some(_permit) = permit {
+            // The established connections of this thread run before the next handshake.
+            tokio::task::yield_now().await;
+        }
+        writer.flush().await?;
+        let (remote_id, remote_features) = self.receive_identity(&mut reader, &handshake_hash, true).await?;
+        writer.feature_bits = self.negotiate_features(remote_features)?;
+        Ok(Connection { remote_id, reader, writer })
     }
 
     /// Callers box `handshake`, so that its state does not stay allocated in the task that serves the connection.
@@ -180,15 +241,10 @@ impl Transport {
         }
     }
 
-    async fn send_identity(
-        &self,
-        writer: &mut MessageWriter,
-        handshake_hash: &[u8],
-        is_initiator: bool,
-    ) -> Result<(), TransportError> {
+    fn build_identity(&self, handshake_hash: &[u8], is_initiator: bool) -> Identity {
         let signature =
             SessionBinding { handshake_hash, is_initiator }.compute_signature(&*self.keyring, &self.network_id);
-        writer.send_value(&Identity { node_id: self.keyring.node_id(), signature, features: self.features }).await
+        Identity { node_id: self.keyring.node_id(), signature, features: self.features }
     }
 
     async fn receive_identity(
@@ -211,23 +267,18 @@ pub(crate) fn create_builder() -> Result<snow::Builder<'static>, snow::Error> {
     snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(AwsLcResolver)).prologue(b"sablewire")
 }
 
-async fn read_hello<const MESSAGE_BYTES: usize>(
-    stream: &mut TcpStream,
-    noise: &mut HandshakeState,
-) -> Result<Hello, TransportError> {
-    let (mut message, mut payload) = ([0; MESSAGE_BYTES], [0; HELLO_BYTES]);
-    stream.read_exact(&mut message).await?;
-    let length = noise.read_message(&message, &mut payload)?;
+fn read_hello(message: &[u8], noise: &mut HandshakeState) -> Result<Hello, TransportError> {
+    let mut payload = [0; HELLO_BYTES];
+    let length = noise.read_message(message, &mut payload)?;
     borsh::from_slice(&payload[..length]).map_err(|_| TransportError::MalformedHandshake)
 }
 
 fn split_stream(
-    stream: TcpStream,
+    Stream { read_half, write_half }: Stream,
     noise: HandshakeState,
     unsent_bytes: Vec<u8>,
 ) -> Result<(MessageReader, MessageWriter), TransportError> {
     let cipher = Arc::new(noise.into_stateless_transport_mode()?);
-    let (read_half, write_half) = stream.into_split();
     Ok((
         MessageReader::new(read_half, cipher.clone(), MAX_IDENTITY_BYTES),
         MessageWriter::new(write_half, cipher, unsent_bytes),
@@ -254,6 +305,31 @@ mod tests {
         let cipher = initiator.into_stateless_transport_mode().unwrap();
         let length = cipher.write_message(1, b"payload", &mut message).unwrap();
         assert_eq!(get_tag(&message[..length]), 0x9ad44ab496faffe9905b40c21242bcef);
+    }
+
+    #[tokio::test]
+    async fn saturated_server_tells_a_client_when_to_return_and_drops_one_that_has_left() {
+        let keys = Arc::new(sablewire_proto::crypto::Keys::from_seed(&[1; 32]));
+        let (transport, admission) = (Transport::new(keys.clone(), keys.node_id(), 0), HandshakeAdmission::new(1));
+        let listener = crate::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let admit_client = async || {
+            let mut stream = listener.accept().await.unwrap().0;
+            let request = ConnectionRequest::read_from(&mut stream).await.unwrap();
+            transport.admit_client(stream.into(), request, &admission).await.map(drop)
+        };
+        let permit = admission.acquire_permit().await.unwrap();
+        let (client, server) = tokio::join!(transport.connect(address, keys.node_id()), admit_client());
+        let (Err(TransportError::Busy(received)), Err(TransportError::Busy(sent))) = (client, server) else {
+            panic!("expected a refusal");
+        };
+        assert_eq!(received, sent);
+
+        TcpStream::connect(address).await.unwrap().write_all(&[9; REQUEST_BYTES]).await.unwrap();
+        assert!(matches!(admit_client().await, Err(TransportError::Closed)));
+        drop(permit);
+        let (client, server) = tokio::join!(transport.connect(address, keys.node_id()), admit_client());
+        assert!(client.is_ok() && server.is_ok());
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! key. Messages are length-prefixed in a byte stream that is cut into Noise frames, so one frame can carry many
 //! messages and one message can span many frames.
 
+mod admission;
 mod budget;
 mod decoder;
 mod encoder;
@@ -11,21 +12,28 @@ mod encoder;
 pub mod fuzz;
 mod handshake;
 mod listener;
+mod multiplex;
 mod primitives;
 mod reader;
+mod request;
 mod socket;
+mod stream;
 mod writer;
 
 use std::time::Duration;
 
+pub use admission::{HandshakeAdmission, MAX_ADMISSION_WAIT, MAX_RETURN_DELAY};
 pub use budget::SocketBudget;
 pub use decoder::MessageDecoder;
 pub use encoder::MessageEncoder;
 pub use handshake::Transport;
 pub use listener::{ConnectionSlot, ConnectionTable, MIN_EVICTION_AGE};
+pub use multiplex::{Multiplexer, STREAM_WINDOW_BYTES, Substream};
 pub use reader::MessageReader;
+pub use request::ConnectionRequest;
 use sablewire_proto::{NodeId, wire::WIRE_VERSION};
 pub use socket::{MAX_LOOKUP_COUNT, RESERVED_DESCRIPTOR_COUNT, bind_listener};
+pub use stream::Stream;
 pub use writer::MessageWriter;
 
 /// A peer connection or a trunk that delivers nothing for this long is replaced. Until then, TCP retransmits at least once a second.
@@ -53,6 +61,8 @@ pub enum TransportError {
     Closed,
     #[error("the handshake exceeded its timeout of {0:?}")]
     HandshakeTimeout(Duration),
+    #[error("the server is busy, and asks for the next attempt in {0:?}")]
+    Busy(Duration),
     #[error("malformed handshake message")]
     MalformedHandshake,
     #[error("Noise protocol error: {0}")]

@@ -142,6 +142,11 @@ impl ConnectionSlot {
         self.table.capacity
     }
 
+    /// Returns how many slots of the table are free or evictable.
+    pub fn count_unprotected_slots(&self) -> usize {
+        self.table.permits.available_permits() + self.table.evictable.lock().unwrap().len()
+    }
+
     /// Exempts the connection from eviction by a full table.
     pub fn protect_from_eviction(&self) {
         if self.can_be_protected.load(Ordering::Relaxed) {
@@ -149,10 +154,15 @@ impl ConnectionSlot {
         }
     }
 
+    /// Undoes [`Self::protect_from_eviction`].
+    pub fn end_protection(&self) {
+        self.table.evictable.lock().unwrap().insert(self.key, Arc::clone(&self.eviction));
+    }
+
     /// Overrides every earlier and later [`Self::protect_from_eviction`].
     pub fn allow_eviction(&self) {
         self.can_be_protected.store(false, Ordering::Relaxed);
-        self.table.evictable.lock().unwrap().insert(self.key, Arc::clone(&self.eviction));
+        self.end_protection();
     }
 
     /// Evicts the connection that last claimed `node_id`, even if it is protected. Call it at most once.

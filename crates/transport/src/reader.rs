@@ -11,28 +11,27 @@ use std::{
 use borsh::BorshDeserialize;
 use sablewire_proto::extension::{decode_message, decode_value};
 use snow::StatelessTransportState;
-use tokio::{
-    io::{AsyncRead, ReadBuf},
-    net::tcp::OwnedReadHalf,
-};
+use tokio::io::{AsyncRead, ReadBuf};
 
-use crate::{MessageDecoder, TransportError};
+use crate::{MessageDecoder, TransportError, stream::ReadHalf};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// Reads into a stack buffer, and holds heap memory only while a message is incomplete or unconsumed.
 pub struct MessageReader {
-    stream: OwnedReadHalf,
+    stream: ReadHalf,
     decoder: MessageDecoder,
 }
 
 impl MessageReader {
-    pub(crate) fn new(stream: OwnedReadHalf, cipher: Arc<StatelessTransportState>, max_message_bytes: usize) -> Self {
+    pub(crate) fn new(stream: ReadHalf, cipher: Arc<StatelessTransportState>, max_message_bytes: usize) -> Self {
         Self { stream, decoder: MessageDecoder::new(cipher, 0, max_message_bytes) }
     }
 
-    pub fn get_socket(&self) -> std::os::fd::BorrowedFd<'_> {
-        std::os::fd::AsFd::as_fd(self.stream.as_ref())
+    /// Returns `None` for a connection over a [`crate::Substream`].
+    pub fn get_socket(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        let ReadHalf::Socket(socket) = &self.stream else { return None };
+        Some(std::os::fd::AsFd::as_fd(socket.as_ref()))
     }
 
     pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {

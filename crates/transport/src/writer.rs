@@ -10,16 +10,15 @@ use std::{
 
 use borsh::BorshSerialize;
 use snow::StatelessTransportState;
-use tokio::net::tcp::OwnedWriteHalf;
 
-use crate::{MessageDecoder, MessageEncoder, TransportError};
+use crate::{MessageDecoder, MessageEncoder, TransportError, stream::WriteHalf};
 
 const SIDE_STREAM_NONCES: [u64; 2] = [1 << 62, 2 << 62];
 
 /// Sends all enqueued messages in as few frames and system calls as possible, and holds no memory once flushed.
 /// The caller bounds what it enqueues between flushes.
 pub struct MessageWriter {
-    stream: OwnedWriteHalf,
+    stream: WriteHalf,
     encoder: MessageEncoder,
     has_side_streams: bool,
     pub(crate) feature_bits: u64,
@@ -28,7 +27,7 @@ pub struct MessageWriter {
 }
 
 impl MessageWriter {
-    pub(crate) fn new(stream: OwnedWriteHalf, cipher: Arc<StatelessTransportState>, ciphertext: Vec<u8>) -> Self {
+    pub(crate) fn new(stream: WriteHalf, cipher: Arc<StatelessTransportState>, ciphertext: Vec<u8>) -> Self {
         Self {
             stream,
             encoder: MessageEncoder::new(cipher, 0),
@@ -48,7 +47,8 @@ impl MessageWriter {
     /// resumes after an outage only at its next retransmission, which can take as long as the outage did.
     pub fn set_delivery_timeout(&self, timeout: Duration) -> io::Result<()> {
         let timeout_ms = timeout.as_millis().min(i32::MAX as u128) as u32;
-        Ok(rustix::net::sockopt::set_tcp_user_timeout(self.stream.as_ref(), timeout_ms)?)
+        let WriteHalf::Socket(socket) = &self.stream else { return Err(io::ErrorKind::Unsupported.into()) };
+        Ok(rustix::net::sockopt::set_tcp_user_timeout(socket.as_ref(), timeout_ms)?)
     }
 
     /// Appends `message` to the queue without sending it.
@@ -93,7 +93,7 @@ impl MessageWriter {
     /// As [`Self::flush`], for a writer behind a lock.
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
         while !self.try_flush()? {
-            ready!(self.stream.as_ref().poll_write_ready(context))?;
+            ready!(self.stream.poll_write_ready(context))?;
         }
         Poll::Ready(Ok(()))
     }

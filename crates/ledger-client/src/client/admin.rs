@@ -14,7 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{create_transport, open_session};
+use super::{Replicas, open_session};
 use crate::protocol::{AdminRequest, LedgerStatus, SessionRequest};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -41,11 +41,8 @@ pub struct AdminClient {
 impl AdminClient {
     /// [`Self::get_status`] and [`Self::get_account`] accept any `keyring`. The other calls require the ledger's own.
     pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
-        Self {
-            transport: create_transport(keyring, network_id, &addresses),
-            addresses,
-            timeout: Duration::from_secs(30),
-        }
+        let Replicas { transport, addresses } = Replicas::new(keyring, network_id, addresses);
+        Self { transport, addresses, timeout: Duration::from_secs(30) }
     }
 
     pub async fn get_status(&self) -> Result<LedgerStatus, AdminError> {
@@ -93,11 +90,13 @@ impl AdminClient {
         let mut last_error = "no response".to_owned();
         let retry_loop = async {
             loop {
-                match self.query_replica(&address, request).await {
+                let error = match self.query_replica(&address, request).await {
                     Ok(response) => return response,
-                    Err(error) => last_error = error.to_string(),
-                }
-                sleep(RETRY_INTERVAL).await;
+                    Err(error) => error,
+                };
+                last_error = error.to_string();
+                sleep(if let TransportError::Busy(delay) = error { delay.max(RETRY_INTERVAL) } else { RETRY_INTERVAL })
+                    .await;
             }
         };
         timeout(self.timeout, retry_loop).await.map_err(|_| format!("{address}: {last_error}"))

@@ -1,22 +1,30 @@
 //! A node's connection to whichever replica is the leader.
 
 mod admin;
+mod backoff;
+mod claims;
 mod leader_search;
+mod route;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
+use borsh::BorshDeserialize;
 use sablewire_proto::{
     NodeId,
     crypto::Keyring,
+    extension::decode_message,
     ledger::{DEFAULT_LEASE_MS, Heartbeat, LedgerEvent, LedgerRequest, Ownership},
     proof::Signed,
 };
-use sablewire_transport::{Connection, Transport, TransportError};
+use sablewire_transport::{Connection, MessageReader, Transport, TransportError};
 use tokio::time::{Instant, sleep_until};
 
-pub use self::admin::{AdminClient, AdminError};
-use self::leader_search::LeaderSearch;
-use crate::protocol::{CheckpointStatement, ClientCheckpoint, EventMessage, MAX_RESPONSE_BYTES, SessionRequest};
+pub use self::{
+    admin::{AdminClient, AdminError},
+    leader_search::{ClientKind, LeaderSearch},
+};
+use self::{claims::ClaimBypass, route::RouteSelector};
+use crate::protocol::{CheckpointStatement, ClientCheckpoint, MAX_RESPONSE_BYTES, SessionRequest};
 
 /// Bounds the time until the next attempt on an unresponsive replica.
 const REPLICA_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,6 +41,14 @@ pub enum ClientEvent {
     Event(LedgerEvent),
 }
 
+/// The ledger's replicas, and the identity with which a client connects to them.
+#[derive(Clone)]
+pub struct Replicas {
+    pub transport: Transport,
+    /// The `host:port` of each.
+    pub addresses: Vec<String>,
+}
+
 enum ClientState {
     Connecting,
     /// A new leader has accepted the client, which has yet to report that.
@@ -42,14 +58,15 @@ enum ClientState {
 
 struct Session {
     connection: Connection,
-    /// The acquisitions, heartbeats and queries that are not answered yet.
-    outstanding_count: usize,
+    /// When each acquisition, heartbeat and query that is not answered yet was sent.
+    request_times: VecDeque<Instant>,
     response_deadline: Instant,
 }
 
 /// A reconnecting client without a task of its own: it makes progress while [`Self::receive_event`] is polled.
 pub struct LedgerClient {
-    search: LeaderSearch,
+    routes: RouteSelector,
+    claims: ClaimBypass,
     response_timeout: Duration,
     state: ClientState,
     checkpoint: ClientCheckpoint,
@@ -58,26 +75,46 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// `addresses` holds the `host:port` of each replica.
     pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
-        let search = LeaderSearch::new(create_transport(keyring, network_id, &addresses), addresses);
         Self {
-            search,
+            routes: RouteSelector::new(Arc::new(Replicas::new(keyring, network_id, addresses)), Vec::new()),
+            claims: ClaimBypass::default(),
             response_timeout: MIN_RESPONSE_TIMEOUT,
             state: ClientState::Connecting,
             checkpoint: ClientCheckpoint::None,
         }
     }
 
-    /// With `needs_relay`, the client does not first wait for a direct session. See [`Self::needs_relay`].
-    pub fn with_relay(mut self, needs_relay: bool) -> Self {
-        if needs_relay {
-            self.search.start_with_relay();
+    /// Makes the client prefer one of the relays at `relay_addresses` to a direct session.
+    pub fn with_relays(mut self, relay_addresses: Vec<String>) -> Self {
+        if !relay_addresses.is_empty() {
+            self.routes = RouteSelector::new(self.routes.replicas, relay_addresses);
         }
         self
     }
 
-    /// Returns whether the last session was accepted only after a request for a relay.
+    /// Returns whether the current session passes through one of [`Self::with_relays`].
+    pub fn is_relayed(&self) -> bool {
+        self.routes.is_relayed()
+    }
+
+    /// Without a session, starts the direct attempts now instead of waiting for a relay. For a node with an unsent claim.
+    pub fn bypass_relays(&mut self) {
+        if matches!(self.state, ClientState::Connecting) {
+            self.routes.start_direct_search();
+        }
+    }
+
+    /// With `needs_relay`, the client does not first wait for a direct session. See [`Self::needs_relay`].
+    pub fn with_follower_relay(mut self, needs_relay: bool) -> Self {
+        if let Some(search) = self.routes.direct.as_mut().filter(|_| needs_relay) {
+            search.start_with_relay();
+        }
+        self
+    }
+
+    /// Returns whether the last session was accepted only after a request for a follower's relay.
     pub fn needs_relay(&self) -> bool {
-        self.search.needs_relay
+        self.routes.direct.as_ref().is_some_and(|search| search.needs_relay)
     }
 
     /// Sets the statement that an earlier process has stored. Call it before [`Self::receive_event`].
@@ -101,64 +138,89 @@ impl LedgerClient {
                 | LedgerRequest::Heartbeat { .. }
                 | LedgerRequest::QueryRegistry { .. }
         ) {
-            if session.outstanding_count == 0 {
+            if session.request_times.is_empty() {
                 session.response_deadline = Instant::now() + self.response_timeout;
+                self.routes.set_oldest_request_time(Some(Instant::now()));
             }
-            session.outstanding_count += 1;
+            session.request_times.push_back(Instant::now());
         }
         session.connection.writer.enqueue_value(request);
+        if let Some(probe) = self.claims.observe_request(request, self.routes.is_relayed()) {
+            return self.send_request(&probe);
+        }
         // After an error the bytes stay queued, so `receive_event` meets the error again and reports it.
         let _ = session.connection.writer.try_flush();
     }
 
     /// Closes every connection without an event. The next call of [`Self::receive_event`] starts to reconnect.
     pub fn disconnect(&mut self) {
-        self.search.restart_attempts();
+        self.routes.restart_attempts();
+        self.claims.drop_claims();
         self.state = ClientState::Connecting;
     }
 
     /// Returns the next event. Cancel-safe.
     pub async fn receive_event(&mut self) -> ClientEvent {
-        let ClientState::Connected(session) = &mut self.state else {
-            let mut connection = match std::mem::replace(&mut self.state, ClientState::Connecting) {
+        loop {
+            match self.receive_any_event().await {
+                Some(ClientEvent::Event(LedgerEvent::Registry(answer)))
+                    if self.claims.confirm_probe(answer.request_id) => {}
+                Some(event) => return event,
+                None => {}
+            }
+        }
+    }
+
+    async fn receive_any_event(&mut self) -> Option<ClientEvent> {
+        let Self { routes, claims, state, checkpoint, response_timeout } = self;
+        let replicas = Arc::clone(&routes.replicas);
+        let send_claims = claims.send_overdue_claims(&replicas, checkpoint);
+        let ClientState::Connected(session) = state else {
+            let mut connection = match std::mem::replace(state, ClientState::Connecting) {
                 ClientState::Accepted(connection) => *connection,
-                _ => self.search.wait_for_leader().await,
+                _ => tokio::select! {
+                    connection = routes.wait_for_session() => connection,
+                    never = send_claims => match never {},
+                },
             };
-            connection.writer.enqueue_value(&self.checkpoint);
-            let session = Session { connection, outstanding_count: 0, response_deadline: Instant::now() };
-            self.state = ClientState::Connected(Box::new(session));
-            return ClientEvent::Connected;
+            connection.writer.enqueue_value(checkpoint);
+            let session = Session { connection, request_times: VecDeque::new(), response_deadline: Instant::now() };
+            *state = ClientState::Connected(Box::new(session));
+            return Some(ClientEvent::Connected);
         };
         let Connection { reader, writer, .. } = &mut session.connection;
         let result = tokio::select! {
             biased;
             Err(error) = writer.flush() => Err(error),
-            result = reader.receive_value() => result,
-            connection = self.search.wait_for_leader() => {
-                tracing::info!("the ledger has a new leader");
-                self.state = ClientState::Accepted(Box::new(connection));
-                return ClientEvent::Disconnected;
+            result = receive_event_message(reader) => result,
+            never = send_claims => match never {},
+            connection = routes.wait_for_session() => {
+                tracing::info!(is_relayed = routes.is_relayed(), "moving to a new session with the ledger");
+                *state = ClientState::Accepted(Box::new(connection));
+                return Some(ClientEvent::Disconnected);
             }
-            () = sleep_until(session.response_deadline), if session.outstanding_count > 0 => {
-                self.response_timeout = MAX_RESPONSE_TIMEOUT.min(2 * self.response_timeout);
+            () = sleep_until(session.response_deadline), if !session.request_times.is_empty() => {
+                *response_timeout = MAX_RESPONSE_TIMEOUT.min(2 * *response_timeout);
                 Err(create_timeout_error())
             }
         };
-        match result.and_then(|message| accept_message(&mut self.checkpoint, message)) {
+        match result.and_then(|(statement, event)| accept_statement(checkpoint, statement).map(|()| event)) {
             Ok(event) => {
+                let event = event?;
                 let mut lease_duration = Duration::ZERO;
                 match event {
                     LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(_), .. }) | LedgerEvent::Registry(_) => {
-                        session.outstanding_count = session.outstanding_count.saturating_sub(1);
-                        self.response_timeout = MIN_RESPONSE_TIMEOUT;
+                        session.request_times.pop_front();
+                        *response_timeout = MIN_RESPONSE_TIMEOUT;
                     }
                     LedgerEvent::Ownership(Ownership::Contested) => {
-                        lease_duration = Duration::from_millis(DEFAULT_LEASE_MS)
+                        lease_duration = Duration::from_millis(DEFAULT_LEASE_MS);
+                        session.request_times.iter_mut().for_each(|time| *time = Instant::now() + lease_duration);
                     }
                     LedgerEvent::Ownership(Ownership::StaleDisk(_)) => {}
-                    // These precede the graph snapshot, which may need the doubled `response_timeout`.
+                    // These precede the subscription's records, which may need the doubled `response_timeout`.
                     LedgerEvent::Ownership(_) | LedgerEvent::GrantedInstance(_) => {
-                        session.outstanding_count = session.outstanding_count.saturating_sub(1);
+                        _ = session.request_times.pop_front()
                     }
                     LedgerEvent::Receipt { .. }
                     | LedgerEvent::Payout(_)
@@ -166,24 +228,36 @@ impl LedgerClient {
                     | LedgerEvent::GraphSnapshot(_)
                     | LedgerEvent::GraphUpdates { .. } => {}
                     // The others can be unsolicited, so they do not show that requests arrive.
-                    _ => return ClientEvent::Event(event),
+                    _ => return Some(ClientEvent::Event(event)),
                 }
-                session.response_deadline = Instant::now() + lease_duration + self.response_timeout;
-                ClientEvent::Event(event)
+                session.response_deadline = Instant::now() + lease_duration + *response_timeout;
+                routes.set_oldest_request_time(session.request_times.front().copied());
+                Some(ClientEvent::Event(event))
             }
             Err(error) => {
                 tracing::warn!(%error, "lost the ledger connection");
-                self.search.forget_leader();
-                self.state = ClientState::Connecting;
-                ClientEvent::Disconnected
+                routes.forget_session();
+                *state = ClientState::Connecting;
+                Some(ClientEvent::Disconnected)
             }
         }
     }
 }
 
-/// Stores the statement of `message` in `newest`. Fails if the ledger is behind it, without a newly accepted loss.
-fn accept_message(newest: &mut ClientCheckpoint, message: EventMessage) -> Result<LedgerEvent, TransportError> {
-    if let Some(statement) = message.statement {
+/// Skips the optional events that this release does not know, but not their statements. Cancel-safe.
+async fn receive_event_message(
+    reader: &mut MessageReader,
+) -> Result<(Option<Signed<CheckpointStatement>>, Option<LedgerEvent>), TransportError> {
+    let mut bytes = reader.receive().await?;
+    Ok((BorshDeserialize::deserialize(&mut bytes)?, decode_message(bytes)?))
+}
+
+/// Stores `statement` in `newest`. Fails if the ledger is behind it, without a newly accepted loss.
+fn accept_statement(
+    newest: &mut ClientCheckpoint,
+    statement: Option<Signed<CheckpointStatement>>,
+) -> Result<(), TransportError> {
+    if let Some(statement) = statement {
         let known = newest.get_statement().filter(|known| known.body.reset_count >= statement.body.reset_count);
         let (height, known_height) =
             (statement.body.checkpoint.height, known.map_or(0, |known| known.body.checkpoint.height));
@@ -193,19 +267,21 @@ fn accept_message(newest: &mut ClientCheckpoint, message: EventMessage) -> Resul
         }
         *newest = ClientCheckpoint::Received(statement);
     }
-    Ok(message.event)
+    Ok(())
 }
 
 fn create_timeout_error() -> TransportError {
     io::Error::from(io::ErrorKind::TimedOut).into()
 }
 
-fn create_transport(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: &[String]) -> Transport {
-    let mut transport = Transport::new(keyring, network_id, MAX_RESPONSE_BYTES);
-    if addresses.len() > 1 {
-        transport.handshake_timeout = REPLICA_HANDSHAKE_TIMEOUT;
+impl Replicas {
+    pub fn new(keyring: Arc<dyn Keyring>, network_id: NodeId, addresses: Vec<String>) -> Self {
+        let mut transport = Transport::new(keyring, network_id, MAX_RESPONSE_BYTES);
+        if addresses.len() > 1 {
+            transport.handshake_timeout = REPLICA_HANDSHAKE_TIMEOUT;
+        }
+        Self { transport, addresses }
     }
-    transport
 }
 
 async fn open_session(
@@ -223,6 +299,7 @@ mod tests {
     use sablewire_proto::crypto::Keys;
 
     use super::*;
+    use crate::protocol::EventMessage;
 
     #[test]
     fn event_of_a_ledger_behind_the_newest_checkpoint_is_not_delivered() {
@@ -230,8 +307,7 @@ mod tests {
         for (height, expected) in [(5, true), (5, true), (7, true), (6, false), (6, false)] {
             let checkpoint = sablewire_proto::ledger::Checkpoint { epoch_id: 1, height };
             let statement = Some(Signed::without_signature(CheckpointStatement { checkpoint, reset_count: 0 }));
-            let message = EventMessage { statement, event: LedgerEvent::Channels(Vec::new()) };
-            assert_eq!(accept_message(&mut newest, message).is_ok(), expected, "height {height}");
+            assert_eq!(accept_statement(&mut newest, statement).is_ok(), expected, "height {height}");
         }
     }
 

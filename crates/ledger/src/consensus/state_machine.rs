@@ -50,6 +50,16 @@ impl SharedService {
         lock_service(&self.service)
     }
 
+    /// As [`Self::lock`], without blocking the thread.
+    pub async fn read_state<T>(&self, read: impl FnOnce(&LedgerState) -> T) -> T {
+        loop {
+            if let Ok(service) = self.service.try_lock() {
+                return read(service.state());
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    }
+
     /// Returns a copy with every block that was committed before this call.
     pub async fn copy_state(&self) -> anyhow::Result<LedgerState> {
         self.queue_task(|service| service.state().clone()).await.context("the state thread has stopped")

@@ -1,6 +1,6 @@
 //! One replica's threads.
 //!
-//! The *consensus* thread runs Raft, the WAL and the [`Sequencer`]. The *frontend* thread runs the handshakes and
+//! The *consensus* thread runs Raft, the WAL and the [`Sequencer`]. The *frontend* threads run the handshakes and
 //! sockets of clients, so that thousands of simultaneous reconnections delay neither a tick nor an election.
 
 mod relay;
@@ -11,10 +11,14 @@ mod socket_limits;
 mod standby_connections;
 #[cfg(test)]
 mod tests;
+mod uplink;
 
 use std::{
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
     thread::{self, JoinHandle},
 };
 
@@ -22,7 +26,7 @@ use anyhow::{Context, anyhow};
 use sablewire_ledger_client::protocol::MAX_RESPONSE_BYTES;
 use sablewire_proto::{NodeId, crypto::Keyring, wire::MAX_MESSAGE_BYTES};
 use sablewire_store::{Segment, run_as_owner};
-use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, Transport, bind_listener};
+use sablewire_transport::{Connection, ConnectionSlot, ConnectionTable, HandshakeAdmission, Transport, bind_listener};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{mpsc, watch},
@@ -43,6 +47,9 @@ use crate::{
 };
 
 const MAX_QUEUED_INPUT_COUNT: usize = 1024;
+const MAX_FRONTEND_THREAD_COUNT: usize = 8;
+/// A few stuck handshakes do not hold the clock.
+const MIN_HANDSHAKE_BACKLOG: usize = 16;
 
 /// What the sequencer and the frontend know of each other. No answer depends on these values.
 struct SharedHints {
@@ -53,6 +60,9 @@ struct SharedHints {
     graph_version: AtomicU64,
     /// Every client socket, from before its handshake.
     connections: Arc<ConnectionTable>,
+    admission: HandshakeAdmission,
+    /// The clients that have connected, and have not presented their checkpoints yet.
+    arriving_count: AtomicUsize,
 }
 
 impl SharedHints {
@@ -63,7 +73,13 @@ impl SharedHints {
             remote_leader_index: watch::Sender::new(None),
             graph_version: AtomicU64::new(0),
             connections: ConnectionTable::new(config.max_connections),
+            admission: HandshakeAdmission::new(count_frontend_threads()),
+            arriving_count: AtomicUsize::new(0),
         })
+    }
+
+    fn has_handshake_backlog(&self) -> bool {
+        self.arriving_count.load(Ordering::Relaxed) > MIN_HANDSHAKE_BACKLOG || self.admission.is_awaiting_clients()
     }
 }
 
@@ -131,7 +147,7 @@ impl LedgerServer {
         });
         let frontend = Arc::new(frontend);
         let connections = hints.connections.clone();
-        server.spawn_thread("frontend", failure_sender.clone(), async move {
+        server.spawn_thread("frontend", count_frontend_threads(), failure_sender.clone(), async move {
             let listener = TcpListener::from_std(client_listener).context("cannot register the listener")?;
             tokio::spawn(frontend.clone().accept_relayed_sessions(session_receiver));
             let serve = move |stream, slot| frontend.clone().serve_connection(stream, slot);
@@ -148,7 +164,7 @@ impl LedgerServer {
             hints,
             input_receiver,
         );
-        server.spawn_thread("consensus", failure_sender, consensus)?;
+        server.spawn_thread("consensus", 1, failure_sender, consensus)?;
         Ok(server)
     }
 
@@ -174,12 +190,20 @@ impl LedgerServer {
     fn spawn_thread(
         &mut self,
         name: &'static str,
+        thread_count: usize,
         failure_sender: mpsc::Sender<LedgerError>,
         task: impl Future<Output = Result<(), LedgerError>> + Send + 'static,
     ) -> anyhow::Result<()> {
         let mut stop_receiver = self.stop_sender.subscribe();
         let run = move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = match thread_count {
+                1 => tokio::runtime::Builder::new_current_thread().enable_all().build(),
+                _ => tokio::runtime::Builder::new_multi_thread()
+                    .worker_threads(thread_count)
+                    .thread_name(name)
+                    .enable_all()
+                    .build(),
+            };
             runtime.context("cannot create a runtime")?.block_on(async {
                 tokio::select! {
                     result = tokio::spawn(task) => result.with_context(|| format!("the {name} thread failed"))?,
@@ -268,6 +292,10 @@ async fn serve_replica(
         session_sender.send(session).await.map_err(|_| anyhow!("the frontend has stopped"))
     })
     .await
+}
+
+fn count_frontend_threads() -> usize {
+    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, MAX_FRONTEND_THREAD_COUNT)
 }
 
 fn bind_address(address: SocketAddr) -> anyhow::Result<std::net::TcpListener> {

@@ -1,6 +1,7 @@
 //! One client's connection.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -9,12 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use sablewire_ledger_client::protocol::{AdminRequest, ClientCheckpoint, SessionRequest};
+use sablewire_ledger_client::protocol::{AdminRequest, CLAIM_SESSION_DURATION, ClientCheckpoint, SessionRequest};
 use sablewire_proto::{
     NodeId, encode,
     ledger::{ConnectionId, LedgerRequest},
 };
-use sablewire_transport::{Connection, ConnectionSlot, MessageReader, Transport};
+use sablewire_transport::{Connection, ConnectionRequest, ConnectionSlot, ConnectionTable, MessageReader, Transport};
 use tokio::{
     net::TcpStream,
     sync::{Semaphore, mpsc, oneshot},
@@ -25,7 +26,9 @@ use super::{
     SharedHints,
     relay::SessionRelay,
     sequencer::{EventSender, Input},
+    socket_limits::protect_if_possible,
     standby_connections::StandbyConnections,
+    uplink::Uplink,
 };
 
 pub(super) const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
@@ -39,6 +42,7 @@ const MAX_SMALL_UPDATE_COUNT: u64 = 256;
 /// A client whose checkpoint is refused reconnects at once, so the refusal sets its rate.
 const CHECKPOINT_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_SESSION_REQUEST_BYTES: usize = 64;
+const MAX_ANONYMOUS_STREAM_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts {
@@ -60,13 +64,38 @@ pub(super) struct Frontend {
     pub standby_connections: Option<StandbyConnections>,
     /// `None` for an unreplicated ledger.
     pub relay: Option<SessionRelay>,
-    hints: Arc<SharedHints>,
-    transport: Transport,
-    timeouts: Timeouts,
+    pub hints: Arc<SharedHints>,
+    pub transport: Transport,
+    /// The relays' streams, until they prove to be a funded node's session.
+    pub anonymous_streams: Arc<ConnectionTable>,
+    pub timeouts: Timeouts,
     input_sender: mpsc::Sender<Input>,
     funded_download_permits: Semaphore,
     unfunded_download_permits: Semaphore,
     next_connection_id: AtomicU64,
+}
+
+/// Counts a client in [`SharedHints::arriving_count`] until it is dropped.
+pub(super) struct Arrival(Arc<SharedHints>);
+
+/// A session that the sequencer has opened.
+struct OpenSession {
+    is_funded: bool,
+    event_receiver: mpsc::Receiver<Vec<u8>>,
+    close_receiver: oneshot::Receiver<Infallible>,
+}
+
+impl Arrival {
+    pub fn new(hints: &Arc<SharedHints>) -> Self {
+        hints.arriving_count.fetch_add(1, Ordering::Relaxed);
+        Self(Arc::clone(hints))
+    }
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        self.0.arriving_count.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl Frontend {
@@ -79,6 +108,7 @@ impl Frontend {
         Self {
             standby_connections: None,
             relay: None,
+            anonymous_streams: ConnectionTable::new(MAX_ANONYMOUS_STREAM_COUNT),
             hints,
             transport,
             timeouts,
@@ -89,63 +119,112 @@ impl Frontend {
         }
     }
 
-    pub async fn serve_connection(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
-        let (connection, request) = slot.run_until_evicted(self.accept_session(stream, &slot)).await?;
-        if let SessionRequest::Admin(request) = request {
-            if connection.remote_id == self.transport.network_id {
-                slot.protect_from_eviction();
+    pub async fn serve_connection(self: Arc<Self>, mut stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
+        let arrival = Arrival::new(&self.hints);
+        stream.set_nodelay(true)?;
+        let read_request =
+            async { timeout(self.transport.handshake_timeout, ConnectionRequest::read_from(&mut stream)).await? };
+        let request = slot.run_until_evicted(read_request).await?;
+        let handshake = self.transport.admit_client(stream.into(), request, &self.hints.admission);
+        let connection = slot.run_until_evicted(handshake).await?;
+        let (connection, request) = slot.run_until_evicted(self.accept_session(connection, &slot)).await?;
+        match request {
+            SessionRequest::Admin(request) => {
+                drop(arrival);
+                if connection.remote_id == self.transport.network_id {
+                    slot.protect_from_eviction();
+                }
+                slot.run_until_evicted(self.serve_admin(connection, request)).await
             }
-            return slot.run_until_evicted(self.serve_admin(connection, request)).await;
+            SessionRequest::Uplink { .. } => {
+                drop(arrival);
+                Box::pin(self.serve_uplink(connection, slot)).await
+            }
+            _ => self.serve_session(connection, arrival, slot, None).await,
         }
-        self.serve_session(connection, slot).await
     }
 
     /// Serves the sessions that the followers relay to this replica.
     pub async fn accept_relayed_sessions(self: Arc<Self>, mut session_receiver: mpsc::Receiver<Connection>) {
-        while let Some(mut connection) = session_receiver.recv().await {
-            connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
-            let slot = self.hints.connections.acquire_slot().await;
-            tokio::spawn(self.clone().serve_session(connection, slot));
+        while let Some(connection) = session_receiver.recv().await {
+            let (frontend, slot) = (Arc::clone(&self), self.hints.connections.acquire_slot().await);
+            tokio::spawn(
+                async move { frontend.serve_session(connection, Arrival::new(&frontend.hints), slot, None).await },
+            );
         }
     }
 
-    async fn serve_session(self: Arc<Self>, connection: Connection, slot: ConnectionSlot) -> anyhow::Result<()> {
+    /// `uplink` is the relay's connection that carries this one, if any.
+    pub async fn serve_session(
+        &self,
+        mut connection: Connection,
+        arrival: Arrival,
+        slot: ConnectionSlot,
+        uplink: Option<&Uplink>,
+    ) -> anyhow::Result<()> {
+        connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
         let connection_id = ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed));
-        let result = slot.run_until_evicted(self.serve_node(connection_id, connection, &slot)).await;
+        let serve = async {
+            let session = slot.run_until_evicted(self.open_session(connection_id, connection.remote_id)).await?;
+            let is_funded = session.is_funded;
+            let serve = Box::pin(self.serve_node(connection_id, connection, session, arrival));
+            if let Some(uplink) = uplink.filter(|_| is_funded) {
+                // The sequencer bounds the sessions of each identity.
+                let _guard = uplink.protect_from_eviction();
+                drop(slot);
+                return serve.await;
+            }
+            if is_funded {
+                protect_if_possible(&slot);
+            }
+            slot.run_until_evicted(serve).await
+        };
+        let result = serve.await;
         self.input_sender.send(Input::Close(connection_id)).await?;
         result
     }
 
-    /// Holds a node's request until this replica is the leader. A session that it relays instead ends with an error.
+    pub async fn receive_session_request(&self, connection: &mut Connection) -> anyhow::Result<SessionRequest> {
+        connection.reader.set_max_message_bytes(MAX_SESSION_REQUEST_BYTES);
+        Ok(timeout(self.timeouts.session_request, connection.reader.receive_value()).await??)
+    }
+
+    /// Holds a client's request until this replica is the leader. A session that it relays instead ends with an error.
     async fn accept_session(
         &self,
-        stream: TcpStream,
+        mut connection: Connection,
         slot: &ConnectionSlot,
     ) -> anyhow::Result<(Connection, SessionRequest)> {
-        let mut connection = self.transport.accept(stream).await?;
-        connection.reader.set_max_message_bytes(MAX_SESSION_REQUEST_BYTES);
-        let request = timeout(self.timeouts.session_request, connection.reader.receive_value()).await??;
+        let request = self.receive_session_request(&mut connection).await?;
         let mut is_leader = self.hints.is_leader.subscribe();
-        ensure!(*is_leader.borrow() || !matches!(request, SessionRequest::Admin(_)), "this replica is not the leader");
-        let is_duplicate =
-            matches!(request, SessionRequest::Standby { leader_index } if leader_index == self.hints.replica_index);
+        let is_duplicate = request.get_leader_index() == Some(self.hints.replica_index);
         let (node_id, must_wait) = (connection.remote_id, is_duplicate || !*is_leader.borrow());
-        let standby_connections = self.standby_connections.as_ref().filter(|_| must_wait);
-        let permit = standby_connections.and_then(|connections| connections.protect_connection(node_id, slot));
         let wait_for_leadership = async { is_leader.wait_for(|is_leader| *is_leader && !is_duplicate).await.map(drop) };
-        let relay = self.relay.as_ref().filter(|_| matches!(request, SessionRequest::Relay));
-        // The boxes keep the state of a relay out of every standby connection.
-        let open_relayed_session = async { Box::pin(relay?.open_session(node_id, permit.is_some())).await.ok() };
-        let relayed_session = tokio::select! {
-            biased;
-            _ = connection.reader.receive() => bail!("the client ended its standby connection"),
-            result = timeout(self.timeouts.idle, wait_for_leadership) => result?.map(|()| None)?,
-            Some(session) = open_relayed_session => Some(session),
-        };
-        connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
-        if let Some(session) = relayed_session {
-            let Err(error) = Box::pin(session.serve_client(connection, self.timeouts)).await;
-            return Err(error);
+        match request {
+            SessionRequest::Admin(_) => ensure!(!must_wait, "this replica is not the leader"),
+            // Its requests follow at once.
+            SessionRequest::Claims => timeout(CLAIM_SESSION_DURATION, wait_for_leadership).await??,
+            _ => {
+                let permit = match &self.standby_connections {
+                    Some(connections) if must_wait => connections.protect_connection(node_id, slot).await,
+                    _ => None,
+                };
+                let relay = self.relay.as_ref().filter(|_| matches!(request, SessionRequest::Relay));
+                // The boxes keep the state of a relay out of every standby connection.
+                let open_relayed_session =
+                    async { Box::pin(relay?.open_session(node_id, permit.is_some())).await.ok() };
+                let relayed_session = tokio::select! {
+                    biased;
+                    _ = connection.reader.receive() => bail!("the client ended its standby connection"),
+                    result = timeout(self.timeouts.idle, wait_for_leadership) => result?.map(|()| None)?,
+                    Some(session) = open_relayed_session => Some(session),
+                };
+                if let Some(session) = relayed_session {
+                    connection.reader.set_max_message_bytes(self.transport.max_message_bytes);
+                    let Err(error) = Box::pin(session.serve_client(connection, self.timeouts)).await;
+                    return Err(error);
+                }
+            }
         }
         Ok((connection, request))
     }
@@ -164,41 +243,42 @@ impl Frontend {
         Ok(response_receiver.await?)
     }
 
-    async fn serve_node(
-        &self,
-        connection_id: ConnectionId,
-        connection: Connection,
-        slot: &ConnectionSlot,
-    ) -> anyhow::Result<()> {
-        let node_id = connection.remote_id;
+    async fn open_session(&self, connection_id: ConnectionId, node_id: NodeId) -> anyhow::Result<OpenSession> {
         let (queue, event_receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
         let (close_guard, close_receiver) = oneshot::channel();
         let event_sender = EventSender::new(queue, close_guard);
         let (is_funded_sender, is_funded_receiver) = oneshot::channel();
         self.input_sender.send(Input::Open { connection_id, node_id, event_sender, is_funded_sender }).await?;
-        let download_permits = if is_funded_receiver.await? {
-            slot.protect_from_eviction();
-            &self.funded_download_permits
-        } else {
-            &self.unfunded_download_permits
-        };
+        Ok(OpenSession { is_funded: is_funded_receiver.await?, event_receiver, close_receiver })
+    }
+
+    async fn serve_node(
+        &self,
+        connection_id: ConnectionId,
+        connection: Connection,
+        OpenSession { is_funded, event_receiver, close_receiver }: OpenSession,
+        arrival: Arrival,
+    ) -> anyhow::Result<()> {
+        let download_permits = if is_funded { &self.funded_download_permits } else { &self.unfunded_download_permits };
         tokio::select! {
-        biased;
-        _ = close_receiver => bail!("the sequencer closed the session"),
-        result = self.relay_messages(connection_id, connection, event_receiver, download_permits) => result,
+            biased;
+            _ = close_receiver => bail!("the sequencer closed the session"),
+            result = self.exchange_messages(connection_id, connection, event_receiver, arrival, download_permits) => result,
         }
     }
 
-    async fn relay_messages(
+    async fn exchange_messages(
         &self,
         connection_id: ConnectionId,
         Connection { mut reader, mut writer, .. }: Connection,
         mut event_receiver: mpsc::Receiver<Vec<u8>>,
+        arrival: Arrival,
         download_permits: &Semaphore,
     ) -> anyhow::Result<()> {
         let acceptance = event_receiver.recv().await.context("the sequencer closed the session")?;
         timeout(self.timeouts.write, writer.send(&acceptance)).await??;
         self.verify_checkpoint(&mut reader).await?;
+        drop(arrival);
         loop {
             let mut download_permit = None;
             tokio::select! {

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use sablewire_store::files::raise_descriptor_limit;
-use sablewire_transport::RESERVED_DESCRIPTOR_COUNT;
+use sablewire_transport::{ConnectionSlot, RESERVED_DESCRIPTOR_COUNT};
 
 use crate::{LedgerConfig, LedgerError};
 
@@ -10,6 +10,14 @@ const MAX_REPLICA_CONNECTION_COUNT: usize = 256;
 /// The connections to the other replicas, and accepted ones that wait for a slot.
 const UNCOUNTED_SOCKET_COUNT: usize = 16;
 const MIN_DESCRIPTOR_COUNT: usize = 2 * RESERVED_DESCRIPTOR_COUNT as usize;
+
+/// Protects a funded node's `slot`, unless it is in the last sixteenth of its table. That share keeps the ledger
+/// reachable for relays, claims and queries when more nodes connect directly than the table holds.
+pub(super) fn protect_if_possible(slot: &ConnectionSlot) {
+    if slot.count_unprotected_slots() > slot.get_table_capacity() / 16 {
+        slot.protect_from_eviction();
+    }
+}
 
 /// Lowers `config.max_connections` if necessary, and returns the capacity of the replication listener.
 pub(super) fn apply_descriptor_limit(config: &mut LedgerConfig) -> Result<usize, LedgerError> {

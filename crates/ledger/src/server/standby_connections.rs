@@ -9,6 +9,7 @@ use sablewire_proto::{NodeId, ledger::MAX_CONNECTIONS_PER_IDENTITY};
 use sablewire_transport::ConnectionSlot;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::socket_limits::protect_if_possible;
 use crate::consensus::SharedService;
 
 pub(super) struct StandbyConnections {
@@ -23,13 +24,13 @@ impl StandbyConnections {
     }
 
     /// Protects `slot` if `node_id` is funded and holds fewer than `MAX_CONNECTIONS_PER_IDENTITY` of the returned permits.
-    pub fn protect_connection(&self, node_id: NodeId, slot: &ConnectionSlot) -> Option<OwnedSemaphorePermit> {
-        if !self.service.lock().state().is_funded(&node_id) {
+    pub async fn protect_connection(&self, node_id: NodeId, slot: &ConnectionSlot) -> Option<OwnedSemaphorePermit> {
+        if !self.service.read_state(|state| state.is_funded(&node_id)).await {
             return None;
         }
         let mut permits = self.permits.lock().unwrap();
         let semaphore =
             permits.entry(node_id).or_insert_with(|| Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_IDENTITY)));
-        semaphore.clone().try_acquire_owned().ok().inspect(|_| slot.protect_from_eviction())
+        semaphore.clone().try_acquire_owned().ok().inspect(|_| protect_if_possible(slot))
     }
 }

@@ -215,7 +215,7 @@ impl Pair {
     pub fn create_ledger_client(&self) -> LedgerClient {
         let endpoint = &self.config.ledger;
         LedgerClient::new(self.keyring.clone(), endpoint.network_id, endpoint.addresses.clone())
-            .with_relay(self.needs_ledger_relay.load(Relaxed))
+            .with_follower_relay(self.needs_ledger_relay.load(Relaxed))
     }
 
     pub fn is_member(&self) -> bool {

@@ -287,6 +287,9 @@ pub enum LedgerRequest {
     /// Stores the pair's newest token, without waiting for a tick. Ignored unless the connection is the node's owner, and the
     /// pair matches the stored token. [`Heartbeat::disk_token`] shows the result.
     StoreDiskToken(DiskTokenPair) = 10,
+    /// A `Submit` of claims on a second connection of the node's process. Ignored unless that process has the stored grant and disk
+    /// token, so that a superseded process cannot use it.
+    SubmitAsOwner { instance_id: InstanceId, disk_tokens: DiskTokenPair, transaction: Box<Signed<Transaction>> } = 11,
 }
 
 /// Every change to a subscribed channel through `tick` precedes this on the connection.

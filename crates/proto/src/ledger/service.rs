@@ -279,6 +279,15 @@ impl LedgerService {
                 Ok(()) => return self.enqueue_transaction(connection_id, transaction.body),
                 Err(receipt) => Some(LedgerEvent::Receipt { nonce: transaction.body.nonce, receipt }),
             },
+            LedgerRequest::SubmitAsOwner { instance_id, disk_tokens, transaction } => {
+                if matches!(transaction.body.operation, Operation::RegisterPreimages(_))
+                    && self.state.get_grant(&remote_id).is_some_and(|grant| grant.body.instance_id == instance_id)
+                    && disk_tokens.matches_token(self.state.get_disk_token(&remote_id))
+                {
+                    self.handle_request(connection_id, LedgerRequest::Submit(transaction));
+                }
+                None
+            }
             LedgerRequest::QueryRegistry { request_id, locks } => {
                 Some(self.answer_registry_query(connection_id, request_id, locks, prepared.statement))
             }

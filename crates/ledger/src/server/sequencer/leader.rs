@@ -36,8 +36,6 @@ use crate::{
 const PIPELINE_DEPTH: Duration = Duration::from_millis(400);
 /// Requests delay a block, or the release of an answer, by this time and one batch.
 const REQUEST_TIME_SLICE: Duration = Duration::from_millis(1);
-/// A few stuck handshakes do not hold the clock.
-const MIN_HANDSHAKE_BACKLOG: usize = 16;
 /// Grants are free, so a flood of requests must not cause a durable write for each.
 const MIN_GRANT_INTERVAL: Duration = Duration::from_millis(5);
 /// While a step is in flight.
@@ -134,7 +132,7 @@ impl Leader {
             tokio::select! {
                 biased;
                 () = sleep_until(schedule.next_block_time) => {
-                    if !(self.has_handshake_backlog() && schedule.postpone_resumption(Instant::now())) {
+                    if !(self.context.hints.has_handshake_backlog() && schedule.postpone_resumption(Instant::now())) {
                         break;
                     }
                 }
@@ -249,7 +247,7 @@ impl Leader {
             self.has_new_stall = true;
             return self.resume_clock(now);
         }
-        let must_wait = self.has_handshake_backlog() || self.service.is_awaiting_reconnections();
+        let must_wait = self.context.hints.has_handshake_backlog() || self.service.is_awaiting_reconnections();
         if !(must_wait && self.schedule.postpone_resumption(now)) {
             let block = self.service.propose_block();
             self.publish_block(block);
@@ -285,10 +283,6 @@ impl Leader {
             self.hold_events();
         }
         (self.has_new_stall || !self.unnotified_subscribers.is_empty()).then_some(self.next_push_time)
-    }
-
-    fn has_handshake_backlog(&self) -> bool {
-        self.context.hints.connections.connection_count() > self.outputs.connection_count() + MIN_HANDSHAKE_BACKLOG
     }
 
     fn supersede_copies(&mut self) {

@@ -54,10 +54,6 @@ impl Outputs {
         Self { keyring, event_senders: HashMap::new(), held_outputs: VecDeque::new(), statement: None, reset_count: 0 }
     }
 
-    pub fn connection_count(&self) -> usize {
-        self.event_senders.len()
-    }
-
     pub fn add_connection(&mut self, connection_id: ConnectionId, event_sender: EventSender) {
         self.event_senders.insert(connection_id, event_sender);
     }

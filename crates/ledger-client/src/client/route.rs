@@ -1,0 +1,217 @@
+//! Chooses the way to the ledger: through a relay while one works, and otherwise directly.
+//!
+//! Nothing that a relay says is authenticated, so each wait for one has a bound, after which the direct attempts start.
+//! The two then race. A node that is connected directly tries its relays again, less often after each failed session.
+
+use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
+
+use sablewire_transport::{Connection, TransportError};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{
+    Replicas,
+    backoff::{Backoff, apply_jitter},
+    create_timeout_error,
+    leader_search::{ClientKind, LeaderSearch, MIN_HEALTHY_SESSION_DURATION},
+    open_session,
+};
+use crate::protocol::SessionRequest;
+
+/// A relayed request that is unanswered for this long starts the direct attempts.
+pub(super) const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest wait for a session through a silent relay, and through one that reports a busy or absent ledger.
+const MAX_SILENT_WAIT: Duration = Duration::from_millis(1500);
+const MAX_BUSY_WAIT: Duration = Duration::from_secs(5);
+const RELAY_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The time without relays after one has failed a session.
+const MIN_PENALTY: Duration = Duration::from_secs(8);
+const MAX_PENALTY: Duration = Duration::from_secs(600);
+/// A failover ends a session too, so only this many short ones in a row count as a failure.
+const MAX_SHORT_SESSION_COUNT: u32 = 3;
+
+type RelayAttempt = Pin<Box<dyn Future<Output = Result<Connection, TransportError>> + Send>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    None { since: Instant },
+    Direct,
+    Relayed { since: Instant },
+}
+
+pub(super) struct RouteSelector {
+    pub replicas: Arc<Replicas>,
+    relay_addresses: Vec<String>,
+    route: Route,
+    pub direct: Option<LeaderSearch>,
+    /// When `direct` starts.
+    fallback_time: Option<Instant>,
+    relay_attempt: Option<RelayAttempt>,
+    relay_index: usize,
+    /// The relays that have failed since the last session.
+    failure_count: usize,
+    short_session_count: u32,
+    retry_interval: Backoff,
+    penalty: Backoff,
+}
+
+impl RouteSelector {
+    pub fn new(replicas: Arc<Replicas>, relay_addresses: Vec<String>) -> Self {
+        let mut selector = Self {
+            replicas,
+            relay_index: rand::random_range(0..relay_addresses.len().max(1)),
+            relay_addresses,
+            route: Route::Direct,
+            direct: None,
+            fallback_time: None,
+            relay_attempt: None,
+            failure_count: 0,
+            short_session_count: 0,
+            retry_interval: Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
+            penalty: Backoff::new(MIN_PENALTY, MAX_PENALTY),
+        };
+        selector.start_search(Duration::ZERO);
+        selector
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.route, Route::Relayed { .. })
+    }
+
+    /// Returns a session that replaces the current one, if any. Cancel-safe.
+    pub async fn wait_for_session(&mut self) -> Connection {
+        loop {
+            let Self { direct, relay_attempt, fallback_time, .. } = self;
+            tokio::select! {
+                biased;
+                result = poll_optional(relay_attempt.as_mut()) => match result {
+                    Ok(connection) => {
+                        (self.direct, self.fallback_time, self.relay_attempt) = (None, None, None);
+                        (self.route, self.failure_count) = (Route::Relayed { since: Instant::now() }, 0);
+                        self.retry_interval.reset_delay();
+                        return connection;
+                    }
+                    Err(error) => self.retry_relay(&error),
+                },
+                (connection, _) = poll_optional(direct.as_mut().map(LeaderSearch::wait_for_leader)) => {
+                    if self.is_relayed() {
+                        self.penalize_relay("it has withheld an answer");
+                    }
+                    self.route = Route::Direct;
+                    return connection;
+                }
+                () = poll_optional(fallback_time.map(sleep_until)) => self.start_direct_search(),
+            }
+        }
+    }
+
+    /// Sets when the oldest unanswered request of the current session was sent.
+    pub fn set_oldest_request_time(&mut self, time: Option<Instant>) {
+        if self.is_relayed() {
+            self.fallback_time = time.map(|time| time + RELAY_RESPONSE_TIMEOUT);
+            if self.fallback_time.is_none_or(|time| time > Instant::now()) {
+                self.direct = None;
+            }
+        }
+    }
+
+    /// Reports that the current session has ended.
+    pub fn forget_session(&mut self) {
+        let Route::Relayed { since } = self.route else {
+            self.route = Route::None { since: Instant::now() };
+            return self.direct.iter_mut().for_each(LeaderSearch::forget_leader);
+        };
+        let is_short = since.elapsed() < MIN_HEALTHY_SESSION_DURATION;
+        self.short_session_count = if is_short { self.short_session_count + 1 } else { 0 };
+        if self.short_session_count >= MAX_SHORT_SESSION_COUNT {
+            self.penalize_relay("its sessions end early");
+            self.route = Route::None { since: Instant::now() };
+            self.start_direct_search();
+        } else {
+            self.start_search(apply_jitter(MIN_RETRY_INTERVAL));
+        }
+    }
+
+    /// Drops every connection and attempt, and starts again.
+    pub fn restart_attempts(&mut self) {
+        match &mut self.direct {
+            Some(search) if self.relay_addresses.is_empty() => search.restart_attempts(),
+            _ => {
+                self.direct = None;
+                self.start_search(Duration::ZERO);
+            }
+        }
+    }
+
+    pub fn start_direct_search(&mut self) {
+        let kind = if self.relay_addresses.is_empty() { ClientKind::Node } else { ClientKind::FallbackNode };
+        self.direct.get_or_insert_with(|| LeaderSearch::new(Arc::clone(&self.replicas), kind));
+        self.fallback_time = None;
+    }
+
+    fn start_search(&mut self, relay_delay: Duration) {
+        let now = Instant::now();
+        self.route = Route::None { since: now };
+        if self.relay_addresses.is_empty() {
+            return self.start_direct_search();
+        }
+        self.fallback_time = Some(now + apply_jitter(MAX_SILENT_WAIT));
+        self.start_relay_attempt(relay_delay);
+    }
+
+    fn retry_relay(&mut self, error: &TransportError) {
+        let mut delay = self.retry_interval.take_delay();
+        if let TransportError::Busy(return_delay) = *error {
+            self.retry_interval.reset_delay();
+            delay = return_delay.max(self.retry_interval.take_delay());
+            if let (Route::None { since }, Some(_), 0) = (self.route, self.fallback_time, self.failure_count) {
+                self.fallback_time = Some(since + apply_jitter(MAX_BUSY_WAIT));
+            }
+        } else {
+            let address = &self.relay_addresses[self.relay_index];
+            if self.failure_count < self.relay_addresses.len() {
+                tracing::warn!(address, %error, "cannot reach the ledger through this relay");
+            }
+            self.failure_count += 1;
+            self.relay_index = (self.relay_index + 1) % self.relay_addresses.len();
+            // A failover of the ledger can end one attempt through a healthy relay.
+            if self.failure_count > self.relay_addresses.len() {
+                self.start_direct_search();
+            }
+        }
+        self.start_relay_attempt(delay);
+    }
+
+    fn penalize_relay(&mut self, reason: &str) {
+        if matches!(self.route, Route::Relayed { since } if since.elapsed() > MAX_PENALTY) {
+            self.penalty.reset_delay();
+        }
+        let (address, delay) = (&self.relay_addresses[self.relay_index], self.penalty.take_delay());
+        tracing::warn!(address, ?delay, "connecting directly instead of through this relay, because {reason}");
+        self.relay_index = (self.relay_index + 1) % self.relay_addresses.len();
+        self.start_relay_attempt(delay);
+    }
+
+    fn start_relay_attempt(&mut self, delay: Duration) {
+        let (mut transport, address) =
+            (self.replicas.transport.clone(), self.relay_addresses[self.relay_index].clone());
+        transport.handshake_timeout = RELAY_ATTEMPT_TIMEOUT;
+        let request_session = async move {
+            let mut connection = open_session(&transport, &address, SessionRequest::Node).await?;
+            connection.reader.receive_value::<u64>().await.map(|_| connection)
+        };
+        self.relay_attempt = Some(Box::pin(async move {
+            sleep(delay).await;
+            timeout(RELAY_ATTEMPT_TIMEOUT, request_session).await.map_err(|_| create_timeout_error())?
+        }));
+    }
+}
+
+/// Never returns without a `future`.
+pub(super) async fn poll_optional<T>(future: Option<impl Future<Output = T>>) -> T {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
