@@ -86,6 +86,10 @@ impl FileStorage {
         Ok(Self { directory, directory_lock, files, direct_alignment, needs_sync: [true; 2] })
     }
 
+    pub(crate) fn duplicate_file(&self, segment: Segment) -> io::Result<File> {
+        self.files[segment as usize].try_clone()
+    }
+
     /// Durably replaces the file of `segment` with one of `length` zeros.
     pub(crate) fn replace_file(&mut self, segment: Segment, length: usize) -> io::Result<()> {
         let new_path = self.directory.join("wal.new");

@@ -45,8 +45,15 @@ pub struct Frame<'a> {
 }
 
 pub fn encode_header(id: FrameId, payload: &[u8]) -> Result<[u8; HEADER_LENGTH], StoreError> {
-    let payload_length =
-        u32::try_from(payload.len()).map_err(|_| StoreError::PayloadTooLarge { payload_length: payload.len() })?;
+    encode_header_with_checksum(id, payload.len(), crc32fast::hash(payload))
+}
+
+pub fn encode_header_with_checksum(
+    id: FrameId,
+    payload_length: usize,
+    payload_checksum: u32,
+) -> Result<[u8; HEADER_LENGTH], StoreError> {
+    let payload_length = u32::try_from(payload_length).map_err(|_| StoreError::PayloadTooLarge { payload_length })?;
     let mut header = [0; HEADER_LENGTH];
     header[0..4].copy_from_slice(MAGIC);
     header[4..6].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
@@ -54,7 +61,7 @@ pub fn encode_header(id: FrameId, payload: &[u8]) -> Result<[u8; HEADER_LENGTH],
     header[16..24].copy_from_slice(&id.generation.to_le_bytes());
     header[24..32].copy_from_slice(&id.index.to_le_bytes());
     header[32..36].copy_from_slice(&payload_length.to_le_bytes());
-    header[36..40].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    header[36..40].copy_from_slice(&payload_checksum.to_le_bytes());
     let header_checksum = crc32fast::hash(&header[..40]);
     header[40..44].copy_from_slice(&header_checksum.to_le_bytes());
     Ok(header)

@@ -33,4 +33,4 @@ pub use owner::run_as_owner;
 pub use recovery::Recovered;
 pub use shared::SharedWal;
 pub use storage::{SECTOR_SIZE, Segment, Storage};
-pub use wal::{LogSize, Wal, WalOptions, WalPosition};
+pub use wal::{LogSize, StagedSnapshot, Wal, WalOptions, WalPosition};

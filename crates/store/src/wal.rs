@@ -1,7 +1,10 @@
 //! Appends records and switches generations at each snapshot.
 
+mod staged;
+
 use std::path::Path;
 
+pub use self::staged::StagedSnapshot;
 use crate::frame::{COMMIT_MARKER_INDEX, FrameId, HEADER_LENGTH, SNAPSHOT_INDEX, encode_header};
 use crate::recovery::{decode_log, has_torn_snapshot};
 use crate::{FileStorage, Recovered, Segment, Storage, StoreError, SyncMode};
@@ -171,10 +174,7 @@ impl<S: Storage> Wal<S> {
     /// Atomically replaces the previous snapshot and all records with `snapshot`, which is durable on return.
     pub fn write_snapshot(&mut self, snapshot: &[u8]) -> Result<(), StoreError> {
         self.poison_on_error(|wal| {
-            let expected_length = wal.next_offset.max(wal.options.min_log_bytes).max(3 * snapshot.len());
-            wal.next_id = FrameId { generation: wal.next_id.generation + 1, index: SNAPSHOT_INDEX, ..wal.next_id };
-            wal.shrink_segment(expected_length.next_multiple_of(wal.storage.get_alignment()))?;
-            (wal.next_offset, wal.snapshot_length, wal.record_count) = (0, 0, 0);
+            wal.start_generation(snapshot.len())?;
             wal.write_frame(snapshot)?;
             wal.snapshot_length = snapshot.len();
             wal.write_frame(&[])
@@ -195,6 +195,14 @@ impl<S: Storage> Wal<S> {
             return Err(StoreError::Poisoned);
         }
         write(self).inspect_err(|_| self.is_poisoned = true)
+    }
+
+    fn start_generation(&mut self, snapshot_length: usize) -> Result<(), StoreError> {
+        let expected_length = self.next_offset.max(self.options.min_log_bytes).max(3 * snapshot_length);
+        self.next_id = FrameId { generation: self.next_id.generation + 1, index: SNAPSHOT_INDEX, ..self.next_id };
+        self.shrink_segment(expected_length.next_multiple_of(self.storage.get_alignment()))?;
+        (self.next_offset, self.snapshot_length, self.record_count) = (0, 0, 0);
+        Ok(())
     }
 
     /// Frees the space that a past burst left in the segment about to be overwritten.

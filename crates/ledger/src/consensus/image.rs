@@ -88,14 +88,20 @@ impl Image {
         }
     }
 
-    /// Omits the entries that the snapshot covers. The WAL grows to a multiple of its last image before it is compacted
-    /// again, so storing them would make each generation larger than the previous one.
-    pub fn encode_for_wal(&mut self) -> Vec<u8> {
-        let later_entries = self.entries.split_off(&self.snapshot.meta.last_log_id.next_index());
-        let mut covered_entries = std::mem::replace(&mut self.entries, later_entries);
-        let bytes = encode_postcard(&(FORMAT_VERSION, &*self, &self.disk));
-        self.entries.append(&mut covered_entries);
-        bytes
+    pub fn encode_for_wal(&self) -> Vec<u8> {
+        [&self.encode_head(&self.snapshot), &self.snapshot.state[..], &self.encode_tail()].concat()
+    }
+
+    /// Returns the bytes that precede `snapshot.state` in the WAL, once this image has `snapshot`.
+    pub fn encode_head(&self, snapshot: &StoredSnapshot) -> Vec<u8> {
+        encode_postcard(&(FORMAT_VERSION, &self.identity, self.vote, &snapshot.meta, snapshot.state.len()))
+    }
+
+    /// Returns the bytes that follow the state in the WAL. Omits the entries that the snapshot covers: the WAL grows to a
+    /// multiple of its last image before it is compacted again, so each generation would be larger than the previous one.
+    pub fn encode_tail(&self) -> Vec<u8> {
+        let entries: BTreeMap<_, _> = self.entries.range(self.snapshot.meta.last_log_id.next_index()..).collect();
+        encode_postcard(&(entries, &self.disk))
     }
 
     pub fn recover(bytes: &[u8], records: &[Vec<u8>]) -> anyhow::Result<Self> {
@@ -146,7 +152,7 @@ impl Image {
         for (index, entry) in &mut self.entries {
             if let EntryPayload::Normal(bytes) = &mut entry.payload {
                 let block = decode_block(bytes).with_context(|| format!("cannot decode block {index}"))?;
-                *bytes = encode(&block).into();
+                *bytes = Arc::new(encode(&block).into());
             }
         }
         Ok(())

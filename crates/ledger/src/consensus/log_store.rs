@@ -124,7 +124,11 @@ fn describe_directory(config: &LedgerConfig) -> String {
 }
 
 #[derive(Clone)]
-pub(crate) struct LogStore(Arc<Mutex<DurableImage>>);
+pub(crate) struct LogStore {
+    durable: Arc<Mutex<DurableImage>>,
+    /// Held during a whole [`Self::write_snapshot`], and taken before `durable`.
+    snapshot_lock: Arc<Mutex<()>>,
+}
 
 impl LogStore {
     /// Opens the data directory, and writes the genesis to it if it is empty.
@@ -136,7 +140,7 @@ impl LogStore {
             image.disk.state = DiskState::Unverified;
         }
         durable.finish_opening().with_context(|| describe_directory(config))?;
-        Ok(Self(Arc::new(Mutex::new(durable))))
+        Ok(Self { durable: Arc::new(Mutex::new(durable)), snapshot_lock: Arc::default() })
     }
 
     /// Makes the next opening treat the data directory as current.
@@ -250,18 +254,34 @@ impl LogStore {
         durable.write_image()
     }
 
-    /// Stores `snapshot` unless a newer one is stored, and compacts the WAL.
+    /// Stores `snapshot` unless a newer one is stored, and compacts the WAL. Other threads can append meanwhile.
     pub(super) fn write_snapshot(&self, snapshot: StoredSnapshot) -> anyhow::Result<()> {
-        let mut durable = self.lock();
+        let _guard = self.snapshot_lock.lock().expect("no thread panics while it writes a snapshot");
+        let durable = self.lock();
+        // Also defers the release of the old state until the log is unlocked.
+        let old_snapshot = durable.image.snapshot.clone();
+        let snapshot =
+            if snapshot.meta.last_log_id > old_snapshot.meta.last_log_id { snapshot } else { old_snapshot.clone() };
+        let (head, mut staged) = (durable.image.encode_head(&snapshot), durable.wal.stage_snapshot()?);
+        drop(durable);
+        staged.write_bytes(&head)?;
+        staged.write_bytes(&snapshot.state)?;
+
+        let durable = &mut *self.lock();
         let (image, last_log_id) = (&mut durable.image, snapshot.meta.last_log_id);
-        if last_log_id > image.snapshot.meta.last_log_id {
-            image.snapshot = snapshot;
-            // A snapshot from beyond the end of the log would leave a hole before the next entry.
-            if last_log_id.is_some_and(|log_id| !image.entries.contains_key(&log_id.index)) {
-                image.purge_entries(u64::MAX);
-            }
+        image.snapshot = snapshot;
+        // A snapshot from beyond the end of the log would leave a hole before the next entry.
+        if last_log_id.is_some_and(|log_id| !image.entries.contains_key(&log_id.index)) {
+            image.purge_entries(u64::MAX);
         }
-        durable.write_image()
+        // The vote has changed.
+        if image.encode_head(&image.snapshot) != head {
+            drop(staged);
+            return durable.write_image();
+        }
+        durable.wal.finish_snapshot(staged, &image.encode_tail())?;
+        durable.advance_witnesses();
+        Ok(())
     }
 
     fn append_entries(&self, entries: Vec<Entry>) -> anyhow::Result<()> {
@@ -281,7 +301,7 @@ impl LogStore {
     }
 
     fn lock(&self) -> MutexGuard<'_, DurableImage> {
-        self.0.lock().expect("no thread panics while it holds the log")
+        self.durable.lock().expect("no thread panics while it holds the log")
     }
 }
 
@@ -402,7 +422,10 @@ mod tests {
         for _ in 0..4 {
             while !store.should_snapshot() {
                 index += 1;
-                let entry = Entry { log_id: create_log_id(index), payload: EntryPayload::Normal(vec![0; 8000].into()) };
+                let entry = Entry {
+                    log_id: create_log_id(index),
+                    payload: EntryPayload::Normal(Arc::new(vec![0; 8000].into())),
+                };
                 store.write_record(Record::Append(vec![entry])).unwrap();
             }
             let meta = SnapshotMeta { last_log_id: Some(create_log_id(index - 1)), ..SnapshotMeta::default() };

@@ -34,7 +34,7 @@ use crate::{LedgerConfig, LedgerError, key_file};
 
 openraft::declare_raft_types!(
     /// A log entry holds one or more encoded blocks. A replica's id is its index.
-    pub(crate) TypeConfig: D = ByteBuf, R = (), Node = EmptyNode,
+    pub(crate) TypeConfig: D = Arc<ByteBuf>, R = (), Node = EmptyNode,
 );
 
 pub(crate) type Raft = openraft::Raft<TypeConfig>;

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::{ByteBuf, Bytes};
 use tokio::{
     sync::{mpsc, oneshot, watch},
+    task::spawn_blocking,
     time::{sleep, timeout},
 };
 
@@ -252,9 +253,10 @@ impl ReplicaServer {
     }
 
     /// `image_bytes` holds the encoded image from the first chunk of a download to its last.
-    fn encode_image_chunk(&self, offset: usize, image_bytes: &mut Vec<u8>) -> anyhow::Result<Vec<u8>> {
+    async fn encode_image_chunk(&self, offset: usize, image_bytes: &mut Vec<u8>) -> anyhow::Result<Vec<u8>> {
         if offset == 0 {
-            *image_bytes = encode_postcard(&self.store.get_image());
+            let image = self.store.get_image();
+            *image_bytes = spawn_blocking(move || encode_postcard(&image)).await?;
         }
         let remaining =
             image_bytes.get(offset..).with_context(|| format!("no download has reached offset {offset}"))?;
@@ -269,7 +271,7 @@ impl ReplicaServer {
         let get_raft = || self.raft.get().context("this replica has not caught up yet");
         let (response, is_contact) = match request {
             ReplicaRequest::GetStatus => (encode_postcard(&self.store.get_status()), false),
-            ReplicaRequest::GetImage { offset } => (self.encode_image_chunk(offset, image_bytes)?, false),
+            ReplicaRequest::GetImage { offset } => (self.encode_image_chunk(offset, image_bytes).await?, false),
             ReplicaRequest::HasJoined => (encode_postcard(&self.raft.get().is_some()), false),
             ReplicaRequest::RelaySession(_) => unreachable!("serve_connection handles it"),
             ReplicaRequest::PreVote(candidacy) => {

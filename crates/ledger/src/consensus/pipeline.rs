@@ -1,6 +1,6 @@
 //! The commits and confirmations of one leadership, of which many are in flight. See journal/ledger-sequencer.md.
 
-use std::{collections::VecDeque, convert::Infallible, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use openraft::error::{CheckIsLeaderError, RaftError};
@@ -79,7 +79,7 @@ impl Leadership {
     async fn append_blocks(&self, bytes: Vec<u8>) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
         self.check_term()?;
         let (response, term) =
-            (timeout(self.quorum_timeout, self.raft.client_write_ff(bytes.into()).await?), self.term);
+            (timeout(self.quorum_timeout, self.raft.client_write_ff(Arc::new(bytes.into())).await?), self.term);
         Ok(async move {
             let log_id = response.await???.log_id;
             ensure!(log_id.leader_id.term == term, "entry {log_id} is not of term {term}");

@@ -1,6 +1,7 @@
 //! Tests on real files. Torn writes are tested on the simulated disk, in `sablewire-sim`.
 
 mod shared;
+mod staged;
 mod tail_replacement;
 mod witness;
 
