@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::process::{Resource, getrlimit};
 
-use crate::{SECTOR_SIZE, Segment, Storage, StoreError, files, witness::ORIGIN_FILE_NAME};
+use crate::{SECTOR_SIZE, Segment, Storage, StoreError, file_lock::LockedFile, files, witness::ORIGIN_FILE_NAME};
 
 /// How a write is made durable. Both modes give the same guarantee.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -29,7 +29,7 @@ pub enum SyncMode {
 #[derive(Debug)]
 pub struct FileStorage {
     directory: PathBuf,
-    directory_lock: File,
+    directory_lock: LockedFile,
     files: [File; 2],
     /// `None` for buffered I/O.
     direct_alignment: Option<usize>,
@@ -42,12 +42,11 @@ impl FileStorage {
         let wrap_error = |error| StoreError::Open { path: directory.to_owned(), error };
         let directory = std::path::absolute(directory).map_err(wrap_error)?;
         files::create_private_directory(&directory).map_err(wrap_error)?;
-        let directory_lock = File::open(&directory).map_err(wrap_error)?;
-        match directory_lock.try_lock() {
-            Ok(()) => {}
+        let directory_lock = match LockedFile::try_new(File::open(&directory).map_err(wrap_error)?) {
+            Ok(lock) => lock,
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { directory }),
             Err(TryLockError::Error(error)) => return Err(wrap_error(error)),
-        }
+        };
         // These are durable in this order: the even file, the odd file, the first write, and the origin file.
         let [even_path, odd_path] = Segment::ALL.map(|segment| directory.join(segment.get_file_name()));
         let read_length = |path: &Path| match path.metadata() {

@@ -16,6 +16,7 @@
 //! header is indistinguishable from a torn write, and only a [`witness`] can reveal it.
 
 mod error;
+mod file_lock;
 mod file_storage;
 pub mod files;
 mod frame;

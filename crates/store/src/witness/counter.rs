@@ -22,6 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{garbage_collection::collect_garbage, verdict::CounterFault};
 use crate::WalPosition;
+use crate::file_lock::LockedFile;
 
 /// The environment variable that overrides [`get_counter_directory`].
 pub const DIRECTORY_VARIABLE: &str = "SABLEWIRE_WITNESS_DIRECTORY";
@@ -76,7 +77,7 @@ pub struct Counter {
     log_directory: PathBuf,
     boot_id: Option<BootId>,
     /// Locked. `None` while the counter is unavailable.
-    file: Option<File>,
+    file: Option<LockedFile>,
 }
 
 impl Counter {
@@ -93,7 +94,7 @@ impl Counter {
             }
         }
         let boot_id = fs::read(BOOT_ID_PATH).ok().and_then(|text| text.first_chunk().copied());
-        let value = result.as_ref().ok().and_then(CounterValue::read_header);
+        let value = result.as_ref().ok().and_then(|file| CounterValue::read_header(file));
         let fault = match (&result, value) {
             (Err(error), _) if error.kind() == io::ErrorKind::WouldBlock => {
                 return Err(read_log_directory(&path).unwrap_or_default());
@@ -170,12 +171,11 @@ pub fn parse_file_name(file_name: &OsStr) -> Option<u64> {
 }
 
 /// Fails with `WouldBlock` if another process holds the lock, or has just deleted the file.
-fn open_locked_file(path: &Path) -> io::Result<File> {
+fn open_locked_file(path: &Path) -> io::Result<LockedFile> {
     path.parent().map_or(Ok(()), ensure_private_directory)?;
-    let file = open_private_file(path)?;
-    match file.try_lock() {
-        Ok(()) if is_file_at(&file, path) => Ok(file),
-        Ok(()) | Err(TryLockError::WouldBlock) => {
+    match LockedFile::try_new(open_private_file(path)?) {
+        Ok(file) if is_file_at(&file, path) => Ok(file),
+        Ok(_) | Err(TryLockError::WouldBlock) => {
             Err(io::Error::new(io::ErrorKind::WouldBlock, "another process holds its lock"))
         }
         Err(TryLockError::Error(error)) => Err(error),

@@ -11,6 +11,7 @@ use super::{
     counter::{open_private_file, parse_file_name, read_log_directory},
     origin::Origin,
 };
+use crate::file_lock::LockedFile;
 
 /// Its modification time is that of the last garbage collection.
 const COLLECTION_FILE_NAME: &str = "last-collection";
@@ -21,8 +22,10 @@ const ORPHAN_TIME: SystemTime = SystemTime::UNIX_EPOCH;
 /// Deletes the counters that two consecutive collections find unlocked and without their log. The interval gives a
 /// directory time to be moved or replaced, and keeps the start of many nodes from taking quadratic time.
 pub fn collect_garbage(counter_directory: &Path) -> io::Result<()> {
-    let file = open_private_file(&counter_directory.join(COLLECTION_FILE_NAME))?;
-    if file.try_lock().is_err() || file.metadata()?.modified()?.elapsed().is_ok_and(|age| age < COLLECTION_INTERVAL) {
+    let Ok(file) = LockedFile::try_new(open_private_file(&counter_directory.join(COLLECTION_FILE_NAME))?) else {
+        return Ok(());
+    };
+    if file.metadata()?.modified()?.elapsed().is_ok_and(|age| age < COLLECTION_INTERVAL) {
         return Ok(());
     }
     file.set_modified(SystemTime::now())?;
@@ -40,7 +43,8 @@ fn collect_counter(path: &Path, counter_id: u64) -> io::Result<()> {
     let has_log = Origin::read_file(&directory).is_ok_and(|origin| origin.counter_id == counter_id)
         || crate::shared::is_tail_log(&directory);
     // The log of a process in another mount namespace is not visible, but its lock is.
-    if has_log || file.try_lock().is_err() {
+    let lock = if has_log { None } else { LockedFile::try_new(file.try_clone()?).ok() };
+    if lock.is_none() {
         file.set_modified(SystemTime::now())
     } else if file.metadata()?.modified()? == ORPHAN_TIME {
         fs::remove_file(path)
