@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     HtlcId, MAX_AMOUNT, MAX_PROOF_HTLC_COUNT, Msat, NodeId, Scid, Side,
     crypto::Keyring,
-    proof::{ChannelEvidence, DirectionEvidence, Proof, Release, Signed, hash_htlcs},
+    proof::{ChannelEvidence, DirectionEvidence, Htlc, HtlcSetHasher, Proof, ProofHeader, Release, Signed},
     wire::{Add, ProofDelta, Removal, RemovalKind, Update},
 };
 
@@ -101,8 +101,12 @@ impl Channel {
 
     /// Returns whether neither of the two proofs spends more than its payer's balance.
     pub fn is_funded(&self, outgoing: &Proof, incoming: &Proof) -> bool {
-        self.is_direction_funded(self.side, outgoing, incoming)
-            && self.is_direction_funded(self.side.opposite(), incoming, outgoing)
+        self.are_totals_funded(Totals::new(outgoing), Totals::new(incoming))
+    }
+
+    fn are_totals_funded(&self, outgoing: Totals, incoming: Totals) -> bool {
+        outgoing.compute_balance(self.deposits[self.side.index()], incoming.transferred).is_some()
+            && incoming.compute_balance(self.deposits[self.side.opposite().index()], outgoing.transferred).is_some()
     }
 
     pub fn is_direction_funded(&self, payer: Side, sent: &Proof, received: &Proof) -> bool {
@@ -111,8 +115,8 @@ impl Channel {
 
     /// Returns the next outgoing proof, without its signature.
     pub fn build_delta(&self, removals: Vec<Removal>, adds: Vec<Add>) -> ProofDelta {
-        let proof = compute_next_proof(&self.outgoing.proof, &removals, &adds).expect("own updates are valid");
-        ProofDelta { header: proof.header, removals, adds }
+        let (header, _) = compute_next_header(&self.outgoing.proof, &removals, &adds).expect("own updates are valid");
+        ProofDelta { header: Signed::without_signature(header), removals, adds }
     }
 
     pub fn apply_outgoing_update(&mut self, update: Update) {
@@ -136,11 +140,14 @@ impl Channel {
         if header.sequence - 1 > previous_sequence {
             return Ok(Ordering::Gap);
         }
-        let next = compute_next_proof(previous, &update.delta.removals, &update.delta.adds)?;
-        if next.header.body != *header {
+        let (next_header, pending_msat) = compute_next_header(previous, &update.delta.removals, &update.delta.adds)?;
+        if next_header != *header {
             return Err(Violation::HeaderMismatch(header.sequence));
         }
-        if !self.is_funded(&self.outgoing.proof, &next) {
+        if !self.are_totals_funded(
+            Totals::new(&self.outgoing.proof),
+            Totals { transferred: header.transferred, pending_msat },
+        ) {
             return Err(Violation::BalanceExceeded(header.sequence));
         }
         for removal in &update.delta.removals {
@@ -261,23 +268,43 @@ fn sum_htlcs(proof: &Proof) -> Msat {
     proof.htlcs.iter().map(|htlc| htlc.amount).sum()
 }
 
-fn compute_balance(deposit: Msat, received: &Proof, sent: &Proof) -> Option<Msat> {
-    let credit = u128::from(deposit.0) + u128::from(received.header.body.transferred.0);
-    let debit = u128::from(sent.header.body.transferred.0)
-        + sent.htlcs.iter().map(|htlc| u128::from(htlc.amount.0)).sum::<u128>();
-    credit.checked_sub(debit)?.try_into().ok().map(Msat)
+/// What a proof has spent.
+#[derive(Clone, Copy)]
+struct Totals {
+    transferred: Msat,
+    pending_msat: u128,
 }
 
-/// Returns the unsigned successor of `previous`.
-fn compute_next_proof(previous: &Proof, removals: &[Removal], adds: &[Add]) -> Result<Proof, Violation> {
+impl Totals {
+    fn new(proof: &Proof) -> Self {
+        let pending_msat = proof.htlcs.iter().map(|htlc| u128::from(htlc.amount.0)).sum();
+        Self { transferred: proof.header.body.transferred, pending_msat }
+    }
+
+    fn compute_balance(self, deposit: Msat, received: Msat) -> Option<Msat> {
+        let credit = u128::from(deposit.0) + u128::from(received.0);
+        credit.checked_sub(u128::from(self.transferred.0) + self.pending_msat)?.try_into().ok().map(Msat)
+    }
+}
+
+fn compute_balance(deposit: Msat, received: &Proof, sent: &Proof) -> Option<Msat> {
+    Totals::new(sent).compute_balance(deposit, received.header.body.transferred)
+}
+
+/// Returns the header of the successor of `previous`, and the sum of that proof's HTLCs.
+fn compute_next_header(previous: &Proof, removals: &[Removal], adds: &[Add]) -> Result<(ProofHeader, u128), Violation> {
     let mut header = previous.header.body;
     header.sequence += 1;
     let overflow = Violation::BalanceExceeded(header.sequence);
-    let mut htlcs = Vec::with_capacity(previous.htlcs.len() + adds.len());
+    let (mut hasher, mut pending_msat) = (HtlcSetHasher::with_capacity(previous.htlcs.len() + adds.len()), 0);
+    let mut include_htlc = |htlc: &Htlc| {
+        hasher.push(htlc);
+        pending_msat += u128::from(htlc.amount.0);
+    };
     let mut removals = removals.iter().peekable();
     for htlc in &previous.htlcs {
         match removals.next_if(|removal| removal.id == htlc.id).map(|removal| removal.kind.opening()) {
-            None => htlcs.push(*htlc),
+            None => include_htlc(htlc),
             Some(Some(_)) => {
                 header.transferred = header.transferred.checked_add(htlc.amount).ok_or(overflow.clone())?;
             }
@@ -293,13 +320,13 @@ fn compute_next_proof(previous: &Proof, removals: &[Removal], adds: &[Add]) -> R
         }
         header.next_htlc_id.0 += 1;
         header.transferred = header.transferred.checked_add(add.upfront_fee).ok_or(overflow.clone())?;
-        htlcs.push(add.htlc);
+        include_htlc(&add.htlc);
     }
-    if htlcs.len() > MAX_PROOF_HTLC_COUNT {
-        return Err(Violation::TooManyHtlcs(htlcs.len()));
+    if hasher.htlc_count() > MAX_PROOF_HTLC_COUNT {
+        return Err(Violation::TooManyHtlcs(hasher.htlc_count()));
     }
-    header.htlc_set_hash = hash_htlcs(&htlcs);
-    Ok(Proof { header: Signed::without_signature(header), htlcs })
+    header.htlc_set_hash = hasher.finish();
+    Ok((header, pending_msat))
 }
 
 fn apply_delta(proof: &mut Proof, delta: &ProofDelta) {

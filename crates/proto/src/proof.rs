@@ -141,19 +141,44 @@ impl Signable for CloseAgreement {
 }
 
 pub fn hash_htlcs(htlcs: &[Htlc]) -> [u8; 32] {
-    // The Borsh encoding of `htlcs`. It needs one capacity check for each HTLC instead of four.
-    let mut bytes = Vec::with_capacity(size_of::<u32>() + size_of_val(htlcs));
-    bytes.extend((htlcs.len() as u32).to_le_bytes());
-    for Htlc { id, amount, lock } in htlcs {
+    let mut hasher = HtlcSetHasher::with_capacity(htlcs.len());
+    htlcs.iter().for_each(|htlc| hasher.push(htlc));
+    let hash = hasher.finish();
+    debug_assert_eq!(blake3::hash(&encode(&htlcs)), hash);
+    hash
+}
+
+/// Hashes the Borsh encoding of a list of HTLCs, which need not exist as a list.
+pub(crate) struct HtlcSetHasher(Vec<u8>);
+
+impl HtlcSetHasher {
+    const LENGTH_BYTES: usize = size_of::<u32>();
+
+    pub fn with_capacity(htlc_count: usize) -> Self {
+        let mut bytes = Vec::with_capacity(Self::LENGTH_BYTES + htlc_count * size_of::<Htlc>());
+        bytes.extend([0; Self::LENGTH_BYTES]);
+        Self(bytes)
+    }
+
+    pub fn htlc_count(&self) -> usize {
+        (self.0.len() - Self::LENGTH_BYTES) / size_of::<Htlc>()
+    }
+
+    /// It needs one capacity check, where Borsh needs four.
+    pub fn push(&mut self, Htlc { id, amount, lock }: &Htlc) {
         let mut entry = [0; size_of::<Htlc>()];
         entry[..8].copy_from_slice(&id.0.to_le_bytes());
         entry[8..16].copy_from_slice(&amount.0.to_le_bytes());
         entry[16..48].copy_from_slice(&lock.hash.0);
         entry[48..].copy_from_slice(&lock.expiry.0.to_le_bytes());
-        bytes.extend_from_slice(&entry);
+        self.0.extend_from_slice(&entry);
     }
-    debug_assert_eq!(bytes, encode(&htlcs));
-    blake3::hash(&bytes).into()
+
+    pub fn finish(mut self) -> [u8; 32] {
+        let length = (self.htlc_count() as u32).to_le_bytes();
+        self.0[..Self::LENGTH_BYTES].copy_from_slice(&length);
+        blake3::hash(&self.0).into()
+    }
 }
 
 impl SettledHtlc {

@@ -69,9 +69,13 @@ impl MessageCodec {
             return Err(VerifyError::InvalidSignature(message.scid()));
         }
         let onions = match &message {
-            PeerMessage::Update(update) => std::iter::zip(&update.delta.adds, &update.routing)
-                .map(|(add, routing)| routing.onion.peel(keyring, &add.htlc.lock.hash))
-                .collect(),
+            PeerMessage::Update(update) => {
+                let keys: Vec<_> = update.routing.iter().map(|routing| routing.onion.ephemeral_key()).collect();
+                std::iter::zip(&update.delta.adds, &update.routing)
+                    .zip(keyring.decapsulate_batch(&keys))
+                    .map(|((add, routing), secret)| routing.onion.peel_with_secret(&secret?, &add.htlc.lock.hash))
+                    .collect()
+            }
             _ => Vec::new(),
         };
         Ok(VerifiedMessage { peer, message, onions })
