@@ -1,5 +1,6 @@
 //! Repeatable measurements on real processes. Each builds its scenario, runs it, and derives figures from the records.
 
+mod busy_nodes;
 mod hub_failure;
 mod idle;
 mod link_latency;
@@ -47,6 +48,10 @@ pub enum ExperimentKind {
     Overload,
     /// The mission at 1 s ticks, with long paths and slow, flapping and hung peers, while COUNT (all) nodes restart.
     RealisticLinks,
+    /// One node sends 15,000 payments a second over COUNT (2) routes of five hops, and also forwards.
+    BusySender,
+    /// One node receives 20,000 payments a second from COUNT (8) peers, and also forwards.
+    BusyReceiver,
 }
 
 /// Every default is the experiment's full size.
@@ -117,6 +122,8 @@ impl Experiment {
             ExperimentKind::LinkLatency => self.measure_link_latency().await,
             ExperimentKind::Overload => self.measure_overload().await,
             ExperimentKind::RealisticLinks => self.measure_realistic_links().await,
+            ExperimentKind::BusySender => self.measure_busy_sender().await,
+            ExperimentKind::BusyReceiver => self.measure_busy_receiver().await,
         }
     }
 
