@@ -35,7 +35,9 @@ use crate::{
     clock::Clock,
     config::NodeConfig,
     connection::Network,
-    driver::{DataFiles, DelayQueue, Driver, DriverHandle, HostLog, Pacer, ResumeTime, Storage},
+    driver::{
+        DataFiles, DelayQueue, Driver, DriverHandle, HostLog, MAX_ONION_WORKER_COUNT, Pacer, ResumeTime, Storage,
+    },
     environment::create_environment,
     history::{HistoryWriter, get_history_directory, truncate_history},
     limits::*,
@@ -54,9 +56,12 @@ use crate::{
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
 const CHANNELS_PER_WORKER: usize = 100;
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
-/// For the history and result files and for the host names of peers and the ledger. The threads start on demand and exit when idle.
-const MAX_BLOCKING_THREAD_COUNT: usize =
-    2 * MAX_DOWNLOAD_COUNT + MAX_HISTORY_QUERY_COUNT + 2 * MAX_LOOKUP_COUNT + Switch::MAX_ARCHIVE_JOB_COUNT;
+/// For the history and result files, for onions and for the host names of peers and the ledger. The threads start on demand and exit when idle.
+const MAX_BLOCKING_THREAD_COUNT: usize = 2 * MAX_DOWNLOAD_COUNT
+    + MAX_HISTORY_QUERY_COUNT
+    + 2 * MAX_LOOKUP_COUNT
+    + Switch::MAX_ARCHIVE_JOB_COUNT
+    + MAX_ONION_WORKER_COUNT;
 
 /// A node whose input files have been read and validated.
 pub struct Daemon {

@@ -16,6 +16,7 @@ use crate::{
     recovery::{DiskState, RecoverySession},
     resolution::{CarrierTable, RegistryQueries},
     runtime::{Clock, Context, Entropy, MessageCodec, NodeTime, SecretGenerator, Task, TickClock, Time},
+    sending::DeferredAttempts,
     storage::{RecoveryError, State},
 };
 
@@ -40,6 +41,7 @@ pub struct Switch {
     pub(crate) context: Context,
     pub(crate) state: State,
     pub(crate) router: Router,
+    pub(crate) deferred_attempts: DeferredAttempts,
     pub(crate) ledger: LedgerSession,
     pub(crate) submissions: Submissions,
     pub(crate) registry: RegistryQueries,
@@ -109,6 +111,7 @@ impl Switch {
         let mut switch = Self {
             ledger: LedgerSession::new(graph.version()),
             router: Router::new(graph),
+            deferred_attempts: DeferredAttempts::default(),
             submissions: Submissions::default(),
             registry: RegistryQueries::default(),
             carriers: CarrierTable::default(),

@@ -6,6 +6,7 @@ mod handle;
 mod host_log;
 mod hosted_peers;
 mod load;
+mod onion_workers;
 mod outputs;
 mod pacing;
 mod peers;
@@ -23,6 +24,7 @@ use foldhash::HashMap;
 use futures_util::FutureExt;
 pub use handle::{Call, DriverHandle};
 pub use host_log::HostLog;
+pub use onion_workers::MAX_ONION_WORKER_COUNT;
 pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::ChannelState;
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
@@ -41,8 +43,8 @@ use tokio::{
 pub use tracer::{Tracer, read_socket_wait};
 
 use self::{
-    handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, outputs::PaymentWaiter, peers::PeerTable,
-    receipts::ReceiptWaiters,
+    handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, onion_workers::OnionWorkers, outputs::PaymentWaiter,
+    peers::PeerTable, receipts::ReceiptWaiters,
 };
 use crate::{
     alerts::AttackDetector,
@@ -68,6 +70,7 @@ pub struct Driver {
     /// The outputs of the records through this one have been dispatched.
     dispatched_sequence: Sequence,
     results: ResultWriter,
+    onion_workers: OnionWorkers,
     clock: Clock,
     network: Arc<Network>,
     peers: PeerTable,
@@ -116,6 +119,7 @@ impl Driver {
             dispatched_sequence: Sequence::default(),
             committed_replies: VecDeque::new(),
             readers: Vec::new(),
+            onion_workers: OnionWorkers::new(results.driver.clone()),
             results,
             tracer: Tracer::new(network.trace_interval),
             clock,

@@ -5,7 +5,7 @@ mod packet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use failure::{Failure, FailureCode, FailurePacket};
-pub use packet::{HopPayload, OnionPacket, PeeledOnion};
+pub use packet::{BuildResult, HopPayload, OnionPacket, OnionRequest, PeeledOnion};
 
 /// The most hops in a route.
 pub const MAX_HOP_COUNT: usize = 10;

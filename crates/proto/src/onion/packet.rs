@@ -53,6 +53,15 @@ pub struct PeeledOnion {
     pub next_packet: OnionPacket,
 }
 
+/// The arguments of [`OnionPacket::build`].
+pub struct OnionRequest<'a> {
+    pub entropy: &'a [u8; 32],
+    pub lock_hash: &'a LockHash,
+    pub hops: &'a [(OnionKey, HopPayload)],
+}
+
+pub type BuildResult = Result<(OnionPacket, Vec<HopSecret>), usize>;
+
 impl std::fmt::Debug for OnionPacket {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "OnionPacket({})", hex::encode(&self.0[..6]))
@@ -67,13 +76,37 @@ impl OnionPacket {
         entropy: &[u8; 32],
         lock_hash: &LockHash,
         hops: &[(OnionKey, HopPayload)],
-    ) -> Result<(Self, Vec<HopSecret>), usize> {
-        assert!((1..=MAX_HOP_COUNT).contains(&hops.len()), "hop count {} is out of range", hops.len());
-        let mut random_stream = blake3::Hasher::new_keyed(entropy).finalize_xof();
+    ) -> BuildResult {
+        Self::build_batch(keyring, &[OnionRequest { entropy, lock_hash, hops }]).remove(0)
+    }
+
+    /// [`Self::build`] for each request, with one batch of key agreements.
+    pub fn build_batch(keyring: &dyn Keyring, requests: &[OnionRequest]) -> Vec<BuildResult> {
+        let (mut key_requests, mut random_streams) = (Vec::new(), Vec::with_capacity(requests.len()));
+        for OnionRequest { entropy, hops, .. } in requests {
+            assert!((1..=MAX_HOP_COUNT).contains(&hops.len()), "hop count {} is out of range", hops.len());
+            let mut random_stream = blake3::Hasher::new_keyed(entropy).finalize_xof();
+            let mut key_entropies = [[0; 32]; MAX_HOP_COUNT];
+            random_stream.fill(key_entropies[..hops.len()].as_flattened_mut());
+            key_requests.extend(key_entropies.into_iter().zip(hops.iter().map(|(onion_key, _)| *onion_key)));
+            random_streams.push(random_stream);
+        }
+        let all_keys = keyring.encapsulate_batch(&key_requests);
+        let mut remaining_keys = &all_keys[..];
+        let assemble = |(request, random_stream): (&OnionRequest, _)| {
+            let keys = remaining_keys.split_off(..request.hops.len()).expect("each hop has a result");
+            Self::assemble_layers(request, keys, random_stream)
+        };
+        requests.iter().zip(random_streams).map(assemble).collect()
+    }
+
+    fn assemble_layers(
+        &OnionRequest { lock_hash, hops, .. }: &OnionRequest,
+        hop_keys: &[Option<(OnionKey, SharedSecret)>],
+        mut random_stream: blake3::OutputReader,
+    ) -> BuildResult {
         let mut layers = Vec::with_capacity(hops.len());
-        let mut requests: Vec<_> = hops.iter().map(|(onion_key, _)| ([0; 32], *onion_key)).collect();
-        requests.iter_mut().for_each(|(key_entropy, _)| random_stream.fill(key_entropy));
-        for (hop_index, keys) in keyring.encapsulate_batch(&requests).into_iter().enumerate() {
+        for (hop_index, keys) in hop_keys.iter().enumerate() {
             let (ephemeral_key, shared_secret) = keys.ok_or(hop_index)?;
             let secret = derive_hop_secret(&shared_secret, &ephemeral_key, lock_hash);
             layers.push((ephemeral_key, secret, secret.derive_bytes::<STREAM_BYTES>(Purpose::PacketCipher, &[])));

@@ -57,6 +57,8 @@ pub struct WorldConfig {
     pub write_latency_us: u64,
     /// A node handles the inputs that arrive during a write at once. Otherwise they form its next batch.
     pub is_pipelined: bool,
+    /// If set, onions are built in jobs, which end at the next cycle and after this time at the latest.
+    pub onion_job_delay_us: Option<u64>,
     /// Verifies the promises after every step.
     pub is_checked: bool,
     /// Prints every message and fault to standard error.
@@ -86,6 +88,7 @@ impl WorldConfig {
             max_latency_us: 400,
             write_latency_us: 300,
             is_pipelined: false,
+            onion_job_delay_us: None,
             is_checked: false,
             is_traced: false,
         }

@@ -142,12 +142,18 @@ impl World {
             let outputs = self.find_running_process(host)?.take_outputs();
             self.dispatch_outputs(host, outputs, 0);
         }
-        let wake_us =
-            self.get_machine(host).process.as_deref().and_then(|Process { switch, pending, clock, .. }| {
+        let wake_us = self.get_machine(host).process.as_deref().and_then(
+            |Process { switch, pending, clock, results, .. }| {
+                let job_us = self
+                    .config
+                    .onion_job_delay_us
+                    .filter(|_| results.has_onion_jobs())
+                    .map(|delay_us| now_us + delay_us);
                 let timeout_us =
                     switch.poll_timeout().map(|time| clock.to_true_us(time).max(now_us + write_latency_us));
-                pending.write.as_ref().map(|write| write.end_us).into_iter().chain(timeout_us).min()
-            });
+                pending.write.as_ref().map(|write| write.end_us).into_iter().chain(timeout_us).chain(job_us).min()
+            },
+        );
         if let Some(wake_us) = wake_us {
             self.schedule_wake(host, wake_us);
         }

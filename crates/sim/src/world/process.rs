@@ -37,7 +37,7 @@ pub(super) struct Process {
     /// The time that the monotonic clock has missed while the process was in a snapshot.
     missed_ms: u64,
     input_log: Option<InputLog>,
-    results: ResultWriter,
+    pub(super) results: ResultWriter,
 }
 
 type Input = Rc<dyn Fn(&mut Switch, &mut ResultWriter)>;
@@ -169,11 +169,13 @@ impl World {
         let replay_batches = self.get_host(host).replay_batches.clone();
         let (environment, machine) = (self.build_environment(host), self.get_machine(host));
         let (time, disk_state, clock) = (machine.read_time(self.now_us), machine.host.disk_state, machine.clock);
+        let has_onion_jobs = self.config.onion_job_delay_us.is_some();
         let recover_switch = move |results: &ResultWriter| {
             let environment = Environment { result_directory: results.directory.clone(), ..environment.clone() };
             let mut switch =
                 Switch::recover(environment, time, disk_state, stored.snapshot.as_deref(), &stored.records)
                     .unwrap_or_else(|error| panic!("node {host} cannot load its stored state: {error}"));
+            switch.enable_onion_jobs(has_onion_jobs);
             replay_batches.iter().for_each(|batch| switch.restore_replay_batch(batch).expect("the batch is intact"));
             switch
         };

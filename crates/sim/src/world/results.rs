@@ -1,18 +1,23 @@
-//! Runs the archive jobs of a process, each from the end of one cycle until the commit of the next.
+//! Runs the archive jobs and the onion jobs of a process, each from the end of one cycle until the commit of the next.
 
 use std::sync::Arc;
 
 use sablewire_archive::{Job, MemoryDirectory};
-use sablewire_switch::{ArchiveId, Commit, Switch};
+use sablewire_switch::{ArchiveId, Commit, OnionJob, Switch};
 
 pub(super) struct ResultWriter {
     pub directory: Arc<MemoryDirectory>,
     jobs: Vec<(ArchiveId, Job)>,
+    onion_jobs: Vec<OnionJob>,
 }
 
 impl ResultWriter {
     pub fn new(directory: Arc<MemoryDirectory>) -> Self {
-        Self { directory, jobs: Vec::new() }
+        Self { directory, jobs: Vec::new(), onion_jobs: Vec::new() }
+    }
+
+    pub fn has_onion_jobs(&self) -> bool {
+        !self.onion_jobs.is_empty()
     }
 
     pub fn commit_cycle(&mut self, switch: &mut Switch, is_forced: bool, is_disk_full: bool) -> Commit {
@@ -20,8 +25,10 @@ impl ResultWriter {
             self.directory.set_full(is_disk_full);
             switch.finish_archive_job(id, job.run());
         }
+        self.onion_jobs.drain(..).rev().for_each(|job| switch.finish_onion_job(job.run()));
         let commit = switch.commit(is_forced);
         self.jobs.extend(std::iter::from_fn(|| switch.start_archive_job()));
+        self.onion_jobs.extend(std::iter::from_fn(|| switch.start_onion_job(2)));
         commit
     }
 }

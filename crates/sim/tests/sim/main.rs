@@ -27,6 +27,7 @@ mod lost_keys;
 mod lost_notices;
 mod mass_events;
 mod model_traces;
+mod onion_jobs;
 mod own_settles;
 mod payment_flow;
 mod peer_input;

@@ -1,14 +1,19 @@
 //! Accepts the node's own payments, and starts their attempts.
 
 use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView};
-use sablewire_proto::{Scid, Tick, Timestamp, invoice::Invoice};
+use sablewire_proto::{
+    Scid, Tick, Timestamp,
+    invoice::Invoice,
+    lock::LockKind,
+    onion::{BuildResult, OnionPacket},
+};
 
 use crate::{
     Switch,
     forwarding::Source,
     policy::Load,
     runtime::{Deadline, NodeTime, Task},
-    sending::validate_request,
+    sending::{PlannedAttempt, validate_request},
 };
 
 /// How often a payment from before the start, or one in a drain, checks whether it can continue.
@@ -41,64 +46,89 @@ impl Switch {
 
     /// Starts the next attempt of the payment `index`, if it has none.
     pub(crate) fn advance_payment(&mut self, index: u64) {
+        if !self.deferred_attempts.contains(index) && self.check_payment_readiness(index) {
+            self.start_next_attempt(index, self.deferred_attempts.has_room());
+        }
+    }
+
+    /// Returns whether the payment `index` may start an attempt now. Otherwise it delays or fails the payment.
+    pub(super) fn check_payment_readiness(&mut self, index: u64) -> bool {
         if self.block_outgoing_swap_leg(index) {
-            return;
+            return false;
         }
         let Self { context, state, .. } = self;
-        let (task, lost_period) = (Task::Payment { index }, state.recovery.lost_period());
+        let task = Task::Payment { index };
         // A payment from before the start gives the channels time to come up.
-        if index < state.payments.history().first_new_index() && !state.recovery.is_complete() {
-            match self.ledger.ready_since() {
-                None => return context.waits.schedule(task, Deadline::Tick(Tick(0))),
-                Some(since) if context.now().ms_since(since) < context.config.peer_timeout_ms => {
-                    return context.schedule_after(task, RETRY_INTERVAL_MS);
-                }
-                Some(_) => {}
-            }
-        }
+        let awaits_channels = index < state.payments.history().first_new_index() && !state.recovery.is_complete();
         let sync_timeout_ms = SYNC_TIMEOUT_MS.saturating_sub(context.clock.measure_uptime_since(NodeTime(0)));
-        if sync_timeout_ms > 0
-            && !self.ledger.has_recent_heartbeat(context.now())
-            && state.payments.can_delay_payment(context.now(), index)
-        {
-            return state.payments.delay_payment(context, index, sync_timeout_ms);
-        }
-        // A planned restart ends the drain in time for the payment to continue.
-        if state.admission_control.is_draining() {
-            return if state.payments.can_delay_payment(context.now(), index) {
+        let can_delay = state.payments.can_delay_payment(context.now(), index);
+        match self.ledger.ready_since() {
+            None if awaits_channels => context.waits.schedule(task, Deadline::Tick(Tick(0))),
+            Some(since) if awaits_channels && context.now().ms_since(since) < context.config.peer_timeout_ms => {
+                context.schedule_after(task, RETRY_INTERVAL_MS)
+            }
+            _ if sync_timeout_ms > 0 && !self.ledger.has_recent_heartbeat(context.now()) && can_delay => {
+                state.payments.delay_payment(context, index, sync_timeout_ms)
+            }
+            // A planned restart ends the drain in time for the payment to continue.
+            _ if state.admission_control.is_draining() && can_delay => {
                 state.payments.delay_payment(context, index, RETRY_INTERVAL_MS)
-            } else {
-                state.payments.refuse_attempt(context, lost_period, index, Scid::default(), &ForwardError::Draining)
-            };
+            }
+            _ if state.admission_control.is_draining() => {
+                self.refuse_attempt(index, Scid::default(), &ForwardError::Draining)
+            }
+            _ if state.admission_control.load() == Load::Saturated => {
+                self.refuse_attempt(index, Scid::default(), &ForwardError::Overloaded)
+            }
+            _ => return true,
         }
-        if state.admission_control.load() == Load::Saturated {
-            return state.payments.refuse_attempt(
-                context,
-                lost_period,
-                index,
-                Scid::default(),
-                &ForwardError::Overloaded,
-            );
-        }
+        false
+    }
+
+    /// With `may_defer`, the onion is left to a job, unless the payment is the leg of a swap.
+    pub(super) fn start_next_attempt(&mut self, index: u64, may_defer: bool) {
+        let Self { context, state, router, .. } = self;
         if state.recovery.unwitnessed_scids().is_empty() {
             state.payments.confirm_reservation(index);
         }
+        let lost_period = state.recovery.lost_period();
+        let Some(plan) = state.payments.plan_attempt(context, lost_period, index, &state.links, router) else { return };
+        if may_defer && state.payments.awaits_attempt(index, LockKind::Attempt) {
+            router.start_attempt(Timestamp(context.now().0), index, context.node_id, &plan.list_hops(), plan.amount());
+            return self.deferred_attempts.push(index, context.now(), plan);
+        }
+        let onion = OnionPacket::build_batch(&*context.keyring, &[plan.to_onion_request()]).remove(0);
+        if let Err((scid, error)) = self.offer_attempt(index, plan, onion) {
+            self.refuse_attempt(index, scid, &error);
+        }
+    }
+
+    /// The error is this node's own refusal of the first hop.
+    pub(super) fn offer_attempt(
+        &mut self,
+        index: u64,
+        plan: PlannedAttempt,
+        onion: BuildResult,
+    ) -> Result<(), (Scid, ForwardError)> {
+        let Self { context, state, .. } = self;
         let Some((offer, attempt)) =
-            state.payments.plan_attempt(context, lost_period, index, &state.links, &mut self.router)
+            state.payments.build_attempt(context, state.recovery.lost_period(), index, plan, onion)
         else {
-            return;
+            return Ok(());
         };
         let (scid, amount, upfront_fee, lock_kind) =
             (offer.scid, offer.amount, offer.upfront_fee, offer.lock.hash.kind());
-        match self.offer_htlc(Source::Payment { index }, offer) {
-            Ok(_) => {
-                self.send_invoice_time(scid, index);
-                self.state.accounting.book_attempt(upfront_fee);
-                let now = Timestamp(self.context.now().0);
-                self.router.start_attempt(now, index, self.context.node_id, &attempt.hops, amount);
-                self.state.payments.start_attempt(self.context.now(), index, attempt, upfront_fee, lock_kind);
-            }
-            Err(error) => self.state.payments.refuse_attempt(&mut self.context, lost_period, index, scid, &error),
-        }
+        self.offer_htlc(Source::Payment { index }, offer).map_err(|error| (scid, error))?;
+        self.send_invoice_time(scid, index);
+        self.state.accounting.book_attempt(upfront_fee);
+        let now = Timestamp(self.context.now().0);
+        self.router.start_attempt(now, index, self.context.node_id, &attempt.hops, amount);
+        self.state.payments.start_attempt(self.context.now(), index, attempt, upfront_fee, lock_kind);
+        Ok(())
+    }
+
+    fn refuse_attempt(&mut self, index: u64, scid: Scid, error: &ForwardError) {
+        let Self { context, state, .. } = self;
+        state.payments.refuse_attempt(context, state.recovery.lost_period(), index, scid, error);
     }
 }

@@ -3,10 +3,10 @@
 use rand::Rng;
 use sablewire_api::ForwardError;
 use sablewire_proto::{
-    AttemptSecret, LockHash, Msat, Scid, Tick,
+    AttemptSecret, LockHash, Msat, NodeId, Scid, Tick,
     invoice::InvoiceTerms,
     lock::{LockKind, Reservation},
-    onion::{Failure, FailureCode, HopPayload, OnionPacket},
+    onion::{BuildResult, Failure, FailureCode, HopPayload, OnionRequest},
     proof::HashLock,
     wire::AddRouting,
 };
@@ -36,6 +36,29 @@ pub(super) enum Step {
     Fail(&'static str),
     /// As `Fail`, because no route meets this limit.
     FailAtLimit(&'static str, Limit),
+}
+
+/// An attempt that lacks only its onion.
+pub(crate) struct PlannedAttempt {
+    route: PricedRoute,
+    lock_hash: LockHash,
+    entropy: [u8; 32],
+}
+
+impl PlannedAttempt {
+    pub fn to_onion_request(&self) -> OnionRequest<'_> {
+        OnionRequest { entropy: &self.entropy, lock_hash: &self.lock_hash, hops: &self.route.payloads }
+    }
+
+    /// Returns each channel with its payee.
+    pub fn list_hops(&self) -> Vec<(Scid, NodeId)> {
+        self.route.hops.iter().map(|hop| (hop.scid, hop.payee)).collect()
+    }
+
+    /// Of the first hop.
+    pub fn amount(&self) -> Msat {
+        self.route.amount
+    }
 }
 
 impl ActivePayment {
@@ -95,32 +118,35 @@ impl ActivePayment {
         })
     }
 
-    /// Returns the first hop of an attempt on `route`, or of the request for its `reservation`.
-    pub(super) fn build_attempt(
-        &mut self,
+    /// Plans an attempt on `route`, or the request for its `reservation`.
+    pub(super) fn plan_onion(
+        &self,
         context: &mut Context,
-        route: PricedRoute,
+        mut route: PricedRoute,
         reservation: Option<Reservation>,
-    ) -> Result<(Offer, Attempt), Step> {
-        let PricedRoute { hops, mut payloads, amount, expiry, upfront_fee, attempt_secret } = route;
+    ) -> PlannedAttempt {
         let InvoiceTerms { payment_hash, payment_secret, .. } = self.invoice;
         if let Some(reservation) = reservation {
-            payloads[hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
+            route.payloads[route.hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
         }
-        let hash = match reservation {
+        let attempt_secret = route.attempt_secret;
+        let lock_hash = match reservation {
             Some(_) => LockHash::derive_for_reservation(payment_hash, attempt_secret),
             None => LockHash::new(payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret)),
         };
-        let (onion, secrets) = OnionPacket::build(&*context.keyring, &context.rng.random(), &hash, &payloads)
-            .map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
+        PlannedAttempt { route, lock_hash, entropy: context.rng.random() }
+    }
+
+    /// Returns the first hop of `plan`, whose onion has been built.
+    pub(super) fn build_attempt(&mut self, plan: PlannedAttempt, onion: BuildResult) -> Result<(Offer, Attempt), Step> {
+        let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, .. }) = (plan.list_hops(), plan.route);
+        let (onion, secrets) = onion.map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
-        let offer = Offer { scid: hops[0].scid, amount, lock: HashLock { hash, expiry }, upfront_fee, routing };
+        let lock = HashLock { hash: plan.lock_hash, expiry };
+        let offer = Offer { scid: hops[0].scid, amount, lock, upfront_fee, routing };
         let final_expiry = Some(Tick(expiry.0 - (hops[0].htlc.expiry_ticks - hops[hops.len() - 1].htlc.expiry_ticks)));
-        let hops = hops.iter().map(|hop| (hop.scid, hop.payee)).collect();
-        Ok((
-            offer,
-            Attempt { hops, secrets, success_fee: amount - self.invoice.amount_msat, final_expiry, preimage: None },
-        ))
+        let success_fee = amount - self.invoice.amount_msat;
+        Ok((offer, Attempt { hops: hop_ids, secrets, success_fee, final_expiry, preimage: None }))
     }
 
     /// Handles this node's own refusal to use the channel `scid`.

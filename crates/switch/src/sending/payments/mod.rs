@@ -18,7 +18,7 @@ use sablewire_proto::{
     LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
     invoice::{Invoice, InvoiceTerms},
     lock::LockKind,
-    onion::{Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
+    onion::{BuildResult, Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
     proof::HashLock,
     wire::RouteQueue,
 };
@@ -37,6 +37,7 @@ use crate::{
     runtime::{Context, Deadline, NodeTime, Output, Task},
 };
 
+pub(crate) use attempt::PlannedAttempt;
 pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
 pub(crate) use reservation::compute_reservation_expiry;
 
@@ -209,8 +210,7 @@ impl OutboundPayments {
         view
     }
 
-    /// Returns the next attempt of the payment `index`. Pass it to `start_attempt` if its first hop is admitted, and call
-    /// `refuse_attempt` otherwise.
+    /// Returns the next attempt of the payment `index`, for `build_attempt`.
     pub fn plan_attempt(
         &mut self,
         context: &mut Context,
@@ -218,7 +218,7 @@ impl OutboundPayments {
         index: u64,
         links: &LinkTable,
         router: &mut Router,
-    ) -> Option<(Offer, Attempt)> {
+    ) -> Option<PlannedAttempt> {
         let &PaymentRecord { upfront_fee, attempt_count, .. } =
             self.history.get(index).filter(|_| !self.withheld_failures.contains_key(&index))?;
         if let Some(&retry_time) = self.retry_times.get(&index).filter(|time| context.now() < **time) {
@@ -263,9 +263,28 @@ impl OutboundPayments {
                 Some(_) if route.lacks_balance_for_reservation(context, links) => {
                     Err(Step::Fail(FailureCode::InsufficientBalance.as_str()))
                 }
-                reservation => active.build_attempt(context, route, reservation),
+                reservation => Ok(active.plan_onion(context, route, reservation)),
             }
         });
+        result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
+    }
+
+    /// Returns whether the payment `index` has a lock of `lock_kind`, and neither an attempt nor a result.
+    pub fn awaits_attempt(&self, index: u64, lock_kind: LockKind) -> bool {
+        self.get_active(index).is_some_and(|active| active.attempt.is_none() && active.lock_kind == lock_kind)
+            && !self.withheld_failures.contains_key(&index)
+    }
+
+    /// Pass the result to `start_attempt` if its first hop is admitted, and call `refuse_attempt` otherwise.
+    pub fn build_attempt(
+        &mut self,
+        context: &mut Context,
+        lost_period: LostPeriod,
+        index: u64,
+        plan: PlannedAttempt,
+        onion: BuildResult,
+    ) -> Option<(Offer, Attempt)> {
+        let result = self.get_active_mut(index)?.build_attempt(plan, onion);
         result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
     }
 

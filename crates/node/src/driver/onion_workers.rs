@@ -1,0 +1,86 @@
+//! Builds a busy sender's onions on blocking threads, which start on demand and exit when idle.
+
+use std::sync::LazyLock;
+
+use sablewire_proto::Timestamp;
+use sablewire_switch::Switch;
+use tokio::task;
+
+use super::{Driver, DriverHandle};
+
+/// Four threads build about 100,000 onions a second, which is more than the driver can send.
+pub const MAX_ONION_WORKER_COUNT: usize = 4;
+/// It takes about a millisecond.
+const MAX_ATTEMPTS_PER_JOB: usize = 24;
+const PERIOD_MS: u64 = 100;
+/// Below this many payments in a period, onions take under a tenth of the driver's time, and a job would only add latency.
+const MIN_PAYMENTS_PER_PERIOD: usize = 200;
+
+/// One core is left to the driver.
+static WORKER_LIMIT: LazyLock<usize> =
+    LazyLock::new(|| (std::thread::available_parallelism().map_or(1, usize::from) - 1).min(MAX_ONION_WORKER_COUNT));
+
+pub struct OnionWorkers {
+    driver: DriverHandle,
+    running_count: usize,
+    period_start: Timestamp,
+    /// Of the previous period and of the current one.
+    payment_counts: [usize; 2],
+}
+
+impl OnionWorkers {
+    pub fn new(driver: DriverHandle) -> Self {
+        Self { driver, running_count: 0, period_start: Timestamp(0), payment_counts: [0; 2] }
+    }
+
+    /// Counts a new payment, and returns whether the node is busy enough for jobs.
+    fn record_payment(&mut self, now: Timestamp) -> bool {
+        let elapsed_ms = now.ms_since(self.period_start);
+        if elapsed_ms >= PERIOD_MS {
+            self.payment_counts = [if elapsed_ms < 2 * PERIOD_MS { self.payment_counts[1] } else { 0 }, 0];
+            self.period_start = now;
+        }
+        self.payment_counts[1] += 1;
+        self.payment_counts.iter().any(|count| *count >= MIN_PAYMENTS_PER_PERIOD)
+    }
+
+    pub(super) fn start_jobs(&mut self, switch: &mut Switch) {
+        while (self.running_count == 0 || self.running_count < *WORKER_LIMIT)
+            && let Some(job) = switch.start_onion_job(MAX_ATTEMPTS_PER_JOB)
+        {
+            self.running_count += 1;
+            let calls = self.driver.calls.clone();
+            task::spawn_blocking(move || {
+                let outcome = job.run();
+                let _ = calls.blocking_send(Box::new(move |driver| {
+                    driver.onion_workers.running_count -= 1;
+                    driver.switch.finish_onion_job(outcome);
+                }));
+            });
+        }
+    }
+}
+
+impl Driver {
+    /// Call it for each new payment. It decides where the next onions are built.
+    pub fn record_payment(&mut self) {
+        let is_busy = self.onion_workers.record_payment(self.now);
+        self.switch.enable_onion_jobs(is_busy && *WORKER_LIMIT > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jobs_follow_the_payment_rate() {
+        let mut workers = OnionWorkers::new(DriverHandle { calls: tokio::sync::mpsc::channel(1).0 });
+        for (second, payments_per_ms, expected) in [(1, 1, false), (2, 3, true), (3, 1, false), (4, 3, true)] {
+            let times = (0..1000 * payments_per_ms).map(|index| Timestamp(1000 * second + index / payments_per_ms));
+            let results: Vec<_> = times.map(|time| workers.record_payment(time)).collect();
+            assert!(results[results.len() / 4..].iter().all(|is_busy| *is_busy == expected), "second {second}");
+        }
+        assert!(!workers.record_payment(Timestamp(5200)));
+    }
+}
