@@ -6,14 +6,16 @@ use anstream::{print, println};
 use sablewire_proto::Msat;
 use sablewire_report::format_table;
 use sablewire_scenario::Scenario;
-use sablewire_testnet::benchmark::{HubOptions, UnitCost, measure_hub, measure_pathfinding, measure_unit_costs};
+use sablewire_testnet::benchmark::{
+    HubOptions, LedgerOptions, UnitCost, measure_hub, measure_ledger, measure_pathfinding, measure_unit_costs,
+};
 
 use crate::{
     failure::{CommandResult, Failure},
     launcher::run_launcher,
 };
 
-/// Measures the unit costs of forwarding, or the throughput of one hub
+/// Measures the unit costs of forwarding, or the throughput of one hub or of the ledger
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -33,6 +35,8 @@ enum Benchmark {
     },
     /// Saturates one durable node process, and prints its forwards per second and its CPU time per forward
     Hub(Box<HubOptions>),
+    /// Loads a ledger with synthetic clients, and prints its tick rate and their latencies
+    Ledger(LedgerOptions),
     /// Prints the time of a route search for a scenario's payments
     Pathfinding {
         /// The directory with scenario.toml
@@ -47,6 +51,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     match arguments.benchmark {
         Benchmark::Roofline { directory, json } => print_roofline(&measure_unit_costs(&directory)?, json),
         Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
+        Benchmark::Ledger(options) => print!("{}", run_launcher(measure_ledger(options))?),
         Benchmark::Pathfinding { scenario_directory, fee_limit_msat } => {
             let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
             let (durations, route_count) = measure_pathfinding(&scenario, fee_limit_msat.map(Msat));

@@ -64,3 +64,13 @@ fn hosted_hub_keeps_the_order_of_messages_that_workers_verify() {
     let options = "--peers 4 --in-flight 32 --warmup-ms 0 --duration-ms 5000";
     assert_hub_benchmark_has_no_failure(&format!("{options} --host-daemon --node-setting worker_threads=2"));
 }
+
+#[test]
+fn the_ledger_benchmark_gets_every_answer_across_a_failover() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "benchmark ledger --clients 8 --joiners 1 --tick-ms 25 --duration-ms 1000 --kill-leader-at-ms 500 \
+        --replica-round-trips-ms 10,20,30 --registration-rate 100 --query-rate 100 --policy-rate 100 --duplicate-rate 100 \
+        --unfunded-rate 100";
+    let output = run_command(directory.path(), &split_arguments(command_line));
+    assert!(output.contains("\nregistrations: p50") && output.contains("rejected: 0, unanswered: 0,"), "{output}");
+}

@@ -187,7 +187,7 @@ impl Measurement {
     }
 }
 
-fn format_distribution(values: impl Iterator<Item = u64>, unit: &str) -> String {
+pub(crate) fn format_distribution(values: impl Iterator<Item = u64>, unit: &str) -> String {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
     let Some(maximum) = values.last() else { return "no samples".into() };
