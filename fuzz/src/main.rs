@@ -19,12 +19,13 @@ use sablewire_sim::fuzz;
 
 type Check = fn(&[u8]);
 
-const TARGETS: [(&str, Check); 21] = [
+const TARGETS: [(&str, Check); 23] = [
     ("api", network::check_api_requests),
     ("archive", files::check_archive),
     ("backup", files::check_backup),
     ("config", text::check_configuration),
     ("graph", files::check_graph),
+    ("graph_service", sablewire_graph::fuzz::check_graph_service),
     ("history", files::check_history),
     ("host_log", logs::check_host_log),
     ("host_protocol", |bytes| sablewire_host::fuzz::check_protocol(&input::split_parts(bytes))),
@@ -33,6 +34,7 @@ const TARGETS: [(&str, Check); 21] = [
     ("invoice", text::check_invoice),
     ("ledger_requests", network::check_ledger_requests),
     ("ledger_storage", |bytes| sablewire_ledger::fuzz::check_replica_input(&input::split_parts(bytes))),
+    ("multiplexer", |bytes| sablewire_transport::fuzz::check_multiplexer(&input::split_parts(bytes))),
     ("node_records", logs::check_node_records),
     ("onion", |bytes| _ = fuzz::check_onion_decoder(bytes)),
     ("peer_messages", network::check_peer_messages),

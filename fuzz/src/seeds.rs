@@ -137,6 +137,12 @@ fn add_network_seeds(add_seed: AddSeed) {
         add_seed("peer_messages", &messages);
     }
     add_seed("onion", &[vec![0; 858]]);
+    let encode_frame = |kind: u8, stream_id: u64, bytes: &[u8]| sablewire_proto::encode(&(kind, stream_id, bytes));
+    add_seed(
+        "multiplexer",
+        &[encode_frame(0, 2, b"open"), encode_frame(1, 2, b"data"), encode_frame(2, 1, &[0]), encode_frame(3, 2, &[])],
+    );
+    sablewire_graph::fuzz::list_seeds().into_iter().for_each(|seed| add_seed("graph_service", &[seed]));
     add_seed("transport", &[vec![0, 0, 0, 3, 1], vec![2, 3, 0, 0, 0, 0]]);
     let config = NodeConfig::parse(NODE_CONFIG).unwrap();
     add_seed("standby", &sablewire_node::standby::fuzz::encode_sample_messages(config));

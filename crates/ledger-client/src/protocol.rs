@@ -11,7 +11,7 @@ use sablewire_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The longest message from the ledger, which is a graph snapshot or a query result.
+/// The longest message from the ledger, which is a query result.
 pub const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The longest pause of a client without a session between two attempts. The clock waits that long after an outage.
 pub const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(300);

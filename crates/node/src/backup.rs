@@ -254,7 +254,7 @@ fn read_backup(
         keyring.node_id()
     );
     ensure!(network_id == config.ledger.network_id, "it belongs to network {network_id}, not to ledger.network_id");
-    let mut environment = create_environment(config, keyring, None);
+    let mut environment = create_environment(config, keyring, Default::default());
     if has_result_files {
         environment.result_directory = Arc::new(BackupDirectory::read_files(&mut reader)?);
     }

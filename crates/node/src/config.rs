@@ -48,7 +48,8 @@ pub struct NodeConfig {
     /// See journal/wal.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub wal_sync_mode: SyncMode,
-    /// A graph file that the nodes of one machine share through a memory map. Without it the node downloads the graph.
+    /// A graph file that the nodes of one machine share through a memory map, and that a relay keeps current. Without
+    /// it the node stores its own.
     pub graph_file: Option<PathBuf>,
     /// The threads for connections, cryptography and the API. With 0, one thread runs the whole node. The default
     /// follows the channel count at startup.
@@ -80,6 +81,15 @@ pub struct LedgerEndpoint {
     pub network_id: NodeId,
     /// The `host:port` of each replica.
     pub addresses: Vec<String>,
+    /// The `host:port` of relays, which the node prefers to a direct connection. See docs/relays.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_addresses: Vec<String>,
+}
+
+impl LedgerEndpoint {
+    pub fn new(network_id: NodeId, addresses: Vec<String>) -> Self {
+        Self { network_id, addresses, relay_addresses: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -245,6 +255,10 @@ impl NodeConfig {
         validate_address("announced_address", &self.get_announced_address())?;
         ensure!(!self.ledger.addresses.is_empty(), "ledger.addresses is empty");
         self.ledger.addresses.iter().try_for_each(|address| validate_address("ledger.addresses", address))?;
+        self.ledger
+            .relay_addresses
+            .iter()
+            .try_for_each(|address| validate_address("ledger.relay_addresses", address))?;
         ensure!(
             api.tls.is_some() || api.listen_address.ip().is_loopback(),
             "api.tls is required, because api.listen_address {} is not a loopback address",
@@ -315,7 +329,7 @@ pub fn describe_policy_risk(policy: &ChannelPolicy) -> Option<String> {
     })
 }
 
-fn validate_address(key: &str, address: &str) -> anyhow::Result<()> {
+pub fn validate_address(key: &str, address: &str) -> anyhow::Result<()> {
     let is_valid = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok();
     ensure!(
         address.len() <= MAX_ADDRESS_BYTES && address.rsplit_once(':').is_some_and(is_valid),

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::Context;
 
+use sablewire_graph::{GraphClient, GraphSources, GraphStorage};
 use sablewire_proto::{
     InstanceId,
     crypto::{Keyring, Keys, Seed},
@@ -56,19 +57,20 @@ use crate::{
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
 const CHANNELS_PER_WORKER: usize = 100;
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
-/// For the history and result files, for onions and for the host names of peers and the ledger. The threads start on demand and exit when idle.
+/// For the history, result and graph files, for onions and for the host names of peers and the ledger. The threads start on demand and exit when idle.
 const MAX_BLOCKING_THREAD_COUNT: usize = 2 * MAX_DOWNLOAD_COUNT
     + MAX_HISTORY_QUERY_COUNT
-    + 2 * MAX_LOOKUP_COUNT
+    + 3 * MAX_LOOKUP_COUNT
     + Switch::MAX_ARCHIVE_JOB_COUNT
-    + MAX_ONION_WORKER_COUNT;
+    + MAX_ONION_WORKER_COUNT
+    + 1;
 
 /// A node whose input files have been read and validated.
 pub struct Daemon {
     config_path: PathBuf,
     config: NodeConfig,
     seed: Seed,
-    graph: Option<Graph>,
+    graph: Arc<Graph>,
     tls: Option<ServerIdentity>,
     /// Makes a data directory that belongs to no pair yet the standby of the running node.
     pub is_standby: bool,
@@ -77,11 +79,11 @@ pub struct Daemon {
 impl Daemon {
     pub fn load(config_path: &Path) -> anyhow::Result<Self> {
         let config = NodeConfig::load(config_path)?;
-        let open_graph =
-            |path: &Path| Graph::open_file(path).with_context(|| format!("graph_file {}", redact_path(path).display()));
+        let describe_graph_file =
+            || format!("graph_file {}", redact_path(config.graph_file.as_deref().unwrap_or(Path::new(""))).display());
         Ok(Self {
             seed: read_seed_file(&config.seed_file)?,
-            graph: config.graph_file.as_deref().map(open_graph).transpose()?,
+            graph: locate_graph(&config).open_graph(config.ledger.network_id).with_context(describe_graph_file)?,
             tls: config.api.tls.as_ref().map(ServerIdentity::load).transpose()?,
             config_path: config_path.to_owned(),
             config,
@@ -129,7 +131,8 @@ impl Daemon {
         let config = reloader.effective.config.clone();
         let mut instance_lock = acquire_instance_lock(&config.data_directory);
         let ended_instance_id = instance_lock.as_ref().and_then(InstanceLock::get_ended_instance_id).map(InstanceId);
-        let environment = Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), graph) };
+        let environment =
+            Environment { ended_instance_id, ..create_environment(&config, keyring.clone(), Arc::clone(&graph)) };
         // At the first start only the graph file knows the node's channels.
         let graph_channel_count = environment.graph.count_channels(&keyring.node_id());
         let (mut switch, mut files) =
@@ -184,7 +187,13 @@ impl Daemon {
             is_isolated: false.into(),
             trace_interval: config.testing.trace_interval,
         });
-        let ledger = pair.create_ledger_client();
+        let ledger = pair.create_ledger_client().with_relays(config.ledger.relay_addresses.clone());
+        let graph_sources = GraphSources {
+            transport: Transport::new(Arc::clone(&network.transport.keyring), config.ledger.network_id, 0),
+            relay_addresses: config.ledger.relay_addresses.clone(),
+            replica_addresses: config.ledger.addresses.clone(),
+        };
+        let graph = GraphClient::new(graph_sources, locate_graph(&config), graph);
         let open_host_log = |directory| driver_runtime.block_on(async { HostLog::open(directory, &mut files.wal) });
         let host_log = config.host_directory.clone().map(open_host_log).transpose()?;
         let mut driver = Box::new(Driver::new(
@@ -193,7 +202,7 @@ impl Daemon {
             results,
             clock,
             Arc::clone(&network),
-            (ledger, tokens),
+            (ledger, graph, tokens),
             pacer,
         ));
         driver.load_alerts(&config.data_directory);
@@ -226,6 +235,11 @@ impl Daemon {
         worker_runtime.into_iter().chain([driver_runtime]).for_each(runtime::Runtime::shutdown_background);
         pair.finish_process(result?)
     }
+}
+
+fn locate_graph(config: &NodeConfig) -> GraphStorage {
+    let own_path = config.data_directory.join("graph").join("graph.bin");
+    GraphStorage { own_path, shared_path: config.graph_file.clone(), is_own_file_shared: false }
 }
 
 fn acquire_instance_lock(data_directory: &Path) -> Option<InstanceLock> {

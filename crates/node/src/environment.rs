@@ -8,7 +8,7 @@ use sablewire_switch::{Entropy, Environment, config::Identity};
 
 use crate::{config::NodeConfig, results::ResultDirectory};
 
-pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Option<Graph>) -> Environment {
+pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph: Arc<Graph>) -> Environment {
     Environment {
         identity: Identity {
             network_id: config.ledger.network_id,
@@ -17,7 +17,7 @@ pub fn create_environment(config: &NodeConfig, keyring: Arc<dyn Keyring>, graph:
         },
         config: config.switch.clone(),
         keyring,
-        graph: Arc::new(graph.unwrap_or_default()),
+        graph,
         result_directory: Arc::new(ResultDirectory::new(&config.data_directory)),
         entropy: Entropy::System,
         has_predecessor_ended: false,

@@ -40,6 +40,7 @@ pub enum Input {
         peer: NodeId,
         is_unreachable: bool,
     },
+    Graph(Box<sablewire_graph::GraphChange>),
     Ledger(Box<ClientEvent>),
 }
 

@@ -1,5 +1,7 @@
 //! The public channel graph as the ledger serves it.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,27 @@ pub struct GraphSnapshot {
     pub version: u64,
     pub nodes: Vec<GraphNode>,
     pub channels: Vec<GraphChannel>,
+}
+
+impl GraphSnapshot {
+    /// Leaves the nodes and the channels sorted.
+    pub fn apply_updates(&mut self, updates: Vec<GraphUpdate>) {
+        self.version += updates.len() as u64;
+        let (mut nodes, mut channels) = (BTreeMap::new(), BTreeMap::new());
+        for update in updates {
+            match update {
+                GraphUpdate::UpsertNode(node) => _ = nodes.insert(node.node_id, node),
+                GraphUpdate::UpsertChannel(channel) => _ = channels.insert(channel.scid, Some(channel)),
+                GraphUpdate::RemoveChannel(scid) => _ = channels.insert(scid, None),
+            }
+        }
+        self.nodes.retain(|node| !nodes.contains_key(&node.node_id));
+        self.nodes.extend(nodes.into_values());
+        self.nodes.sort_by_key(|node| node.node_id);
+        self.channels.retain(|channel| !channels.contains_key(&channel.scid));
+        self.channels.extend(channels.into_values().flatten());
+        self.channels.sort_by_key(|channel| channel.scid);
+    }
 }
 
 /// An idempotent change to the graph.

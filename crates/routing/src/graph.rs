@@ -1,20 +1,26 @@
 //! The channel graph as flat arrays, which many processes can map from one file.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs,
+    io::{self, Read},
+    path::Path,
+};
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use sablewire_proto::{
-    Msat, NodeId, OnionKey, Side,
+    Msat, NodeId, OnionKey, Scid, Side,
     graph::{ChannelPolicy, GraphChannel, GraphNode, GraphSnapshot},
 };
 
 /// Names the layout. It also differs in the other byte order.
-const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH2");
+const FORMAT_TAG: u64 = u64::from_be_bytes(*b"SWGRAPH3");
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Header {
     format_tag: u64,
+    network_id: [u8; 32],
+    reset_count: u64,
     version: u64,
     node_count: u32,
     channel_count: u32,
@@ -38,6 +44,10 @@ struct NodeEntry {
 #[repr(C)]
 struct ChannelEntry {
     scid: u64,
+    capacity: u64,
+    /// What the edges omit of each side's policy.
+    max_in_flight: [u64; 2],
+    has_policy: [u32; 2],
     nodes: [u32; 2],
 }
 
@@ -68,7 +78,7 @@ pub(crate) struct EdgeCost {
     pub round_trip_ms: u16,
 }
 
-/// The channels of one node. Index `i` of each slice describes the same channel.
+/// The channels of one node, sorted by scid. Index `i` of each slice describes the same channel.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Adjacency<'a> {
     pub edges: &'a [Edge],
@@ -98,11 +108,41 @@ enum Section {
     Text,
 }
 
+/// Whose versions a graph has. The default stands for the genesis of any network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GraphOrigin {
+    pub network_id: NodeId,
+    /// As in the ledger's checkpoints.
+    pub reset_count: u64,
+}
+
 /// An immutable graph snapshot.
 pub struct Graph {
     storage: Storage,
+    origin: GraphOrigin,
     version: u64,
     section_offsets: [usize; 7],
+}
+
+impl Default for GraphOrigin {
+    fn default() -> Self {
+        Self { network_id: NodeId([0; 32]), reset_count: 0 }
+    }
+}
+
+impl Header {
+    fn read_file(path: &Path) -> io::Result<Option<Self>> {
+        let mut header = Self::zeroed();
+        match fs::File::open(path)?.read_exact(bytemuck::bytes_of_mut(&mut header)) {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            // The last byte of the tag is the layout.
+            _ => Ok((header.format_tag >> 8 == FORMAT_TAG >> 8).then_some(header)),
+        }
+    }
+
+    fn get_origin(&self) -> GraphOrigin {
+        GraphOrigin { network_id: NodeId(self.network_id), reset_count: self.reset_count }
+    }
 }
 
 impl Edge {
@@ -159,12 +199,31 @@ impl EdgeCost {
 }
 
 impl OwnedAdjacency {
-    /// Appends `channel` to the list of its node on `side`.
-    pub fn push_channel(&mut self, channel: &GraphChannel, side: Side, neighbor: u32) {
-        self.edges.push(Edge::new(channel, side));
-        self.outgoing.push(EdgeCost::new(channel, side, neighbor));
-        self.incoming.push(EdgeCost::new(channel, side.opposite(), neighbor));
+    /// Adds or replaces `channel` in the list of its node on `side`.
+    pub fn upsert_channel(&mut self, channel: &GraphChannel, side: Side, neighbor: u32) {
+        let (edge, outgoing) = (Edge::new(channel, side), EdgeCost::new(channel, side, neighbor));
+        let incoming = EdgeCost::new(channel, side.opposite(), neighbor);
+        match find_edge_index(&self.edges, channel.scid) {
+            Ok(index) => (self.edges[index], self.outgoing[index], self.incoming[index]) = (edge, outgoing, incoming),
+            Err(index) => {
+                self.edges.insert(index, edge);
+                self.outgoing.insert(index, outgoing);
+                self.incoming.insert(index, incoming);
+            }
+        }
     }
+
+    pub fn remove_channel(&mut self, scid: Scid) {
+        if let Ok(index) = find_edge_index(&self.edges, scid) {
+            self.edges.remove(index);
+            self.outgoing.remove(index);
+            self.incoming.remove(index);
+        }
+    }
+}
+
+fn find_edge_index(edges: &[Edge], scid: Scid) -> Result<usize, usize> {
+    edges.binary_search_by_key(&scid.0, |edge| edge.scid)
 }
 
 impl Default for Graph {
@@ -175,6 +234,10 @@ impl Default for Graph {
 
 impl Graph {
     pub fn from_snapshot(snapshot: &GraphSnapshot) -> Self {
+        Self::with_origin(snapshot, GraphOrigin::default())
+    }
+
+    pub fn with_origin(snapshot: &GraphSnapshot, origin: GraphOrigin) -> Self {
         let mut announcements = std::collections::BTreeMap::new();
         announcements.extend(snapshot.channels.iter().flat_map(|channel| channel.nodes).map(|node_id| (node_id, None)));
         announcements.extend(snapshot.nodes.iter().map(|node| (node.node_id, Some(node))));
@@ -182,14 +245,21 @@ impl Graph {
 
         let mut adjacencies = vec![OwnedAdjacency::default(); node_ids.len()];
         let mut channels = Vec::with_capacity(snapshot.channels.len());
-        for channel in &snapshot.channels {
+        let mut sorted_channels = Vec::from_iter(&snapshot.channels);
+        sorted_channels.sort_by_key(|channel| channel.scid);
+        for channel in sorted_channels {
             let nodes = channel.nodes.map(|node_id| node_ids.partition_point(|other| *other < node_id) as u32);
-            channels.push(ChannelEntry { scid: channel.scid.0, nodes });
+            channels.push(ChannelEntry {
+                scid: channel.scid.0,
+                capacity: channel.capacity.0,
+                max_in_flight: channel.policies.map(|policy| policy.map_or(0, |policy| policy.max_in_flight_msat.0)),
+                has_policy: channel.policies.map(|policy| policy.is_some().into()),
+                nodes,
+            });
             for side in Side::BOTH {
-                adjacencies[nodes[side.index()] as usize].push_channel(channel, side, nodes[side.opposite().index()]);
+                adjacencies[nodes[side.index()] as usize].upsert_channel(channel, side, nodes[side.opposite().index()]);
             }
         }
-        channels.sort_unstable_by_key(|channel| channel.scid);
 
         let (mut nodes, mut merged, mut text) = (Vec::new(), OwnedAdjacency::default(), Vec::<u8>::new());
         for ((node_id, announcement), adjacency) in announcements.into_iter().zip(adjacencies) {
@@ -212,6 +282,8 @@ impl Graph {
         text.resize(text.len().next_multiple_of(8), 0);
         let header = Header {
             format_tag: FORMAT_TAG,
+            network_id: origin.network_id.0,
+            reset_count: origin.reset_count,
             version: snapshot.version,
             node_count: nodes.len() as u32,
             channel_count: channels.len() as u32,
@@ -247,6 +319,19 @@ impl Graph {
         })
     }
 
+    /// Returns whether the file starts as a graph file of this or another release does.
+    pub fn is_graph_file(path: &Path) -> io::Result<bool> {
+        Header::read_file(path).map(|header| header.is_some())
+    }
+
+    /// Returns the origin and the version of a graph file. The error is `Unsupported` for that of another release.
+    pub fn read_header(path: &Path) -> io::Result<(GraphOrigin, u64)> {
+        let header = Header::read_file(path)?.ok_or(io::ErrorKind::InvalidData)?;
+        (header.format_tag == FORMAT_TAG)
+            .then(|| (header.get_origin(), header.version))
+            .ok_or(io::ErrorKind::Unsupported.into())
+    }
+
     fn from_storage(storage: Storage) -> Option<Self> {
         let header: Header = bytemuck::pod_read_unaligned(storage.as_bytes().get(..size_of::<Header>())?);
         let edge_count = 2 * header.channel_count as usize;
@@ -265,7 +350,7 @@ impl Graph {
             offset
         });
         let is_valid = header.format_tag == FORMAT_TAG && offset == storage.as_bytes().len();
-        is_valid.then_some(Self { storage, version: header.version, section_offsets })
+        is_valid.then_some(Self { storage, origin: header.get_origin(), version: header.version, section_offsets })
     }
 
     /// Returns whether every index and offset is in range, and no cost is negative or NaN.
@@ -290,6 +375,19 @@ impl Graph {
         self.version
     }
 
+    pub fn get_origin(&self) -> GraphOrigin {
+        self.origin
+    }
+
+    pub fn channel_count(&self) -> usize {
+        self.get_section::<ChannelEntry>(Section::Channels).len()
+    }
+
+    pub fn to_snapshot(&self) -> GraphSnapshot {
+        let nodes = self.list_nodes(None).map(|(_, node)| node).collect();
+        GraphSnapshot { version: self.version, nodes, channels: self.list_channels(None).collect() }
+    }
+
     pub fn count_channels(&self, node_id: &NodeId) -> usize {
         self.find_node_index(node_id).map_or(0, |node_index| self.get_adjacency(node_index).edges.len())
     }
@@ -311,9 +409,32 @@ impl Graph {
         self.nodes().binary_search_by(|node| node.node_id.cmp(&node_id.0)).ok().map(|index| index as u32)
     }
 
-    pub(crate) fn find_channel_nodes(&self, scid: u64) -> Option<[u32; 2]> {
+    pub(crate) fn find_channel(&self, scid: Scid) -> Option<GraphChannel> {
         let channels: &[ChannelEntry] = self.get_section(Section::Channels);
-        channels.binary_search_by_key(&scid, |channel| channel.scid).ok().map(|index| channels[index].nodes)
+        Some(self.decode_channel(&channels[channels.binary_search_by_key(&scid.0, |channel| channel.scid).ok()?]))
+    }
+
+    pub(crate) fn list_channels(&self, after: Option<Scid>) -> impl Iterator<Item = GraphChannel> {
+        let channels: &[ChannelEntry] = self.get_section(Section::Channels);
+        let first_index = channels.partition_point(|channel| Some(Scid(channel.scid)) <= after);
+        channels[first_index..].iter().map(|channel| self.decode_channel(channel))
+    }
+
+    /// Returns each announced node with its index.
+    pub(crate) fn list_nodes(&self, after: Option<NodeId>) -> impl Iterator<Item = (u32, GraphNode)> {
+        let first_index = self.nodes().partition_point(|node| Some(NodeId(node.node_id)) <= after) as u32;
+        (first_index..self.node_count()).filter_map(|node_index| Some((node_index, self.get_announcement(node_index)?)))
+    }
+
+    fn decode_channel(&self, channel: &ChannelEntry) -> GraphChannel {
+        let scid = Scid(channel.scid);
+        let policies = [0, 1].map(|index| {
+            let edges = self.get_adjacency(channel.nodes[index]).edges;
+            let edge = edges[find_edge_index(edges, scid).ok().filter(|_| channel.has_policy[index] != 0)?];
+            Some(ChannelPolicy { max_in_flight_msat: Msat(channel.max_in_flight[index]), ..edge.to_policy() })
+        });
+        let nodes = channel.nodes.map(|node_index| self.get_keys(node_index).0);
+        GraphChannel { scid, nodes, capacity: Msat(channel.capacity), policies }
     }
 
     pub(crate) fn get_keys(&self, node_index: u32) -> (NodeId, Option<OnionKey>) {

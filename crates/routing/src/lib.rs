@@ -19,7 +19,7 @@ mod router;
 mod scorer;
 mod search;
 
-pub use graph::Graph;
+pub use graph::{Graph, GraphOrigin};
 pub use knowledge::AttemptOutcome;
 pub use overlay::GraphOverlay;
 pub use query::{AttemptKind, ExpiryLimits, Limit, RouteQuery};

@@ -1,6 +1,11 @@
 //! One node's changes to the shared graph, copied on write for each affected node.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    iter::{Peekable, from_fn},
+    ops::Bound,
+    sync::Arc,
+};
 
 use foldhash::HashMap;
 use sablewire_proto::{
@@ -10,15 +15,18 @@ use sablewire_proto::{
 
 use crate::graph::{Adjacency, Edge, Graph, OwnedAdjacency};
 
+/// A clone shares the base and the adjacency lists.
+#[derive(Clone)]
 pub struct GraphOverlay {
     base: Arc<Graph>,
     /// Their indices continue those of `base`.
     added_nodes: Vec<NodeId>,
     added_node_indices: HashMap<NodeId, u32>,
-    added_channels: HashMap<Scid, [u32; 2]>,
+    /// `None` for a removed channel.
+    channels: BTreeMap<Scid, Option<GraphChannel>>,
     announcements: HashMap<u32, GraphNode>,
-    adjacencies: HashMap<u32, OwnedAdjacency>,
-    /// Changes with every update, so that cached routes can be dropped.
+    adjacencies: HashMap<u32, Arc<OwnedAdjacency>>,
+    /// Changes with every update that has an effect, so that cached routes can be dropped.
     pub(crate) revision: u64,
 }
 
@@ -28,7 +36,7 @@ impl GraphOverlay {
             base,
             added_nodes: Vec::new(),
             added_node_indices: HashMap::default(),
-            added_channels: HashMap::default(),
+            channels: BTreeMap::new(),
             announcements: HashMap::default(),
             adjacencies: HashMap::default(),
             revision: 0,
@@ -36,14 +44,15 @@ impl GraphOverlay {
     }
 
     pub fn apply_update(&mut self, update: GraphUpdate) {
-        self.revision += 1;
         match update {
+            GraphUpdate::UpsertNode(node) if self.find_node(&node.node_id).as_ref() == Some(&node) => {}
             GraphUpdate::UpsertNode(node) => {
                 let node_index = self.intern_node(node.node_id);
                 self.announcements.insert(node_index, node);
+                self.revision += 1;
             }
-            GraphUpdate::UpsertChannel(channel) => self.upsert_channel(&channel),
-            GraphUpdate::RemoveChannel(scid) => self.remove_channel(scid),
+            GraphUpdate::UpsertChannel(channel) => self.set_channel(channel.scid, Some(channel)),
+            GraphUpdate::RemoveChannel(scid) => self.set_channel(scid, None),
         }
     }
 
@@ -52,36 +61,56 @@ impl GraphOverlay {
         self.announcements.get(&node_index).cloned().or_else(|| self.base.get_announcement(node_index))
     }
 
-    fn upsert_channel(&mut self, channel: &GraphChannel) {
-        let nodes = channel.nodes.map(|node_id| self.intern_node(node_id));
-        let is_current = |side: Side| self.get_adjacency(nodes[side.index()]).edges.contains(&Edge::new(channel, side));
-        if Side::BOTH.into_iter().all(is_current) {
-            return;
-        }
-        self.remove_channel(channel.scid);
-        self.added_channels.insert(channel.scid, nodes);
-        for side in Side::BOTH {
-            self.copy_adjacency(nodes[side.index()]).push_channel(channel, side, nodes[side.opposite().index()]);
-        }
+    pub fn find_channel(&self, scid: Scid) -> Option<GraphChannel> {
+        self.channels.get(&scid).cloned().unwrap_or_else(|| self.base.find_channel(scid))
     }
 
-    fn remove_channel(&mut self, scid: Scid) {
-        let nodes = self.added_channels.remove(&scid).or_else(|| self.base.find_channel_nodes(scid.0));
-        for node_index in nodes.into_iter().flatten() {
-            if let Some(index) = self.get_adjacency(node_index).edges.iter().position(|edge| edge.scid == scid.0) {
-                let adjacency = self.copy_adjacency(node_index);
-                adjacency.edges.swap_remove(index);
-                adjacency.outgoing.swap_remove(index);
-                adjacency.incoming.swap_remove(index);
+    /// Returns the channels after `after`, in ascending order of scid.
+    pub fn list_channels(&self, after: Option<Scid>) -> impl Iterator<Item = GraphChannel> {
+        let changes = self.channels.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let unchanged = self.base.list_channels(after).filter(|channel| !self.channels.contains_key(&channel.scid));
+        merge_sorted(unchanged.peekable(), changes.filter_map(|(_, channel)| channel.clone()).peekable(), |channel| {
+            channel.scid
+        })
+    }
+
+    /// Returns the announced nodes after `after`, in ascending order of id.
+    pub fn list_nodes(&self, after: Option<NodeId>) -> impl Iterator<Item = GraphNode> {
+        let mut changes: Vec<_> = self.announcements.values().filter(|node| Some(node.node_id) > after).collect();
+        changes.sort_unstable_by_key(|node| node.node_id);
+        let unchanged =
+            (self.base.list_nodes(after).filter(|(node_index, _)| !self.announcements.contains_key(node_index)))
+                .map(|(_, node)| node);
+        merge_sorted(unchanged.peekable(), changes.into_iter().cloned().peekable(), |node| node.node_id)
+    }
+
+    fn set_channel(&mut self, scid: Scid, channel: Option<GraphChannel>) {
+        let previous = self.find_channel(scid);
+        if previous == channel {
+            return;
+        }
+        let new_ends = channel.as_ref().map(|channel| channel.nodes);
+        for node_id in
+            previous.map(|previous| previous.nodes).filter(|ends| Some(*ends) != new_ends).into_iter().flatten()
+        {
+            let node_index = self.intern_node(node_id);
+            self.copy_adjacency(node_index).remove_channel(scid);
+        }
+        if let Some(channel) = &channel {
+            let nodes = channel.nodes.map(|node_id| self.intern_node(node_id));
+            for side in Side::BOTH {
+                self.copy_adjacency(nodes[side.index()]).upsert_channel(channel, side, nodes[side.opposite().index()]);
             }
         }
+        self.channels.insert(scid, channel);
+        self.revision += 1;
     }
 
     fn copy_adjacency(&mut self, node_index: u32) -> &mut OwnedAdjacency {
-        self.adjacencies.entry(node_index).or_insert_with(|| {
+        Arc::make_mut(self.adjacencies.entry(node_index).or_insert_with(|| {
             let Adjacency { edges, outgoing, incoming } = self.base.get_adjacency(node_index);
-            OwnedAdjacency { edges: edges.to_vec(), outgoing: outgoing.to_vec(), incoming: incoming.to_vec() }
-        })
+            Arc::new(OwnedAdjacency { edges: edges.to_vec(), outgoing: outgoing.to_vec(), incoming: incoming.to_vec() })
+        }))
     }
 
     fn intern_node(&mut self, node_id: NodeId) -> u32 {
@@ -120,9 +149,19 @@ impl GraphOverlay {
     }
 
     pub(crate) fn get_adjacency(&self, node_index: u32) -> Adjacency<'_> {
-        match self.adjacencies.get(&node_index) {
+        match self.adjacencies.get(&node_index).map(Arc::as_ref) {
             Some(OwnedAdjacency { edges, outgoing, incoming }) => Adjacency { edges, outgoing, incoming },
             None => self.base.get_adjacency(node_index),
         }
     }
+}
+
+fn merge_sorted<T, K: Ord>(
+    mut first: Peekable<impl Iterator<Item = T>>,
+    mut second: Peekable<impl Iterator<Item = T>>,
+    get_key: impl Fn(&T) -> K,
+) -> impl Iterator<Item = T> {
+    from_fn(move || {
+        first.next_if(|item| second.peek().is_none_or(|other| get_key(item) < get_key(other))).or_else(|| second.next())
+    })
 }

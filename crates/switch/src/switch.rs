@@ -79,6 +79,7 @@ impl Switch {
             node_id: keyring.node_id(),
             tag_keys: TagKeys::new(&keyring.circuit_key()),
             rng: SecretGenerator::new(entropy),
+            has_loaded_graph: false,
             lease_end: NodeTime(0),
             clock: Clock::new(time, None),
             ticks: TickClock::new(),

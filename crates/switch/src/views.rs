@@ -29,7 +29,9 @@ impl Switch {
             address: context.identity.address.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             tick: context.tick(),
-            is_synced: self.ledger.is_ready() && self.ledger.has_recent_heartbeat(context.now()),
+            is_synced: self.ledger.is_ready()
+                && self.ledger.has_recent_heartbeat(context.now())
+                && context.has_loaded_graph,
             is_draining: state.admission_control.is_draining(),
             is_stale: state.recovery.is_stale(),
             witness_warning: None,

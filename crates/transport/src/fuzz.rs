@@ -1,10 +1,17 @@
-//! The entry point of the fuzz target `transport`.
+//! The entry points of the fuzz targets `transport` and `multiplexer`.
 
-use std::sync::Arc;
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
 
 use snow::StatelessTransportState;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::{MAX_FRAME_PAYLOAD_BYTES, MessageDecoder, TAG_BYTES, handshake::create_builder};
+use crate::{
+    MAX_FRAME_PAYLOAD_BYTES, MessageDecoder, Multiplexer, STREAM_WINDOW_BYTES, TAG_BYTES, handshake::create_builder,
+};
 
 const MAX_MESSAGE_BYTES: usize = 1000;
 
@@ -38,4 +45,20 @@ fn create_ciphers() -> Result<[StatelessTransportState; 2], snow::Error> {
     let length = responder.write_message(&[], &mut message)?;
     initiator.read_message(&message[..length], &mut [0; TAG_BYTES])?;
     Ok([initiator.into_stateless_transport_mode()?, responder.into_stateless_transport_mode()?])
+}
+
+/// Gives each of `parts` to a multiplexer as a frame. No stream may then hold more than its window.
+pub fn check_multiplexer(parts: &[&[u8]]) {
+    let multiplexer = Arc::<Multiplexer>::default();
+    let mut streams = vec![multiplexer.open_stream(b"request")];
+    _ = parts.iter().try_for_each(|part| multiplexer.handle_frame(part).map(|stream| streams.extend(stream)));
+    for stream in &mut streams {
+        let (mut storage, mut context) = (vec![0; STREAM_WINDOW_BYTES + 1], Context::from_waker(Waker::noop()));
+        let mut buffer = ReadBuf::new(&mut storage);
+        _ = Pin::new(&mut *stream).poll_read(&mut context, &mut buffer);
+        assert!(buffer.remaining() > 0);
+        assert!(
+            !matches!(Pin::new(stream).poll_write(&mut context, &storage), Poll::Ready(Ok(length)) if length > STREAM_WINDOW_BYTES)
+        );
+    }
 }

@@ -26,7 +26,7 @@ use crate::{Connection, MessageReader, MessageWriter, TransportError};
 pub const STREAM_WINDOW_BYTES: usize = 64 << 10;
 /// The queued bytes above which the streams wait for the connection.
 const MAX_QUEUED_DATA_BYTES: usize = 256 << 10;
-/// The queued frames above which the connection fails. Only the frames without data can reach it.
+/// The queued frames above which the connection fails. Only refusals and the frames without data can reach it.
 const MAX_QUEUED_FRAME_COUNT: usize = 1 << 16;
 const FRAME_OVERHEAD_BYTES: usize = 32;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -266,6 +266,12 @@ impl State {
 }
 
 impl Substream {
+    /// Queues the stream's first `bytes` even if the connection is backlogged.
+    pub(crate) fn write_short_response(&self, bytes: &[u8]) {
+        let StreamHandle { ref multiplexer, stream_id } = *self.0;
+        multiplexer.queue_frame(&mut multiplexer.lock(), Frame::Data { stream_id, bytes: bytes.to_vec() });
+    }
+
     pub(crate) fn poll_write_ready(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.0.multiplexer.lock().poll_send_window(self.0.stream_id, context).map_ok(drop)
     }
@@ -323,4 +329,28 @@ impl Drop for StreamHandle {
 
 fn create_violation(reason: impl Into<String>) -> TransportError {
     io::Error::new(io::ErrorKind::InvalidData, reason.into()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_proto::encode;
+
+    use super::*;
+
+    #[test]
+    fn frame_beyond_a_window_or_with_an_old_id_fails_the_connection() {
+        let create_data = |stream_id, length| Frame::Data { stream_id, bytes: vec![0; length] };
+        for (case_name, frame, expected) in [
+            ("full window", create_data(5, STREAM_WINDOW_BYTES - 1), true),
+            ("beyond the window", create_data(5, STREAM_WINDOW_BYTES), false),
+            ("closed stream", create_data(4, 1), true),
+            ("credit for unsent bytes", Frame::Credit { stream_id: 5, byte_count: 1 }, false),
+            ("repeated id", Frame::Open { stream_id: 5, bytes: Vec::new() }, false),
+            ("large first frame", Frame::Open { stream_id: 6, bytes: vec![0; STREAM_WINDOW_BYTES + 1] }, false),
+        ] {
+            let multiplexer = Arc::<Multiplexer>::default();
+            let _stream = multiplexer.handle_frame(&encode(&Frame::Open { stream_id: 5, bytes: vec![0] })).unwrap();
+            assert_eq!(multiplexer.handle_frame(&encode(&frame)).is_ok(), expected, "{case_name}");
+        }
+    }
 }

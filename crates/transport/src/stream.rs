@@ -67,12 +67,12 @@ impl WriteHalf {
     }
 
     /// Writes the only bytes of a stream without blocking, and closes it.
-    pub fn write_last_response(mut self, bytes: &[u8]) {
+    pub fn write_last_response(self, bytes: &[u8]) {
         // The client of a failed write reports the end of the stream instead.
         match &self {
             // The runtime may not have noticed yet that a new socket is writable.
             Self::Socket(socket) => _ = rustix::net::send(socket.as_ref(), bytes, rustix::net::SendFlags::NOSIGNAL),
-            Self::Substream(_) => _ = self.try_write(bytes),
+            Self::Substream(stream) => stream.write_short_response(bytes),
         }
     }
 

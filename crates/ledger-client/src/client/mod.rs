@@ -28,7 +28,7 @@ use crate::protocol::{CheckpointStatement, ClientCheckpoint, MAX_RESPONSE_BYTES,
 
 /// Bounds the time until the next attempt on an unresponsive replica.
 const REPLICA_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The response timeout doubles after each expiry, so that a graph snapshot also arrives over a slow link.
+/// The response timeout doubles after each expiry, so that a hub's channel records also arrive over a slow link.
 const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(64);
 
@@ -144,7 +144,13 @@ impl LedgerClient {
             }
             session.request_times.push_back(Instant::now());
         }
-        session.connection.writer.enqueue_value(request);
+        match *request {
+            // The relay serves the graph, so that an update costs the ledger nothing for each node.
+            LedgerRequest::Heartbeat { sent_at, .. } if self.routes.is_relayed() => {
+                session.connection.writer.enqueue_value(&LedgerRequest::Heartbeat { sent_at, graph_version: u64::MAX });
+            }
+            _ => session.connection.writer.enqueue_value(request),
+        }
         if let Some(probe) = self.claims.observe_request(request, self.routes.is_relayed()) {
             return self.send_request(&probe);
         }
@@ -225,7 +231,6 @@ impl LedgerClient {
                     LedgerEvent::Receipt { .. }
                     | LedgerEvent::Payout(_)
                     | LedgerEvent::ChannelRules(_)
-                    | LedgerEvent::GraphSnapshot(_)
                     | LedgerEvent::GraphUpdates { .. } => {}
                     // The others can be unsolicited, so they do not show that requests arrive.
                     _ => return Some(ClientEvent::Event(event)),

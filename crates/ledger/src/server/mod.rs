@@ -1,8 +1,10 @@
 //! One replica's threads.
 //!
 //! The *consensus* thread runs Raft, the WAL and the [`Sequencer`]. The *frontend* threads run the handshakes and
-//! sockets of clients, so that thousands of simultaneous reconnections delay neither a tick nor an election.
+//! sockets of clients, so that thousands of simultaneous reconnections delay neither a tick nor an election. The *graph*
+//! threads sign and serve the graph, so that no session waits for it.
 
+mod graph;
 mod relay;
 mod schedule;
 mod sequencer;
@@ -17,7 +19,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     thread::{self, JoinHandle},
 };
@@ -33,6 +35,7 @@ use tokio::{
 };
 
 use self::{
+    graph::{GRAPH_THREAD_COUNT, GraphService},
     relay::SessionRelay,
     sequencer::Sequencer,
     session::{Frontend, Timeouts},
@@ -57,7 +60,6 @@ struct SharedHints {
     is_leader: watch::Sender<bool>,
     /// The replica that this one follows.
     remote_leader_index: watch::Sender<Option<u64>>,
-    graph_version: AtomicU64,
     /// Every client socket, from before its handshake.
     connections: Arc<ConnectionTable>,
     admission: HandshakeAdmission,
@@ -71,7 +73,6 @@ impl SharedHints {
             replica_index: config.replica_index(),
             is_leader: watch::Sender::new(false),
             remote_leader_index: watch::Sender::new(None),
-            graph_version: AtomicU64::new(0),
             connections: ConnectionTable::new(config.max_connections),
             admission: HandshakeAdmission::new(count_frontend_threads()),
             arriving_count: AtomicUsize::new(0),
@@ -138,7 +139,16 @@ impl LedgerServer {
 
         let transport = Transport::new(keyring.clone(), network_id, MAX_MESSAGE_BYTES);
         let service = SharedService::new(keyring.clone());
-        let mut frontend = Frontend::new(transport, input_sender, hints.clone(), Timeouts::DEFAULT);
+        let (graph_sender, graph_sockets) = mpsc::unbounded_channel();
+        let graph = GraphService {
+            keyring: keyring.clone(),
+            service: service.clone(),
+            store: store.clone(),
+            raft: server.raft.clone(),
+        };
+        let serve_graph = async move { match graph.run(graph_sockets).await {} };
+        server.spawn_thread("graph", GRAPH_THREAD_COUNT, failure_sender.clone(), serve_graph)?;
+        let mut frontend = Frontend::new(transport, input_sender, graph_sender, hints.clone(), Timeouts::DEFAULT);
         frontend.standby_connections = config.replication.is_some().then(|| StandbyConnections::new(service.clone()));
         let fence = IncarnationFence::new(config.replica_index(), store.clone());
         frontend.relay = config.replication.as_ref().map(|replication| {

@@ -16,7 +16,7 @@ use crate::consensus::{IncarnationFence, encode_relay_request};
 
 /// The leader runs these handshakes on its consensus thread.
 const MAX_HANDSHAKE_COUNT: usize = 16;
-/// Each session can hold a graph snapshot in this replica's memory.
+/// Each session can hold a hub's channel records in this replica's memory.
 const MAX_UNPROTECTED_SESSION_COUNT: usize = 16;
 
 pub(super) struct SessionRelay {

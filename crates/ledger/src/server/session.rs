@@ -18,12 +18,13 @@ use sablewire_proto::{
 use sablewire_transport::{Connection, ConnectionRequest, ConnectionSlot, ConnectionTable, MessageReader, Transport};
 use tokio::{
     net::TcpStream,
-    sync::{Semaphore, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
 
 use super::{
     SharedHints,
+    graph::GraphSocket,
     relay::SessionRelay,
     sequencer::{EventSender, Input},
     socket_limits::protect_if_possible,
@@ -34,11 +35,6 @@ use super::{
 pub(super) const MAX_QUEUED_EVENT_COUNT: usize = 16_384;
 /// A connection has one batch of requests at the sequencer at a time, which gives each an equal turn.
 pub(super) const MAX_BATCH_REQUEST_COUNT: usize = 32;
-/// The connections that may have a graph snapshot, or more than `MAX_SMALL_UPDATE_COUNT` updates, in memory at once.
-pub(super) const MAX_GRAPH_DOWNLOAD_COUNT: usize = 32;
-/// A separate limit for identities without a balance or a channel, which cost nothing to create.
-pub(super) const MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT: usize = 4;
-const MAX_SMALL_UPDATE_COUNT: u64 = 256;
 /// A client whose checkpoint is refused reconnects at once, so the refusal sets its rate.
 const CHECKPOINT_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_SESSION_REQUEST_BYTES: usize = 64;
@@ -70,8 +66,8 @@ pub(super) struct Frontend {
     pub anonymous_streams: Arc<ConnectionTable>,
     pub timeouts: Timeouts,
     input_sender: mpsc::Sender<Input>,
-    funded_download_permits: Semaphore,
-    unfunded_download_permits: Semaphore,
+    /// Bounded by the slots of the sockets.
+    graph_sender: mpsc::UnboundedSender<GraphSocket>,
     next_connection_id: AtomicU64,
 }
 
@@ -102,6 +98,7 @@ impl Frontend {
     pub fn new(
         transport: Transport,
         input_sender: mpsc::Sender<Input>,
+        graph_sender: mpsc::UnboundedSender<GraphSocket>,
         hints: Arc<SharedHints>,
         timeouts: Timeouts,
     ) -> Self {
@@ -113,8 +110,7 @@ impl Frontend {
             transport,
             timeouts,
             input_sender,
-            funded_download_permits: Semaphore::new(MAX_GRAPH_DOWNLOAD_COUNT),
-            unfunded_download_permits: Semaphore::new(MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT),
+            graph_sender,
             next_connection_id: AtomicU64::new(0),
         }
     }
@@ -125,6 +121,9 @@ impl Frontend {
         let read_request =
             async { timeout(self.transport.handshake_timeout, ConnectionRequest::read_from(&mut stream)).await? };
         let request = slot.run_until_evicted(read_request).await?;
+        if request.is_plaintext() {
+            return self.graph_sender.send((stream.into_std()?, slot)).ok().context("the graph service has stopped");
+        }
         let handshake = self.transport.admit_client(stream.into(), request, &self.hints.admission);
         let connection = slot.run_until_evicted(handshake).await?;
         let (connection, request) = slot.run_until_evicted(self.accept_session(connection, &slot)).await?;
@@ -256,14 +255,13 @@ impl Frontend {
         &self,
         connection_id: ConnectionId,
         connection: Connection,
-        OpenSession { is_funded, event_receiver, close_receiver }: OpenSession,
+        OpenSession { event_receiver, close_receiver, .. }: OpenSession,
         arrival: Arrival,
     ) -> anyhow::Result<()> {
-        let download_permits = if is_funded { &self.funded_download_permits } else { &self.unfunded_download_permits };
         tokio::select! {
             biased;
             _ = close_receiver => bail!("the sequencer closed the session"),
-            result = self.exchange_messages(connection_id, connection, event_receiver, arrival, download_permits) => result,
+            result = self.exchange_messages(connection_id, connection, event_receiver, arrival) => result,
         }
     }
 
@@ -273,21 +271,16 @@ impl Frontend {
         Connection { mut reader, mut writer, .. }: Connection,
         mut event_receiver: mpsc::Receiver<Vec<u8>>,
         arrival: Arrival,
-        download_permits: &Semaphore,
     ) -> anyhow::Result<()> {
         let acceptance = event_receiver.recv().await.context("the sequencer closed the session")?;
         timeout(self.timeouts.write, writer.send(&acceptance)).await??;
         self.verify_checkpoint(&mut reader).await?;
         drop(arrival);
         loop {
-            let mut download_permit = None;
             tokio::select! {
                 event = event_receiver.recv() => writer.enqueue(&event.context("the sequencer closed the session")?),
                 requests = timeout(self.timeouts.idle, receive_batch(&mut reader)) => {
                     let requests = requests??;
-                    if requests.last().is_some_and(|request| self.is_graph_download(request)) {
-                        download_permit = Some(download_permits.acquire().await?);
-                    }
                     let (done_sender, done_receiver) = oneshot::channel();
                     self.input_sender.send(Input::Requests { connection_id, requests, done_sender }).await?;
                     done_receiver.await?;
@@ -297,7 +290,6 @@ impl Frontend {
                 writer.enqueue(&event);
             }
             timeout(self.timeouts.write, writer.flush()).await??;
-            drop(download_permit);
         }
     }
 
@@ -315,19 +307,16 @@ impl Frontend {
         }
         Ok(())
     }
-
-    fn is_graph_download(&self, request: &LedgerRequest) -> bool {
-        let version = self.hints.graph_version.load(Ordering::Relaxed);
-        let recent_versions = version.saturating_sub(MAX_SMALL_UPDATE_COUNT).max(1)..=version;
-        matches!(request, LedgerRequest::Heartbeat { graph_version, .. } if !recent_versions.contains(graph_version))
-    }
 }
 
 /// Receives one request and those already buffered, up to the first whose answer can be large. Cancel-safe.
 async fn receive_batch(reader: &mut MessageReader) -> anyhow::Result<Vec<LedgerRequest>> {
     let mut requests = vec![reader.receive_message().await?];
     while requests.len() < MAX_BATCH_REQUEST_COUNT
-        && matches!(requests.last(), Some(LedgerRequest::Submit(_) | LedgerRequest::QueryRegistry { .. }))
+        && matches!(
+            requests.last(),
+            Some(LedgerRequest::Submit(_) | LedgerRequest::SubmitAsOwner { .. } | LedgerRequest::QueryRegistry { .. })
+        )
         && let Some(message) = reader.try_receive()?
     {
         requests.extend(sablewire_proto::extension::decode_message::<LedgerRequest>(message)?);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use sablewire_ledger_client::protocol::{CheckpointStatement, SessionRequest};
 use sablewire_proto::{
-    Timestamp,
     crypto::Keys,
     ledger::{ConnectionId, LedgerRequest, LedgerService, LedgerState},
     proof::Signed,
@@ -14,10 +13,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use super::{
     sequencer::{EventSender, Input, Outputs},
-    session::{
-        MAX_BATCH_REQUEST_COUNT, MAX_GRAPH_DOWNLOAD_COUNT, MAX_QUEUED_EVENT_COUNT, MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT,
-        Timeouts,
-    },
+    session::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_EVENT_COUNT, Timeouts},
     *,
 };
 
@@ -31,7 +27,6 @@ const QUERY: LedgerRequest = LedgerRequest::QueryRegistry { request_id: 1, locks
 
 struct Harness {
     client: Connection,
-    address: SocketAddr,
     hints: Arc<SharedHints>,
     input_sender: mpsc::Sender<Input>,
     inputs: mpsc::Receiver<Input>,
@@ -54,8 +49,13 @@ impl Harness {
         let hints = SharedHints::new(&LedgerConfig::default());
         let (input_sender, inputs) = mpsc::channel(MAX_QUEUED_INPUT_COUNT);
         let (error_sender, last_error) = watch::channel(String::new());
-        let frontend =
-            Arc::new(Frontend::new(create_transport(LEDGER_SEED), input_sender.clone(), hints.clone(), timeouts));
+        let frontend = Arc::new(Frontend::new(
+            create_transport(LEDGER_SEED),
+            input_sender.clone(),
+            mpsc::unbounded_channel().0,
+            hints.clone(),
+            timeouts,
+        ));
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
         let serve = move |stream, slot| {
@@ -63,7 +63,7 @@ impl Harness {
             async move { task.await.inspect_err(|error| drop(error_sender.send_replace(error.to_string()))) }
         };
         tokio::spawn(hints.connections.clone().accept_connections(listener, serve));
-        Self { client: connect_client(0, address).await, address, hints, input_sender, inputs, last_error }
+        Self { client: connect_client(0, address).await, hints, input_sender, inputs, last_error }
     }
 
     async fn receive_input(&mut self) -> Input {
@@ -203,25 +203,4 @@ async fn batch_waits_while_the_input_queue_is_full() {
     assert!(timeout(SHORT_TIMEOUT, harness.inputs.recv()).await.is_err());
     drop(reservation);
     assert!(matches!(harness.receive_input().await, Input::Requests { .. }));
-}
-
-#[tokio::test]
-async fn graph_download_beyond_the_limit_waits_for_an_earlier_one() {
-    const DOWNLOAD: LedgerRequest = LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 0 };
-    for (is_funded, limit) in [(true, MAX_GRAPH_DOWNLOAD_COUNT), (false, MAX_UNFUNDED_GRAPH_DOWNLOAD_COUNT)] {
-        let mut harness = Harness::connect(LONG_TIMEOUTS).await;
-        let (mut sessions, mut downloads) = (Vec::new(), Vec::new());
-        for index in 0..=limit {
-            let event_sender = harness.open_session_as(is_funded).await;
-            harness.client.writer.send_value(&DOWNLOAD).await.unwrap();
-            if index < limit {
-                downloads.push(harness.receive_requests().await.1);
-            }
-            let next_client = connect_client(index as u8 + 1, harness.address).await;
-            sessions.push((event_sender, std::mem::replace(&mut harness.client, next_client)));
-        }
-        assert!(timeout(SHORT_TIMEOUT, harness.inputs.recv()).await.is_err(), "is_funded {is_funded}");
-        downloads.remove(0).send(()).unwrap();
-        assert!(matches!(harness.receive_requests().await.0[..], [LedgerRequest::Heartbeat { .. }]));
-    }
 }

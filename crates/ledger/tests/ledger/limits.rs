@@ -1,17 +1,24 @@
 //! The limits on connections, downloads and queries.
 
+use sablewire_graph::{
+    GraphChange, GraphClient, GraphPosition, GraphSources, GraphStorage,
+    protocol::{GraphManifest, GraphRequest},
+};
 use sablewire_ledger::ReplicationConfig;
 use sablewire_proto::{
-    InstanceId, LockHash,
+    InstanceId, LockHash, encode,
     graph::GraphNode,
     proof::{HashLock, MAX_STATEMENT_LOCK_COUNT},
 };
 use sablewire_transport::{Connection, Transport};
-use tokio::{io::AsyncReadExt, net::TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use super::*;
 
-const GRAPH_REQUEST: LedgerRequest = LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 0 };
+const HEARTBEAT_REQUEST: LedgerRequest = LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 0 };
 /// The encoding of `SessionRequest::Node`.
 const NODE_SESSION_REQUEST: [u8; 1] = [0];
 
@@ -37,9 +44,8 @@ async fn receive_session_event(connection: &mut Connection) -> LedgerEvent {
     message.expect("the ledger sends an event").unwrap().1
 }
 
-async fn download_graph(connection: &mut Connection) {
-    connection.writer.send_value(&GRAPH_REQUEST).await.unwrap();
-    assert!(matches!(receive_session_event(connection).await, LedgerEvent::GraphSnapshot(_)));
+async fn request_heartbeat(connection: &mut Connection) {
+    connection.writer.send_value(&HEARTBEAT_REQUEST).await.unwrap();
     assert!(matches!(receive_session_event(connection).await, LedgerEvent::Heartbeat(_)));
 }
 
@@ -64,9 +70,9 @@ async fn full_ledger_evicts_the_oldest_unauthenticated_or_unfunded_connection() 
     for seed in 12..15 {
         unfunded.push(open_node_session(seed, address).await);
         assert_closed(&mut unfunded.remove(0)).await;
-        download_graph(&mut unfunded[0]).await;
+        request_heartbeat(&mut unfunded[0]).await;
     }
-    download_graph(&mut funded).await;
+    request_heartbeat(&mut funded).await;
 }
 
 #[tokio::test]
@@ -95,7 +101,7 @@ async fn sessions_of_one_identity_are_bounded_and_only_its_own_instance_replaces
     }
     assert_closed(&mut sessions[0]).await;
     assert_eq!(admin.get_status().await.unwrap().connection_count, MAX_CONNECTIONS_PER_IDENTITY as u64);
-    download_graph(&mut owner).await;
+    request_heartbeat(&mut owner).await;
 
     let reconnected_owner = acquire_node(1, create_grant(1)).await;
     assert_closed(&mut owner).await;
@@ -120,15 +126,36 @@ async fn stalled_downloads_of_unfunded_identities_do_not_block_a_funded_node() {
     let _server =
         start_server(LedgerConfig { genesis_file: Some(path), ..create_config(directory.path(), address) }).await;
 
-    let mut stalled_sessions = Vec::new();
-    for seed in 10..50 {
-        let mut session = open_node_session(seed, address).await;
-        session.writer.send_value(&GRAPH_REQUEST).await.unwrap();
-        stalled_sessions.push(session);
+    let transport = Transport::new(create_keys(NODE_SEED), get_network_id(), 0);
+    let mut socket = transport.connect_plaintext(&address.to_string()).await.unwrap();
+    let mut manifest = None;
+    wait_until(async || {
+        socket.write_all(&encode(&encode(&GraphRequest::Manifest))).await.unwrap();
+        let mut response = vec![0; socket.read_u32_le().await.unwrap() as usize];
+        socket.read_exact(&mut response).await.unwrap();
+        manifest = borsh::from_slice::<Option<Vec<Vec<u8>>>>(&response).unwrap().unwrap().pop();
+        manifest.is_some()
+    })
+    .await;
+    let hashes = borsh::from_slice::<Signed<GraphManifest>>(&manifest.unwrap()).unwrap().body.chunk_hashes;
+    let requests: Vec<_> = hashes.into_iter().flat_map(|hash| encode(&encode(&GraphRequest::Chunk(hash)))).collect();
+    let mut stalled_sockets = Vec::new();
+    for _ in 10..50 {
+        stalled_sockets.push(transport.connect_plaintext(&address.to_string()).await.unwrap());
+        stalled_sockets.last_mut().unwrap().write_all(&requests).await.unwrap();
     }
-    let mut funded = open_node_session(NODE_SEED, address).await;
-    // A stalled download holds its permit for the write timeout of 60 s.
-    timeout(Duration::from_secs(30), download_graph(&mut funded)).await.expect("the funded node gets a permit");
+    let sources = GraphSources { transport, relay_addresses: Vec::new(), replica_addresses: vec![address.to_string()] };
+    let storage =
+        GraphStorage { own_path: directory.path().join("graph"), shared_path: None, is_own_file_shared: false };
+    let mut graph = GraphClient::new(sources, storage, Arc::default());
+    graph.set_target(GraphPosition { reset_count: 0, version: 1 });
+    let download = async {
+        request_heartbeat(&mut open_node_session(NODE_SEED, address).await).await;
+        graph.receive_change().await
+    };
+    // A stalled download lasts for the write timeout of 60 s.
+    let change = timeout(Duration::from_secs(30), download).await.expect("the funded node gets the graph");
+    assert!(matches!(change, GraphChange::Replacement { base, .. } if base.to_snapshot().nodes.len() == 20_000));
 }
 
 #[tokio::test]
@@ -179,7 +206,7 @@ async fn checkpoint_with_an_invalid_signature_ends_only_its_own_session() {
         signature: sablewire_proto::Signature::EMPTY,
     };
     let mut session = open_session_with_statement(10, address, Some(statement)).await;
-    let _ = session.writer.send_value(&GRAPH_REQUEST).await;
+    let _ = session.writer.send_value(&HEARTBEAT_REQUEST).await;
     assert_closed(&mut session).await;
-    download_graph(&mut other_session).await;
+    request_heartbeat(&mut other_session).await;
 }

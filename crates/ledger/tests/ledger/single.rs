@@ -76,7 +76,6 @@ async fn malformed_request_does_not_affect_other_connections() {
     assert!(second.reader.receive().await.is_err());
 
     client.send_request(&LedgerRequest::Heartbeat { sent_at: Timestamp(1), graph_version: 0 });
-    assert!(matches!(receive_event(&mut client).await, ClientEvent::Event(LedgerEvent::GraphSnapshot(_))));
     assert!(matches!(receive_event(&mut client).await, ClientEvent::Event(LedgerEvent::Heartbeat(_))));
     assert_channels(&create_admin(&configs), 1).await;
 }

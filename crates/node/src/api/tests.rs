@@ -21,7 +21,7 @@ use crate::{
 const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 fn create_api(directory: &Path, driver: DriverHandle) -> Api {
-    let (seed, ledger) = ([1; 32], LedgerEndpoint { network_id: NodeId([2; 32]), addresses: Vec::new() });
+    let (seed, ledger) = ([1; 32], LedgerEndpoint::new(NodeId([2; 32]), Vec::new()));
     let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
     (config.data_directory, config.seed_file) = (directory.to_owned(), directory.join("seed"));
     std::fs::create_dir_all(crate::get_history_directory(directory)).unwrap();

@@ -2,6 +2,7 @@
 
 mod commit;
 mod delays;
+mod graph;
 mod handle;
 mod host_log;
 mod hosted_peers;
@@ -27,6 +28,7 @@ pub use host_log::HostLog;
 pub use onion_workers::MAX_ONION_WORKER_COUNT;
 pub use pacing::{Pacer, ResumeTime};
 use sablewire_api::ChannelState;
+use sablewire_graph::GraphClient;
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
 use sablewire_proto::{
     Scid, Timestamp,
@@ -76,6 +78,7 @@ pub struct Driver {
     peers: PeerTable,
     hosted: HostedPeers,
     ledger: LedgerClient,
+    graph: GraphClient,
     tokens: Arc<TokenStore>,
     load: LoadEstimator,
     pacer: Pacer,
@@ -103,7 +106,7 @@ impl Driver {
         results: ResultWriter,
         clock: Clock,
         network: Arc<Network>,
-        (mut ledger, tokens): (LedgerClient, Arc<TokenStore>),
+        (mut ledger, graph, tokens): (LedgerClient, GraphClient, Arc<TokenStore>),
         pacer: Pacer,
     ) -> Self {
         if let Some(statement) = switch.get_ledger_checkpoint() {
@@ -127,6 +130,7 @@ impl Driver {
             peers: PeerTable::new(),
             hosted: HostedPeers::default(),
             ledger,
+            graph,
             tokens,
             load: LoadEstimator::default(),
             pacer,
@@ -217,6 +221,9 @@ impl Driver {
             }
 
             self.schedule_next_cycle()?;
+            if self.switch.has_unsent_claims() {
+                self.ledger.bypass_relays();
+            }
             self.tracer.end_cycle();
             if !inputs.is_empty() || !calls.is_empty() || self.hosted.has_shared_batch() {
                 // A runtime that never idles would not notice that the ledger's socket is readable.
@@ -227,6 +234,9 @@ impl Driver {
                 biased;
                 event = self.ledger.receive_event(), if !self.network.is_isolated() => {
                     first_input = Some(Input::Ledger(Box::new(event)));
+                }
+                change = self.graph.receive_change(), if !self.network.is_isolated() => {
+                    first_input = Some(Input::Graph(Box::new(change)));
                 }
                 result = self.storage.wait_for_progress() => result?,
                 Some(input) = inputs.recv() => first_input = Some(input),
@@ -310,6 +320,7 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::DialEnded { peer, is_unreachable } => self.end_dial(peer, is_unreachable),
+            Input::Graph(change) => self.apply_graph_change(*change),
             _ if self.network.is_isolated() => {}
             Input::PeerConnected(candidate) => self.adopt_connection(candidate),
             Input::PeerMessages { peer, connection_id, .. }
@@ -349,14 +360,9 @@ impl Driver {
             ClientEvent::Disconnected => self.switch.handle_ledger_disconnected(),
             ClientEvent::Event(event) if !self.storage.replication.observe_event(&event, &self.switch) => {}
             ClientEvent::Event(event) => {
-                self.has_topology_changed |= matches!(
-                    event,
-                    LedgerEvent::Channels(_)
-                        | LedgerEvent::Payout(_)
-                        | LedgerEvent::GraphSnapshot(_)
-                        | LedgerEvent::GraphUpdates { .. }
-                ) || (matches!(event, LedgerEvent::Heartbeat(_))
-                    && self.switch.awaits_former_peer());
+                let Some(event) = self.take_graph_event(event) else { return };
+                self.has_topology_changed |= matches!(event, LedgerEvent::Channels(_) | LedgerEvent::Payout(_))
+                    || (matches!(event, LedgerEvent::Heartbeat(_)) && self.switch.awaits_former_peer());
                 if let Some(statement) = self.ledger.get_statement() {
                     self.switch.record_ledger_checkpoint(statement, &event);
                 }

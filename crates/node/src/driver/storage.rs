@@ -385,7 +385,7 @@ mod tests {
     #[test]
     fn reader_finds_the_replay_batch_of_a_pending_snapshot() {
         let directory = tempfile::tempdir().unwrap();
-        let (path, ledger) = (directory.path(), LedgerEndpoint { network_id: NodeId([2; 32]), addresses: Vec::new() });
+        let (path, ledger) = (directory.path(), LedgerEndpoint::new(NodeId([2; 32]), Vec::new()));
         let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
         config.data_directory = path.to_owned();
         let replay = ReplayDirectory::new(path);

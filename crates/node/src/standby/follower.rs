@@ -72,7 +72,7 @@ pub fn follow_primary(pair: &Arc<Pair>, reloader: &mut Reloader, time: Time) -> 
     let (mut wal, recovered) = open_wal(&config)?;
     let is_disk_proven = wal.witness.has_predecessor_ended();
     pair.record_disk_proof(is_disk_proven);
-    let environment = create_environment(&config, pair.keyring.clone(), None);
+    let environment = create_environment(&config, pair.keyring.clone(), Default::default());
     if pair.get_membership() == Membership::default() {
         let (environment, snapshot) = (environment.clone(), recovered.snapshot.as_deref());
         let recover_switch =

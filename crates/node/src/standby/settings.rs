@@ -508,7 +508,7 @@ mod tests {
     }
 
     fn create_members() -> (NodeConfig, [EffectiveConfig; 2], [tempfile::TempDir; 2]) {
-        let ledger = LedgerEndpoint { network_id: NodeId([2; 32]), addresses: vec!["127.0.0.1:9700".into()] };
+        let ledger = LedgerEndpoint::new(NodeId([2; 32]), vec!["127.0.0.1:9700".into()]);
         let config = NodeConfig::new("node".into(), ([127, 0, 0, 1], 9735).into(), ledger);
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let members = directories.each_ref().map(|directory| {

@@ -7,7 +7,7 @@ use super::{Acquisition, DiskToken, DiskTokenPair, NodeGrant, StandbyEvent, Stan
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
-    graph::{ChannelPolicy, GraphNode, GraphSnapshot, GraphUpdate},
+    graph::{ChannelPolicy, GraphNode, GraphUpdate},
     lock::Opening,
     proof::{
         CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, SettledHtlc,
@@ -21,6 +21,9 @@ pub const MAX_CLAIM_COUNT: usize = 128;
 pub const MAX_ALLOWED_PEER_COUNT: usize = 1024;
 /// The ledger ignores further entries of [`Acquisition::predecessors`].
 pub const MAX_PREDECESSOR_COUNT: usize = 256;
+
+/// The most graph updates that precede a heartbeat.
+pub const MAX_INLINE_UPDATE_COUNT: u64 = 32;
 
 /// The ledger's state at tick 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -267,7 +270,8 @@ pub enum LedgerRequest {
     /// Answered by [`LedgerEvent::Channels`] with every channel of `node_id`, closed ones too, then by
     /// [`LedgerEvent::LateSettles`] with those after the first `late_settle_count`, and again on each change.
     Subscribe { node_id: NodeId, late_settle_count: u64 } = 2,
-    /// Answered by the graph changes after `graph_version`, if there are any, and then by [`LedgerEvent::Heartbeat`].
+    /// Answered by the graph changes after `graph_version`, if there are at most `MAX_INLINE_UPDATE_COUNT`, and then by
+    /// [`LedgerEvent::Heartbeat`].
     Heartbeat { sent_at: Timestamp, graph_version: u64 } = 3,
     /// Answered by [`LedgerEvent::Receipt`] once the transaction is durable in a block or is rejected, after the
     /// channel changes that it caused.
@@ -309,6 +313,8 @@ pub struct Heartbeat {
     /// No other process gets the node for this long after the request. 0 unless the owner has requested the heartbeat.
     pub lease_ms: u64,
     pub disk_token: DiskToken,
+    /// A genesis graph has version 1. A node that is further behind than the inline updates uses the graph service.
+    pub graph_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -395,8 +401,7 @@ pub enum LedgerEvent {
     Challenge {
         challenger: InstanceId,
     } = 9,
-    /// Sent when the requested `graph_version` is older than the retained updates. A genesis graph has version 1.
-    GraphSnapshot(GraphSnapshot) = 10,
+    /// The updates that end at `version`.
     GraphUpdates {
         version: u64,
         updates: Vec<GraphUpdate>,

@@ -650,5 +650,6 @@ fn build_heartbeat(
         fee_debt: account.fee_debt_msat,
         lease_ms,
         disk_token: state.get_disk_token(&node_id),
+        graph_version: state.graph_version,
     })
 }

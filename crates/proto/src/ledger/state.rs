@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Account, ChannelRecord, ChannelRules, ChannelStatus, CheckpointHistory, DiskToken, FinalState, LateSettle,
-    LedgerEvent, LedgerParameters, NodeGrant, PaidProof, Registration, StandbyRecord, Transaction, grants::GrantTable,
+    LedgerEvent, LedgerParameters, MAX_INLINE_UPDATE_COUNT, NodeGrant, PaidProof, Registration, StandbyRecord,
+    Transaction, grants::GrantTable,
 };
 use crate::{
     CircuitTag, HtlcId, LockHash, Msat, NodeId, Scid, Side, Tick,
@@ -17,7 +18,7 @@ use crate::{
 
 /// The applied nonces that are retained for each author.
 pub(super) const MAX_NONCE_COUNT: usize = 4096;
-/// The graph updates that are retained. A node that is further behind receives a snapshot.
+/// The graph updates that are retained. The graph service keeps its own, longer log.
 pub(super) const MAX_GRAPH_UPDATE_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -193,6 +194,13 @@ impl ChannelRecord {
         self.deposits[0] + self.deposits[1]
     }
 
+    pub fn to_graph_update(&self) -> GraphUpdate {
+        match self.status {
+            ChannelStatus::Open => GraphUpdate::UpsertChannel(self.to_graph_channel()),
+            _ => GraphUpdate::RemoveChannel(self.scid),
+        }
+    }
+
     pub fn to_graph_channel(&self) -> GraphChannel {
         GraphChannel { scid: self.scid, nodes: self.nodes, capacity: self.capacity(), policies: self.policies }
     }
@@ -310,17 +318,25 @@ impl LedgerState {
         }
     }
 
-    /// Returns the event that brings a graph at `known_version` up to date, or `None` if it is current.
+    /// Returns the updates after `known_version`, or `None` if they are not retained.
+    pub fn list_graph_updates(&self, known_version: u64) -> Option<Vec<GraphUpdate>> {
+        let first_index =
+            (self.graph_updates.len() as u64).checked_sub(self.graph_version.checked_sub(known_version)?)?;
+        Some(self.graph_updates.range(first_index as usize..).cloned().collect())
+    }
+
+    /// Returns all retained updates, which end at [`Self::graph_version`].
+    pub fn list_recent_graph_updates(&self) -> Vec<GraphUpdate> {
+        self.graph_updates.iter().cloned().collect()
+    }
+
+    /// Returns the updates after `known_version` if they are few.
     pub(super) fn build_graph_event(&self, known_version: u64) -> Option<LedgerEvent> {
-        let oldest_version = self.graph_version - self.graph_updates.len() as u64;
-        if known_version == self.graph_version {
-            None
-        } else if (oldest_version..self.graph_version).contains(&known_version) {
-            let updates = self.graph_updates.range((known_version - oldest_version) as usize..).cloned().collect();
-            Some(LedgerEvent::GraphUpdates { version: self.graph_version, updates })
-        } else {
-            Some(LedgerEvent::GraphSnapshot(self.build_graph_snapshot()))
-        }
+        self.graph_version.checked_sub(known_version).filter(|count| (1..=MAX_INLINE_UPDATE_COUNT).contains(count))?;
+        Some(LedgerEvent::GraphUpdates {
+            version: self.graph_version,
+            updates: self.list_graph_updates(known_version)?,
+        })
     }
 
     pub(super) fn publish_graph_update(&mut self, update: GraphUpdate) {

@@ -17,6 +17,7 @@ mod ledger;
 mod merge;
 mod node;
 mod operator;
+mod relay;
 mod run;
 mod simulate;
 
@@ -66,6 +67,7 @@ define_commands! {
     Ledger => ledger,
     Node => node,
     Host => host,
+    Relay => relay,
 
     // Operator commands.
     Init => init,

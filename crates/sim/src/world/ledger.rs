@@ -5,7 +5,9 @@ use std::sync::Arc;
 use rand::Rng;
 use sablewire_proto::{
     NodeId, encode,
+    graph::GraphUpdate,
     ledger::{Block, ConnectionId, DiskToken, LedgerService, LedgerState},
+    ledger::{ChannelRecord, LedgerEvent, LedgerRequest, MAX_INLINE_UPDATE_COUNT},
 };
 use sablewire_scenario::NodeIndex;
 use sablewire_store::{StoreError, Wal};
@@ -94,6 +96,7 @@ impl World {
             return;
         }
         self.ledger.service.set_time(self.now_us / US_PER_MS);
+        let mut graph_downloads = Vec::new();
         for envelope in std::mem::take(&mut self.ledger.host.inbox) {
             let (is_current, service) = (self.accept_envelope(&envelope), &mut self.ledger.service);
             let connection_id = to_connection_id(envelope.source_host(), envelope.epoch);
@@ -102,11 +105,22 @@ impl World {
                 Payload::Connected if is_current => {
                     service.open_connection(connection_id, self.plan.node_ids[envelope.source as usize]);
                 }
-                Payload::Request(request) if is_current => service.handle_request(connection_id, request),
+                Payload::Request(request) if is_current => {
+                    if let LedgerRequest::Heartbeat { graph_version, .. } = request {
+                        graph_downloads
+                            .extend(download_graph(service.state(), graph_version).map(|event| (connection_id, event)));
+                    }
+                    service.handle_request(connection_id, request);
+                }
                 _ => {}
             }
         }
         self.dispatch_ledger_events();
+        for (connection_id, event) in graph_downloads {
+            if let Some(host) = self.find_connected_host(connection_id) {
+                self.send_payload(HostId::LEDGER, host, Payload::Event(event), 0);
+            }
+        }
     }
 
     pub(super) fn produce_block(&mut self) {
@@ -159,4 +173,17 @@ impl World {
         let host = to_host_id(connection_id);
         (to_connection_id(host, self.get_attached_epoch(HostId::LEDGER, host)?) == connection_id).then_some(host)
     }
+}
+
+/// Stands for the graph service, whose updates follow the heartbeat that has shown a node to be far behind.
+fn download_graph(state: &LedgerState, known_version: u64) -> Option<LedgerEvent> {
+    let version = state.graph_version();
+    let list_all_entries = || {
+        let nodes = state.build_graph_snapshot().nodes.into_iter().map(GraphUpdate::UpsertNode);
+        nodes.chain(state.channels().map(ChannelRecord::to_graph_update)).collect()
+    };
+    (version.saturating_sub(known_version) > MAX_INLINE_UPDATE_COUNT).then(|| LedgerEvent::GraphUpdates {
+        version,
+        updates: state.list_graph_updates(known_version).unwrap_or_else(list_all_entries),
+    })
 }

@@ -183,7 +183,7 @@ fn quick_fee_changes_fail_no_payment() {
 fn continual_fee_changes_do_not_keep_an_old_fee_valid() {
     let mut world = start_default_network(&[[A, B], [B, C]]);
     capture_messages(&mut world, |envelope| {
-        matches!(envelope.payload, Payload::Event(LedgerEvent::GraphUpdates { .. } | LedgerEvent::GraphSnapshot(_)))
+        matches!(envelope.payload, Payload::Event(LedgerEvent::GraphUpdates { .. }))
     });
     for index in 0..70 {
         set_base_fee(&mut world, 1001 + index);

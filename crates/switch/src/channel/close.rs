@@ -2,7 +2,6 @@
 
 use sablewire_proto::{
     NodeId, Scid, Tick,
-    graph::GraphUpdate,
     ledger::{ChannelRecord, ChannelStatus, CloseReason, LedgerRequest, Operation},
     lock::LockKind,
     proof::{CloseAgreement, Signed},
@@ -26,10 +25,7 @@ impl Switch {
     pub(crate) fn handle_channel_record(&mut self, record: ChannelRecord) {
         let (scid, status) = (record.scid, record.status);
         let Some(side) = record.find_side(&self.context.node_id) else { return };
-        self.router.graph.apply_update(match status {
-            ChannelStatus::Open => GraphUpdate::UpsertChannel(record.to_graph_channel()),
-            _ => GraphUpdate::RemoveChannel(scid),
-        });
+        self.router.graph.apply_update(record.to_graph_update());
         if let Some(link) = self.state.links.find(scid) {
             // A ledger that lost blocks before storage format 4 can have assigned the scid again.
             if (link.info().record.nodes, link.info().record.deposits) != (record.nodes, record.deposits) {

@@ -1,13 +1,10 @@
 //! Dispatches the ledger's events.
 
-use std::sync::Arc;
-
 use sablewire_proto::{
     Msat,
     graph::{GraphNode, GraphUpdate},
     ledger::{ChannelRules, Heartbeat, LedgerEvent, LedgerRequest, Operation, Receipt},
 };
-use sablewire_routing::{Graph, Router};
 
 use crate::{
     Switch,
@@ -64,16 +61,7 @@ impl Switch {
                 self.pay_refund_request(&answer);
                 self.request_heartbeat();
             }
-            LedgerEvent::GraphSnapshot(snapshot) => {
-                self.ledger.set_graph_version(snapshot.version);
-                self.router = Router::new(Arc::new(Graph::from_snapshot(&snapshot)));
-                self.add_unpublished_policies_to_graph();
-            }
-            LedgerEvent::GraphUpdates { version, updates } => {
-                self.ledger.set_graph_version(version);
-                updates.into_iter().for_each(|update| self.router.graph.apply_update(update));
-                self.add_unpublished_policies_to_graph();
-            }
+            LedgerEvent::GraphUpdates { version, updates } => self.apply_graph_updates(version, updates),
         }
         self.run_ready_tasks();
     }
@@ -83,6 +71,11 @@ impl Switch {
         self.ledger.request_heartbeat(&mut self.context);
     }
 
+    /// Returns whether a claim waits for a ledger session.
+    pub fn has_unsent_claims(&self) -> bool {
+        self.registry.has_claims()
+    }
+
     pub(crate) fn publish_channel_rules(&mut self, published_rules: &ChannelRules) {
         let rules = &self.context.config.channel_rules;
         if rules != published_rules {
@@ -90,17 +83,6 @@ impl Switch {
             // The ledger replaces a queued transaction with this one.
             self.submissions.cancel(&Purpose::ChannelRules);
             self.submissions.submit(&mut self.context, Purpose::ChannelRules, operation);
-        }
-    }
-
-    /// Lets own payments use an accepted channel before the ledger has applied this node's first policy for it.
-    fn add_unpublished_policies_to_graph(&mut self) {
-        for info in self.state.links.iter().filter(|link| link.is_in_service()).map(|link| link.info()) {
-            if info.record.policies[info.side.index()].is_none() {
-                let mut channel = info.record.to_graph_channel();
-                channel.policies[info.side.index()] = Some(info.policy);
-                self.router.graph.apply_update(GraphUpdate::UpsertChannel(channel));
-            }
         }
     }
 
@@ -132,8 +114,12 @@ impl Switch {
         self.review_lost_reservations();
         self.state.invoices.cancel_expired_invoices(&mut self.context);
         self.apply_notices(NodeTime(requested_at.0));
+        self.ledger.graph.ledger_version = heartbeat.graph_version;
         if !was_synced {
-            self.announce_node();
+            self.ledger.graph.announcement_version = Some(heartbeat.graph_version);
+        }
+        self.resume_graph_waiters();
+        if !was_synced {
             // Sessions can start, and registrations may be due earlier than the stopped clock showed.
             self.wake_all_links();
         }
@@ -143,13 +129,13 @@ impl Switch {
     pub fn set_alias(&mut self, alias: String) {
         if self.context.identity.alias != alias {
             self.context.identity.alias = alias;
-            if self.ledger.is_ready() {
+            if self.ledger.is_ready() && self.ledger.graph.announcement_version.is_none() {
                 self.announce_node();
             }
         }
     }
 
-    fn announce_node(&mut self) {
+    pub(super) fn announce_node(&mut self) {
         let context = &mut self.context;
         let announcement = GraphNode {
             node_id: context.node_id,

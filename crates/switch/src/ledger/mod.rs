@@ -4,6 +4,7 @@ mod checkpoint;
 mod disk_token;
 mod events;
 mod grants;
+mod graph;
 mod lost_blocks;
 mod ownership;
 mod received_settles;

@@ -8,6 +8,7 @@ use sablewire_proto::{
     ledger::{Account, Acquisition, Heartbeat, LedgerRequest},
 };
 
+use super::graph::GraphProgress;
 use crate::runtime::{Context, Deadline, NodeTime, Output, Task};
 
 /// The tick estimate can lag by a heartbeat's round trip. After a longer one than this, the node asks again at once.
@@ -41,7 +42,7 @@ pub(crate) struct LedgerSession {
     was_heartbeat_slow: bool,
     has_seen_clock_step: bool,
     fresh_until: NodeTime,
-    graph_version: u64,
+    pub graph: GraphProgress,
 }
 
 impl LedgerSession {
@@ -56,7 +57,7 @@ impl LedgerSession {
             was_heartbeat_slow: false,
             has_seen_clock_step: false,
             fresh_until: NodeTime(0),
-            graph_version,
+            graph: GraphProgress::new(graph_version),
         }
     }
 
@@ -91,10 +92,6 @@ impl LedgerSession {
     /// The channel states are at most half a dispute window old, so there is time to answer any close since then.
     pub fn has_recent_heartbeat(&self, now: NodeTime) -> bool {
         now < self.fresh_until
-    }
-
-    pub fn set_graph_version(&mut self, graph_version: u64) {
-        self.graph_version = graph_version;
     }
 
     pub fn is_connected(&self) -> bool {
@@ -159,7 +156,7 @@ impl LedgerSession {
         if self.is_subscribed() && !replace(&mut self.is_heartbeat_pending, true) {
             // The ledger only returns this value.
             let sent_at = sablewire_proto::Timestamp(context.now().0);
-            let request = LedgerRequest::Heartbeat { sent_at, graph_version: self.graph_version };
+            let request = LedgerRequest::Heartbeat { sent_at, graph_version: self.graph.version };
             context.outbox.push_immediate(Output::Ledger(request));
         }
     }

@@ -94,6 +94,10 @@ impl RegistryQueries {
         self.overdue_forwards.extend(keys);
     }
 
+    pub fn has_claims(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
     pub fn take_claims(&mut self) -> Vec<(HtlcRef, Claim)> {
         take(&mut self.claims)
     }

@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub may_lack_reservations: bool,
     /// Until then, the ledger gives the node to no other process.
     pub lease_end: NodeTime,
+    /// The graph has been as new as a heartbeat of this process.
+    pub has_loaded_graph: bool,
 }
 
 impl Context {

@@ -147,7 +147,7 @@ pub fn provision_network(
         host_daemon: host_directory.map(define_host_daemon),
         replicas,
         ledger,
-        ledger_endpoint: LedgerEndpoint { network_id, addresses },
+        ledger_endpoint: LedgerEndpoint::new(network_id, addresses),
         ledger_parameters,
         ledger_proxy,
         max_stall_ticks,
@@ -180,7 +180,7 @@ impl Provisioner<'_> {
     }
 
     fn build_node_config(&mut self, node: NodeIndex, size: &NodeSize) -> Result<NodeConfig> {
-        let ledger = LedgerEndpoint { network_id: self.network_id, addresses: self.links.route_node(node)? };
+        let ledger = LedgerEndpoint::new(self.network_id, self.links.route_node(node)?);
         let location = &self.layout.nodes[node as usize];
         let alias = self.scenario.topology.get_alias(node).to_owned();
         let mut config = NodeConfig::new(alias, location.public.listen_address, ledger);

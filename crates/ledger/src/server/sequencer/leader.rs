@@ -1,11 +1,6 @@
 //! The loop of one leadership: handles requests, and proposes one block per tick.
 
-use std::{
-    collections::HashSet,
-    convert::Infallible,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement};
@@ -266,7 +261,6 @@ impl Leader {
         if let Some(block) = block {
             self.pipeline.start_step(Some(&block));
             self.service.apply_block(&block);
-            self.context.hints.graph_version.store(self.service.state().graph_version(), Ordering::Relaxed);
         }
         self.outputs.hold_events(&mut self.service, step);
     }

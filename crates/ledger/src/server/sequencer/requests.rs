@@ -38,11 +38,13 @@ pub(super) fn count_pool_threads() -> usize {
 /// Returns about the microseconds that `request` takes.
 fn estimate_cost(request: &LedgerRequest) -> u64 {
     match request {
-        LedgerRequest::Submit(transaction) => match &transaction.body.operation {
-            Operation::RegisterPreimages(claims) => 4 + claims.len() as u64,
-            Operation::ForceClose { .. } => 256,
-            _ => 16,
-        },
+        LedgerRequest::Submit(transaction) | LedgerRequest::SubmitAsOwner { transaction, .. } => {
+            match &transaction.body.operation {
+                Operation::RegisterPreimages(claims) => 4 + claims.len() as u64,
+                Operation::ForceClose { .. } => 256,
+                _ => 16,
+            }
+        }
         LedgerRequest::QueryRegistry { locks, .. } => 16 + locks.len() as u64,
         LedgerRequest::QueryPayout { lock_hashes, .. } => 16 + lock_hashes.len() as u64,
         LedgerRequest::Heartbeat { .. } => 4,

@@ -59,10 +59,10 @@ impl TestSession {
             damaged_names: Vec::new(),
         };
         let (wal, _) = SharedWal::open(&standby_directory, None, None, Default::default()).unwrap();
-        let ledger = LedgerEndpoint { network_id: keyring.node_id(), addresses: Vec::new() };
+        let ledger = LedgerEndpoint::new(keyring.node_id(), Vec::new());
         let mut config = NodeConfig::new(String::new(), ([127, 0, 0, 1], 0).into(), ledger);
         config.data_directory.clone_from(&standby_directory);
-        let environment = create_environment(&config, keyring, None);
+        let environment = create_environment(&config, keyring, Default::default());
         let mut session = Self { sender, receiver, standby_directory, wal, environment, _root: root };
         session.answer_request().await;
         initial_copy.await.unwrap();

@@ -107,3 +107,24 @@ fn only_the_owners_first_matching_pair_replaces_the_token() {
         assert_eq!((service.state().get_disk_token(&NODE_ID), service.poll_timeout()), (create_token(6), None));
     }
 }
+
+#[test]
+fn only_the_process_with_the_grant_and_the_token_submits_claims_on_a_second_connection() {
+    for (instance_id, counter, is_claim, expected_count) in
+        [(1, 5, true, 1), (1, 6, true, 1), (1, 4, true, 0), (2, 5, true, 0), (1, 5, false, 0)]
+    {
+        let mut harness = Harness::new(1);
+        let node_id = harness.keys[A].node_id();
+        let operation =
+            if is_claim { create_registration(0..1, 100) } else { create_announcement(&harness.keys[A], "new") };
+        let transaction = Box::new(harness.create_transaction(A, operation));
+        let service = &mut harness.service;
+        service.set_time(0);
+        [OWNER, OTHER].into_iter().for_each(|id| service.open_connection(id, node_id));
+        send_request(service, OWNER, build_acquisition(1, DiskClaim::Current, create_pair(5)));
+        send_request(service, OWNER, LedgerRequest::StoreDiskToken(create_pair(5)));
+        let (instance_id, disk_tokens) = (InstanceId(instance_id), create_pair(counter));
+        send_request(service, OTHER, LedgerRequest::SubmitAsOwner { instance_id, disk_tokens, transaction });
+        assert_eq!(service.pending_transaction_count(), expected_count, "{instance_id:?}, token {counter}, {is_claim}");
+    }
+}

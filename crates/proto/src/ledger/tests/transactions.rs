@@ -129,8 +129,9 @@ fn replay_after_pruning_opens_no_channel_and_reverts_no_policy() {
     });
     let expected: LedgerState = borsh::from_slice(&encode(harness.service.state())).unwrap();
     assert_eq!(expected.accounts[&author].recent_nonces.len(), state::MAX_NONCE_COUNT);
-    assert!(matches!(expected.build_graph_event(3), Some(LedgerEvent::GraphSnapshot(_))));
-    assert!(matches!(expected.build_graph_event(4), Some(LedgerEvent::GraphUpdates { .. })));
+    assert_eq!([3, 4].map(|version| expected.list_graph_updates(version).is_some()), [false, true]);
+    let inline_version = expected.graph_version - MAX_INLINE_UPDATE_COUNT;
+    assert_eq!([1, 0].map(|count| expected.build_graph_event(inline_version - count).is_some()), [false, true]);
 
     assert_eq!(harness.execute_transaction(A, &open), Receipt::ChannelOpened(Scid(2)));
     assert_rejected(harness.execute_transaction(B, &old_policy), "differs from author");

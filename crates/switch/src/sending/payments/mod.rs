@@ -468,7 +468,7 @@ impl OutboundPayments {
         }
     }
 
-    /// Continues the payments that wait for a heartbeat or a newer graph.
+    /// Continues the payments that wait for a heartbeat.
     pub fn wake_waiting_payments(&mut self, context: &mut Context) {
         self.wake_delayed_payments(context);
         for index in take(&mut self.undecided_indices) {
@@ -476,6 +476,9 @@ impl OutboundPayments {
             self.retry_times.insert(index, context.now().add_ms(RECONNECTION_DELAY_MS));
             context.waits.wake(Task::Payment { index });
         }
+    }
+
+    pub fn wake_graph_waiters(&mut self, context: &mut Context) {
         take(&mut self.waiting_indices).into_iter().for_each(|index| context.waits.wake(Task::Payment { index }));
     }
 
@@ -550,7 +553,9 @@ impl OutboundPayments {
                 // Without the ledger, the timeout continues the payments and nothing else clears this list.
                 self.waiting_indices.truncate(self.active_count);
                 self.waiting_indices.push(index);
-                context.schedule_after(Task::Payment { index }, GRAPH_TIMEOUT_MS);
+                let is_loading = context.has_lease() && !context.has_loaded_graph;
+                context
+                    .schedule_after(Task::Payment { index }, if is_loading { MAX_DELAY_MS } else { GRAPH_TIMEOUT_MS });
                 context.waits.wake(Task::Heartbeat);
             }
             Step::Fail(_) | Step::FailAtLimit(..) if !context.has_lease() => {

@@ -235,7 +235,6 @@ impl Client {
             ClientEvent::Event(LedgerEvent::Ownership(_)) => self.next_heartbeat_time = Some(Instant::now()),
             ClientEvent::Event(LedgerEvent::Heartbeat(heartbeat)) => self.handle_heartbeat(heartbeat),
             ClientEvent::Event(LedgerEvent::GraphUpdates { version, .. }) => self.graph_version = version,
-            ClientEvent::Event(LedgerEvent::GraphSnapshot(snapshot)) => self.graph_version = snapshot.version,
             ClientEvent::Event(LedgerEvent::Registry(answer)) => self.finish_request(answer.request_id, None),
             ClientEvent::Event(LedgerEvent::Receipt { nonce, receipt }) => self.finish_request(nonce, Some(receipt)),
             ClientEvent::Event(_) => {}

@@ -1,0 +1,188 @@
+use sablewire_ledger_client::{ClientKind, LeaderSearch, Replicas};
+use sablewire_proto::{Preimage, Tick, lock::Opening};
+use sablewire_transport::{ConnectionRequest, MAX_RETURN_DELAY, Multiplexer, Stream, bind_listener};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpStream, tcp},
+    sync::watch,
+};
+
+use super::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Behavior {
+    Honest,
+    /// As a paused relay does.
+    WithholdAll,
+    WithholdAnswers,
+    /// Closes the ledger's end, and keeps the node's open.
+    CloseAtLedger,
+    AlterAnswers,
+    RepeatAnswers,
+    ReportBusy,
+    /// Lets each new session start, and closes it at the node's first request.
+    CloseEarly,
+}
+
+/// Returns the address of a relay that has `behavior`, in front of the honest one at `relay_address`.
+fn spawn_hostile_relay(relay_address: SocketAddr, behavior: watch::Receiver<Behavior>) -> SocketAddr {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let serve = move |mut socket: TcpStream, behavior: watch::Receiver<Behavior>| async move {
+        if *behavior.borrow() == Behavior::ReportBusy {
+            ConnectionRequest::read_from(&mut socket).await?;
+            Stream::from(socket).refuse_handshake(MAX_RETURN_DELAY);
+            return Ok(());
+        }
+        let ((node_reader, mut node_writer), (relay_reader, mut relay_writer)) =
+            (socket.into_split(), TcpStream::connect(relay_address).await?.into_split());
+        tokio::select! {
+            _ = copy_bytes(node_reader, &mut relay_writer, false, behavior.clone()) => {}
+            _ = copy_bytes(relay_reader, &mut node_writer, true, behavior.clone()) => {}
+        }
+        drop(relay_writer);
+        if *behavior.borrow() == Behavior::CloseAtLedger {
+            sleep(TIMEOUT).await;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(serve(listener.accept().await.unwrap().0, behavior.clone()));
+        }
+    });
+    address
+}
+
+async fn copy_bytes(
+    mut reader: tcp::OwnedReadHalf,
+    writer: &mut tcp::OwnedWriteHalf,
+    is_answer: bool,
+    behavior: watch::Receiver<Behavior>,
+) -> std::io::Result<()> {
+    /// The handshake, the session request and the checkpoint.
+    const SETUP_BYTES: usize = 250;
+    let (mut buffer, mut offset) = ([0; 4096], 0);
+    while let length @ 1.. = reader.read(&mut buffer).await? {
+        let current_behavior = *behavior.borrow();
+        offset += length;
+        match (current_behavior, is_answer) {
+            (Behavior::WithholdAll, _) | (Behavior::WithholdAnswers, true) => continue,
+            (Behavior::CloseAtLedger, _) => break,
+            (Behavior::CloseEarly, false) if offset > SETUP_BYTES => break,
+            (Behavior::AlterAnswers, true) => buffer[length - 1] ^= 1,
+            (Behavior::RepeatAnswers, true) => writer.write_all(&buffer[..length]).await?,
+            _ => {}
+        }
+        writer.write_all(&buffer[..length]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sessions_beyond_the_ledgers_sockets_share_a_relay_and_follow_a_failover() {
+    let mut fixture = Fixture::start(3, 32).await;
+    let mut nodes: Vec<_> = (0..NODE_COUNT).map(|seed| fixture.create_node(seed, fixture.relay_address)).collect();
+    for is_last_round in [false, true] {
+        let wait_for_heartbeat = |mut node: Node| async move { (node.wait_for_heartbeat(true).await, node).1 };
+        nodes = nodes.into_iter().map(wait_for_heartbeat).collect::<JoinSet<_>>().join_all().await;
+        let status = fixture.admin.get_status().await.unwrap();
+        assert!(status.connection_count >= u64::from(NODE_COUNT));
+        if !is_last_round {
+            fixture.servers[status.leader_index as usize] = None;
+        }
+    }
+}
+
+#[tokio::test]
+async fn records_beyond_a_streams_window_arrive_while_another_stream_is_stalled() {
+    let fixture = Fixture::start(1, 32).await;
+    let [mut stalled, mut node] = [0, 1].map(|seed| fixture.create_node(seed, fixture.relay_address));
+    let request = LedgerRequest::Subscribe { node_id: node.keys.node_id(), late_settle_count: 0 };
+    stalled.wait_for_heartbeat(true).await;
+    // The answers have 20 MB, which exceeds the socket buffers.
+    (0..200).for_each(|_| stalled.client.send_request(&request));
+    node.wait_for_heartbeat(true).await;
+    for _ in 0..20 {
+        node.client.send_request(&request);
+        loop {
+            let event = timeout(TIMEOUT, node.client.receive_event()).await.unwrap();
+            match event {
+                ClientEvent::Event(LedgerEvent::Channels(records)) => {
+                    break assert_eq!(records.len() as u64, CHANNEL_COUNT);
+                }
+                event => assert!(matches!(event, ClientEvent::Event(_)), "{event:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn node_connects_directly_while_its_relay_is_down_and_then_returns() {
+    let fixture = Fixture::start(1, 32).await;
+    let relay_port = TcpSocket::new_v4().unwrap();
+    relay_port.set_reuseaddr(true).and_then(|()| relay_port.bind(([127, 0, 0, 1], 0).into())).unwrap();
+    let config = RelayConfig {
+        listen_address: relay_port.local_addr().unwrap(),
+        graph_file: None,
+        ..fixture.create_relay_config()
+    };
+    let mut node = fixture.create_node(2, config.listen_address);
+    for _ in 0..2 {
+        node.wait_for_heartbeat(false).await;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let config = config.clone();
+        runtime.spawn(async { Relay::bind(config).unwrap().run().await });
+        node.wait_for_heartbeat(true).await;
+        tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_behavior_of_a_relay_keeps_a_node_or_its_claim_from_the_ledger() {
+    use Behavior::*;
+    let (fixture, local_set, mut tasks) = (Fixture::start(1, 64).await, tokio::task::LocalSet::new(), JoinSet::new());
+    let behaviors = [WithholdAll, WithholdAnswers, CloseAtLedger, AlterAnswers, RepeatAnswers, CloseEarly];
+    for (hostile_behavior, seed) in behaviors.into_iter().zip(2..) {
+        let behavior = watch::Sender::new(Honest);
+        let mut node = fixture.create_node(seed, spawn_hostile_relay(fixture.relay_address, behavior.subscribe()));
+        let admin = fixture.admin.clone();
+        let task = async move {
+            node.wait_for_heartbeat(true).await;
+            behavior.send_replace(hostile_behavior);
+            // The node submits it only on this session.
+            let opening = Opening::plain(Preimage([seed; 32]));
+            node.submit_operation(Operation::RegisterPreimages(vec![Claim { opening, deadline: Tick(u64::MAX) }]));
+            node.wait_for_heartbeat(false).await;
+            let node_id = node.keys.node_id();
+            tokio::select! {
+                _ = async { loop { node.client.receive_event().await; } } => {}
+                () = wait_until(async || admin.get_account(node_id).await.unwrap().fee_paid_msat > Msat::ZERO) => {}
+            }
+        };
+        tasks.spawn_local_on(task, &local_set);
+    }
+    for (hostile_behavior, seed) in [WithholdAll, ReportBusy, CloseEarly].into_iter().zip(20..) {
+        let behavior = watch::Sender::new(hostile_behavior);
+        let mut node = fixture.create_node(seed, spawn_hostile_relay(fixture.relay_address, behavior.subscribe()));
+        tasks.spawn(async move { _ = node.wait_for_heartbeat(false).await });
+    }
+    local_set.run_until(tasks.join_all()).await;
+    let status = fixture.admin.get_status().await.unwrap();
+    assert_eq!([status.registration_count, status.transaction_counts.register_preimages], [behaviors.len() as u64; 2]);
+}
+
+#[tokio::test]
+async fn flood_of_streams_is_refused_and_a_node_is_still_served() {
+    let fixture = Fixture::start(1, 32).await;
+    let replicas = Replicas::new(create_keys(200), get_network_id(), fixture.addresses.clone());
+    let connection = LeaderSearch::new(Arc::new(replicas), ClientKind::Relay).wait_for_leader().await.0;
+    let multiplexer = Arc::<Multiplexer>::default();
+    // No stream sends its whole request, so each holds a handshake permit.
+    let mut streams: Vec<_> = (0..5000).map(|_| multiplexer.open_stream(&[1])).collect();
+    tokio::spawn(async move { multiplexer.run(connection, TIMEOUT, None).await });
+    let mut response = Vec::new();
+    timeout(TIMEOUT, streams[4999].read_to_end(&mut response)).await.unwrap().unwrap();
+    assert!(response.starts_with(&[0; 32]), "expected a refusal, and got {response:?}");
+    fixture.create_node(2, fixture.relay_address).wait_for_heartbeat(true).await;
+}
