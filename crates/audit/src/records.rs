@@ -62,6 +62,12 @@ pub struct RunInfo {
     /// Empty for a simulation, whose faults follow their schedule exactly.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stale_periods: Vec<StalePeriod>,
+    /// The last faults of the scenario, which the run has observed and not injected.
+    #[serde(default)]
+    pub unscheduled_fault_count: usize,
+    /// The names of the hosts that have failed for good and left no records.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_hosts: Vec<String>,
 }
 
 /// The measured time from the replacement of a node's disk until that node had rebuilt all its channels.

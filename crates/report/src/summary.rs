@@ -60,7 +60,19 @@ impl Report {
         let node_count = self.run.undrained_node_count;
         let drain_warning = (node_count > 0)
             .then(|| format!("The drain timed out with {node_count} nodes that had HTLCs or inactive channels.\n"));
-        drain_warning.into_iter().chain(self.describe_overload())
+        let fault_count = self.run.unscheduled_fault_count;
+        let fault_warning = (fault_count > 0).then(|| {
+            format!(
+                "Hosts had {fault_count} faults that the scenario did not schedule. They end scenario/faults.csv.\n"
+            )
+        });
+        let loss_warning = (!self.run.lost_hosts.is_empty()).then(|| {
+            format!(
+                "The hosts {:?} were lost. The audit omits their nodes, and their rows are unknown.\n",
+                self.run.lost_hosts
+            )
+        });
+        [drain_warning, fault_warning, loss_warning].into_iter().flatten().chain(self.describe_overload())
     }
 
     /// Returns a line about the honest payments of a real-process run that failed for lack of CPU time, if any did.

@@ -11,7 +11,7 @@ mod topology;
 mod victims;
 mod wallet;
 
-pub use files::FileError;
+pub use files::{FileError, PaymentFile};
 pub use model::*;
 pub use placement::{
     Assignment, HostIndex, MAX_REGION_COUNT, MAX_ROUND_TRIP_MS, Placement, REPLICA_COUNTS, RegionIndex, Regions,

@@ -44,7 +44,7 @@ pub struct Phase {
     pub duration_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentClass {
     #[default]
@@ -54,7 +54,7 @@ pub enum PaymentClass {
 }
 
 /// What the receiver does after `hold_ms`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     #[default]
@@ -68,7 +68,7 @@ pub enum Outcome {
 pub type Route = Arc<[NodeIndex]>;
 
 /// One row of `payments.csv`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Payment {
     pub time_ms: u64,
     pub sender: NodeIndex,
@@ -114,6 +114,15 @@ pub struct Fault {
 impl Fault {
     pub fn compute_end_ms(&self) -> u64 {
         self.time_ms + self.duration_ms
+    }
+
+    /// If `later` has the same target and starts before this fault has ended, extends this one over it and returns true.
+    pub fn absorb_overlap(&mut self, later: &Self) -> bool {
+        let overlaps = later.target == self.target && later.time_ms <= self.compute_end_ms();
+        if overlaps {
+            self.duration_ms = self.duration_ms.max(later.compute_end_ms() - self.time_ms);
+        }
+        overlaps
     }
 }
 

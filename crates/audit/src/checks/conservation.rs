@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use sablewire_api::ChannelState;
 use sablewire_proto::{Msat, NodeId, ledger::ChannelStatus};
-use sablewire_scenario::INITIAL_ACCOUNT_BALANCE;
+use sablewire_scenario::{INITIAL_ACCOUNT_BALANCE, NodeIndex};
 
 use super::{Context, Violations, widen};
 
@@ -23,9 +23,13 @@ pub(super) fn check_conservation(context: &Context, violations: &mut Violations)
 fn check_completeness(context: &Context, violations: &mut Violations) {
     let (topology, records) = (&context.scenario.topology, context.records);
     let distinct_node_count = records.nodes.iter().map(|record| record.node).collect::<HashSet<_>>().len();
+    let count_recorded =
+        |nodes: &mut dyn Iterator<Item = NodeIndex>| nodes.filter(|&node| !context.is_lost[node as usize]).count();
+    let end_count = count_recorded(&mut topology.channels.iter().flat_map(|channel| channel.nodes));
+    let node_count = count_recorded(&mut (0..topology.node_count() as NodeIndex));
     for (kind, row_count, matched_count, expected_count) in [
-        ("channel ends", records.channels.len(), context.list_ends().count(), 2 * topology.channels.len()),
-        ("nodes", records.nodes.len(), distinct_node_count, topology.node_count()),
+        ("channel ends", records.channels.len(), context.list_ends().count(), end_count),
+        ("nodes", records.nodes.len(), distinct_node_count, node_count),
     ] {
         violations.require(row_count == expected_count && matched_count == expected_count, || {
             format!("{row_count} rows cover {matched_count} of the topology's {expected_count} {kind}")

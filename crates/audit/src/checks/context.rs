@@ -37,6 +37,10 @@ pub(super) struct Context<'a> {
     pub ends: HashMap<(Scid, NodeIndex), &'a ChannelEnd>,
     /// By node. It follows from the scenario's faults, never from a node's own claim.
     pub has_lost_history: Vec<bool>,
+    /// By node: its host has left no records. It also counts as having lost its history.
+    pub is_lost: Vec<bool>,
+    /// By node. An HTLC that such a peer owes or is owed stays in its channel until a force-close, days later.
+    pub has_lost_peer: Vec<bool>,
     /// By node.
     pub flows: Vec<Flows>,
     /// The node outages of at least `max_stall_ticks`, after which a peer may close a channel.
@@ -48,10 +52,26 @@ pub(super) struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn new(scenario: &'a Scenario, records: &'a RunRecords) -> Self {
         let node_count = scenario.topology.node_count();
-        let mut has_lost_history = vec![false; node_count];
+        let mut is_lost = vec![false; node_count];
+        for (host, _) in
+            (0..).zip(&scenario.placement.host_names).filter(|(_, name)| records.run.lost_hosts.contains(name))
+        {
+            scenario
+                .placement
+                .list_nodes(FaultTarget::Host(host))
+                .into_iter()
+                .for_each(|node| is_lost[node as usize] = true);
+        }
+        let mut has_lost_peer = vec![false; node_count];
+        for [first, second] in scenario.topology.channels.iter().map(|channel| channel.nodes.map(|node| node as usize))
+        {
+            has_lost_peer[first] |= is_lost[second];
+            has_lost_peer[second] |= is_lost[first];
+        }
+        let mut has_lost_history = is_lost.clone();
         for fault in scenario.faults.iter().filter(|fault| fault.action.loses_history()) {
             if let FaultTarget::Node(node) = fault.target {
-                has_lost_history[node as usize] = !records.run.has_standbys || scenario.attackers.contains(&node);
+                has_lost_history[node as usize] |= !records.run.has_standbys || scenario.attackers.contains(&node);
             }
         }
         let ends = records.channels.iter().map(|end| ((end.scid, end.node), end)).collect();
@@ -63,8 +83,17 @@ impl<'a> Context<'a> {
             }
         }
         overload_times_ms.iter_mut().for_each(|times_ms| times_ms.sort_unstable());
-        let mut context =
-            Self { scenario, records, ends, has_lost_history, flows: Vec::new(), long_outages, overload_times_ms };
+        let mut context = Self {
+            scenario,
+            records,
+            ends,
+            has_lost_history,
+            is_lost,
+            has_lost_peer,
+            flows: Vec::new(),
+            long_outages,
+            overload_times_ms,
+        };
         let mut flows = vec![Flows::default(); node_count];
         for row in context.list_rows() {
             let amount_msat = widen(row.payment.amount_msat);
@@ -160,13 +189,7 @@ impl<'a> Context<'a> {
 fn list_long_outages(scenario: &Scenario, max_stall_ticks: u64) -> Vec<Fault> {
     let mut outages: Vec<_> = scenario.list_node_faults().map(|(_, fault)| fault).collect();
     outages.sort_by_key(|fault| (fault.target, fault.time_ms));
-    outages.dedup_by(|later, earlier| {
-        let overlaps = later.target == earlier.target && later.time_ms <= earlier.compute_end_ms();
-        if overlaps {
-            earlier.duration_ms = earlier.duration_ms.max(later.compute_end_ms() - earlier.time_ms);
-        }
-        overlaps
-    });
+    outages.dedup_by(|later, earlier| earlier.absorb_overlap(later));
     outages.retain(|outage| outage.duration_ms / scenario.tick_ms >= max_stall_ticks);
     outages
 }

@@ -13,10 +13,11 @@ const MAX_OVERLOAD_DELAY_MS: u64 = 60_000;
 
 pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
     check_rows(context, violations);
-    for end in &context.records.channels {
-        violations.require(end.in_flight_msat == Msat::ZERO, || {
-            format!("{}: {} msat is in flight after the drain", context.describe_end(end), end.in_flight_msat)
-        });
+    for (channel, side, end) in context.list_ends() {
+        violations
+            .require(end.in_flight_msat == Msat::ZERO || context.is_lost[channel.nodes[1 - side] as usize], || {
+                format!("{}: {} msat is in flight after the drain", context.describe_end(end), end.in_flight_msat)
+            });
     }
     for period in &context.records.run.stale_periods {
         violations.require(period.end_ms.is_some(), || {
@@ -29,7 +30,8 @@ pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -
         let totals = &record.totals;
         add_count += u128::from(totals.incoming_add_count);
         late_count += u128::from(totals.late_failure_count);
-        violations.require(record.pending_htlc_count == 0, || {
+        let has_lost_peer = context.has_lost_peer[record.node as usize];
+        violations.require(record.pending_htlc_count == 0 || has_lost_peer, || {
             describe(format!("{} HTLCs are pending after the drain", record.pending_htlc_count))
         });
         let is_explained = totals.late_failure_count == 0
@@ -40,9 +42,11 @@ pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -
         if !context.has_lost_history[record.node as usize] {
             violations.require(!record.has_lost_data, || describe("lost durable data without a disk fault".into()));
             let (added_count, removed_count) = (totals.incoming_add_count, totals.incoming_removed_count);
-            violations.require(added_count == removed_count, || {
-                describe(format!("acknowledged {added_count} incoming HTLCs and resolved {removed_count}"))
-            });
+            let open_count = if has_lost_peer { record.pending_htlc_count } else { 0 };
+            violations
+                .require((removed_count..=removed_count.saturating_add(open_count)).contains(&added_count), || {
+                    describe(format!("acknowledged {added_count} incoming HTLCs and resolved {removed_count}"))
+                });
         }
     }
     // An add is lost in transit only if its channel closes first.

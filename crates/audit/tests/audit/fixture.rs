@@ -69,6 +69,8 @@ pub fn build_run() -> (Scenario, RunRecords) {
             disk_bytes: None,
             requested_closes: Vec::new(),
             stale_periods: Vec::new(),
+            unscheduled_fault_count: 0,
+            lost_hosts: Vec::new(),
         },
         results: vec![settled.clone(), PaymentResult { latency_ms: 530, ..settled }, expired],
         invoices: [InvoiceStatus::Settled, InvoiceStatus::Settled, InvoiceStatus::Cancelled].map(Some).to_vec(),

@@ -185,6 +185,25 @@ fn fault_of_a_host_explains_late_failures_only_next_to_its_processes() {
 }
 
 #[test]
+fn lost_host_excuses_only_its_own_records_and_the_htlcs_of_its_channels() {
+    // Channel ends 0 and 1 are those of nodes 0 and 1 to each other, and end 2 is that of node 1 to node 2.
+    for (is_reported, stuck_end, expected) in [(true, 2, false), (true, 1, true), (false, 2, true)] {
+        let audit = audit_edited_run(|scenario, records| {
+            scenario.placement.host_names = vec!["east".into(), "west".into()];
+            scenario.placement.hosts = Some(Assignment { nodes: vec![0, 0, 1], replicas: vec![0] });
+            records.run.lost_hosts.extend(is_reported.then(|| "west".to_owned()));
+            records.nodes.retain(|record| record.node != 2);
+            records.channels.retain(|end| end.node != 2);
+            records.results[2] = PaymentResult::unknown();
+            records.channels[stuck_end].local_balance_msat.0 -= 1;
+            records.channels[stuck_end].in_flight_msat.0 += 1;
+            records.nodes[1].pending_htlc_count = 1;
+        });
+        assert_eq!(audit.has_violation(), expected, "{audit}");
+    }
+}
+
+#[test]
 fn promise_4_detects_a_queued_refusal() {
     for (latency_ms, has_fault, expected) in
         [(30, false, Verdict::Held), (5000, false, Verdict::Violated), (5000, true, Verdict::Held)]

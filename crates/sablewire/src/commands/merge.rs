@@ -22,9 +22,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let mut scenario = Scenario::read(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
+    let scenario = Scenario::read(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
     let hosts = arguments.host_directories.iter().map(|directory| HostRecords::read(directory));
     let hosts = hosts.collect::<Result<Vec<_>, _>>().map_err(Failure::InvalidInput)?;
-    hosts.iter().try_for_each(|host| host.place_scenario(&mut scenario)).map_err(Failure::InvalidInput)?;
-    print_output(&merge_hosts(&scenario, hosts, &arguments.output_directory).map_err(Failure::InvalidInput)?)
+    print_output(&merge_hosts(scenario, hosts, &arguments.output_directory).map_err(Failure::InvalidInput)?)
 }

@@ -29,18 +29,28 @@ pub struct Arguments {
     /// This machine's name in the manifest.
     #[arg(long, value_name = "NAME", requires = "manifest")]
     host: Option<String>,
+    /// The run ends without a host that is silent for this long.
+    #[arg(long, value_name = "MS", default_value_t = 120_000, requires = "manifest")]
+    #[arg(value_parser = clap::value_parser!(u32).range(5000..))]
+    host_timeout_ms: u32,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let scenario = Scenario::read(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
-    let mut run = Run::new(scenario, arguments.options, arguments.output_directory);
-    run.drain_timeout = arguments.drain_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
-    let Some((manifest_path, host_name)) = arguments.manifest.zip(arguments.host) else {
-        return print_output(&run_launcher(run.execute())?);
+    let create_run = |scenario| {
+        let mut run = Run::new(scenario, arguments.options, arguments.output_directory.clone());
+        run.drain_timeout = arguments.drain_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
+        run
     };
+    let Some((manifest_path, host_name)) = arguments.manifest.zip(arguments.host) else {
+        let scenario = Scenario::read(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
+        return print_output(&run_launcher(create_run(scenario).execute())?);
+    };
+    let (scenario, payments) = Scenario::open(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
     let manifest = Manifest::read(&manifest_path).map_err(Failure::InvalidInput)?;
     let host_index = manifest.find_host(&host_name).map_err(Failure::InvalidInput)?;
-    run_launcher(run.execute_host(Some(&Deployment { manifest, host_index })))?.write(&run.output_directory)?;
-    println!("Wrote {}/host.json. Combine all hosts with `sablewire merge`.", run.output_directory.display());
+    let deployment =
+        Deployment { manifest, host_index, host_timeout: Duration::from_millis(arguments.host_timeout_ms.into()) };
+    run_launcher(create_run(scenario).execute_host(&deployment, &payments))?;
+    println!("Wrote {}/host.json. Combine all hosts with `sablewire merge`.", arguments.output_directory.display());
     Ok(())
 }

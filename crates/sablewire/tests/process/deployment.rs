@@ -25,7 +25,7 @@ const EAST: (&str, &str) = ("east", "nodes = ['node1', 'node3']");
 const WEST: (&str, &str) = ("west", "nodes = ['node2', 'node4']");
 
 /// Writes `hosts.toml` from each host's name and further keys. The result reserves the addresses.
-fn write_manifest(directory: &Path, hosts: &[(&str, &str)]) -> Vec<TcpListener> {
+pub fn write_manifest(directory: &Path, hosts: &[(&str, &str)]) -> Vec<TcpListener> {
     let (mut manifest, mut address_locks) = (String::new(), Vec::new());
     for (name, keys) in hosts {
         let address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
@@ -36,7 +36,7 @@ fn write_manifest(directory: &Path, hosts: &[(&str, &str)]) -> Vec<TcpListener> 
     address_locks
 }
 
-fn start_launcher(directory: &Path, name: &str, options: &[&str]) -> Process {
+pub fn start_launcher(directory: &Path, name: &str, options: &[&str]) -> Process {
     let arguments = ["run", "scenario", "--manifest", "hosts.toml", "--host", name, "--output-directory", name];
     Process::spawn(create_command(directory, &[&arguments, options].concat()), directory.join(format!("{name}.log")))
 }

@@ -13,6 +13,7 @@ mod experiments;
 mod fee_accounting;
 mod history_retention;
 mod host_daemon;
+mod host_faults;
 mod http;
 mod init_process;
 mod invoice_rules;

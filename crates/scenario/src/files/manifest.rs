@@ -8,7 +8,7 @@ use toml::Spanned;
 use super::{
     FileError, compute_line, create_directory,
     faults::{read_faults, write_faults},
-    payments::{read_payments, write_payments},
+    payments::{PaymentFile, write_payments},
     placement::{read_hosts, read_regions, write_assignment},
     read_text,
     table::escape_formula,
@@ -120,6 +120,13 @@ impl ManifestFile<'_> {
 impl Scenario {
     /// Reads and validates a scenario directory.
     pub fn read(directory: &Path) -> Result<Self, FileError> {
+        let ((scenario, file), mut payments) = (Self::open(directory)?, Vec::new());
+        file.visit_rows(&scenario, |payment| payments.push(payment))?;
+        Ok(Self { payments, ..scenario })
+    }
+
+    /// Like [`Self::read`], but leaves the payments in their file.
+    pub fn open(directory: &Path) -> Result<(Self, PaymentFile), FileError> {
         let path = directory.join(MANIFEST_FILE_NAME);
         let file = ManifestFile { path: &path, text: &read_text(&path)? };
         let manifest = file.parse()?;
@@ -162,10 +169,17 @@ impl Scenario {
             Some(name) => read_faults(&resolve_path("faults", name)?, &aliases, &mut placement, max_time_ms)?,
             None => Vec::new(),
         };
-        let payments =
-            read_payments(&resolve_path("payments", &manifest.payments)?, &topology, &aliases, tick_ms, max_time_ms)?;
-        let Manifest { name, seed, .. } = manifest;
-        Ok(Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases, placement })
+        let file = PaymentFile { path: resolve_path("payments", &manifest.payments)?, max_time_ms };
+        let (Manifest { name, seed, .. }, payments) = (manifest, Vec::new());
+        Ok((
+            Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases, placement },
+            file,
+        ))
+    }
+
+    /// Returns the latest `time_ms` that a file may give a row or a fault.
+    pub fn compute_max_time_ms(&self) -> u64 {
+        compute_max_time_ms(&self.phases, self.tick_ms)
     }
 
     /// Creates `directory` if necessary and writes the scenario's files into it.

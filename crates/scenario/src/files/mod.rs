@@ -13,6 +13,7 @@ pub mod values;
 use std::{fs, path::Path};
 
 pub use error::FileError;
+pub use payments::PaymentFile;
 
 /// Reads a UTF-8 file, or a UTF-16 file with a byte order mark.
 pub fn read_text(path: &Path) -> Result<String, FileError> {

@@ -1,19 +1,28 @@
 //! `payments.csv`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use foldhash::{HashMap, HashSet};
 use sablewire_proto::{MAX_AMOUNT, Msat, Tick};
 
 use super::{
     FileError,
-    table::{Row, escape_formula, read_table, write_table},
+    table::{Row, escape_formula, visit_table, write_table},
     values::{check_range, parse_boolean, parse_integer, parse_start_time_ms, parse_time_ms, parse_variant},
 };
-use crate::{AliasIndex, MAX_ROUTE_EXPIRY_TICKS, MAX_ROUTE_HOP_COUNT, NodeIndex, Payment, Route, Topology};
+use crate::{AliasIndex, MAX_ROUTE_EXPIRY_TICKS, MAX_ROUTE_HOP_COUNT, NodeIndex, Payment, Route, Scenario, Topology};
 
 const COLUMNS: [&str; 10] =
     ["time_ms", "sender", "receiver", "amount_msat", "class", "outcome", "hold_ms", "endorsed", "expiry_tick", "route"];
+
+/// Bounds the memory for a file in which few rows share a route.
+const MAX_CACHED_ROUTE_COUNT: usize = 100_000;
+
+/// The rows of a scenario, which need not fit in memory.
+pub struct PaymentFile {
+    pub(super) path: PathBuf,
+    pub(super) max_time_ms: u64,
+}
 
 struct PaymentParser<'a> {
     topology: &'a Topology,
@@ -25,17 +34,20 @@ struct PaymentParser<'a> {
     routes_by_text: HashMap<String, Route>,
 }
 
-pub(super) fn read_payments(
-    path: &Path,
-    topology: &Topology,
-    aliases: &AliasIndex,
-    tick_ms: u64,
-    max_time_ms: u64,
-) -> Result<Vec<Payment>, FileError> {
-    let adjacent_nodes = topology.channels.iter().map(|channel| channel.nodes).collect();
-    let mut parser =
-        PaymentParser { topology, aliases, tick_ms, max_time_ms, adjacent_nodes, routes_by_text: HashMap::default() };
-    read_table(path, &COLUMNS, |row| parser.parse_row(row))
+impl PaymentFile {
+    /// Validates and visits the rows in the order of `row_index`. `scenario` is the one that was opened with this file.
+    pub fn visit_rows(&self, scenario: &Scenario, mut visit_row: impl FnMut(Payment)) -> Result<(), FileError> {
+        let Scenario { ref topology, tick_ms, .. } = *scenario;
+        let mut parser = PaymentParser {
+            topology,
+            aliases: &AliasIndex::new(topology),
+            tick_ms,
+            max_time_ms: self.max_time_ms,
+            adjacent_nodes: topology.channels.iter().map(|channel| channel.nodes).collect(),
+            routes_by_text: HashMap::default(),
+        };
+        visit_table(&self.path, &COLUMNS, |row| parser.parse_row(row).map(&mut visit_row))
+    }
 }
 
 impl PaymentParser<'_> {
@@ -89,6 +101,9 @@ impl PaymentParser<'_> {
                 })?;
             nodes.push(node);
             remainder = hops.get(end_offset + 1..);
+        }
+        if self.routes_by_text.len() == MAX_CACHED_ROUTE_COUNT {
+            self.routes_by_text.clear();
         }
         Ok(self.routes_by_text.entry(text.to_owned()).or_insert(nodes.into()).clone())
     }

@@ -1,8 +1,9 @@
 //! CSV files as programs, editors and spreadsheets save them.
 
-use std::{borrow::Cow, path::Path};
+use std::{borrow::Cow, fs::File, io::Read, path::Path};
 
 use csv::StringRecord;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Serialize;
 
 use super::{FileError, compute_line, read_text, values::normalize_name};
@@ -10,7 +11,9 @@ use super::{FileError, compute_line, read_text, values::normalize_name};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The most non-empty lines that can precede the header.
 const MAX_TITLE_LINE_COUNT: usize = 20;
-const WRITE_BUFFER_BYTES: usize = 1 << 18;
+/// The header lies within this prefix.
+const PREFIX_BYTES: u64 = 1 << 20;
+const BUFFER_BYTES: usize = 1 << 18;
 
 /// One data row.
 pub struct Row<'a> {
@@ -20,7 +23,6 @@ pub struct Row<'a> {
 
 struct Table<'a> {
     path: &'a Path,
-    text: &'a str,
     header_offset: usize,
     /// Each requested column with its index in the file.
     columns: Vec<(&'a str, usize)>,
@@ -52,28 +54,54 @@ impl Row<'_> {
 }
 
 impl Table<'_> {
+    /// Reads the file again, to count its lines.
     fn build_error(&self, record: &StringRecord, message: impl Into<String>) -> FileError {
+        let text = match read_text(self.path) {
+            Ok(text) => text,
+            Err(error) => return error,
+        };
         // A record's position precedes the line terminators that the reader skipped.
         let offset = self.header_offset + record.position().map_or(0, |position| position.byte() as usize);
-        let offset = self.text.len() - self.text[offset..].trim_start_matches(['\r', '\n']).len();
-        FileError::new(self.path, message).with_line(compute_line(self.text, offset))
+        let offset = text.len() - text.get(offset..).unwrap_or("").trim_start_matches(['\r', '\n']).len();
+        FileError::new(self.path, message).with_line(compute_line(&text, offset))
     }
 }
 
-/// Parses each non-empty row. The header must name all `columns`, in any order; other columns are ignored.
-/// A name with the suffix `?` is optional, and its field is empty if the header lacks it.
+/// Parses each row that [`visit_table`] visits.
 pub fn read_table<T>(
     path: &Path,
     columns: &[&str],
     mut parse_row: impl FnMut(&Row) -> Result<T, FileError>,
 ) -> Result<Vec<T>, FileError> {
-    let text = read_text(path)?;
-    let (header_offset, delimiter) = find_header(&text, columns)
-        .ok_or_else(|| FileError::new(path, format!("expected the header {}", columns.join(","))).with_line(1))?;
-    let mut reader = create_reader(&text[header_offset..], delimiter);
-    let mut read_record =
-        |record: &mut StringRecord| reader.read_record(record).map_err(|error| FileError::new(path, error.to_string()));
-    let mut table = Table { path, text: &text, header_offset, columns: Vec::new() };
+    let mut rows = Vec::new();
+    visit_table(path, columns, |row| parse_row(row).map(|value| rows.push(value)))?;
+    Ok(rows)
+}
+
+/// Visits each non-empty row, in constant memory. The header must name all `columns`, in any order; other columns are ignored.
+/// A name with the suffix `?` is optional, and its field is empty if the header lacks it.
+pub fn visit_table(
+    path: &Path,
+    columns: &[&str],
+    mut visit_row: impl FnMut(&Row) -> Result<(), FileError>,
+) -> Result<(), FileError> {
+    // `read_text` names the cause and the line of an unreadable or malformed text.
+    let explain_error = |error: &dyn std::error::Error| {
+        read_text(path).err().unwrap_or_else(|| FileError::new(path, error.to_string()))
+    };
+    let file = File::open(path).map_err(|error| explain_error(&error))?;
+    let (mut decoder, mut prefix) =
+        (DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file), Vec::new());
+    decoder.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix).map_err(|error| explain_error(&error))?;
+    let (header_offset, delimiter) =
+        find_header(prefix.utf8_chunks().next().map_or("", |chunk| chunk.valid()), columns).ok_or_else(|| {
+            read_text(path)
+                .err()
+                .unwrap_or(FileError::new(path, format!("expected the header {}", columns.join(","))).with_line(1))
+        })?;
+    let mut reader = create_reader(prefix[header_offset..].chain(decoder), delimiter);
+    let mut read_record = |record: &mut StringRecord| reader.read_record(record).map_err(|error| explain_error(&error));
+    let mut table = Table { path, header_offset, columns: Vec::new() };
     let mut record = StringRecord::new();
     read_record(&mut record)?;
     let header: Vec<String> = record.iter().map(normalize_name).collect();
@@ -90,7 +118,6 @@ pub fn read_table<T>(
         };
         table.columns.push((column, index));
     }
-    let mut rows = Vec::new();
     while read_record(&mut record)? {
         if record.iter().all(|field| field.trim().is_empty()) {
             continue;
@@ -101,13 +128,13 @@ pub fn read_table<T>(
             let message = format!("the row has {} fields, and the header has {}", record.len(), header.len());
             return Err(table.build_error(&record, message).with_value(field));
         }
-        rows.push(parse_row(&Row { table: &table, record: &record })?);
+        visit_row(&Row { table: &table, record: &record })?;
     }
-    Ok(rows)
+    Ok(())
 }
 
-fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
-    csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes())
+fn create_reader<R: Read>(source: R, delimiter: u8) -> csv::Reader<R> {
+    csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(source)
 }
 
 /// Returns the byte offset and the delimiter of the first line that names two of `columns`.
@@ -118,7 +145,7 @@ fn find_header(text: &str, columns: &[&str]) -> Option<(usize, u8)> {
     });
     lines.filter(|(_, line)| !line.trim().is_empty()).take(MAX_TITLE_LINE_COUNT + 1).find_map(|(offset, line)| {
         let is_header = |delimiter: &u8| {
-            let fields = create_reader(line, *delimiter).into_records().flatten().next().unwrap_or_default();
+            let fields = create_reader(line.as_bytes(), *delimiter).into_records().flatten().next().unwrap_or_default();
             fields.iter().filter(|field| columns.contains(&normalize_name(field).as_str())).count() >= 2
         };
         DELIMITERS.into_iter().find(is_header).map(|delimiter| (offset, delimiter))
@@ -132,8 +159,7 @@ pub fn write_table(
     rows: impl IntoIterator<Item = impl Serialize>,
 ) -> Result<(), FileError> {
     let write_rows = || -> csv::Result<()> {
-        let mut writer =
-            csv::WriterBuilder::new().has_headers(false).buffer_capacity(WRITE_BUFFER_BYTES).from_path(path)?;
+        let mut writer = csv::WriterBuilder::new().has_headers(false).buffer_capacity(BUFFER_BYTES).from_path(path)?;
         writer.write_record(columns)?;
         rows.into_iter().try_for_each(|row| writer.serialize(row))?;
         Ok(writer.flush()?)

@@ -1,138 +1,148 @@
-//! What the launchers of one run exchange: barriers through the first host, and invoices between any two.
+//! One launcher's view of the others. Before time 0 they pass barriers through the first host. From then on each one
+//! reports its progress to the observers, and depends on no single host.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex, OnceLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
-use sablewire_api::InvoiceStatus;
 use sablewire_proto::{
-    NodeId,
     crypto::{Keyring, Keys},
     invoice::Invoice,
 };
-use sablewire_scenario::{NodeIndex, Scenario};
 use sablewire_transport::{Connection, Transport, TransportError, bind_listener};
 use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::{Mutex, Semaphore, mpsc},
+    sync::{mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::Deployment;
-use crate::{
-    network::{Network, RESPONSE_TIMEOUT},
-    run::{
-        load::create_local_invoices,
-        records::{InvoiceKey, find_invoice_statuses},
-    },
+use super::{
+    Deployment,
+    observer::{HostStage, MAX_REPORT_GAP_MS, Observations, Observer, Progress, ProgressReport, Verdict},
+    rpc::{RemoteLauncher, Request},
+    server::Server,
+};
+use crate::run::{
+    clock::ScenarioClock,
+    load::{InvoiceIssuer, InvoiceResult},
 };
 
 /// The longest time between the starts of two hosts' launchers.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
-const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const INVOICE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CONNECTIONS_PER_HOST: usize = 64;
-/// Divided among the other hosts.
-const MAX_OUTGOING_CONNECTION_COUNT: usize = 4000;
-const MAX_INCOMING_CONNECTION_COUNT: usize = 2 * MAX_OUTGOING_CONNECTION_COUNT;
+const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const PLAYING_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const FINAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// An observer outlasts the other hosts by this time, so that they get its last verdict.
+const OBSERVER_LINGER_TIME: Duration = Duration::from_millis(750);
 
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Request {
-    /// Dedicates the connection to barriers.
-    Join {
-        host_index: usize,
-    },
-    CreateInvoices {
-        receiver: NodeIndex,
-        row_indices: Vec<usize>,
-    },
-    /// Is answered in JSON.
-    FindInvoiceStatuses(Vec<InvoiceKey>),
-}
-
-struct RemoteHost {
-    name: String,
-    address: String,
-    connection_permits: Semaphore,
-    idle_connections: Mutex<Vec<Connection>>,
-}
-
-/// The launchers of a run. For a run on one machine it has no connections, and barriers return at once.
+/// The launchers of a run on several hosts.
 pub struct HostGroup {
     host_index: usize,
-    hosts: Vec<RemoteHost>,
-    transport: Transport,
-    launcher_id: NodeId,
-    /// With the remote host's index. The first host has one to every other host.
-    barrier_connections: Mutex<Vec<(usize, Connection)>>,
-    server: JoinSet<()>,
+    host_timeout: Duration,
+    launchers: Vec<RemoteLauncher>,
+    observer_indices: Vec<usize>,
+    server: Arc<Server>,
+    progress: watch::Sender<Progress>,
+    /// By observer: its last verdict, and when that arrived. At first it is the default, at the start of the reports.
+    verdicts: Mutex<Vec<(Verdict, Instant)>>,
+    _listener: JoinSet<()>,
+}
+
+/// The connections between the first host and every other, each with the remote host's index and name.
+#[derive(Default)]
+pub struct Barrier {
+    is_first_host: bool,
+    connections: Vec<(String, Connection)>,
+}
+
+/// `fingerprint` identifies the inputs of the run, and only launchers with equal ones can connect.
+fn create_transport(fingerprint: &blake3::Hash) -> Transport {
+    let keys = Arc::new(Keys::from_seed(&blake3::derive_key("sablewire 2 launcher", fingerprint.as_bytes())));
+    let launcher_id = keys.node_id();
+    Transport::new(keys, launcher_id, MAX_MESSAGE_BYTES)
+}
+
+fn list_launchers(deployment: &Deployment, transport: &Transport) -> Result<Vec<RemoteLauncher>> {
+    let hosts = deployment.manifest.hosts.iter();
+    hosts
+        .map(|host| Ok(RemoteLauncher::new(host.name.clone(), host.get_endpoint(0)?.address, transport.clone())))
+        .collect()
+}
+
+impl Deployment {
+    /// Returns whether another host that is an observer still plays the run with `run_id`.
+    pub(crate) async fn is_run_in_progress(&self, fingerprint: &blake3::Hash, run_id: u64) -> Result<bool> {
+        let launchers = list_launchers(self, &create_transport(fingerprint))?;
+        for index in self.manifest.list_observers().into_iter().filter(|index| *index != self.host_index) {
+            if launchers[index].send_request(Request::FindRunId, REQUEST_TIMEOUT).await.ok() == Some(Some(run_id)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl HostGroup {
-    /// Waits until the launchers of all hosts have connected. `fingerprint` identifies the inputs of the run.
+    /// Starts to answer the other launchers. Unless `is_resumed`, it waits until all of them have connected.
     pub async fn join(
-        deployment: Option<&Deployment>,
+        deployment: &Deployment,
         fingerprint: &blake3::Hash,
-        scenario: &Arc<Scenario>,
-        network: &Arc<Network>,
-    ) -> Result<Self> {
-        let keys = Arc::new(Keys::from_seed(&blake3::derive_key("sablewire 1 launcher", fingerprint.as_bytes())));
-        let launcher_id = keys.node_id();
-        let mut group = Self {
-            host_index: network.layout.host_index,
-            hosts: Vec::new(),
-            transport: Transport::new(keys, launcher_id, MAX_MESSAGE_BYTES),
-            launcher_id,
-            barrier_connections: Mutex::default(),
-            server: JoinSet::new(),
+        issuer: Arc<InvoiceIssuer>,
+        is_resumed: bool,
+    ) -> Result<(Self, Barrier)> {
+        let &Deployment { ref manifest, host_index, host_timeout } = deployment;
+        let address = manifest.hosts[host_index].get_endpoint(0)?.listen_address;
+        let socket = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        let (transport, (joins, join_receiver)) = (create_transport(fingerprint), mpsc::channel(1));
+        let observer = Mutex::new(Observer::new(manifest.hosts.len(), host_timeout.as_millis() as u64));
+        let server = Arc::new(Server { transport, issuer, joins, run: OnceLock::new(), observer });
+        let group = Self {
+            host_index,
+            host_timeout,
+            launchers: list_launchers(deployment, &server.transport)?,
+            observer_indices: manifest.list_observers(),
+            progress: watch::Sender::default(),
+            verdicts: Mutex::default(),
+            _listener: JoinSet::from_iter([Arc::clone(&server).accept_connections(socket)]),
+            server,
         };
-        let Some(Deployment { manifest, host_index }) = deployment else { return Ok(group) };
-        let connection_limit = MAX_CONNECTIONS_PER_HOST.min(MAX_OUTGOING_CONNECTION_COUNT / manifest.hosts.len());
-        for host in &manifest.hosts {
-            group.hosts.push(RemoteHost {
-                name: host.name.clone(),
-                address: host.get_endpoint(0)?.address,
-                connection_permits: Semaphore::new(connection_limit),
-                idle_connections: Mutex::default(),
-            });
-        }
-        let address = manifest.hosts[*host_index].get_endpoint(0)?.listen_address;
-        let listener = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
-        let (joins, join_receiver) = mpsc::channel(1);
-        let (transport, scenario, network) = (group.transport.clone(), Arc::clone(scenario), Arc::clone(network));
-        group.server.spawn(Arc::new(Server { transport, scenario, network, joins }).accept_connections(listener));
-        *group.barrier_connections.get_mut() = match host_index {
+        let connections = match host_index {
+            _ if is_resumed => Vec::new(),
             0 => group.accept_hosts(join_receiver).await?,
-            _ => vec![(0, group.join_first_host().await?)],
+            _ => vec![group.join_first_host().await?],
         };
-        group.wait_for_all().await?;
-        Ok(group)
+        let mut barrier = Barrier { is_first_host: host_index == 0, connections };
+        barrier.wait_for_all().await?;
+        Ok((group, barrier))
     }
 
-    async fn accept_hosts(&self, mut joins: mpsc::Receiver<(usize, Connection)>) -> Result<Vec<(usize, Connection)>> {
+    async fn accept_hosts(&self, mut joins: mpsc::Receiver<(usize, Connection)>) -> Result<Vec<(String, Connection)>> {
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        let (mut connections, mut missing_hosts) = (Vec::new(), Vec::from_iter(1..self.hosts.len()));
+        let (mut connections, mut missing_hosts) = (Vec::new(), Vec::from_iter(1..self.launchers.len()));
         while let Some(&missing_host) = missing_hosts.first() {
             let Ok(Some((host_index, connection))) = timeout_at(deadline, joins.recv()).await else {
-                bail!("host {:?} did not join within {JOIN_TIMEOUT:?}", self.hosts[missing_host].name);
+                bail!("host {:?} did not join within {JOIN_TIMEOUT:?}", self.launchers[missing_host].name);
             };
             ensure!(missing_hosts.contains(&host_index), "two launchers run as the host at index {host_index}");
             missing_hosts.retain(|&index| index != host_index);
-            connections.push((host_index, connection));
+            connections.push((self.launchers[host_index].name.clone(), connection));
         }
         Ok(connections)
     }
 
-    async fn join_first_host(&self) -> Result<Connection> {
-        let deadline = Instant::now() + JOIN_TIMEOUT;
-        let RemoteHost { name, address, .. } = &self.hosts[0];
+    async fn join_first_host(&self) -> Result<(String, Connection)> {
+        let (deadline, transport) = (Instant::now() + JOIN_TIMEOUT, &self.server.transport);
+        let RemoteLauncher { name, address, .. } = &self.launchers[0];
         loop {
-            match self.transport.connect(address.as_str(), self.launcher_id).await {
+            match transport.connect(address.as_str(), transport.keyring.node_id()).await {
                 Ok(mut connection) => {
-                    connection.writer.send_value(&Request::Join { host_index: self.host_index }).await?;
-                    return Ok(connection);
+                    connection.writer.send_value(&(0_u64, Request::Join { host_index: self.host_index })).await?;
+                    return Ok((name.clone(), connection));
                 }
                 Err(TransportError::NetworkMismatch { .. }) => {
                     bail!("host {name:?} runs with a different scenario, manifest or options")
@@ -143,117 +153,113 @@ impl HostGroup {
         }
     }
 
-    pub fn is_first_host(&self) -> bool {
-        self.host_index == 0
+    /// Asks the receivers' host for the invoices that it has ready, as payers ask merchants.
+    pub async fn fetch_invoices(&self, host_index: usize, row_indices: Vec<usize>) -> Result<Vec<Option<Invoice>>> {
+        self.launchers[host_index].send_request(Request::FetchInvoices { row_indices }, REQUEST_TIMEOUT).await
     }
 
-    pub async fn wait_for_all(&self) -> Result<()> {
+    pub async fn obtain_invoice(&self, host_index: usize, row_index: usize) -> Result<InvoiceResult> {
+        self.launchers[host_index].send_request(Request::ObtainInvoice { row_index }, REQUEST_TIMEOUT).await
+    }
+
+    /// Returns the tasks that send the reports.
+    pub fn start_reports(self: &Arc<Self>, run_id: u64, clock: ScenarioClock) -> JoinSet<()> {
+        self.server.run.get_or_init(|| (run_id, clock));
+        *self.lock_verdicts() = vec![(Verdict::default(), Instant::now()); self.observer_indices.len()];
+        let process_id = rand::random();
+        (0..self.observer_indices.len()).map(|position| Arc::clone(self).send_reports(position, process_id)).collect()
+    }
+
+    async fn send_reports(self: Arc<Self>, observer_position: usize, process_id: u64) {
+        let (observer_index, mut progress) = (self.observer_indices[observer_position], self.progress.subscribe());
+        loop {
+            let report =
+                ProgressReport { host_index: self.host_index, process_id, progress: progress.borrow().clone() };
+            let stage = report.progress.stage;
+            let verdict = match observer_index == self.host_index {
+                true => self.server.record_report(report),
+                false => (self.launchers[observer_index]
+                    .send_request(Request::ReportProgress(report), REQUEST_TIMEOUT))
+                .await
+                .unwrap_or(None),
+            };
+            if let Some(verdict) = verdict {
+                self.lock_verdicts()[observer_position] = (verdict, Instant::now());
+            }
+            let interval = if stage == HostStage::Playing { PLAYING_REPORT_INTERVAL } else { FINAL_REPORT_INTERVAL };
+            let _ = timeout(interval, progress.wait_for(|progress| progress.stage != stage)).await;
+        }
+    }
+
+    fn lock_verdicts(&self) -> std::sync::MutexGuard<'_, Vec<(Verdict, Instant)>> {
+        self.verdicts.lock().expect("no thread panics while it holds the verdicts")
+    }
+
+    pub fn set_progress(&self, progress: Progress) {
+        self.progress.send_replace(progress);
+    }
+
+    /// Returns whether every observer that answers has a verdict for which `condition` holds. After `silence_timeout` without
+    /// any answer, this host decides alone.
+    fn is_agreed(&self, silence_timeout: Duration, condition: impl Fn(&Verdict) -> bool) -> bool {
+        let verdicts = self.lock_verdicts();
+        let mut recent =
+            verdicts.iter().filter(|(_, time)| time.elapsed().as_millis() as u64 <= MAX_REPORT_GAP_MS).peekable();
+        match recent.peek() {
+            Some(_) => recent.all(|(verdict, _)| condition(verdict)),
+            None => verdicts.iter().all(|(_, time)| time.elapsed() > silence_timeout),
+        }
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.is_agreed(self.host_timeout, |verdict| verdict.is_drained)
+    }
+
+    pub fn is_lost(&self, host_index: usize) -> bool {
+        self.is_agreed(self.host_timeout, |verdict| verdict.lost_hosts.contains(&(host_index as u32)))
+    }
+
+    /// Enters `stage`, and waits until every host has entered it or is lost.
+    pub async fn wait_for_stage(&self, stage: HostStage) {
+        self.set_progress(Progress { stage, idle_ms: None });
+        // At the end, a silent observer has exited, and so has its last verdict been reached.
+        let silence_timeout = if stage == HostStage::Done { Duration::ZERO } else { self.host_timeout };
+        while !self.is_agreed(silence_timeout, |verdict| verdict.min_stage >= stage) {
+            sleep(VERDICT_POLL_INTERVAL).await;
+        }
+        if stage == HostStage::Done && self.is_observer() {
+            sleep(OBSERVER_LINGER_TIME).await;
+        }
+    }
+
+    pub fn is_observer(&self) -> bool {
+        self.observer_indices.contains(&self.host_index)
+    }
+
+    /// Returns `None` unless this host is an observer.
+    pub fn list_observations(&self, clock: ScenarioClock) -> Option<Observations> {
+        self.is_observer().then(|| self.server.lock_observer().list_observations(clock.get_time_ms()))
+    }
+}
+
+impl Barrier {
+    pub async fn wait_for_all(&mut self) -> Result<()> {
         self.exchange_maximum(0).await.map(drop)
     }
 
-    /// A barrier: waits until every host has made its call, and returns the greatest `value`.
-    pub async fn exchange_maximum(&self, mut value: u64) -> Result<u64> {
-        let describe = |host_index: usize| format!("lost the launcher of host {:?}", self.hosts[host_index].name);
-        let mut connections = self.barrier_connections.lock().await;
+    /// Waits until every host has made its call, and returns the greatest `value`.
+    pub async fn exchange_maximum(&mut self, mut value: u64) -> Result<u64> {
         // The first host receives and then sends. The others send and then receive.
-        for is_receiving in [self.is_first_host(), !self.is_first_host()] {
-            for (host_index, Connection { reader, writer, .. }) in connections.iter_mut() {
+        for is_receiving in [self.is_first_host, !self.is_first_host] {
+            for (name, Connection { reader, writer, .. }) in &mut self.connections {
+                let describe = || format!("lost the launcher of host {name:?} before time 0");
                 if is_receiving {
-                    value = value.max(reader.receive_value().await.with_context(|| describe(*host_index))?);
+                    value = value.max(reader.receive_value().await.with_context(describe)?);
                 } else {
-                    writer.send_value(&value).await.with_context(|| describe(*host_index))?;
+                    writer.send_value(&value).await.with_context(describe)?;
                 }
             }
         }
         Ok(value)
-    }
-
-    /// Asks the receiver's host for invoices, as a payer asks a merchant. The inner error is a `failure_reason`.
-    pub async fn request_invoices(
-        &self,
-        host_index: usize,
-        receiver: NodeIndex,
-        row_indices: &[usize],
-    ) -> Result<Result<Vec<Invoice>, String>> {
-        let request = Request::CreateInvoices { receiver, row_indices: row_indices.to_vec() };
-        self.send_request(host_index, request, INVOICE_TIMEOUT).await
-    }
-
-    pub async fn request_invoice_statuses(
-        &self,
-        host_index: usize,
-        keys: Vec<InvoiceKey>,
-    ) -> Result<Vec<Option<InvoiceStatus>>> {
-        let response = self.send_request(host_index, Request::FindInvoiceStatuses(keys), RESPONSE_TIMEOUT).await;
-        let bytes: Vec<u8> =
-            response.with_context(|| format!("cannot read the invoices of host {:?}", self.hosts[host_index].name))?;
-        Ok(serde_json::from_slice(&bytes)?)
-    }
-
-    async fn send_request<T: BorshDeserialize>(
-        &self,
-        host_index: usize,
-        request: Request,
-        request_timeout: Duration,
-    ) -> Result<T> {
-        let host = &self.hosts[host_index];
-        let exchange = async {
-            let _permit = host.connection_permits.acquire().await?;
-            let idle_connection = host.idle_connections.lock().await.pop();
-            let mut connection = match idle_connection {
-                Some(connection) => connection,
-                None => self.transport.connect(host.address.as_str(), self.launcher_id).await?,
-            };
-            connection.writer.send_value(&request).await?;
-            let response = connection.reader.receive_value().await?;
-            host.idle_connections.lock().await.push(connection);
-            Ok(response)
-        };
-        timeout(request_timeout, exchange).await?
-    }
-}
-
-struct Server {
-    transport: Transport,
-    scenario: Arc<Scenario>,
-    network: Arc<Network>,
-    joins: mpsc::Sender<(usize, Connection)>,
-}
-
-impl Server {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let mut tasks = JoinSet::new();
-        loop {
-            tokio::select! {
-                accepted = listener.accept(), if tasks.len() < MAX_INCOMING_CONNECTION_COUNT => match accepted {
-                    Ok((stream, _)) => drop(tasks.spawn(Arc::clone(&self).serve_connection(stream))),
-                    Err(_) => sleep(JOIN_RETRY_INTERVAL).await,
-                },
-                Some(_) = tasks.join_next() => {}
-            }
-        }
-    }
-
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<()> {
-        let mut connection = self.transport.accept(stream).await?;
-        loop {
-            match connection.reader.receive_value().await? {
-                Request::Join { host_index } => {
-                    return self.joins.send((host_index, connection)).await.ok().context("all hosts have joined");
-                }
-                Request::FindInvoiceStatuses(keys) => {
-                    let statuses = find_invoice_statuses(&self.network, &keys).await;
-                    connection.writer.send_value(&serde_json::to_vec(&statuses)?).await?;
-                }
-                Request::CreateInvoices { receiver, row_indices } => {
-                    let node = self.network.nodes.get(receiver as usize).and_then(|node| node.local.as_ref());
-                    let node = node.with_context(|| format!("receiver {receiver} does not run on this host"))?;
-                    let row_count = self.scenario.payments.len();
-                    ensure!(row_indices.iter().all(|&index| index < row_count), "a row_index exceeds {row_count}");
-                    let response = create_local_invoices(&self.scenario, node, &row_indices).await;
-                    connection.writer.send_value(&response).await?;
-                }
-            }
-        }
     }
 }

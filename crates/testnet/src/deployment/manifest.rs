@@ -21,6 +21,7 @@ use crate::{
 };
 
 const MAX_HOST_COUNT: usize = 1000;
+const MAX_OBSERVER_COUNT: usize = 3;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,6 +104,14 @@ impl Manifest {
             .iter()
             .position(|host| host.name == name)
             .with_context(|| format!("the manifest has no host {name:?}"))
+    }
+
+    /// Returns the indices of the hosts that observe the others, from different regions if possible.
+    pub(crate) fn list_observers(&self) -> Vec<usize> {
+        let mut indices = Vec::from_iter(0..self.hosts.len());
+        indices.sort_by_key(|&index| self.hosts[index].region);
+        let observer_count = MAX_OBSERVER_COUNT.min(indices.len());
+        (0..observer_count).map(|position| indices[position * indices.len() / observer_count]).collect()
     }
 
     /// Gives each node and ledger replica of `scenario` a host. Every host computes the same placement.

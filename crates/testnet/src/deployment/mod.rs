@@ -2,8 +2,13 @@
 
 mod hosts;
 mod manifest;
+pub(crate) mod observer;
+mod rpc;
+mod server;
 
-pub(crate) use hosts::HostGroup;
+use std::time::Duration;
+
+pub(crate) use hosts::{Barrier, HostGroup};
 pub use manifest::Manifest;
 
 /// One host's view of a run on several machines.
@@ -11,4 +16,6 @@ pub use manifest::Manifest;
 pub struct Deployment {
     pub manifest: Manifest,
     pub host_index: usize,
+    /// The run ends without a host that is silent for this long.
+    pub host_timeout: Duration,
 }

@@ -23,11 +23,18 @@ pub struct NetworkDirectory {
 impl NetworkDirectory {
     /// Creates the directory, or empties the one that an earlier network left.
     pub fn create(output_directory: &Path) -> Result<Self> {
-        let path = std::path::absolute(output_directory.join(DIRECTORY_NAME))?;
-        Self::lock_and_clear(path.clone()).with_context(|| format!("cannot use {}", path.display()))
+        let directory = Self::open(output_directory)?;
+        directory.clear().with_context(|| format!("cannot use {}", directory.path.display()))?;
+        Ok(directory)
     }
 
-    fn lock_and_clear(path: PathBuf) -> Result<Self> {
+    /// Like [`Self::create`], but keeps the files of the earlier network.
+    pub fn open(output_directory: &Path) -> Result<Self> {
+        let path = std::path::absolute(output_directory.join(DIRECTORY_NAME))?;
+        Self::lock(path.clone()).with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn lock(path: PathBuf) -> Result<Self> {
         let lock_path = path.join(LOCK_FILE_NAME);
         fs::create_dir_all(&path)?;
         ensure!(lock_path.exists() || fs::read_dir(&path)?.next().is_none(), "it holds files of another program");
@@ -37,15 +44,19 @@ impl NetworkDirectory {
         }
         lock_file.set_len(0)?;
         write!(lock_file, "{}", std::process::id())?;
-        for entry in fs::read_dir(&path)? {
+        Ok(Self { path, _lock_file: lock_file })
+    }
+
+    fn clear(&self) -> Result<()> {
+        for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if entry.file_type()?.is_dir() {
                 fs::remove_dir_all(entry.path())?;
-            } else if entry.path() != lock_path {
+            } else if entry.file_name() != LOCK_FILE_NAME {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self { path, _lock_file: lock_file })
+        Ok(())
     }
 
     pub fn get_path(output_directory: &Path) -> PathBuf {
@@ -83,11 +94,11 @@ fn is_lock_acquired(result: Result<(), TryLockError>) -> io::Result<bool> {
     }
 }
 
-/// Creates `directory` with mode 0700 if it is missing, and a new file in it with mode 0600.
+/// Creates `directory` with mode 0700 if it is missing, and a file in it with mode 0600.
 pub fn write_private_file(directory: &Path, name: &Path, content: &str) -> Result<()> {
     let path = directory.join(name);
     (DirBuilder::new().recursive(true).mode(0o700).create(directory))
-        .and_then(|()| File::options().write(true).create_new(true).mode(0o600).open(&path))
+        .and_then(|()| File::options().write(true).create(true).truncate(true).mode(0o600).open(&path))
         .and_then(|mut file| file.write_all(content.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -71,7 +71,8 @@ pub struct LocalNode {
     pub client: Client,
     /// Set if the node drops finished invoices during the run, so that the audit must read them in time.
     pub drops_invoices: bool,
-    pub invoice_statuses: Mutex<foldhash::HashMap<PaymentHash, InvoiceStatus>>,
+    /// Each with its `row_index`.
+    pub invoice_statuses: Mutex<foldhash::HashMap<PaymentHash, (usize, InvoiceStatus)>>,
     pipeline: Mutex<Option<Pipeline>>,
 }
 
@@ -165,8 +166,7 @@ impl Network {
         daemons.map(|daemon| &daemon.process).chain(&self.host_daemon)
     }
 
-    /// Starts this host's daemons and waits until all their channels are usable. The ledger stays at tick 0.
-    pub async fn start(&self) -> Result<()> {
+    pub async fn start_daemons(&self) -> Result<()> {
         let progress = create_progress_bar("Starting nodes", self.list_local_nodes().count());
         for process in self.replicas.iter().flatten().map(|replica| &replica.process).chain(&self.host_daemon) {
             process.start().await?;
@@ -177,7 +177,12 @@ impl Network {
             progress.inc(1);
         }
         drop(progress);
-        self.start_standbys().await?;
+        self.start_standbys().await
+    }
+
+    /// Starts this host's daemons and waits until all their channels are usable. The ledger stays at tick 0.
+    pub async fn start(&self) -> Result<()> {
+        self.start_daemons().await?;
         let deadline = Instant::now() + RESPONSE_TIMEOUT / 2;
         let wait_for_channels =
             |node: Arc<LocalNode>| async move { node.wait_until(is_usable, READINESS_POLL_INTERVAL, deadline).await };

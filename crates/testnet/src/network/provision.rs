@@ -24,7 +24,7 @@ use super::{
     layout::{Layout, Location},
     links::Links,
     options::apply_settings,
-    sizing::{NodeSize, compute_node_sizes},
+    sizing::{NodeSize, RowSummary, compute_node_sizes},
     supervisor::{Supervisor, raise_descriptor_limit},
 };
 use crate::NetworkOptions;
@@ -33,10 +33,13 @@ const GRAPH_FILE_NAME: &str = "graph.bin";
 const GENESIS_FILE_NAME: &str = "genesis.json";
 pub(crate) const HOST_DIRECTORY_NAME: &str = "host";
 const MAX_NODES_PER_HOST_THREAD: usize = 500;
+/// A MiB holds over 2,048 invoices, and a fault can cause a second invoice for a row.
+const ROWS_PER_MIB: usize = 1024;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
     scenario: &'a Scenario,
+    rows: &'a RowSummary,
     options: &'a NetworkOptions,
     layout: &'a Layout,
     directory: &'a NetworkDirectory,
@@ -51,8 +54,25 @@ struct Provisioner<'a> {
 pub fn provision_network(
     scenario: &Scenario,
     options: &NetworkOptions,
-    mut layout: Layout,
+    layout: Layout,
     output_directory: &Path,
+) -> Result<Network> {
+    provision_host(
+        scenario,
+        &RowSummary::from_scenario(scenario),
+        options,
+        layout,
+        NetworkDirectory::create(output_directory)?,
+    )
+}
+
+/// Like [`provision_network`], for a `scenario` that may hold only some of the `rows`. It keeps the data in `directory`.
+pub fn provision_host(
+    scenario: &Scenario,
+    rows: &RowSummary,
+    options: &NetworkOptions,
+    mut layout: Layout,
+    directory: NetworkDirectory,
 ) -> Result<Network> {
     if options.standby && layout.standbys.is_empty() {
         layout.reserve_standbys()?;
@@ -69,15 +89,18 @@ pub fn provision_network(
     let descriptor_count: usize = local_nodes.map(|node| 3 + 2 * links.count_relayed_connections(node)).sum();
     raise_descriptor_limit((descriptor_count + SPARE_DESCRIPTOR_COUNT) as u64)?;
 
-    let directory = NetworkDirectory::create(output_directory)?;
     (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(directory.path.join(GRAPH_FILE_NAME)))
-        .and_then(|()| fs::write(directory.path.join(GENESIS_FILE_NAME), serde_json::to_vec(&plan.genesis)?))
+        .and_then(|()| match layout.replicas.iter().any(|location| layout.is_local(location)) {
+            true => fs::write(directory.path.join(GENESIS_FILE_NAME), serde_json::to_vec(&plan.genesis)?),
+            false => Ok(()),
+        })
         .with_context(|| format!("cannot write to {}", directory.path.display()))?;
-    let sizes = compute_node_sizes(scenario, &layout, options.count_daemon_cores());
+    let sizes = compute_node_sizes(scenario, rows, &layout, options.count_daemon_cores());
     let is_busy = sizes.iter().any(|size| size.batch_interval_ms > 0);
     let has_host_daemon = options.host_daemon || (is_busy && !options.no_host_daemon);
     let mut provisioner = Provisioner {
         scenario,
+        rows,
         options,
         layout: &layout,
         directory: &directory,
@@ -110,9 +133,8 @@ pub fn provision_network(
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment =
                 if has_host_daemon || config.batch_interval_ms > 0 { size.nice_increment } else { 0 };
-            // A MiB holds over 2,048 invoices, and a fault can cause a second invoice for a row.
             let limit_mib = config.switch.max_paid_results_mib.min(config.switch.max_unpaid_results_mib);
-            local_node.drops_invoices = size.row_count > 1024 * limit_mib as usize;
+            local_node.drops_invoices = size.row_count > ROWS_PER_MIB * limit_mib as usize;
             if let Some((location, relay)) = standby {
                 local_node.client =
                     local_node.client.with_partner(&relay.as_ref().unwrap_or(&location.internal).address);
@@ -190,11 +212,14 @@ impl Provisioner<'_> {
         config.host_directory.clone_from(&self.host_directory);
         config.batch_interval_ms = if self.host_directory.is_some() { 0 } else { size.batch_interval_ms };
         config.api.listen_address = location.internal.listen_address;
-        config.testing.trace_interval = crate::run::choose_trace_interval(self.scenario);
+        config.testing.trace_interval = crate::run::choose_trace_interval(self.rows.row_count);
         config.history.max_size_mib = size.history_size_mib;
         config.switch.admission.policy = self.plan.node_policies[node as usize];
         // Every invoice can be open at once, and a fault can cause a second invoice for a row.
         config.switch.history_limit = config.switch.history_limit.max(2 * size.row_count);
+        for limit_mib in [&mut config.switch.max_paid_results_mib, &mut config.switch.max_unpaid_results_mib] {
+            *limit_mib = (*limit_mib).max(size.row_count.div_ceil(ROWS_PER_MIB) as u32);
+        }
         config.testing.enable_fault_injection = true;
         config.testing.peer_delays_ms = self.links.list_peer_delays(node, &self.plan.node_ids);
         let config =

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use sablewire_scenario::Scenario;
+use sablewire_scenario::{Payment, Scenario};
 
 use super::layout::Layout;
 
@@ -44,37 +44,69 @@ pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Returns each local node's work in forwards, and the rows that each node sends or receives.
-fn estimate_loads(scenario: &Scenario, layout: &Layout) -> (Vec<f64>, Vec<usize>) {
-    let node_count = scenario.topology.node_count();
-    let (mut loads, mut row_counts) = (vec![0.0; node_count], vec![0; node_count]);
-    // Starting at 1 divides the machine by channel count if the scenario has no rows.
-    let mut unrouted_forward_count = 1.0;
-    for payment in &scenario.payments {
-        row_counts[payment.sender as usize] += 1;
-        row_counts[payment.receiver as usize] += 1;
-        loads[payment.sender as usize] += SENDER_COST;
+/// The traffic of all rows, which a launcher need not hold.
+pub struct RowSummary {
+    pub row_count: usize,
+    /// By node, its known work in forwards.
+    loads: Vec<f64>,
+    /// By node, the rows that it sends or receives.
+    row_counts: Vec<usize>,
+    unrouted_forward_count: f64,
+    row_counts_by_second: BTreeMap<u64, usize>,
+}
+
+impl RowSummary {
+    pub fn from_scenario(scenario: &Scenario) -> Self {
+        let node_count = scenario.topology.node_count();
+        let mut summary = Self {
+            row_count: 0,
+            loads: vec![0.0; node_count],
+            row_counts: vec![0; node_count],
+            // Starting at 1 divides the machine by channel count if the scenario has no rows.
+            unrouted_forward_count: 1.0,
+            row_counts_by_second: BTreeMap::new(),
+        };
+        scenario.payments.iter().for_each(|payment| summary.add_row(payment));
+        summary
+    }
+
+    pub fn add_row(&mut self, payment: &Payment) {
+        self.row_count += 1;
+        *self.row_counts_by_second.entry(payment.time_ms / 1000).or_default() += 1;
+        self.row_counts[payment.sender as usize] += 1;
+        self.row_counts[payment.receiver as usize] += 1;
+        self.loads[payment.sender as usize] += SENDER_COST;
         for &node in payment.route.as_deref().unwrap_or(&[payment.receiver]) {
-            loads[node as usize] += 1.0;
+            self.loads[node as usize] += 1.0;
         }
         if payment.route.is_none() {
-            unrouted_forward_count += FORWARDS_PER_ROUTE;
+            self.unrouted_forward_count += FORWARDS_PER_ROUTE;
         }
     }
+
+    /// Returns the share of the rows that starts in the busiest second.
+    fn compute_peak_share(&self) -> f64 {
+        self.row_counts_by_second.values().max().map_or(0.0, |&count| count as f64 / self.row_count as f64)
+    }
+}
+
+/// Returns each local node's work in forwards.
+fn estimate_loads(scenario: &Scenario, rows: &RowSummary, layout: &Layout) -> Vec<f64> {
+    let mut loads = rows.loads.clone();
     let weights: Vec<_> =
         scenario.topology.compute_degrees().into_iter().map(|degree| (degree as f64).powf(DEGREE_EXPONENT)).collect();
     let total_weight: f64 = weights.iter().sum();
     for ((load, weight), location) in loads.iter_mut().zip(weights).zip(&layout.nodes) {
-        let forward_count = unrouted_forward_count * weight / total_weight;
+        let forward_count = rows.unrouted_forward_count * weight / total_weight;
         *load = if layout.is_local(location) { *load + forward_count } else { 0.0 };
     }
-    (loads, row_counts)
+    loads
 }
 
-pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usize) -> Vec<NodeSize> {
-    let (loads, row_counts) = estimate_loads(scenario, layout);
+pub fn compute_node_sizes(scenario: &Scenario, rows: &RowSummary, layout: &Layout, core_count: usize) -> Vec<NodeSize> {
+    let loads = estimate_loads(scenario, rows, layout);
     let total_load: f64 = loads.iter().sum();
-    let batch_interval_ms = choose_batch_interval_ms(total_load * compute_peak_share(scenario), core_count);
+    let batch_interval_ms = choose_batch_interval_ms(total_load * rows.compute_peak_share(), core_count);
     let compute_size = |(load, row_count): (f64, usize)| {
         let share = load / total_load;
         let core_demand = share * core_count as f64;
@@ -92,14 +124,7 @@ pub fn compute_node_sizes(scenario: &Scenario, layout: &Layout, core_count: usiz
             row_count,
         }
     };
-    loads.into_iter().zip(row_counts).map(compute_size).collect()
-}
-
-/// Returns the share of the rows that starts in the busiest second.
-fn compute_peak_share(scenario: &Scenario) -> f64 {
-    let mut row_counts = BTreeMap::<u64, usize>::new();
-    scenario.payments.iter().for_each(|payment| *row_counts.entry(payment.time_ms / 1000).or_default() += 1);
-    row_counts.into_values().max().map_or(0.0, |count| count as f64 / scenario.payments.len() as f64)
+    loads.into_iter().zip(rows.row_counts.iter().copied()).map(compute_size).collect()
 }
 
 fn choose_batch_interval_ms(load_per_second: f64, core_count: usize) -> u8 {
@@ -130,7 +155,7 @@ mod tests {
         }
         let layout = Layout::reserve_loopback(101, 1).unwrap();
         for (core_count, expected_threads) in [(2, 0), (32, 16)] {
-            let sizes = compute_node_sizes(&scenario, &layout, core_count);
+            let sizes = compute_node_sizes(&scenario, &RowSummary::from_scenario(&scenario), &layout, core_count);
             assert_eq!(sizes[0].worker_threads, expected_threads);
             assert!(sizes[1..].iter().all(|size| size.worker_threads == 0));
         }

@@ -3,13 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use sablewire_api::Totals;
-use sablewire_proto::MAX_EXPIRY_TICKS;
+use foldhash::{HashMap, HashSet};
+use sablewire_api::{ChannelState, ChannelView, Totals};
+use sablewire_proto::{MAX_EXPIRY_TICKS, NodeId};
 use sablewire_scenario::Scenario;
 use tokio::time::{Instant, sleep};
 
+use super::clock::ScenarioClock;
 use crate::{
-    deployment::HostGroup,
+    deployment::{
+        HostGroup,
+        observer::{HostStage, Progress},
+    },
     network::{LocalNode, Network, is_usable},
 };
 
@@ -27,14 +32,31 @@ pub fn compute_drain_timeout(scenario: &Scenario, network: &Network) -> Duration
 /// The result is the number of local nodes that are still busy.
 ///
 /// The nodes are read one after another, so one pass can miss an HTLC that moves between them. Two idle passes with
-/// equal counters prove that all nodes were idle at once.
-pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: Instant) -> Result<usize> {
-    let (mut previous_totals, mut interval) = (Vec::new(), MIN_POLL_INTERVAL);
+/// equal counters prove that all local nodes were idle between them.
+pub async fn wait_until_drained(
+    network: &Network,
+    hosts: Option<&HostGroup>,
+    clock: ScenarioClock,
+    deadline: Instant,
+) -> Result<usize> {
+    let (mut previous_totals, mut interval, mut idle_since_ms) = (Vec::new(), MIN_POLL_INTERVAL, clock.get_time_ms());
     loop {
-        let totals = network.query_local_nodes("Draining", read_idle_totals).await?;
+        let start_ms = clock.get_time_ms();
+        let lost_peers = Arc::new(hosts.map(|hosts| list_lost_peers(network, hosts)).unwrap_or_default());
+        let totals =
+            network.query_local_nodes("Draining", |node| read_idle_totals(node, Arc::clone(&lost_peers))).await?;
         let busy_count = totals.iter().filter(|totals| totals.is_none()).count();
-        let is_drained = busy_count == 0 && totals == previous_totals;
-        if hosts.exchange_maximum((!is_drained && Instant::now() < deadline).into()).await? == 0 {
+        let is_idle = busy_count == 0 && totals == previous_totals;
+        if !is_idle {
+            idle_since_ms = clock.get_time_ms();
+        }
+        if let Some(hosts) = hosts {
+            hosts.set_progress(Progress {
+                stage: HostStage::Draining,
+                idle_ms: is_idle.then_some(idle_since_ms..start_ms),
+            });
+        }
+        if (is_idle && hosts.is_none_or(HostGroup::is_drained)) || Instant::now() >= deadline {
             if busy_count > 0 {
                 crate::print_diagnostic(format_args!(
                     "warning: the drain timed out with {busy_count} nodes that have HTLCs or inactive channels"
@@ -48,12 +70,32 @@ pub async fn wait_until_drained(network: &Network, hosts: &HostGroup, deadline: 
     }
 }
 
-/// Returns `None` if the node is not idle.
-async fn read_idle_totals(node: Arc<LocalNode>) -> Result<Option<Totals>> {
+fn list_lost_peers(network: &Network, hosts: &HostGroup) -> HashSet<NodeId> {
+    let mut lost_hosts = HashMap::default();
+    let mut is_lost = |host_index| *lost_hosts.entry(host_index).or_insert_with(|| hosts.is_lost(host_index));
+    network
+        .nodes
+        .iter()
+        .zip(&network.node_ids)
+        .filter(|(node, _)| is_lost(node.host_index))
+        .map(|(_, node_id)| *node_id)
+        .collect()
+}
+
+/// Returns `None` if the node is not idle. An HTLC that a lost peer owes or is owed stays in its channel for days.
+async fn read_idle_totals(node: Arc<LocalNode>, lost_peers: Arc<HashSet<NodeId>>) -> Result<Option<Totals>> {
     let info = node.client.get_info().await?;
     // A closing channel counts as inactive.
-    Ok((is_usable(&info)
+    let mut is_idle = is_usable(&info)
         && info.pending_htlc_count + info.pending_payment_count == 0
-        && info.pending_late_settle_msat.0 == 0)
-        .then_some(info.totals))
+        && info.pending_late_settle_msat.0 == 0;
+    if !is_idle && info.is_synced && !lost_peers.is_empty() {
+        let (lost_channels, other_channels): (Vec<_>, Vec<_>) =
+            node.client.list_channels().await?.into_iter().partition(|channel| lost_peers.contains(&channel.peer));
+        let is_quiet = |channel: &ChannelView| {
+            (channel.is_active && channel.in_flight_msat.0 == 0) || channel.state == ChannelState::Closed
+        };
+        is_idle = !lost_channels.is_empty() && other_channels.iter().all(is_quiet);
+    }
+    Ok(is_idle.then_some(info.totals))
 }

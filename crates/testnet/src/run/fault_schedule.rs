@@ -107,6 +107,11 @@ impl FaultSchedule {
         self
     }
 
+    /// Drops the faults that have started before a resumed launcher's `time_ms`.
+    pub fn skip_faults(&mut self, time_ms: u64) {
+        self.faults.values_mut().for_each(|faults| faults.retain(|fault| fault.time_ms >= time_ms));
+    }
+
     pub fn contains_standby(&self, group: FaultTarget, node: NodeIndex) -> bool {
         self.groups[&group].standbys.binary_search(&node).is_ok()
     }

@@ -9,17 +9,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use foldhash::HashSet;
 use sablewire_audit::{
-    HostProfile, LedgerRecord, NodeRecord, Profile, ResourceSample, RunInfo, RunMode, RunRecords, Samples,
+    HostProfile, LedgerRecord, NodeRecord, PaymentResult, Profile, ResourceSample, RunInfo, RunMode, RunRecords,
+    Samples,
 };
 use sablewire_report::{Report, write_output_directory};
 use sablewire_scenario::{
-    Placement, Scenario,
+    FaultTarget, HostIndex, NodeIndex, Payment, Placement, Scenario,
     files::table::{escape_formula, write_table},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{faults::Recovery, records::LocalRecords, restarts::RestartRecord, traces::join_traces};
+use crate::deployment::observer::{Observations, find_unscheduled_faults};
 
 const HOST_FILE_NAME: &str = "host.json";
 const RECOVERY_COLUMNS: [&str; 5] = ["time_ms", "node", "action", "api_ready_ms", "channels_active_ms"];
@@ -31,11 +34,11 @@ pub struct HostRecords {
     pub(crate) run_id: u64,
     pub(crate) host_index: usize,
     pub(crate) host_count: usize,
-    /// Only the first host records it.
+    /// Only the observers record this, the observations and the ledger.
     pub(crate) placement: Option<Placement>,
+    pub(crate) observations: Option<Observations>,
     pub(crate) run: RunInfo,
     pub(crate) local: LocalRecords,
-    /// Only the first host reads the ledger.
     pub(crate) ledger: Option<LedgerRecord>,
     pub(crate) samples: Samples,
     pub(crate) recoveries: Vec<Recovery>,
@@ -78,24 +81,13 @@ pub(crate) fn remove_reports(output_directory: &Path) -> Result<()> {
 }
 
 impl HostRecords {
-    /// Tells `scenario` where the run had its processes, and so which of them the fault of a host has hit.
-    pub fn place_scenario(&self, scenario: &mut Scenario) -> Result<()> {
-        let Some(placement) = &self.placement else { return Ok(()) };
-        let node_count = placement.hosts.as_ref().map_or(0, |hosts| hosts.nodes.len());
-        let has_same_regions = placement.regions.is_some() == scenario.placement.regions.is_some();
-        ensure!(
-            node_count == scenario.topology.node_count() && has_same_regions,
-            "the records, with {node_count} nodes, belong to a different scenario"
-        );
-        Ok(scenario.set_placement(placement.clone())?)
-    }
-
-    pub fn write(&self, directory: &Path) -> Result<()> {
+    pub(crate) fn write(&self, directory: &Path) -> Result<()> {
         let path = directory.join(HOST_FILE_NAME);
         let write_file = || {
             let mut writer = BufWriter::new(File::create(&path)?);
             serde_json::to_writer(&mut writer, self)?;
-            writer.flush()
+            writer.flush()?;
+            writer.get_ref().sync_all()
         };
         write_file().with_context(|| format!("cannot write {}", path.display()))
     }
@@ -107,17 +99,58 @@ impl HostRecords {
     }
 }
 
-/// Combines the records of every host of one run, audits them, and writes `output_directory`.
-pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_directory: &Path) -> Result<RunOutput> {
+/// Combines the records of a run on several hosts, audits them, and writes `output_directory`. Only those of a host that the
+/// others have lost may be missing.
+pub fn merge_hosts(mut scenario: Scenario, mut hosts: Vec<HostRecords>, output_directory: &Path) -> Result<RunOutput> {
     hosts.sort_by_key(|host| host.host_index);
     let first_host = hosts.first().context("no host's records were given")?;
     let host_count = first_host.host_count;
     ensure!(hosts.iter().all(|host| host.run_id == first_host.run_id), "the hosts' records belong to different runs");
+    let observers = hosts.iter().filter_map(|host| Some((host.host_index as HostIndex, host.observations.as_ref()?)));
+    let observers: Vec<_> = observers.collect();
     let host_indices: Vec<_> = hosts.iter().map(|host| host.host_index).collect();
+    let missing_hosts: Vec<_> = (0..host_count).filter(|index| !host_indices.contains(index)).collect();
+    let is_lost = |&index: &usize| {
+        observers.iter().any(|(_, observations)| observations.lost_hosts.contains(&(index as HostIndex)))
+    };
     ensure!(
-        host_indices.iter().copied().eq(0..host_count),
+        missing_hosts.iter().all(is_lost) && host_indices.len() + missing_hosts.len() == host_count,
         "the run had {host_count} hosts, and the records are those of the hosts at indices {host_indices:?}"
     );
+    let placement =
+        hosts.iter().find_map(|host| host.placement.clone()).context("the records of every observer are missing")?;
+    let node_count = placement.hosts.as_ref().map_or(0, |hosts| hosts.nodes.len());
+    ensure!(
+        node_count == scenario.topology.node_count()
+            && placement.regions.is_some() == scenario.placement.regions.is_some()
+            && placement.host_names.len() == host_count,
+        "the records, with {node_count} nodes, belong to a different scenario"
+    );
+    scenario.set_placement(placement)?;
+
+    let mut faults = find_unscheduled_faults(&observers);
+    faults.retain(|fault| {
+        scenario.placement.contains_replica(fault.target) || !scenario.placement.list_nodes(fault.target).is_empty()
+    });
+    for fault in &mut faults {
+        let (time_ms, end_ms) = (fault.time_ms.min(scenario.compute_max_time_ms()), fault.compute_end_ms());
+        (fault.time_ms, fault.duration_ms) = (time_ms, end_ms - time_ms);
+    }
+    hosts[0].run.unscheduled_fault_count = faults.len();
+    hosts[0].run.lost_hosts = missing_hosts.iter().map(|&index| scenario.placement.host_names[index].clone()).collect();
+    scenario.faults.extend(faults);
+    let lost_nodes =
+        missing_hosts.iter().flat_map(|&index| scenario.placement.list_nodes(FaultTarget::Host(index as HostIndex)));
+    combine_records(&scenario, hosts, &lost_nodes.collect(), output_directory)
+}
+
+/// `hosts` are in the order of `host_index`, and have the records of all nodes but `lost_nodes`.
+pub(super) fn combine_records(
+    scenario: &Scenario,
+    mut hosts: Vec<HostRecords>,
+    lost_nodes: &HashSet<NodeIndex>,
+    output_directory: &Path,
+) -> Result<RunOutput> {
     let run = RunInfo {
         // Each host decides by its own load.
         mode: hosts
@@ -132,18 +165,33 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
             .sum(),
         disk_bytes: hosts.iter().map(|host| host.run.disk_bytes).sum(),
         stale_periods: hosts.iter().flat_map(|host| &host.run.stale_periods).copied().collect(),
-        ..first_host.run.clone()
+        drain_ms: hosts.iter().map(|host| host.run.drain_ms).max().unwrap_or(0),
+        ..hosts[0].run.clone()
     };
-    let ledger = hosts[0].ledger.take().context("the first host's records omit the ledger")?;
+    let ledger = hosts.iter_mut().find_map(|host| host.ledger.take()).context("no host has read the ledger")?;
 
-    let restarts = hosts.iter().flat_map(|host| &host.restarts).copied().collect();
-    let (mut rows, mut nodes, mut recoveries, mut samples) = (Vec::new(), Vec::new(), Vec::new(), Samples::default());
+    let (restarts, host_count) = (hosts.iter().flat_map(|host| &host.restarts).copied().collect(), hosts.len());
+    let end_ms = hosts.iter().filter_map(|host| host.samples.resources.last()).map(|sample| sample.time_ms).max();
+    let (mut nodes, mut recoveries, mut samples) = (Vec::new(), Vec::new(), Samples::default());
     let (mut profiles, mut traces) = (Vec::new(), Vec::new());
-    for host in hosts {
-        let host_rows = host.local.rows.list_rows();
-        rows.extend(
-            host_rows.with_context(|| format!("the rows of the host at index {} are damaged", host.host_index))?,
-        );
+    let row_count = scenario.payments.len();
+    let (mut results, mut invoices) = (vec![None; row_count], vec![None; row_count]);
+    let describe_mismatch = || format!("the records belong to a different scenario than this one of {row_count} rows");
+    for mut host in hosts {
+        let rows = host.local.rows.list_rows();
+        for (row_index, result) in
+            rows.with_context(|| format!("the rows of the host at index {} are damaged", host.host_index))?
+        {
+            *results.get_mut(row_index).filter(|result| result.is_none()).with_context(describe_mismatch)? =
+                Some(result);
+        }
+        for (row_index, status) in host.local.invoices.list_rows() {
+            *invoices.get_mut(row_index).with_context(describe_mismatch)? = Some(status);
+        }
+        // Each host takes its last sample when it learns that the run has drained.
+        if let Some((sample, end_ms)) = host.samples.resources.last_mut().zip(end_ms) {
+            sample.time_ms = end_ms;
+        }
         nodes.extend(host.local.nodes);
         profiles.push(host.local.profile);
         traces.push(host.local.traces);
@@ -152,21 +200,18 @@ pub fn merge_hosts(scenario: &Scenario, mut hosts: Vec<HostRecords>, output_dire
         samples.slots.extend(host.samples.slots);
         samples.resources.extend(host.samples.resources);
     }
-    rows.sort_by_key(|(row_index, ..)| *row_index);
     nodes.sort_by_key(|state| state.node);
     recoveries.sort_by_key(|recovery| (recovery.time_ms, recovery.node));
     samples.revenue.sort_by_key(|sample| (sample.time_ms, sample.node));
     samples.slots.sort_by_key(|sample| (sample.time_ms, sample.scid, sample.node));
     samples.resources = sum_resource_samples(&samples.resources, host_count);
-    ensure!(
-        rows.iter().map(|(row_index, ..)| *row_index).eq(0..scenario.payments.len())
-            && nodes.iter().map(|state| &state.info.alias).eq(&scenario.topology.aliases),
-        "the records, with {} rows and {} nodes, belong to a different scenario",
-        rows.len(),
-        nodes.len()
-    );
-
-    let (results, invoices): (Vec<_>, _) = rows.into_iter().map(|(_, result, invoice)| (result, invoice)).unzip();
+    let aliases = (0..).zip(&scenario.topology.aliases).filter(|(node, _)| !lost_nodes.contains(node));
+    ensure!(nodes.iter().map(|state| (state.node, &state.info.alias)).eq(aliases), describe_mismatch());
+    let complete_result = |(result, payment): (Option<_>, &Payment)| {
+        result.or_else(|| lost_nodes.contains(&payment.sender).then(PaymentResult::unknown))
+    };
+    let results = results.into_iter().zip(&scenario.payments).map(complete_result);
+    let results = results.collect::<Option<Vec<_>>>().with_context(describe_mismatch)?;
     samples.profile = Profile { hosts: profiles, ..join_traces(scenario, &results, &traces) };
     let records = RunRecords {
         run,

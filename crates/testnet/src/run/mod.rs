@@ -1,6 +1,6 @@
 //! The stages of a run: launch, play, drain, read the records, stop.
 
-mod clock;
+pub(crate) mod clock;
 mod counters;
 mod drain;
 mod fault_schedule;
@@ -11,17 +11,19 @@ mod profiler;
 pub(crate) mod records;
 pub(crate) mod restarts;
 mod row_table;
+mod run_state;
 mod sampling;
 mod stale_periods;
 mod standby_faults;
 mod traces;
+mod workload;
 
-use std::{io::Write, path::PathBuf, sync::Arc, time::Duration};
+use std::{io::Write, mem, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use sablewire_audit::{RunInfo, RunMode, Stage};
 use sablewire_proto::Scid;
-use sablewire_scenario::{Fault, NodeIndex, Scenario, files::values::format_variant};
+use sablewire_scenario::{Fault, NodeIndex, PaymentFile, Scenario, files::values::format_variant};
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::{Instant, sleep},
@@ -33,22 +35,28 @@ use self::{
     drain::{compute_drain_timeout, wait_until_drained},
     fault_schedule::FaultSchedule,
     faults::{back_up_disks, inject_faults},
-    load::{LoadGenerator, LoadProgress},
-    merge::{merge_hosts, remove_reports},
+    load::{InvoiceIssuer, LoadGenerator, LoadProgress},
+    merge::{combine_records, remove_reports},
     profiler::Profiler,
     records::{read_ledger, read_local_records, watch_invoices},
     restarts::{PlannedRestart, restart_nodes},
+    run_state::RunState,
     sampling::Sampler,
     stale_periods::StalePeriodRecorder,
+    workload::Workload,
 };
 use crate::{
     Deployment, HostRecords, NetworkOptions, RunOutput, TestnetError,
-    deployment::HostGroup,
-    network::{Network, provision::provision_network, sizing::count_cores, usage::measure_disk_bytes},
+    deployment::{Barrier, HostGroup, observer::HostStage},
+    network::{
+        LocalNode, Network, RESPONSE_TIMEOUT, directory::NetworkDirectory, layout::Layout, provision::provision_host,
+        sizing::count_cores, usage::measure_disk_bytes,
+    },
     progress::create_progress_bar,
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const RESUME_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An operator's request to force-close a channel during a run.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +76,26 @@ pub struct Run {
     pub(crate) restarts: Vec<PlannedRestart>,
 }
 
+/// This launcher's part of a run.
+struct Launch<'a> {
+    workload: Arc<Workload>,
+    network: Arc<Network>,
+    start_time: Instant,
+    /// With the fingerprint of the run's inputs.
+    deployment: Option<(&'a Deployment, blake3::Hash)>,
+    /// From the earlier process, if this one resumes a run.
+    resumed_state: Option<RunState>,
+}
+
+/// A run from time 0 on.
+struct Session {
+    state: RunState,
+    clock: ScenarioClock,
+    hosts: Option<Arc<HostGroup>>,
+    generator: Arc<LoadGenerator>,
+    schedule: FaultSchedule,
+}
+
 impl Run {
     pub fn new(scenario: impl Into<Arc<Scenario>>, options: NetworkOptions, output_directory: PathBuf) -> Self {
         Self {
@@ -82,74 +110,169 @@ impl Run {
 
     /// Plays the whole scenario on this machine, audits it and writes the output directory.
     pub async fn execute(mut self) -> Result<RunOutput, TestnetError> {
-        let records = self.execute_host(None).await?;
-        Ok(spawn_blocking(move || merge_hosts(&self.scenario, vec![records], &self.output_directory)).await??)
+        let start_time = Instant::now();
+        let layout =
+            self.options.place_locally(Arc::make_mut(&mut self.scenario)).map_err(TestnetError::InvalidInput)?;
+        let workload = Arc::new(Workload::from_scenario(Arc::clone(&self.scenario)));
+        let network = self.create_network(&workload, layout, false).map_err(TestnetError::InvalidInput)?;
+        let launch = Launch { workload, network, start_time, deployment: None, resumed_state: None };
+        let records = self.supervise_launch(launch).await?;
+        Ok(spawn_blocking(move || {
+            combine_records(&self.scenario, vec![records], &Default::default(), &self.output_directory)
+        })
+        .await??)
     }
 
-    /// Plays one host's share of the scenario, or all of it without a `deployment`.
-    pub async fn execute_host(&mut self, deployment: Option<&Deployment>) -> Result<HostRecords, TestnetError> {
-        let launch_time = Instant::now();
-        let network = Arc::new(self.provision_host(deployment).map_err(TestnetError::InvalidInput)?);
-        let records = network.supervise(self.play_scenario(&network, deployment, launch_time)).await;
-        network.stop();
-        Ok(records?)
-    }
-
-    fn provision_host(&mut self, deployment: Option<&Deployment>) -> Result<Network> {
-        let (scenario, options) = (Arc::make_mut(&mut self.scenario), &self.options);
-        let layout = match deployment {
-            Some(Deployment { manifest, host_index }) => {
-                ensure!(options.ledger_replicas.is_none(), "the manifest sets the replicas, so omit --ledger-replicas");
-                let mut layout = manifest.build_layout(scenario, *host_index)?;
-                if options.standby {
-                    manifest.assign_standbys(&mut layout)?;
-                }
-                layout
-            }
-            None => options.place_locally(scenario)?,
+    /// Plays one host's share of the scenario, whose rows are in `payments`, and writes `host.json`. If the other hosts still
+    /// play the run that the output directory belongs to, it resumes that run.
+    pub async fn execute_host(mut self, deployment: &Deployment, payments: &PaymentFile) -> Result<(), TestnetError> {
+        let start_time = Instant::now();
+        let (workload, layout, fingerprint) =
+            self.read_share(deployment, payments).map_err(TestnetError::InvalidInput)?;
+        let resumed_state = match RunState::read(&self.output_directory) {
+            Some(state) if deployment.is_run_in_progress(&fingerprint, state.run_id).await? => Some(state),
+            _ => None,
         };
-        let network = provision_network(scenario, options, layout, &self.output_directory)?;
-        remove_reports(&self.output_directory)?;
-        Ok(network)
+        let network =
+            self.create_network(&workload, layout, resumed_state.is_some()).map_err(TestnetError::InvalidInput)?;
+        let launch = Launch {
+            workload: Arc::new(workload),
+            network,
+            start_time,
+            deployment: Some((deployment, fingerprint)),
+            resumed_state,
+        };
+        Ok(self.supervise_launch(launch).await.map(drop)?)
     }
 
-    async fn play_scenario(
+    /// Also returns a digest that differs between hosts whose inputs differ.
+    fn read_share(
+        &mut self,
+        deployment: &Deployment,
+        payments: &PaymentFile,
+    ) -> Result<(Workload, Layout, blake3::Hash)> {
+        let (mut scenario, options) = (Arc::unwrap_or_clone(mem::take(&mut self.scenario)), &self.options);
+        ensure!(options.ledger_replicas.is_none(), "the manifest sets the replicas, so omit --ledger-replicas");
+        let Deployment { manifest, host_index, host_timeout } = deployment;
+        let mut layout = manifest.build_layout(&mut scenario, *host_index)?;
+        if options.standby {
+            manifest.assign_standbys(&mut layout)?;
+        }
+        let mut hasher = blake3::Hasher::new();
+        write!(hasher, "{manifest:?}{options:?}{host_timeout:?}{:?}{scenario:?}", self.drain_timeout)?;
+        let (workload, row_hash) = Workload::read_local_rows(scenario, payments, &layout)?;
+        self.scenario = Arc::clone(&workload.scenario);
+        Ok((workload, layout, hasher.update(&row_hash.to_le_bytes()).finalize()))
+    }
+
+    fn create_network(&self, workload: &Workload, layout: Layout, is_resumed: bool) -> Result<Arc<Network>> {
+        let directory =
+            if is_resumed { NetworkDirectory::open } else { NetworkDirectory::create }(&self.output_directory)?;
+        let network = provision_host(&self.scenario, &workload.summary, &self.options, layout, directory)?;
+        remove_reports(&self.output_directory)?;
+        Ok(Arc::new(network))
+    }
+
+    async fn supervise_launch(&self, launch: Launch<'_>) -> Result<HostRecords> {
+        let records = launch.network.supervise(self.play_scenario(&launch)).await;
+        launch.network.stop();
+        records
+    }
+
+    /// Joins the other hosts, if there are any.
+    async fn create_generator(
         &self,
-        network: &Arc<Network>,
-        deployment: Option<&Deployment>,
-        launch_time: Instant,
-    ) -> Result<HostRecords> {
-        let scenario = &self.scenario;
-        let profiler = Profiler::start(scenario, network, deployment, launch_time)?;
-        let hosts =
-            Arc::new(HostGroup::join(deployment, &self.compute_fingerprint(deployment), scenario, network).await?);
+        launch: &Launch<'_>,
+    ) -> Result<(Arc<LoadGenerator>, Option<Arc<HostGroup>>, Barrier)> {
+        let Launch { workload, network, .. } = launch;
+        let issuer = InvoiceIssuer::new(Arc::clone(workload), Arc::clone(network));
+        let (mut hosts, mut barrier) = (None, Barrier::default());
+        if let Some((deployment, fingerprint)) = &launch.deployment {
+            let group;
+            (group, barrier) =
+                HostGroup::join(deployment, fingerprint, Arc::clone(&issuer), launch.resumed_state.is_some()).await?;
+            hosts = Some(Arc::new(group));
+        }
+        Ok((LoadGenerator::new(Arc::clone(workload), Arc::clone(network), hosts.clone(), issuer), hosts, barrier))
+    }
+
+    fn build_schedule(&self, launch: &Launch) -> FaultSchedule {
+        FaultSchedule::new(&self.scenario, &launch.network, launch.deployment.is_some()).add_host_daemon_faults(
+            launch.network.layout.host_index,
+            self.options.host_fault_interval_ms,
+            launch.workload.duration_ms,
+        )
+    }
+
+    async fn start_session(
+        &self,
+        launch: &Launch<'_>,
+        profiler: &Arc<Profiler>,
+        sampler: &Arc<Sampler>,
+    ) -> Result<Session> {
+        let (network, schedule) = (&launch.network, self.build_schedule(launch));
+        let (generator, hosts, mut barrier) = self.create_generator(launch).await?;
         network.start().await?;
         profiler.record_readiness();
-        hosts.wait_for_all().await?;
-        let startup_ms = launch_time.elapsed().as_millis() as u64;
-        let duration_ms = scenario.compute_duration_ms();
-        let schedule = FaultSchedule::new(scenario, network, deployment.is_some()).add_host_daemon_faults(
-            network.layout.host_index,
-            self.options.host_fault_interval_ms,
-            duration_ms,
-        );
+        barrier.wait_for_all().await?;
+        let startup_ms = launch.start_time.elapsed().as_millis() as u64;
         back_up_disks(network, &schedule).await?;
-        hosts.wait_for_all().await?;
-        let generator = LoadGenerator::new(Arc::clone(scenario), Arc::clone(network), Arc::clone(&hosts));
-        let invoice_schedule = generator.prepare_rows().await?;
-        let sampler = Sampler::new(scenario, Arc::clone(network));
-        Arc::clone(&sampler).record_sample(0, true).await;
-        hosts.wait_for_all().await?;
+        generator.prepare_rows(&mut barrier).await?;
+        Arc::clone(sampler).record_sample(0, true).await;
+        barrier.wait_for_all().await?;
         profiler.end_stage(Stage::Launch).await?;
-        hosts.wait_for_all().await?;
-        if hosts.is_first_host() {
+        barrier.wait_for_all().await?;
+        if network.layout.host_index == 0 {
             network.ledger.start_clock().await?;
         }
-        let run_id = hosts.exchange_maximum(rand::random()).await?;
-
+        let run_id = barrier.exchange_maximum(rand::random()).await?;
         let clock = ScenarioClock::start();
-        let mut background_tasks = JoinSet::new();
-        background_tasks.spawn(Arc::clone(&generator).start_rows(invoice_schedule, clock));
+        let state = RunState { run_id, origin: clock.get_origin(), startup_ms };
+        if hosts.is_some() {
+            state.write(&self.output_directory)?;
+        }
+        Ok(Session { state, clock, hosts, generator, schedule })
+    }
+
+    /// Starts the daemons on their old data. Their channels need not be usable, since other hosts may have faults.
+    async fn resume_session(
+        &self,
+        launch: &Launch<'_>,
+        state: RunState,
+        profiler: &Arc<Profiler>,
+        sampler: &Arc<Sampler>,
+    ) -> Result<Session> {
+        let (network, clock) = (&launch.network, ScenarioClock::resume(state.origin));
+        crate::print_diagnostic(format_args!("{:>6.1} s  resuming the run", clock.get_time_ms() as f64 / 1000.0));
+        Arc::clone(sampler).record_sample(0, false).await;
+        network.start_daemons().await?;
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        let wait_for_api =
+            |node: Arc<LocalNode>| async move { node.wait_until(|_| true, RESUME_POLL_INTERVAL, deadline).await };
+        network.query_local_nodes("Resuming nodes", wait_for_api).await?;
+        profiler.end_stage(Stage::Launch).await?;
+        let ((generator, hosts, _), mut schedule) = (self.create_generator(launch).await?, self.build_schedule(launch));
+        generator.inherit_rows(clock.get_time_ms());
+        schedule.skip_faults(clock.get_time_ms());
+        Ok(Session { state, clock, hosts, generator, schedule })
+    }
+
+    async fn play_scenario(&self, launch: &Launch<'_>) -> Result<HostRecords> {
+        let (scenario, network, duration_ms) = (&self.scenario, &launch.network, launch.workload.duration_ms);
+        let deployment = launch.deployment.map(|(deployment, _)| deployment);
+        let profiler = Profiler::start(scenario, network, deployment, launch.start_time)?;
+        let sampler = Sampler::new(scenario, Arc::clone(network));
+        let Session { state, clock, hosts, generator, schedule } = match launch.resumed_state {
+            None => self.start_session(launch, &profiler, &sampler).await?,
+            Some(state) => self.resume_session(launch, state, &profiler, &sampler).await?,
+        };
+        let _reports = hosts.as_ref().map(|hosts| hosts.start_reports(state.run_id, clock));
+        let (hosts, mut background_tasks) = (hosts.as_deref(), generator.start_load(clock));
+        let wait_for_stage = async |stage| {
+            if let Some(hosts) = hosts {
+                hosts.wait_for_stage(stage).await;
+            }
+        };
         background_tasks.spawn(Arc::clone(&sampler).sample_periodically(clock));
         for node in network.list_local_nodes().filter(|node| node.drops_invoices) {
             background_tasks.spawn(watch_invoices(Arc::clone(node)));
@@ -165,23 +288,35 @@ impl Run {
             inject_faults(network, scenario, schedule, clock),
             restart_nodes(network, &self.restarts, clock),
             self.request_force_closes(network, clock),
-            profiler.follow_load(scenario, clock, self.wait_for_rows(&generator, clock, deadline)),
+            profiler.follow_load(scenario, clock, self.wait_for_rows(&generator, duration_ms, clock, deadline)),
         )?;
-        hosts.wait_for_all().await?;
-        let undrained_node_count = wait_until_drained(network, &hosts, deadline).await?;
+        wait_for_stage(HostStage::Draining).await;
+        let undrained_node_count = wait_until_drained(network, hosts, clock, deadline).await?;
+        wait_for_stage(HostStage::Reading).await;
         let stale_periods = stale_periods.collect_periods().await;
         background_tasks.shutdown().await;
-        let end_ms = hosts.exchange_maximum(clock.get_time_ms() + 1).await?;
+        let end_ms = clock.get_time_ms() + 1;
         Arc::clone(&sampler).record_sample(end_ms, true).await;
         profiler.end_stage(Stage::Drain).await?;
 
+        let local = read_local_records(network, &generator, &profiler, clock).await?;
+        let is_observer = hosts.is_none_or(HostGroup::is_observer);
+        let ledger = match if is_observer { Some(read_ledger(network).await) } else { None } {
+            // Another observer may have read it.
+            Some(Err(error)) if hosts.is_some() => {
+                crate::print_diagnostic(format_args!("warning: cannot read the ledger: {error:#}"));
+                None
+            }
+            ledger => ledger.transpose()?,
+        };
         let records = HostRecords {
-            run_id,
+            run_id: state.run_id,
             host_index: network.layout.host_index,
             host_count: deployment.map_or(1, |deployment| deployment.manifest.hosts.len()),
-            placement: hosts.is_first_host().then(|| scenario.placement.clone()),
-            local: read_local_records(scenario, network, &hosts, &generator, &profiler, clock).await?,
-            ledger: if hosts.is_first_host() { Some(read_ledger(network).await?) } else { None },
+            placement: is_observer.then(|| scenario.placement.clone()),
+            observations: hosts.and_then(|hosts| hosts.list_observations(clock)),
+            local,
+            ledger,
             samples: sampler.take_samples(),
             recoveries,
             restarts,
@@ -190,26 +325,23 @@ impl Run {
                 policy: self.options.policy,
                 max_stall_ticks: network.max_stall_ticks,
                 has_standbys: self.options.standby,
-                startup_ms,
+                startup_ms: state.startup_ms,
                 drain_ms: end_ms - duration_ms,
                 undrained_node_count,
                 core_count: count_cores(),
                 requested_closes: self.force_closes.iter().map(|close| close.scid).collect(),
                 stale_periods,
+                unscheduled_fault_count: 0,
+                lost_hosts: Vec::new(),
                 disk_bytes: Some(measure_disk_bytes(&network.directory.path)),
             },
         };
-        hosts.wait_for_all().await?;
-        Ok(records)
-    }
-
-    /// Returns a digest that differs between hosts whose inputs differ.
-    fn compute_fingerprint(&self, deployment: Option<&Deployment>) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new();
-        if let Some(Deployment { manifest, .. }) = deployment {
-            write!(hasher, "{manifest:?}{:?}{:?}", self.options, self.scenario).expect("hashing cannot fail");
+        if hosts.is_some() {
+            records.write(&self.output_directory)?;
         }
-        hasher.finalize()
+        // The ledger must run until the observers have read it.
+        wait_for_stage(HostStage::Done).await;
+        Ok(records)
     }
 
     async fn request_force_closes(&self, network: &Network, clock: ScenarioClock) -> Result<()> {
@@ -228,8 +360,14 @@ impl Run {
     }
 
     /// Shows the progress until the last phase has ended and every row has finished, or until `deadline`.
-    async fn wait_for_rows(&self, generator: &LoadGenerator, clock: ScenarioClock, deadline: Instant) -> Result<()> {
-        let (phase_ranges, duration_ms) = (self.scenario.list_phase_ranges(), self.scenario.compute_duration_ms());
+    async fn wait_for_rows(
+        &self,
+        generator: &LoadGenerator,
+        duration_ms: u64,
+        clock: ScenarioClock,
+        deadline: Instant,
+    ) -> Result<()> {
+        let phase_ranges = self.scenario.list_phase_ranges();
         let progress = create_progress_bar("Sending payments", generator.get_progress().row_count);
         let mut previous_phase = String::new();
         loop {

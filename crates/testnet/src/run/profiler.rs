@@ -53,7 +53,7 @@ impl Profiler {
         launch_time: Instant,
     ) -> Result<Arc<Self>> {
         let (mut name, mut machine) = (LOCAL_MACHINE.to_owned(), LOCAL_MACHINE.to_owned());
-        if let Some(Deployment { manifest, host_index }) = deployment {
+        if let Some(Deployment { manifest, host_index, .. }) = deployment {
             let host = &manifest.hosts[*host_index];
             let address = host.get_endpoint(0)?.address;
             name.clone_from(&host.name);

@@ -1,23 +1,23 @@
 //! Reads the final state from the nodes and the ledger.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use sablewire_api::{EventKind, InvoiceStatus, MAX_PAGE_LIMIT, NodeInfo};
+use sablewire_api::{EventKind, InvoiceView, MAX_PAGE_LIMIT, NodeInfo};
 use sablewire_audit::{ChannelEnd, HostProfile, LedgerRecord};
-use sablewire_proto::PaymentHash;
-use sablewire_scenario::{NodeIndex, Scenario};
+use sablewire_scenario::{NodeIndex, parse_idempotency_key};
 use serde::{Deserialize, Serialize};
 
-use super::{clock::ScenarioClock, load::LoadGenerator, profiler::Profiler, row_table::RowTable, traces::HostTraces};
-use crate::{
-    deployment::HostGroup,
-    network::{LocalNode, Network},
+use super::{
+    clock::ScenarioClock,
+    load::LoadGenerator,
+    profiler::Profiler,
+    row_table::{InvoiceTable, RowTable},
+    traces::HostTraces,
 };
+use crate::network::{LocalNode, Network};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
-/// Fits one message between launchers.
-const MAX_INVOICE_QUERY_COUNT: usize = 20_000;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct NodeState {
@@ -29,23 +29,27 @@ pub(crate) struct NodeState {
 /// What one host has read from its nodes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LocalRecords {
+    /// Of the local senders.
     pub rows: RowTable,
+    /// Of the local receivers.
+    pub invoices: InvoiceTable,
     pub nodes: Vec<NodeState>,
     pub profile: HostProfile,
     pub traces: HostTraces,
 }
 
-/// An invoice's receiver and payment hash.
-pub(crate) type InvoiceKey = (NodeIndex, PaymentHash);
+async fn record_invoices<'a>(node: &LocalNode, views: impl IntoIterator<Item = &'a InvoiceView>) {
+    let build_entry = |view: &InvoiceView| {
+        Some((view.invoice.payment_hash, (parse_idempotency_key(&view.invoice.description)?, view.status)))
+    };
+    node.invoice_statuses.lock().await.extend(views.into_iter().filter_map(build_entry));
+}
 
 async fn read_invoices(node: &LocalNode) -> Result<()> {
     let mut next_index = Some(0);
     while let Some(start_index) = next_index {
         let page = node.client.list_invoices(start_index, MAX_PAGE_LIMIT).await?;
-        node.invoice_statuses
-            .lock()
-            .await
-            .extend(page.items.iter().map(|view| (view.invoice.payment_hash, view.status)));
+        record_invoices(node, &page.items).await;
         next_index = page.next_index;
     }
     Ok(())
@@ -64,68 +68,33 @@ async fn read_invoice_events(node: &LocalNode) -> Result<Infallible> {
     loop {
         match events.read_event().await?.kind {
             EventKind::Subscribed {} | EventKind::Gap {} => read_invoices(node).await?,
-            EventKind::Invoice(view) => {
-                node.invoice_statuses.lock().await.insert(view.invoice.payment_hash, view.status);
-            }
+            EventKind::Invoice(view) => record_invoices(node, [&*view]).await,
             _ => {}
         }
     }
 }
 
-/// Every host must call it, since each asks the others for the invoices of its rows.
 pub(super) async fn read_local_records(
-    scenario: &Scenario,
     network: &Network,
-    hosts: &HostGroup,
-    generator: &LoadGenerator,
+    generator: &Arc<LoadGenerator>,
     profiler: &Arc<Profiler>,
     clock: ScenarioClock,
 ) -> Result<LocalRecords> {
-    let rows = generator.collect_records().await?;
+    let rows = generator.collect_records(clock).await?;
     let read_node = |node: Arc<LocalNode>| async move {
         read_invoices(&node).await?;
+        let invoices = Vec::from_iter(std::mem::take(&mut *node.invoice_statuses.lock().await).into_values());
         let (info, views) = (node.client.get_info().await?, node.client.list_channels().await?);
         let channels = views.iter().map(|view| ChannelEnd::from_view(node.index, view)).collect();
-        Ok((NodeState { node: node.index, info, channels }, node.client.get_trace().await?))
+        Ok((NodeState { node: node.index, info, channels }, invoices, node.client.get_trace().await?))
     };
-    let (nodes, traces): (Vec<_>, Vec<_>) =
-        network.query_local_nodes("Reading records", read_node).await?.into_iter().unzip();
+    let (nodes, invoices, traces): (Vec<_>, Vec<_>, Vec<_>) =
+        network.query_local_nodes("Reading records", read_node).await?.into_iter().collect();
     let profile = profiler.finish(&traces).await?;
     let traces = nodes.iter().map(|state| state.node).zip(traces);
     let traces = HostTraces::new(traces, &rows, profile.setup.trace_interval, clock);
-    hosts.wait_for_all().await?;
-
-    // Random hashes would be most of a host's record, so the sender's host looks up each invoice.
-    let mut queries_by_host = BTreeMap::<_, Vec<_>>::new();
-    for (index, row) in rows.iter().enumerate() {
-        let receiver = scenario.payments[row.row_index].receiver;
-        let queries = queries_by_host.entry(network.get_node(receiver).host_index).or_default();
-        queries.extend(row.payment_hash.map(|payment_hash| (index, (receiver, payment_hash))));
-    }
-    let mut rows: Vec<_> = rows.into_iter().map(|row| (row.row_index, row.result, None)).collect();
-    for (host_index, queries) in queries_by_host {
-        for queries in queries.chunks(MAX_INVOICE_QUERY_COUNT) {
-            let keys: Vec<_> = queries.iter().map(|(_, key)| *key).collect();
-            let statuses = match host_index == network.layout.host_index {
-                true => find_invoice_statuses(network, &keys).await,
-                false => hosts.request_invoice_statuses(host_index, keys).await?,
-            };
-            queries.iter().zip(statuses).for_each(|((index, _), status)| rows[*index].2 = status);
-        }
-    }
-    Ok(LocalRecords { rows: RowTable::new(rows), nodes, profile, traces })
-}
-
-/// Answers from what the local nodes have already listed.
-pub(crate) async fn find_invoice_statuses(network: &Network, keys: &[InvoiceKey]) -> Vec<Option<InvoiceStatus>> {
-    let mut statuses = Vec::with_capacity(keys.len());
-    for (receiver, payment_hash) in keys {
-        statuses.push(match network.nodes.get(*receiver as usize).and_then(|node| node.local.as_ref()) {
-            Some(node) => node.invoice_statuses.lock().await.get(payment_hash).copied(),
-            None => None,
-        });
-    }
-    statuses
+    let rows = RowTable::new(rows.into_iter().map(|row| (row.row_index, row.result)).collect());
+    Ok(LocalRecords { rows, invoices: InvoiceTable::new(invoices.concat()), nodes, profile, traces })
 }
 
 pub(crate) async fn read_ledger(network: &Network) -> Result<LedgerRecord> {

@@ -14,8 +14,8 @@ use super::{clock::ScenarioClock, load::RowRecord};
 const SAMPLED_ROW_COUNT: usize = 20_000;
 const MIN_TRACE_INTERVAL: usize = 8;
 
-pub fn choose_trace_interval(scenario: &Scenario) -> Option<NonZeroU32> {
-    NonZeroU32::new((scenario.payments.len() / SAMPLED_ROW_COUNT).max(MIN_TRACE_INTERVAL) as u32)
+pub fn choose_trace_interval(row_count: usize) -> Option<NonZeroU32> {
+    NonZeroU32::new((row_count / SAMPLED_ROW_COUNT).max(MIN_TRACE_INTERVAL) as u32)
 }
 
 /// What one host's nodes have traced. Its times are microseconds from that host's time 0.
@@ -34,7 +34,8 @@ impl HostTraces {
         trace_interval: u32,
         clock: ScenarioClock,
     ) -> Self {
-        let origin_us = sablewire_node::read_clock_us() - clock.to_instant(0).elapsed().as_micros() as u64;
+        let origin_us =
+            sablewire_node::read_clock_us().saturating_sub(clock.to_instant(0).elapsed().as_micros() as u64);
         let (mut host, mut payment_keys) = (Self::default(), HashSet::default());
         for (node, trace) in traces {
             for mut step in trace.steps.into_iter().filter(|step| step.input != TraceEvent::Request(None)) {

@@ -1,19 +1,16 @@
 //! Sends one row and obtains its result, through any fault of its sender.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use sablewire_api::{ErrorCode, InvoiceSource, PaymentRequest, PaymentView};
 use sablewire_audit::PaymentResult;
 use sablewire_client::ClientError;
 use sablewire_proto::invoice::Invoice;
 
-use super::{
-    LoadGenerator, RowRecord,
-    invoices::{InvoiceBatch, RECEIVER_DOWN_REASON},
-};
+use super::{LoadGenerator, RowRecord, invoices::RECEIVER_DOWN_REASON};
 use crate::run::clock::ScenarioClock;
 
-const SENDER_DOWN_REASON: &str = "sender_down";
+pub(super) const SENDER_DOWN_REASON: &str = "sender_down";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 enum RowError {
@@ -26,14 +23,8 @@ enum RowError {
 }
 
 impl LoadGenerator {
-    pub(super) async fn play_row(
-        &self,
-        batch: Arc<InvoiceBatch>,
-        invoice_index: usize,
-        clock: ScenarioClock,
-    ) -> RowRecord {
-        let row_index = batch.row_indices[invoice_index];
-        let payment = &self.scenario.payments[row_index];
+    pub(super) async fn play_row(&self, position: usize, clock: ScenarioClock) -> RowRecord {
+        let payment = self.get_payment(position);
         let mut payment_hash = None;
         let outcome = async {
             for (node, reason) in [(payment.sender, SENDER_DOWN_REASON), (payment.receiver, RECEIVER_DOWN_REASON)] {
@@ -41,13 +32,13 @@ impl LoadGenerator {
                     return Err(RowError::NotStarted(reason.to_owned()));
                 }
             }
-            let invoice = self.obtain_invoice(batch, invoice_index).await.map_err(RowError::NotStarted)?;
+            let invoice = self.obtain_invoice(position).await.map_err(RowError::NotStarted)?;
             payment_hash = Some(invoice.payment_hash);
-            match self.pay_invoice(row_index, invoice).await {
+            match self.pay_invoice(position, invoice).await {
                 Err(RowError::Conflict(_)) => {
-                    let invoice = self.create_row_invoice(row_index).await.map_err(RowError::NotStarted)?;
+                    let invoice = self.obtain_invoice(position).await.map_err(RowError::NotStarted)?;
                     payment_hash = Some(invoice.payment_hash);
-                    self.pay_invoice(row_index, invoice).await
+                    self.pay_invoice(position, invoice).await
                 }
                 result => result,
             }
@@ -61,17 +52,17 @@ impl LoadGenerator {
             }
             Err(RowError::HistoryLost) => PaymentResult::unknown(),
         };
-        RowRecord { row_index, result, payment_hash }
+        RowRecord { row_index: self.workload.get_row_index(position), result, payment_hash }
     }
 
     /// Repeats the request under its idempotency key for as long as the sender has the disk that would hold the key.
-    async fn pay_invoice(&self, row_index: usize, invoice: Invoice) -> Result<PaymentView, RowError> {
-        let payment = &self.scenario.payments[row_index];
+    async fn pay_invoice(&self, position: usize, invoice: Invoice) -> Result<PaymentView, RowError> {
+        let (payment, row_index) = (self.get_payment(position), self.workload.get_row_index(position));
         let sender = self.network.get_node(payment.sender);
         let disk_generation = sender.get_availability().disk_generation;
         let mut may_have_started = false;
         loop {
-            let pipeline = self.get_sender(row_index).get_pipeline().await;
+            let pipeline = self.get_sender(position).get_pipeline().await;
             // The check follows the connection, so the connection cannot lead to a process with a later disk.
             if sender.get_availability().disk_generation != disk_generation {
                 return Err(match may_have_started {
