@@ -168,6 +168,17 @@ impl Switch {
         }
     }
 
+    /// Wakes the orphans that have waited for the channel `scid` to be verified. Until it is the last one, those are only the
+    /// offers for it, so a hub's start takes linear time.
+    pub(super) fn wake_orphans_of_channel(&mut self, scid: Scid) {
+        if self.state.recovery.is_complete() {
+            return self.wake_all_orphans();
+        }
+        for key in self.state.circuits.list_deferred_offers(scid) {
+            self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
+        }
+    }
+
     pub(crate) fn wake_all_orphans(&mut self) {
         self.state.circuits.list_orphans().for_each(|htlc| self.context.waits.wake(Task::Htlc(htlc)));
         self.context.schedule_after(Task::FinishRecovery, 0);

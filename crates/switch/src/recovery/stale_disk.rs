@@ -161,7 +161,7 @@ impl Switch {
             self.state.recovery.verify_channel(scid, next_id, self.context.clock.wall_time());
             self.apply_own_registrations(scid);
             self.wake_link(scid);
-            self.wake_all_orphans();
+            self.wake_orphans_of_channel(scid);
         }
     }
 

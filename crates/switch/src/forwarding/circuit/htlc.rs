@@ -196,6 +196,10 @@ pub(crate) struct OutgoingHtlc {
     pub registry: RegistryProgress,
 }
 
+impl HtlcKey {
+    pub const MIN: Self = Self { scid: Scid(0), id: HtlcId(0) };
+}
+
 impl RegistryProgress {
     /// Returns the opening if the HTLC is owed.
     pub fn opening(&self) -> Option<Opening> {

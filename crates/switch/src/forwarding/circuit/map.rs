@@ -48,6 +48,8 @@ struct IncomingIndices {
     orphans: OrphanIndex,
     /// The HTLCs with `ReleaseDelay::SwapLeg`, including those that were rejected because their invoice was lost.
     swap_legs: OrphanIndex,
+    /// The orphans with an offer, by the channel of that offer.
+    deferred_offers: BTreeSet<(Scid, HashLock, HtlcKey)>,
 }
 
 #[derive(Default)]
@@ -91,10 +93,10 @@ impl Change {
         *count = if let Self::Add = self { *count + 1 } else { *count - 1 };
     }
 
-    fn apply_to_index(self, orphans: &mut OrphanIndex, entry: (HashLock, HtlcKey)) {
+    fn apply_to_index<T: Ord>(self, index: &mut BTreeSet<T>, entry: T) {
         match self {
-            Self::Add => orphans.insert(entry),
-            Self::Remove => orphans.remove(&entry),
+            Self::Add => index.insert(entry),
+            Self::Remove => index.remove(&entry),
         };
     }
 
@@ -108,8 +110,11 @@ impl Change {
         if incoming.placement == Placement::Detached {
             return self.apply_to_count(&mut counters.detached_incoming_count);
         }
-        if let Successor::Unknown { .. } = incoming.successor {
+        if let Successor::Unknown { offer } = &incoming.successor {
             self.apply_to_index(&mut indices.orphans, (incoming.htlc.lock, key));
+            if let Some(offer) = offer {
+                self.apply_to_index(&mut indices.deferred_offers, (offer.scid, incoming.htlc.lock, key));
+            }
         }
         if incoming.release_delay == ReleaseDelay::SwapLeg {
             self.apply_to_index(&mut indices.swap_legs, (incoming.htlc.lock, key));
@@ -166,7 +171,7 @@ fn record_change(changed: &mut Vec<(HtlcRef, Extent)>, htlc: HtlcRef, extent: Ex
 }
 
 fn find_in_index(index: &OrphanIndex, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {
-    let first = (HashLock { hash, expiry: Tick(0) }, HtlcKey { scid: Scid(0), id: HtlcId(0) });
+    let first = (HashLock { hash, expiry: Tick(0) }, HtlcKey::MIN);
     index.range(first..).take_while(move |(lock, _)| lock.hash == hash).map(|(lock, key)| (lock.expiry, *key))
 }
 
@@ -221,6 +226,16 @@ impl CircuitMap {
     pub fn list_orphans(&self) -> impl Iterator<Item = HtlcRef> {
         let incoming = self.incoming_indices.orphans.iter().map(|(_, key)| HtlcRef::Incoming(*key));
         incoming.chain(self.outgoing_orphans.iter().map(|(_, key)| HtlcRef::Outgoing(*key)))
+    }
+
+    /// Returns the incoming HTLCs whose offer waits for the channel `scid`.
+    pub fn list_deferred_offers(&self, scid: Scid) -> impl Iterator<Item = HtlcKey> {
+        let first = (scid, HashLock { hash: LockHash([0; 32]), expiry: Tick(0) }, HtlcKey::MIN);
+        self.incoming_indices
+            .deferred_offers
+            .range(first..)
+            .take_while(move |entry| entry.0 == scid)
+            .map(|entry| entry.2)
     }
 
     pub fn find_incoming_orphans(&self, hash: LockHash) -> impl Iterator<Item = (Tick, HtlcKey)> {

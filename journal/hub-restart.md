@@ -1,0 +1,21 @@
+# A large hub's restart
+
+**Problem.** A hub with 4,000 peers, killed for 1 s at 4,000 payments a second, had all channels active 7.5 s after its start. Its peers retransmit
+their adds as they reconnect, and each waits for its outgoing channel to be verified. Each verified channel then woke every waiting HTLC.
+
+**Change.** The waiting offers have an index by their outgoing channel, and a verified channel wakes only its own. Nothing else that an orphan
+awaits changes before the last channel is verified, and that one wakes them all.
+
+Waking all of them once for each cycle was the alternative (reasoned). Peers reconnect over hundreds of cycles, so that stays quadratic.
+
+**Measured.** One run each, with a host daemon, on 32 cores that other work kept busy. 200 of the leaves also had a route around the hub.
+
+| | before | after |
+| --- | --- | --- |
+| From the start until all channels were active | Not within the 10 s that the launcher waits | 1.9 s |
+| Success of the payers with a second route, for each 2 s from the kill | 94, 73, 80 and 76% | 100, 66, 100 and 100% |
+
+The remaining failures are `node_overloaded`: the hub refuses during its burst of reconnections, and a sender does not retry that code.
+
+**Wrong guess.** The campaign's WAL digests were expected to stay equal, and 276 of 4,000 changed. In the two that were read, a needless wake-up had put the same
+failure into a release twice. The change also saves a timer, which shifts the schedules. 30,000 fresh seeds had no violation.
