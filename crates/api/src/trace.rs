@@ -44,7 +44,8 @@ pub struct TraceStep {
     pub start_us: u64,
     /// When the output was free to leave.
     pub end_us: u64,
-    /// The CPU time of the driver's thread in the cycles of the input and of the output.
+    /// The CPU time of the driver's thread in the cycles of the input and of the output. One in four cycles is
+    /// measured and counts four times, so only the mean of many steps is accurate.
     pub cpu_us: u64,
     /// The duration of the writes that the output awaited.
     pub write_us: u64,

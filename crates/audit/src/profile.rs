@@ -158,7 +158,8 @@ pub struct NodeUsage {
     pub run_queue_us: u64,
 }
 
-/// The parts of one payment's latency, which they sum to. docs/reports.md defines them.
+/// The parts of one payment's latency, which they sum to. docs/reports.md defines them. Computing and the network are
+/// estimates whose mean is accurate, so a single payment can have a negative part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentTrace {
     pub row_index: usize,
@@ -166,7 +167,6 @@ pub struct PaymentTrace {
     pub earlier_attempts_us: i64,
     pub computing_us: i64,
     pub disk_us: i64,
-    /// It can be negative, because a message's arrival is known only to a tick of the kernel.
     pub network_us: i64,
     pub write_wait_us: i64,
     pub node_wait_us: i64,

@@ -34,7 +34,7 @@ use tokio::{
 };
 
 use crate::{
-    driver::read_socket_wait,
+    driver::measure_socket_wait,
     input::{Candidate, Generation, HostRoute, Input},
     limits::{DELIVERY_TIMEOUT, MAX_QUEUED_READ_COUNT, MIN_INPUT_BUDGET_BYTES},
     outbox::Outbox,
@@ -178,7 +178,7 @@ impl Network {
                 messages.push(PeerMessage::decode(bytes)?);
             }
             let queued_at = Instant::now();
-            let socket_wait = self.trace_interval.map(|_| read_socket_wait(reader.get_socket())).unwrap_or_default();
+            let socket_wait = measure_socket_wait(reader.get_socket(), &messages, self.trace_interval);
             let charged_bytes = byte_count.min(MIN_INPUT_BUDGET_BYTES) as u32;
             let _permits = Some([read_permit, Arc::clone(&self.input_budget).acquire_many_owned(charged_bytes).await?]);
             let messages =

@@ -37,7 +37,7 @@ use tokio::{
     task,
     time::Instant,
 };
-pub use tracer::{Tracer, read_socket_wait};
+pub use tracer::{Tracer, measure_socket_wait};
 
 use self::{
     handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, outputs::PaymentWaiter, peers::PeerTable,

@@ -13,7 +13,7 @@ use sablewire_api::{InvoiceStatus, PaymentView, Trace, TraceEvent, TraceStep, ge
 use sablewire_host::read_clock_us;
 use sablewire_proto::{
     HtlcId, Scid,
-    wire::{PeerMessage, Update},
+    wire::{Add, PeerMessage, Update},
 };
 use sablewire_switch::{Output, Sequence};
 
@@ -23,6 +23,8 @@ use crate::input::Input;
 const MAX_ENTRY_COUNT: usize = 1 << 16;
 /// More records than a step awaits, or than can be in flight.
 const MAX_RECORD_COUNT: usize = 64;
+/// One in this many cycles has its CPU time read, and multiplied by it. A reading in each cycle cost 1% of a hop.
+const CPU_SAMPLE_INTERVAL: u64 = 4;
 
 /// How a message leaves the node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,8 +74,8 @@ pub struct Tracer {
     trace: Trace,
     cycle_index: u64,
     cycle_start_us: u64,
-    /// The thread's CPU time at the end of the previous cycle.
-    previous_cpu_us: u64,
+    /// The thread's CPU time at the end of the previous cycle, if this cycle is measured.
+    previous_cpu_us: Option<u64>,
     lock_keys: HashMap<(Direction, Scid, HtlcId), u64>,
     /// By lock key.
     open_steps: HashMap<u64, OpenStep>,
@@ -102,8 +104,7 @@ impl Tracer {
 
     fn sample_hash(&self, hash: &[u8; 32]) -> Option<u64> {
         let has_room = self.trace.steps.len() + self.trace.settled_invoices.len() < MAX_ENTRY_COUNT;
-        let key = get_trace_key(hash);
-        (has_room && key.is_multiple_of(self.interval?.get().into())).then_some(key)
+        select_key(hash, self.interval).filter(|_| has_room)
     }
 
     pub fn start_cycle(&mut self, inputs: &[Input]) {
@@ -124,13 +125,19 @@ impl Tracer {
         if self.interval.is_none() {
             return;
         }
-        let cpu_us = read_thread_cpu_us();
+        let cpu_us = if self.new_keys.is_empty() { 0 } else { self.estimate_cycle_cpu_us() };
         for key in self.new_keys.drain(..) {
             if let Some(step) = self.open_steps.get_mut(&key).or(self.requests.get_mut(&key)) {
-                step.cpu_us = cpu_us - self.previous_cpu_us;
+                step.cpu_us = cpu_us;
             }
         }
-        (self.previous_cpu_us, self.cycle_index) = (cpu_us, self.cycle_index + 1);
+        // The clock's last bits are random, whereas `cycle_index` could follow the pattern of a payment's cycles.
+        self.previous_cpu_us = self.cycle_start_us.is_multiple_of(CPU_SAMPLE_INTERVAL).then(read_thread_cpu_us);
+        self.cycle_index += 1;
+    }
+
+    fn estimate_cycle_cpu_us(&self) -> u64 {
+        self.previous_cpu_us.map_or(0, |previous_us| CPU_SAMPLE_INTERVAL * (read_thread_cpu_us() - previous_us))
     }
 
     fn create_step(&mut self, key: u64, input: TraceEvent, start_us: u64) -> OpenStep {
@@ -310,7 +317,7 @@ impl Tracer {
             is_hosted: path != Path::Socket,
             start_us,
             end_us: read_clock_us(),
-            cpu_us: cpu_us + read_thread_cpu_us() - self.previous_cpu_us,
+            cpu_us: cpu_us + self.estimate_cycle_cpu_us(),
             write_us: 0,
             write_queue_us: 0,
         });
@@ -359,14 +366,31 @@ impl Tracer {
     }
 }
 
+/// Returns the key of `hash` if that is in the sample.
+fn select_key(hash: &[u8; 32], interval: Option<NonZeroU32>) -> Option<u64> {
+    let key = get_trace_key(hash);
+    key.is_multiple_of(interval?.get().into()).then_some(key)
+}
+
 fn read_thread_cpu_us() -> u64 {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative").as_micros() as u64
+}
+
+/// Returns how long `messages` were in `socket`, or 0 if none of them can start a step.
+pub fn measure_socket_wait(socket: BorrowedFd, messages: &[PeerMessage], interval: Option<NonZeroU32>) -> Duration {
+    let is_sampled = |add: &Add| select_key(&add.htlc.lock.hash.0, interval).is_some();
+    let may_start_step = |message: &PeerMessage| match message {
+        PeerMessage::Update(update) => update.delta.adds.iter().any(is_sampled),
+        // A `Ping` follows a sender's settle.
+        _ => matches!(message, PeerMessage::Fulfill { .. } | PeerMessage::Ping { .. } | PeerMessage::Ack { .. }),
+    };
+    if interval.is_some() && messages.iter().any(may_start_step) { read_socket_wait(socket) } else { Duration::ZERO }
 }
 
 /// Returns the time since the TCP `socket` last received data. The kernel counts it in ticks of 1 to 10 ms, so only
 /// the mean of many readings is accurate.
 #[allow(unsafe_code)]
-pub fn read_socket_wait(socket: BorrowedFd) -> Duration {
+fn read_socket_wait(socket: BorrowedFd) -> Duration {
     // SAFETY: zeros are a valid `tcp_info`, and the kernel writes at most `length` bytes to it.
     let info = unsafe {
         let (mut info, mut length) = (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as u32);

@@ -93,7 +93,7 @@ pub(super) fn list_limits(context: &Context, timing: &Timing, report: &Report) -
         build_latency_limit(50, latency.map(|latency| latency.p50_ms), max_p50_ms),
         build_latency_limit(99, latency.map(|latency| latency.p99_ms), Some(max_p99_ms)),
         Limit {
-            figure: "p99 from the sender's settled to the receiver's, ms".into(),
+            figure: "Receiver's p99 lag, ms".into(),
             measured: timing.receiver_lag.map(|lag| lag.p99_ms as f64),
             target: Some(MAX_RECEIVER_LAG_MS),
             hardware: None,

@@ -21,8 +21,9 @@ use crate::network::{
 
 /// Reading a process's CPU time takes about 40 µs, so each second of the interval covers this many processes.
 const PROCESSES_PER_INTERVAL_SECOND: usize = 1000;
-/// Measuring memory walks the page tables, so only every fifth sample does it.
-const MEMORY_SAMPLE_PERIOD: u64 = 5;
+/// Measuring memory and disk walks each process's page tables and files, so periodic samples do it only this often.
+const MEMORY_INTERVAL_MS_PER_PROCESS: u64 = 60;
+const MIN_MEMORY_INTERVAL_MS: u64 = 5000;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Sampler {
@@ -56,6 +57,9 @@ impl Sampler {
     pub async fn sample_periodically(self: Arc<Self>, clock: ScenarioClock) {
         let process_count = self.network.layout.count_max_nodes_per_host();
         let interval_ms = 1000 * process_count.div_ceil(PROCESSES_PER_INTERVAL_SECOND).max(1) as u64;
+        let memory_interval_ms = (MEMORY_INTERVAL_MS_PER_PROCESS * process_count as u64)
+            .max(MIN_MEMORY_INTERVAL_MS)
+            .next_multiple_of(interval_ms);
         let mut time_ms = 0;
         loop {
             let later_phase_ends = self.phase_ends_ms.iter().copied().filter(|&end_ms| end_ms > time_ms);
@@ -65,8 +69,7 @@ impl Sampler {
                 continue;
             }
             clock.sleep_until(time_ms).await;
-            let includes_memory =
-                time_ms % (MEMORY_SAMPLE_PERIOD * interval_ms) == 0 || self.phase_ends_ms.contains(&time_ms);
+            let includes_memory = time_ms % memory_interval_ms == 0 || self.phase_ends_ms.contains(&time_ms);
             Arc::clone(&self).record_sample(time_ms, includes_memory).await;
         }
     }

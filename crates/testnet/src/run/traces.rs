@@ -127,12 +127,11 @@ fn split_latency(path: &[LocatedStep], row_index: usize, time_ms: u64, result: &
     for (index, LocatedStep { step, .. }) in path.iter().enumerate() {
         let duration_us = step.end_us.saturating_sub(step.start_us);
         let other_us = duration_us.saturating_sub(step.write_us + step.write_queue_us);
-        let cpu_us = step.cpu_us.min(other_us);
         trace.disk_us += step.write_us as i64;
         trace.write_wait_us += step.write_queue_us as i64;
-        trace.computing_us += cpu_us as i64;
+        trace.computing_us += step.cpu_us as i64;
         if index == 0 && result.attempt_count > 1 {
-            trace.earlier_attempts_us = (other_us - cpu_us) as i64;
+            trace.earlier_attempts_us = other_us as i64 - step.cpu_us as i64;
         }
     }
     for (sender, receiver) in path.iter().zip(&path[1..]) {
