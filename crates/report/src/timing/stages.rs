@@ -77,11 +77,13 @@ impl StageTiming {
         let Context { scenario, hosts, .. } = context;
         let mut stages = vec![Self::build(context, Stage::Launch, hosts.iter().map(|host| host.ready_ms).collect())];
         for (stage, range_ms) in Stage::list_load_stages(scenario) {
-            let ticks: Vec<_> = (hosts.iter().flat_map(|host| host.ticks.iter().copied()))
-                .filter(|(time_ms, _)| range_ms.contains(time_ms))
-                .collect();
+            let ticks = &hosts[0].ticks;
+            // The samples from the last one before the stage through the first one after it.
+            let first_index = ticks.partition_point(|(time_ms, _)| *time_ms <= range_ms.start).saturating_sub(1);
+            let end_index = ticks.len().min(ticks.partition_point(|(time_ms, _)| *time_ms < range_ms.end) + 1);
+            let ticks = ticks.get(first_index..end_index).unwrap_or_default();
             let timing = Self::build(context, stage, list_finish_times(context, rows, range_ms));
-            stages.push(Self { ticks_per_second: compute_tick_rate(&ticks), ..timing });
+            stages.push(Self { ticks_per_second: compute_tick_rate(ticks), ..timing });
         }
         let duration_ms = scenario.compute_duration_ms();
         let drain_times = hosts.iter().map(|host| host.finished_ms.saturating_sub(duration_ms));

@@ -27,7 +27,8 @@ use crate::{
 };
 
 const SAMPLE_INTERVAL_MS: u64 = 1000;
-const TICK_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// An overloaded ledger answers late, and its tick rate matters most.
+const TICK_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCAL_MACHINE: &str = "localhost";
 
 pub struct Profiler {
@@ -127,7 +128,7 @@ impl Profiler {
         clock: ScenarioClock,
         wait_for_rows: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let (mut counters, mut cpu_samples, mut ticks) = (MachineCounters::start()?, Vec::new(), Vec::new());
+        let (mut counters, mut cpu_samples) = (MachineCounters::start()?, Vec::new());
         let end_stages = async {
             for (stage, range) in Stage::list_load_stages(scenario) {
                 clock.sleep_until(range.end).await;
@@ -135,31 +136,41 @@ impl Profiler {
             }
             anyhow::Ok(())
         };
-        let find_finish_ms = async { wait_for_rows.await.map(|()| clock.get_time_ms()) };
-        let sample_periodically = async {
+        let sample_cores = async {
             let mut previous_ms = 0;
             loop {
-                if self.network.layout.host_index == 0
-                    && let Ok(Ok(status)) = timeout(TICK_QUERY_TIMEOUT, self.network.ledger.get_status()).await
-                {
-                    ticks.push((clock.get_time_ms(), status.tick.0));
-                }
-                clock.sleep_until((clock.get_time_ms() + 1).next_multiple_of(SAMPLE_INTERVAL_MS)).await;
+                wait_for_next_sample(clock).await;
                 let time_ms = clock.get_time_ms();
-                match counters.read_cpu_times() {
-                    Ok(times) => cpu_samples.push((time_ms.midpoint(previous_ms), times)),
-                    Err(error) => break Err(error),
-                }
+                cpu_samples.push((time_ms.midpoint(previous_ms), counters.read_cpu_times()?));
                 previous_ms = time_ms;
             }
         };
         let follow_stages = async {
-            tokio::select! { result = end_stages => result, result = sample_periodically => result }
+            tokio::select! { result = end_stages => result, result = sample_cores => result }
         };
-        let ((), finished_ms) = tokio::try_join!(follow_stages, find_finish_ms)?;
+        let find_finish_ms = async { wait_for_rows.await.map(|()| clock.get_time_ms()) };
+        let sample_ticks = async { Ok(self.sample_ticks(scenario.compute_duration_ms(), clock).await) };
+        let ((), finished_ms, ticks) = tokio::try_join!(follow_stages, find_finish_ms, sample_ticks)?;
         let profile = &mut self.lock_state().profile;
         (profile.cpu_samples, profile.ticks, profile.finished_ms) = (cpu_samples, ticks, finished_ms);
         Ok(())
+    }
+
+    /// Returns nothing except on the first host. Its last query ends at `duration_ms` or later.
+    async fn sample_ticks(&self, duration_ms: u64, clock: ScenarioClock) -> Vec<(u64, u64)> {
+        if self.network.layout.host_index > 0 {
+            return Vec::new();
+        }
+        let mut ticks = vec![(0, 0)];
+        loop {
+            wait_for_next_sample(clock).await;
+            if let Ok(Ok(status)) = timeout(TICK_QUERY_TIMEOUT, self.network.ledger.get_status()).await {
+                ticks.push((clock.get_time_ms(), status.tick.0));
+            }
+            if clock.get_time_ms() >= duration_ms {
+                return ticks;
+            }
+        }
     }
 
     /// Ends the collection. `traces` are those of the local nodes.
@@ -188,4 +199,8 @@ impl Profiler {
         }
         Ok(HostProfile { setup, ..profile })
     }
+}
+
+async fn wait_for_next_sample(clock: ScenarioClock) {
+    clock.sleep_until((clock.get_time_ms() + 1).next_multiple_of(SAMPLE_INTERVAL_MS)).await;
 }

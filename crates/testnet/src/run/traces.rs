@@ -120,7 +120,8 @@ fn split_latency(path: &[LocatedStep], row_index: usize, time_ms: u64, result: &
     let (start_us, latency_us) = (time_ms as i64 * 1000, result.latency_ms as i64 * 1000 + 500);
     let mut trace = PaymentTrace {
         row_index,
-        sender_queue_us: first.start_us as i64 - start_us,
+        // A request can arrive during the cycle that handles it.
+        sender_queue_us: (first.start_us as i64 - start_us).max(0),
         response_us: start_us + latency_us - last.end_us as i64,
         ..PaymentTrace::default()
     };
