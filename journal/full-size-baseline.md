@@ -6,8 +6,8 @@ measurement, which this one must be comparable with.
 
 **Method.** `generate mission --seed 3701` and `--seed 3702`, at `4562d869`, with default options and a manifest of 24 hosts and three ledger replicas.
 The machines are AMD EPYC virtual machines on shared hosts. Their network is a tunnel that runs on their own cores, with a round trip of at least 3 ms.
-Every figure is from the report of `merge`, which [docs/reports.md](../docs/reports.md) defines. The commit that adds this table has the same code, and is
-the start for later comparisons.
+Every figure is from the report of `merge`, which [docs/reports.md](../docs/reports.md) defines. That commit is the start for later comparisons.
+Its measurements cost about 2% of a hop, and later ones about 1%.
 
 ## Result
 
@@ -44,7 +44,7 @@ Seed 3701. The times are seconds from the stage's start until that share of the 
 | collection | 0.5 | 0.8 | 1.3 | 14% | 11% | 0% | 18% | 57% | 0.3 |
 
 A hop took 2.94 peer messages, 1.32 proofs, 1.74 WAL records, 5,303 written bytes, 6.8 wake-ups and 4.3 ms in run queues. The hosts counted 15 TCP segments and 10.7
-packets for each hop, which include the tunnel's own.
+packets for each hop, which include the tunnel's own and those of a drain of 63 s.
 
 | latency in the attack phase, ms | 3701, typical | 3701, slowest 1% | 3702, typical | 3702, slowest 1% |
 | --- | ---: | ---: | ---: | ---: |
