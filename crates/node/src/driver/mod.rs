@@ -42,7 +42,7 @@ use tokio::{
     task,
     time::Instant,
 };
-pub use tracer::{Tracer, read_socket_wait};
+pub use tracer::{Tracer, measure_socket_wait};
 
 use self::{
     handle::Reply, hosted_peers::HostedPeers, load::LoadEstimator, onion_workers::OnionWorkers, outputs::PaymentWaiter,
