@@ -7,12 +7,8 @@ use sablewire_api::{
     CloseChannelRequest, ForwardQuery, InvoiceRequest, InvoiceSource, OpenChannelRequest, PageQuery, PaymentOptions,
     PaymentRequest, PipelineRequest, PolicyUpdate, SettleInvoiceRequest, TimeRange, Transfer,
 };
-use sablewire_proto::{
-    Msat, NodeId, Scid,
-    invoice::Invoice,
-    ledger::{ConnectionId, LedgerService, LedgerState},
-    wire::PeerMessage,
-};
+use sablewire_ledger_core::{ConnectionId, LedgerService, LedgerState};
+use sablewire_proto::{Msat, NodeId, Scid, invoice::Invoice, wire::PeerMessage};
 use sablewire_scenario::{Channel, Scenario, Topology};
 use sablewire_sim::{Payload, World, WorldConfig};
 use sablewire_switch::Switch;

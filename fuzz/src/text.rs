@@ -3,8 +3,9 @@
 use std::fs;
 
 use sablewire_ledger::LedgerConfig;
+use sablewire_ledger_core::LedgerState;
 use sablewire_node::{NodeConfig, seed::parse_seed};
-use sablewire_proto::{NodeId, invoice::Invoice, ledger::LedgerState};
+use sablewire_proto::{NodeId, invoice::Invoice};
 use sablewire_scenario::import::{Neighborhood, import_topology};
 
 use crate::{input::split_parts, keyring::UnverifiedKeyring};

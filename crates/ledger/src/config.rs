@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use sablewire_proto::ledger::{Genesis, GenesisAccount, LedgerParameters, LedgerState, compute_outage_tolerance_ticks};
+use sablewire_ledger_core::LedgerState;
+use sablewire_proto::ledger::{Genesis, GenesisAccount, LedgerParameters, compute_outage_tolerance_ticks};
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerError;

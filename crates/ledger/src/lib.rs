@@ -1,4 +1,4 @@
-//! The ledger daemon. [`LedgerServer`] runs one replica of the rules in [`sablewire_proto::ledger`].
+//! The ledger daemon. [`LedgerServer`] runs one replica of the rules in [`sablewire_ledger_core`].
 
 mod config;
 mod consensus;

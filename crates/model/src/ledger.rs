@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
+use sablewire_ledger_core::compute_payouts;
 use sablewire_proto::{
     HtlcId, LockHash, Msat, Scid, Side, Tick,
-    ledger::compute_payouts,
     proof::{ChannelEvidence, DirectionEvidence, HashLock, Htlc},
 };
 

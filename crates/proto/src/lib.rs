@@ -1,4 +1,4 @@
-//! The Sablewire protocol without I/O: types, wire formats, the onion, the channel state machine and the ledger rules.
+//! The Sablewire protocol without I/O: types, wire formats, the onion, the channel state machine and the ledger's messages.
 
 pub mod channel;
 pub mod crypto;

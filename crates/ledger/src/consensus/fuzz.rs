@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use openraft::EntryPayload;
-use sablewire_proto::{
-    crypto::Keys,
-    ledger::{LedgerService, LedgerState},
-};
+use sablewire_ledger_core::{LedgerService, LedgerState};
+use sablewire_proto::crypto::Keys;
 
 use super::{
     fence::MessageHeader,

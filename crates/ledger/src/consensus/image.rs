@@ -4,10 +4,8 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use anyhow::{Context, ensure};
 use openraft::{EntryPayload, LogIdOptionExt};
-use sablewire_proto::{
-    NodeId, encode,
-    ledger::{Block, LedgerState, format_1, format_2, format_3},
-};
+use sablewire_ledger_core::{Block, LedgerState, format_1, format_2, format_3};
+use sablewire_proto::{NodeId, encode};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 

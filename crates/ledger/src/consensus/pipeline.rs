@@ -4,7 +4,8 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 
 use anyhow::{Context, ensure};
 use openraft::error::{CheckIsLeaderError, RaftError};
-use sablewire_proto::{encode, ledger::Block};
+use sablewire_ledger_core::Block;
+use sablewire_proto::encode;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,

@@ -10,11 +10,8 @@ use openraft::{
     EmptyNode, EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, StorageIOError, StoredMembership,
     storage::RaftStateMachine,
 };
-use sablewire_proto::{
-    crypto::Keyring,
-    encode,
-    ledger::{LedgerService, LedgerState},
-};
+use sablewire_ledger_core::{LedgerService, LedgerState};
+use sablewire_proto::{crypto::Keyring, encode};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{

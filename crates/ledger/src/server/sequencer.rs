@@ -12,12 +12,8 @@ mod requests;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement};
-use sablewire_proto::{
-    NodeId, Scid,
-    crypto::Keyring,
-    ledger::{Block, ConnectionId, LedgerRequest, LedgerService},
-    proof::Signed,
-};
+use sablewire_ledger_core::{Block, ConnectionId, LedgerService};
+use sablewire_proto::{NodeId, Scid, crypto::Keyring, ledger::LedgerRequest, proof::Signed};
 use tokio::{
     sync::{Mutex, mpsc, oneshot},
     task::spawn_blocking,

@@ -11,10 +11,8 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use sablewire_ledger_client::protocol::{AdminRequest, CLAIM_SESSION_DURATION, ClientCheckpoint, SessionRequest};
-use sablewire_proto::{
-    NodeId, encode,
-    ledger::{ConnectionId, LedgerRequest},
-};
+use sablewire_ledger_core::ConnectionId;
+use sablewire_proto::{NodeId, encode, ledger::LedgerRequest};
 use sablewire_transport::{Connection, ConnectionRequest, ConnectionSlot, ConnectionTable, MessageReader, Transport};
 use tokio::{
     net::TcpStream,

@@ -5,7 +5,8 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use sablewire_proto::{NodeId, ledger::MAX_CONNECTIONS_PER_IDENTITY};
+use sablewire_ledger_core::MAX_CONNECTIONS_PER_IDENTITY;
+use sablewire_proto::NodeId;
 use sablewire_transport::ConnectionSlot;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

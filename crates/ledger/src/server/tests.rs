@@ -3,11 +3,8 @@
 use std::time::Duration;
 
 use sablewire_ledger_client::protocol::{CheckpointStatement, SessionRequest};
-use sablewire_proto::{
-    crypto::Keys,
-    ledger::{ConnectionId, LedgerRequest, LedgerService, LedgerState},
-    proof::Signed,
-};
+use sablewire_ledger_core::{ConnectionId, LedgerService, LedgerState};
+use sablewire_proto::{crypto::Keys, ledger::LedgerRequest, proof::Signed};
 use sablewire_transport::Connection;
 use tokio::{sync::oneshot, time::timeout};
 

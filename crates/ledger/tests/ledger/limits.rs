@@ -5,6 +5,7 @@ use sablewire_graph::{
     protocol::{GraphManifest, GraphRequest},
 };
 use sablewire_ledger::ReplicationConfig;
+use sablewire_ledger_core::MAX_CONNECTIONS_PER_IDENTITY;
 use sablewire_proto::{
     InstanceId, LockHash, encode,
     graph::GraphNode,

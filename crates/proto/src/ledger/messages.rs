@@ -7,7 +7,7 @@ use super::{Acquisition, DiskToken, DiskTokenPair, NodeGrant, StandbyEvent, Stan
 use crate::{
     CircuitTag, HtlcId, InstanceId, LockHash, Msat, NodeId, Scid, Side, Signature, Tick, Timestamp,
     crypto::Signable,
-    graph::{ChannelPolicy, GraphNode, GraphUpdate},
+    graph::{ChannelPolicy, GraphChannel, GraphNode, GraphUpdate},
     lock::Opening,
     proof::{
         CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, HashLock, Htlc, ProofHeader, SettledHtlc,
@@ -99,6 +99,27 @@ pub struct ChannelRecord {
     pub deposits: [Msat; 2],
     pub policies: [Option<ChannelPolicy>; 2],
     pub status: ChannelStatus,
+}
+
+impl ChannelRecord {
+    pub fn find_side(&self, node_id: &NodeId) -> Option<Side> {
+        Side::BOTH.into_iter().find(|side| self.nodes[side.index()] == *node_id)
+    }
+
+    pub fn capacity(&self) -> Msat {
+        self.deposits[0] + self.deposits[1]
+    }
+
+    pub fn to_graph_update(&self) -> GraphUpdate {
+        match self.status {
+            ChannelStatus::Open => GraphUpdate::UpsertChannel(self.to_graph_channel()),
+            _ => GraphUpdate::RemoveChannel(self.scid),
+        }
+    }
+
+    pub fn to_graph_channel(&self) -> GraphChannel {
+        GraphChannel { scid: self.scid, nodes: self.nodes, capacity: self.capacity(), policies: self.policies }
+    }
 }
 
 /// A request to register `opening`, dropped without a fee from the tick `deadline` on.

@@ -1,9 +1,10 @@
 //! The checks after each durable write, message, alert and block.
 
+use sablewire_ledger_core::Block;
 use sablewire_proto::{
     CircuitTag, HtlcId, NodeId, Scid, Side,
     channel::Channel,
-    ledger::{Block, CloseReason, LedgerRequest, Operation},
+    ledger::{CloseReason, LedgerRequest, Operation},
     proof::{ChannelEvidence, ProofHeader, Release},
     wire::PeerMessage,
 };

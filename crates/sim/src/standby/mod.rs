@@ -14,10 +14,11 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sablewire_admission::PolicyKind;
+use sablewire_ledger_core::{ConnectionId, LedgerService, LedgerState};
 use sablewire_proto::{
     Msat, NodeId,
     crypto::Keyring,
-    ledger::{ConnectionId, DiskClaim, LedgerParameters, LedgerService, LedgerState, Member},
+    ledger::{DiskClaim, LedgerParameters, Member},
 };
 use sablewire_routing::Graph;
 use sablewire_scenario::{NetworkPlan, NodeIndex, Scenario};

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use rand::Rng;
+use sablewire_ledger_core::{Block, ConnectionId, LedgerService, LedgerState};
 use sablewire_proto::{
     NodeId, encode,
     graph::GraphUpdate,
-    ledger::{Block, ConnectionId, DiskToken, LedgerService, LedgerState},
+    ledger::DiskToken,
     ledger::{ChannelRecord, LedgerEvent, LedgerRequest, MAX_INLINE_UPDATE_COUNT},
 };
 use sablewire_scenario::NodeIndex;

@@ -21,12 +21,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use sablewire_admission::AdmissionConfig;
 use sablewire_api::{ForwardError, PaymentView};
+use sablewire_ledger_core::LedgerState;
 use sablewire_proto::{
     Msat, NodeId,
     crypto::Keyring,
     ledger::{
-        ChannelRecord, ChannelStatus, DEFAULT_LEASE_MS, GenesisError, LedgerParameters, LedgerState,
-        SHORT_DISPUTE_WINDOW_TICKS,
+        ChannelRecord, ChannelStatus, DEFAULT_LEASE_MS, GenesisError, LedgerParameters, SHORT_DISPUTE_WINDOW_TICKS,
     },
 };
 use sablewire_routing::Graph;

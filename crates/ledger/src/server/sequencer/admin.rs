@@ -2,7 +2,8 @@
 
 use borsh::BorshSerialize;
 use sablewire_ledger_client::protocol::{AdminRequest, LedgerStatus};
-use sablewire_proto::{encode, ledger::LedgerService};
+use sablewire_ledger_core::LedgerService;
+use sablewire_proto::encode;
 
 pub(super) fn build_admin_response(service: &LedgerService, replica_index: u64, request: AdminRequest) -> Vec<u8> {
     fn encode_success(value: impl BorshSerialize) -> Vec<u8> {

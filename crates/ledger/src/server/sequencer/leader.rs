@@ -4,12 +4,8 @@ use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement};
-use sablewire_proto::{
-    crypto::Keyring,
-    encode,
-    ledger::{Block, ConnectionId, LedgerService},
-    proof::Signed,
-};
+use sablewire_ledger_core::{Block, ConnectionId, LedgerService};
+use sablewire_proto::{crypto::Keyring, encode, proof::Signed};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},

@@ -7,12 +7,8 @@ use std::{
 };
 
 use sablewire_ledger_client::protocol::{CheckpointStatement, EventMessage};
-use sablewire_proto::{
-    crypto::Keyring,
-    encode,
-    ledger::{ConnectionId, LedgerService},
-    proof::Signed,
-};
+use sablewire_ledger_core::{ConnectionId, LedgerService};
+use sablewire_proto::{crypto::Keyring, encode, proof::Signed};
 use tokio::sync::{mpsc, oneshot};
 
 /// Beyond this, a connection sends no request until its answers are released.

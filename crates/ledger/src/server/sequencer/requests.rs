@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use sablewire_ledger_core::{ConnectionId, LedgerService, SignatureResult, SignatureTask};
 use sablewire_proto::{
     crypto::Keyring,
-    ledger::{ConnectionId, LedgerRequest, LedgerService, Operation, SignatureResult, SignatureTask},
+    ledger::{LedgerRequest, Operation},
 };
 use tokio::{sync::oneshot, task::JoinSet};
 

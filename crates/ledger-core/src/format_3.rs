@@ -1,0 +1,23 @@
+//! Decodes the states and blocks of storage format 3. Format 4 only appends fields.
+
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+
+use crate::{Block, LedgerState};
+
+/// `standby_records`, which format 3 omits while it is empty, and the fields that follow it.
+const MAX_APPENDED_BYTES: usize = 3 * size_of::<u32>() + size_of::<sablewire_proto::Scid>();
+
+pub fn decode_state(bytes: &[u8]) -> io::Result<LedgerState> {
+    decode_with_empty_collections(bytes)
+}
+
+pub fn decode_block(bytes: &[u8]) -> io::Result<Block> {
+    decode_with_empty_collections(bytes)
+}
+
+/// An empty collection is encoded as its length, a `u32`.
+fn decode_with_empty_collections<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
+    T::deserialize_reader(&mut bytes.chain(&[0; MAX_APPENDED_BYTES][..]))
+}

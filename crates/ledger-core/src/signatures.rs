@@ -1,0 +1,105 @@
+//! The public-key operations of a request. They need no state, so a driver can run them on other threads.
+
+use sablewire_proto::{
+    NodeId, Side,
+    crypto::{Keyring, Signable},
+    ledger::{LedgerRequest, Operation, Transaction},
+    proof::{ExpiryStatement, HashLock, MAX_STATEMENT_LOCK_COUNT, Signed},
+};
+
+use crate::LedgerState;
+
+/// From [`crate::LedgerService::prepare_request`].
+pub struct SignatureTask(pub(crate) Task);
+
+/// For [`crate::LedgerService::handle_prepared_request`], with the request of its task.
+#[derive(Default)]
+pub struct SignatureResult {
+    pub(crate) verification: Option<Result<(), String>>,
+    pub(crate) statement: Option<Signed<ExpiryStatement>>,
+}
+
+pub(crate) enum Task {
+    Verify(Verification),
+    Sign(ExpiryStatement),
+}
+
+/// Of a transaction with signatures of a channel's ends.
+pub(crate) struct Verification {
+    nodes: [NodeId; 2],
+    author_side: Side,
+    /// Otherwise the submitter is the author, and its session authenticates the transaction as its signature would.
+    is_relayed: bool,
+}
+
+impl SignatureTask {
+    /// `keyring` is the ledger's, and `request` the one for which the task was prepared.
+    pub fn execute(self, request: &LedgerRequest, keyring: &dyn Keyring) -> SignatureResult {
+        let mut result = SignatureResult::default();
+        match (self.0, request) {
+            (Task::Verify(verification), LedgerRequest::Submit(transaction)) => {
+                result.verification = Some(verification.execute(transaction, keyring));
+            }
+            (Task::Verify(_), _) => {}
+            (Task::Sign(statement), _) => result.statement = Some(Signed::new(statement, keyring, &keyring.node_id())),
+        }
+        result
+    }
+}
+
+impl LedgerState {
+    /// Returns `None` if `transaction` has no signature that matters. Only a force-close can be relayed.
+    pub(crate) fn plan_verification(
+        &self,
+        submitter: NodeId,
+        transaction: &Transaction,
+    ) -> Result<Option<Verification>, String> {
+        let scid = match &transaction.operation {
+            Operation::SettleLateInChannel { settle, .. } => settle.scid,
+            Operation::CooperativeClose { agreement, .. } => agreement.scid,
+            Operation::ForceClose { scid, .. } => *scid,
+            _ => return Ok(None),
+        };
+        let (channel, author_side) = self.find_own_channel(&transaction.author, scid)?;
+        Ok(Some(Verification { nodes: channel.nodes, author_side, is_relayed: submitter != transaction.author }))
+    }
+
+    /// Returns the statement about those of `locks` that have expired unregistered, if there are any.
+    pub(crate) fn build_expiry_statement(&self, locks: &[HashLock]) -> Option<ExpiryStatement> {
+        let locks = locks.iter().take(MAX_STATEMENT_LOCK_COUNT).copied();
+        let locks: Vec<_> =
+            locks.filter(|lock| lock.expiry <= self.tick && !self.is_registered_in_time(lock)).collect();
+        (!locks.is_empty()).then_some(ExpiryStatement { locks })
+    }
+}
+
+impl Verification {
+    pub fn execute(&self, signed: &Signed<Transaction>, keyring: &dyn Keyring) -> Result<(), String> {
+        let (author, nodes, network_id) = (&signed.body.author, &self.nodes, &keyring.node_id());
+        if self.is_relayed && !signed.is_signed_by(author, keyring, network_id) {
+            return Err(format!("invalid transaction signature for author {author}"));
+        }
+        if let Operation::SettleLateInChannel { settle, receipt, .. } = &signed.body.operation {
+            let payee = &nodes[self.author_side.opposite().index()];
+            if !receipt.is_signed_by(payee, keyring, network_id) {
+                return Err(format!("invalid carrier receipt of node {payee} for channel {}", settle.scid));
+            }
+        }
+        for (side, signer) in Side::BOTH.into_iter().zip(nodes) {
+            match &signed.body.operation {
+                Operation::CooperativeClose { agreement, signatures }
+                    if !agreement.is_signed_by(signer, &signatures[side.index()], keyring, network_id) =>
+                {
+                    return Err(format!("invalid close signature of node {signer} for channel {}", agreement.scid));
+                }
+                Operation::ForceClose { scid, evidence, .. }
+                    if !evidence[side.index()].is_valid(*scid, side, nodes, keyring, network_id) =>
+                {
+                    return Err(format!("invalid evidence for payer {signer} of channel {scid}"));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
