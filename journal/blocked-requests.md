@@ -27,6 +27,9 @@ A reserve for the admin token existed, but the waiting requests had that token. 
 `accept`, so 32 further connections are accepted, answer one request and close. They refuse a wait at once. Letting them wait,
 and evicting them, needs no new error, but drains a backlog at only 32 connections a second.
 
+The first version refused at once, and broke `operator_commands`, whose 998 simultaneous channel opens used to queue in the
+backlog. A connection now waits 250 ms for a permit. Once such a wait has timed out, none waits for 1 s, so the backlog drains.
+
 A half-closed connection now returns its permits. Otherwise 512 abandoned waits would have refused new ones until TCP's keepalive noticed.
 
 The driver ran up to 128 calls in a cycle, each of which could list every channel or HTLC. Two such calls may now be outstanding. This

@@ -3,17 +3,45 @@
 //! The wider scopes have more permits, and some connections have none. Those answer one request that does not wait, so
 //! an operator gets an answer however many clients wait.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use sablewire_api::{ApiError, ErrorCode};
 use sablewire_transport::ConnectionSlot;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout},
+};
 
 use crate::{limits::RESERVED_API_CONNECTION_DIVISOR, token::Scope};
 
+/// How long a connection waits for a permit. A burst of quick requests thus queues, and gets no refusal.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
+/// After such a timeout, no connection waits for this long, which empties the listen backlog.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(1);
+
+/// Limits the connections of its scope and the narrower ones together.
+struct Quota {
+    scope: Scope,
+    max_count: usize,
+    permits: Arc<Semaphore>,
+    refusal_end: Mutex<Instant>,
+}
+
+impl Quota {
+    async fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
+        if Instant::now() < *self.refusal_end.lock().unwrap() {
+            return Arc::clone(&self.permits).try_acquire_owned().ok();
+        }
+        let result = timeout(PERMIT_TIMEOUT, Arc::clone(&self.permits).acquire_owned()).await;
+        result.inspect_err(|_| *self.refusal_end.lock().unwrap() = Instant::now() + REFUSAL_PERIOD).ok()?.ok()
+    }
+}
+
 pub struct ConnectionQuotas {
-    /// Each with the most connections of its scope and the narrower ones together.
-    quotas: [(Scope, usize, Arc<Semaphore>); 3],
+    quotas: [Quota; 3],
 }
 
 /// The extension of a request on a connection without a permit, with the answer if it would wait.
@@ -42,7 +70,7 @@ impl ConnectionQuotas {
         let reserved_count = (max_connection_count + 1) / RESERVED_API_CONNECTION_DIVISOR;
         let quotas = [(Scope::ReadOnly, 3), (Scope::Invoice, 2), (Scope::Admin, 1)].map(|(scope, reserve_count)| {
             let max_count = max_connection_count - reserve_count * reserved_count;
-            (scope, max_count, Arc::new(Semaphore::new(max_count)))
+            Quota { scope, max_count, permits: Arc::new(Semaphore::new(max_count)), refusal_end: Instant::now().into() }
         });
         Self { quotas }
     }
@@ -54,21 +82,23 @@ impl<'a> ClientConnection<'a> {
     }
 
     /// Protects the connection from eviction, unless it would take one that is reserved.
-    pub fn admit_scope(&self, scope: Scope) -> Result<(), WaitRefusal> {
-        let mut state = self.state.lock().unwrap();
-        if let ClientState::Anonymous = *state {
-            let permits =
-                self.quotas.quotas.iter().filter(|quota| scope <= quota.0).map(|(_, max_count, semaphore)| {
-                    Arc::clone(semaphore).try_acquire_owned().map_err(|_| {
-                        let message = format!(
-                            "the {max_count} connections that the {} token may keep open are in use, so the request \
-                             cannot wait or stream",
-                            scope.name()
-                        );
-                        WaitRefusal(ApiError::new(ErrorCode::Unavailable, message))
-                    })
-                });
-            *state = ClientState::Protected { _permits: permits.collect::<Result<_, _>>()? };
+    pub async fn admit_scope(&self, scope: Scope) -> Result<(), WaitRefusal> {
+        if !matches!(*self.state.lock().unwrap(), ClientState::Anonymous) {
+            return Ok(());
+        }
+        let mut permits = Vec::new();
+        for quota in self.quotas.quotas.iter().filter(|quota| scope <= quota.scope) {
+            permits.push(quota.acquire_permit().await.ok_or_else(|| {
+                let message = format!(
+                    "the {} connections that the {} token may keep open are in use, so the request cannot wait or stream",
+                    quota.max_count,
+                    scope.name()
+                );
+                WaitRefusal(ApiError::new(ErrorCode::Unavailable, message))
+            })?);
+        }
+        if let state @ ClientState::Anonymous = &mut *self.state.lock().unwrap() {
+            *state = ClientState::Protected { _permits: permits };
             self.slot.protect_from_eviction();
         }
         Ok(())
@@ -77,5 +107,24 @@ impl<'a> ClientConnection<'a> {
     pub fn record_half_close(&self) {
         *self.state.lock().unwrap() = ClientState::HalfClosed;
         self.slot.allow_eviction();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connection_waits_for_a_permit_unless_a_recent_wait_has_timed_out() {
+        let quota = &ConnectionQuotas::new(1).quotas[2];
+        let first_permit = quota.acquire_permit().await;
+        let (second_permit, ()) = tokio::join!(biased; quota.acquire_permit(), async { drop(first_permit) });
+        assert!(second_permit.is_some());
+        assert!(quota.acquire_permit().await.is_none());
+        assert!(quota.acquire_permit().now_or_never().expect("the refusal is immediate").is_none());
+        drop(second_permit);
+        assert!(quota.acquire_permit().await.is_some());
     }
 }

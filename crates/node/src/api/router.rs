@@ -65,7 +65,10 @@ impl Api {
             let message = "the header `Authorization: Bearer <token>` is missing, or the token is invalid";
             ApiError::new(ErrorCode::Unauthenticated, message)
         });
-        let wait_refusal = scope.as_ref().ok().and_then(|scope| client.admit_scope(*scope).err());
+        let wait_refusal = match scope {
+            Ok(scope) => client.admit_scope(scope).await.err(),
+            Err(_) => None,
+        };
         let is_last_request = scope.is_err() || wait_refusal.is_some();
         wait_refusal.into_iter().for_each(|refusal| _ = request.extensions_mut().insert(refusal));
         let mut response = match (find_asset(request.uri().path()), scope) {
