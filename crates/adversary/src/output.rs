@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use sablewire_admission::PolicyKind;
-use sablewire_report::{escape_html, format_percentage, format_table};
+use sablewire_report::{
+    Bar, format_percentage, format_table, render_bar_chart, render_document, render_table, render_target,
+};
 use sablewire_scenario::{
     FileError,
     files::{
@@ -24,10 +26,6 @@ const CSV_COLUMNS: [&str; 22] = [
     "spent_budget", "budget_unit_msat", "group_success_fee_msat", "group_upfront_fee_msat",
     "control_group_upfront_fee_msat", "control_revenue_msat", "denied_revenue_msat", "strategy", "good_standing_retention",
 ];
-/// Indexed by `PolicyKind`.
-const POLICY_COLORS: [&str; 5] = ["#2f7de1", "#999999", "#555555", "#e08a00", "#b5399b"];
-const STYLE: &str = "body{font:14px system-ui;margin:2em}td{padding:2px 10px;border-bottom:1px solid #ddd}\
-                     tr:first-child{font-weight:bold}svg{font-size:12px}";
 
 type Table = Vec<Vec<String>>;
 
@@ -204,53 +202,53 @@ impl Results {
         self.build_summary_tables().map(format_section).join("\n")
     }
 
-    /// Draws a line from the worst run to the mean for each case and policy.
-    fn render_plot(&self) -> String {
-        let to_x = |rate: Option<f64>| 200.0 + 600.0 * rate.unwrap_or_default();
-        let height = 60 + 28 * self.split_by_case().count();
-        let mut svg = format!(r#"<svg width="840" height="{height}" role="img" aria-label="Success by case">"#);
-        for (index, policy) in self.list_policies().enumerate() {
-            let (x, color) = (200 + 110 * index, POLICY_COLORS[policy as usize]);
-            svg += &format!(r#"<text x="{x}" y="14" fill="{color}">&#9679; {policy}</text>"#);
+    /// Says for each policy whether the victims kept 90% of their success in every attack.
+    fn render_verdicts(&self) -> String {
+        let render_policy = |policy| {
+            let attacks = self.rows.iter().filter(|row| row.policy == policy && row.case.strategy.is_some());
+            let runs: Vec<_> = attacks.filter_map(|row| Some((row.measurement.victim_retention?, row))).collect();
+            let (worst_rate, worst_row) = runs.iter().min_by(|first, second| first.0.total_cmp(&second.0))?;
+            let met_count = runs.iter().filter(|(rate, _)| *rate >= PROMISED_RETENTION).count();
+            let text = format!(
+                "Policy {policy}: victims kept 90% of their success in {met_count} of {} attacks. The least was {}, in {}.",
+                runs.len(),
+                format_percentage(Some(*worst_rate)),
+                worst_row.case.name,
+            );
+            Some(render_target(met_count == runs.len(), &text))
+        };
+        match self.list_policies().filter_map(render_policy).collect::<String>() {
+            items if items.is_empty() => "<p>No case has an attack with victims.</p>\n".to_owned(),
+            items => format!("<ul class=\"verdicts\">\n{items}</ul>\n"),
         }
-        for percentage in [0.0, 25.0, 50.0, 75.0, 90.0, 100.0] {
-            let x = to_x(Some(percentage / 100.0));
-            svg += &format!(r#"<text x="{x}" y="38" text-anchor="middle">{percentage}%</text>"#);
-            svg += &format!(r##"<path d="M{x} 44V{height}" stroke="#ddd"/>"##);
-        }
-        for (case_index, rows) in self.split_by_case().enumerate() {
-            let top = 48 + 28 * case_index;
-            svg += &format!(r##"<path d="M0 {top}H800" stroke="#eee"/>"##);
-            svg += &format!(r#"<text y="{}">{}</text>"#, top + 18, escape_html(&rows[0].case.name));
-            for (index, rows) in split_by_policy(rows).enumerate() {
-                let (y, color) = (top + 5 + 5 * index, POLICY_COLORS[rows[0].policy as usize]);
-                let worst_x = to_x(find_minimum(rows, Row::get_headline_rate));
-                let mean_x = to_x(compute_mean(rows, Row::get_headline_rate));
-                svg += &format!(r#"<path d="M{worst_x:.1} {y}H{mean_x:.1}" stroke="{color}"/>"#);
-                svg += &format!(r#"<circle cx="{worst_x:.1}" cy="{y}" r="3" fill="{color}"/>"#);
-            }
-        }
-        svg + "</svg>"
+    }
+
+    fn render_charts(&self) -> String {
+        let build_bar = |rows: &[Row]| {
+            let (worst, mean) =
+                (find_minimum(rows, Row::get_headline_rate)?, compute_mean(rows, Row::get_headline_rate)?);
+            let label = format!("{} {}", rows[0].policy, format_percentage(Some(worst)));
+            Some(Bar { label, values: vec![worst, mean - worst, 1.0 - mean] })
+        };
+        let render_case = |rows: &[Row]| {
+            let part_labels = ["kept in the worst run", "more in the mean", "lost in the mean"];
+            render_bar_chart(&rows[0].case.name, &part_labels, split_by_policy(rows).filter_map(build_bar))
+        };
+        format!("<div class=\"charts\">\n{}</div>\n", self.split_by_case().map(render_case).collect::<String>())
     }
 
     fn render_page(&self) -> String {
-        let mut page = format!(
-            "<!doctype html><html lang=en><meta charset=utf-8><title>Attacks against policies</title>\
-             <style>{STYLE}</style><h1>Attacks against policies (simulated)</h1>\
-             <p>A dot is the worst run, and its line ends at the mean.</p>{}",
-            self.render_plot()
-        );
-        for (title, table, _) in
-            self.build_summary_tables().into_iter().chain([("Details", self.build_detail_table(), 2)])
+        let details = ("Each case and policy, over its topologies and seeds", self.build_detail_table(), 2);
+        let tables = self.build_summary_tables().into_iter().chain([details]);
+        let mut sections = vec![("Verdicts", self.render_verdicts())];
+        for (heading, (description, rows, text_column_count)) in
+            ["Success", "Good standing", "Budgets", "Details"].into_iter().zip(tables)
         {
-            page += &format!("<h2>{title}</h2><table>");
-            for cells in table {
-                let cells: Vec<_> = cells.iter().map(|cell| escape_html(cell)).collect();
-                page += &format!("<tr><td>{}\n", cells.join("<td>"));
-            }
-            page += "</table>";
+            let table = sablewire_report::Table { numeric_columns: text_column_count..rows[0].len(), rows };
+            sections.push((heading, format!("<p>{description}.</p>\n{}", render_table(heading, &table))));
         }
-        page
+        sections.push(("Charts", self.render_charts()));
+        render_document("Attacks against policies", "Simulated, in virtual time.", sections)
     }
 
     pub fn write_files(&self, output_directory: &Path) -> Result<(), FileError> {

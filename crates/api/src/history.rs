@@ -139,3 +139,41 @@ pub struct FeeReport {
     /// The channels with forwards in the range.
     pub channels: Vec<ChannelForwardTotals>,
 }
+
+/// The most intervals in one [`FeeSeries`].
+pub const MAX_INTERVAL_COUNT: usize = 400;
+
+/// Selects consecutive intervals of equal length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SeriesQuery {
+    #[schemars(range(min = 1))]
+    pub interval_ms: u64,
+    #[schemars(range(min = 1, max = MAX_INTERVAL_COUNT))]
+    pub interval_count: usize,
+    /// The end of the last interval. The default is the next multiple of `interval_ms` on the node's clock.
+    pub end_ms: Option<Timestamp>,
+    /// Counts only the forwards to this channel.
+    pub outgoing_scid: Option<Scid>,
+}
+
+impl Default for SeriesQuery {
+    fn default() -> Self {
+        Self { interval_ms: 3_600_000, interval_count: 24, end_ms: None, outgoing_scid: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FeeSeries {
+    /// Oldest first.
+    pub intervals: Vec<FeeInterval>,
+}
+
+/// The forwards that were resolved from `start_ms` until the next interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FeeInterval {
+    pub start_ms: Timestamp,
+    /// As in a fee report of the interval.
+    pub is_complete: bool,
+    pub total: ForwardTotals,
+}

@@ -168,3 +168,10 @@ pub struct PeerLimits {
     pub max_outgoing_htlc_count: Option<u32>,
     pub max_outgoing_msat: Option<Msat>,
 }
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HtlcQuery {
+    /// Only the HTLCs of this channel.
+    pub scid: Option<Scid>,
+}

@@ -85,6 +85,24 @@ fn clock_steps_hide_and_delete_no_forward() {
     assert_queries_equal_a_full_scan(create_event_with_clock_steps);
 }
 
+/// The other assertions compare the reports with the events.
+fn assert_series_equal_reports(reader: &HistoryReader) {
+    for (step_ms, outgoing_scid) in [(1, None), (4, Some(Scid(11))), (13, Some(RARE_SCID))] {
+        let times =
+            [0, 30 * DAY_MS].into_iter().flat_map(|offset| (998..1040).step_by(step_ms).map(move |time| offset + time));
+        let times = Vec::from_iter(times.map(Timestamp));
+        let compute_interval = |bounds: &[Timestamp]| {
+            let report =
+                reader.compute_fee_report(TimeRange { start_ms: Some(bounds[0]), end_ms: Some(bounds[1]) }).unwrap();
+            let channel = report.channels.iter().find(|channel| Some(channel.scid) == outgoing_scid);
+            let total = outgoing_scid.map_or(report.total, |_| channel.copied().unwrap_or_default().outgoing);
+            FeeInterval { start_ms: bounds[0], is_complete: report.is_complete, total }
+        };
+        let expected = Vec::from_iter(times.windows(2).map(compute_interval));
+        assert_eq!(reader.compute_fee_series(&times, outgoing_scid).unwrap(), expected, "step_ms {step_ms}");
+    }
+}
+
 fn assert_queries_equal_a_full_scan(create_event: fn(u64) -> ForwardEvent) {
     let directory = tempfile::tempdir().unwrap();
     let config = HistoryConfig { max_age_days: 1, ..HistoryConfig::default() };
@@ -92,6 +110,7 @@ fn assert_queries_equal_a_full_scan(create_event: fn(u64) -> ForwardEvent) {
         write_events(directory.path(), config, indices.map(create_event));
     }
     let reader = HistoryReader::open(directory.path(), EVENT_COUNT).unwrap();
+    assert_series_equal_reports(&reader);
     for (start_ms, end_ms) in [
         (None, None),
         (Some(1003), Some(1016)),
@@ -225,6 +244,7 @@ fn flip_bit(directory: &Path, first_index: u64, offset: usize) {
 #[track_caller]
 fn assert_loss_is_reported(directory: &Path, events: &[ForwardEvent], lost_indices: &[Range<u64>]) {
     let reader = HistoryReader::open(directory, events.len() as u64).unwrap();
+    assert_series_equal_reports(&reader);
     let is_lost = |event: &&ForwardEvent| lost_indices.iter().any(|indices| indices.contains(&event.index));
     let times = [None, Some(1001), Some(1004), Some(1013), Some(30 * DAY_MS + 1006)].map(|time| time.map(Timestamp));
     for (start_ms, end_ms) in times.into_iter().flat_map(|start_ms| times.map(|end_ms| (start_ms, end_ms))) {
@@ -340,6 +360,7 @@ fn failures_displace_no_settled_forward() {
         assert_eq!(list_export_warnings(directory, 60_000), [""; 0]);
 
         let reader = HistoryReader::open(directory, 60_000).unwrap();
+        assert_series_equal_reports(&reader);
         assert_eq!([5000, 5001].map(|index| reader.find_event(index).unwrap().is_some()), [true, false]);
         let list_warnings = |query| reader.read_page(&query).unwrap().warnings;
         assert!(list_warnings(ForwardQuery::default())[0].contains("only the settled ones remain"));
@@ -791,6 +812,7 @@ fn superseded_failure_is_in_no_page_export_or_report() {
     let superseded = SupersededForwards::from([(250, create_event(7)), (398, create_event(392))]);
     let open_reader = || HistoryReader::open(directory.path(), 399).unwrap().exclude_superseded(&superseded);
     let reader = open_reader();
+    assert_series_equal_reports(&reader);
     assert_eq!(reader.find_event(7).unwrap(), None);
     for (start_ms, end_ms) in [(None, None), (None, Some(Timestamp(1001))), (Some(Timestamp(1002)), None)] {
         let query = ForwardQuery { start_ms, end_ms, limit: 1000, ..ForwardQuery::default() };

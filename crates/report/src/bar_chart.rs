@@ -2,14 +2,14 @@
 
 use crate::html::escape_html;
 
-pub(crate) struct Bar {
+pub struct Bar {
     pub label: String,
     /// One for each part. A negative value is drawn as 0.
     pub values: Vec<f64>,
 }
 
 /// Returns a `figure` element in which each bar has the full width, or nothing without bars.
-pub(crate) fn render_bar_chart(title: &str, part_labels: &[&str], bars: impl IntoIterator<Item = Bar>) -> String {
+pub fn render_bar_chart(title: &str, part_labels: &[&str], bars: impl IntoIterator<Item = Bar>) -> String {
     let mut html = String::new();
     for Bar { label, values } in bars {
         let total: f64 = values.iter().map(|value| value.max(0.0)).sum();

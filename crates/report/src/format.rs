@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 /// A table that the terminal and the HTML page both show. Its `Display` is for the terminal.
-pub(crate) struct Table {
+pub struct Table {
     /// The first is the header.
     pub rows: Vec<Vec<String>>,
     pub numeric_columns: Range<usize>,

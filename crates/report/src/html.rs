@@ -44,14 +44,18 @@ pub(crate) fn render_page(report: &Report, scenario: &Scenario, records: &RunRec
         render_table("Failure reasons", &build_failure_table(report)),
     );
     sections.push(("Payments", payments));
+    render_document(&report.format_title(), &report.describe_run(), sections)
+}
 
+/// Returns a self-contained page. Each section has a heading and its HTML.
+pub fn render_document(title: &str, description: &str, sections: Vec<(&str, String)>) -> String {
     let (mut links, mut body) = (String::new(), String::new());
     for (heading, html) in sections {
         let id = heading.to_lowercase().replace(' ', "-");
         links += &format!("<a href=\"#{id}\">{heading}</a>\n");
         body += &format!("<section id=\"{id}\">\n<h2>{heading}</h2>\n{html}</section>\n");
     }
-    let (title, description) = (escape_html(&report.format_title()), escape_html(&report.describe_run()));
+    let (title, description) = (escape_html(title), escape_html(description));
     format!(
         "<!doctype html>\n<html lang=\"en\">\n<meta charset=\"utf-8\">\n\
          <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">\n\
@@ -68,7 +72,8 @@ fn render_verdict(is_met: Option<bool>, verdict: &str, text: &str) -> String {
     format!("<li><span class=\"{class}\">{verdict}</span><div>{text}</div></li>\n")
 }
 
-fn render_target(is_met: bool, text: &str) -> String {
+/// Returns an item for a list of the class `verdicts`.
+pub fn render_target(is_met: bool, text: &str) -> String {
     render_verdict(Some(is_met), if is_met { "met" } else { "missed" }, &escape_html(text))
 }
 
@@ -197,7 +202,7 @@ fn build_failure_table(report: &Report) -> Table {
 }
 
 /// A table that is wider than the screen scrolls by itself, also with the arrow keys, and keeps its first column.
-fn render_table(label: &str, table: &Table) -> String {
+pub fn render_table(label: &str, table: &Table) -> String {
     let mut html = format!("<div class=\"table\" role=\"group\" aria-label=\"{label}\" tabindex=\"0\"><table>\n");
     for (row_index, row) in table.rows.iter().enumerate() {
         html += "<tr>";

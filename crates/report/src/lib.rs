@@ -14,8 +14,9 @@ pub mod timing;
 use std::path::Path;
 
 pub use availability::{Availability, FaultScores, Outage, RouteScores, Score, find_healthy_rows};
-pub use format::{format_mebibytes, format_percentage, format_table};
-pub use html::escape_html;
+pub use bar_chart::{Bar, render_bar_chart};
+pub use format::{Table, format_mebibytes, format_percentage, format_table};
+pub use html::{render_document, render_table, render_target};
 pub use report::{Condition, MainFigure, PeriodReport, Report, ResourceReport, Revenue};
 use sablewire_audit::{RunRecords, write_run};
 use sablewire_scenario::{

@@ -1,5 +1,5 @@
-//! Times the operator commands on a running node with 1,000 channels and 10 million forwards, and the latency of
-//! payments through it during an export. The forwards are synthetic, and only two of the channels have a live peer.
+//! Times the operator commands on a running node with 1,000 channels, a million invoices and 10 million forwards, and the
+//! latency of payments through it during an export. The forwards are synthetic, and only two of the channels have a live peer.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/process/network.rs"]
@@ -13,17 +13,18 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use network::{Network, Node, create_command};
+use network::{Network, Node, create_command, wait_until};
 use rand::Rng;
-use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus};
+use sablewire_api::{ForwardError, ForwardEvent, ForwardStatus, MAX_INVOICE_BATCH_COUNT};
 use sablewire_node::{Scope, get_history_directory, history::HistoryWriter};
-use sablewire_proto::{Msat, NodeId, Scid, Timestamp};
+use sablewire_proto::{Msat, NodeId, Scid, Timestamp, encode};
+use sablewire_store::{SharedWal, witness::get_counter_directory};
+use sablewire_switch::STORAGE_VERSION;
 use serde_json::json;
 
 const CHANNEL_COUNT: usize = 1000;
 const DEFAULT_FORWARD_COUNT: u64 = 10_000_000;
-/// Above the indices of the forwards that the node itself makes during the benchmark.
-const FIRST_INDEX: u64 = 1_000_000;
+const DEFAULT_INVOICE_COUNT: usize = 1_000_000;
 const FORWARD_INTERVAL_MS: u64 = 250;
 
 fn open_channels(node: &Node, channel_count: usize) -> Vec<Scid> {
@@ -54,7 +55,7 @@ fn write_history(node: &Node, scids: &[Scid], rare_scid: Scid, forward_count: u6
         };
         let time = Timestamp(start_ms + offset * FORWARD_INTERVAL_MS);
         writer.append(ForwardEvent {
-            index: FIRST_INDEX + offset,
+            index: offset,
             status,
             received_at_ms: time,
             resolved_at_ms: time,
@@ -72,6 +73,24 @@ fn write_history(node: &Node, scids: &[Scid], rare_scid: Scid, forward_count: u6
     writer.sync().unwrap();
 }
 
+/// The node lists only the forwards that its WAL has counted. The record has the entries `Version` and `HistoryPosition`.
+fn write_history_position(node: &Node, forward_count: u64) {
+    let (directory, counter_directory) = (&node.config.data_directory, get_counter_directory());
+    let (mut wal, _) = SharedWal::open(directory, None, Some(&counter_directory), Default::default()).unwrap();
+    wal.append(&encode(&(0u8, STORAGE_VERSION, 13u8, forward_count, Msat::ZERO))).unwrap();
+    wal.close().unwrap();
+}
+
+/// They expire, and so move to the result files.
+fn create_invoices(node: &Node, invoice_count: usize) {
+    let requests = vec![json!({"amount_msat": 1000, "expiry_ms": 1000}); MAX_INVOICE_BATCH_COUNT];
+    for _ in 0..invoice_count / MAX_INVOICE_BATCH_COUNT {
+        node.post("/v1/invoices/batch", json!({"requests": requests, "omit_text": true}));
+    }
+    let path = format!("/v1/invoices?start_index={}", invoice_count - 1);
+    wait_until("the last invoice has expired", || node.get(&path)["items"][0]["status"] == "cancelled");
+}
+
 fn print_latency(name: &str, run_count: usize, mut operation: impl FnMut()) {
     let time_run = |_| {
         let started_at = Instant::now();
@@ -80,21 +99,28 @@ fn print_latency(name: &str, run_count: usize, mut operation: impl FnMut()) {
     };
     let mut durations: Vec<Duration> = (0..run_count).map(time_run).collect();
     durations.sort();
-    println!("{name:64} median {:>8.1?}  maximum {:>8.1?}", durations[run_count / 2], durations[run_count - 1]);
+    println!("{name:88} median {:>8.1?}  maximum {:>8.1?}", durations[run_count / 2], durations[run_count - 1]);
 }
 
 fn print_peak_memory(name: &str, node: &Node) {
     let status = fs::read_to_string(format!("/proc/{}/status", node.process.as_ref().unwrap().child.id())).unwrap();
-    println!("{name:64} {}", status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim());
+    println!("{name:88} {}", status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim());
 }
 
 fn main() {
     let forward_count = std::env::var("FORWARD_COUNT").map_or(DEFAULT_FORWARD_COUNT, |text| text.parse().unwrap());
-    let network = Network::start();
-    let node = &network.bob;
-    let mut scids = open_channels(node, CHANNEL_COUNT - network.scids.len());
+    let invoice_count = std::env::var("INVOICE_COUNT").map_or(DEFAULT_INVOICE_COUNT, |text| text.parse().unwrap());
+    let mut network = Network::start();
+    let mut scids = open_channels(&network.bob, CHANNEL_COUNT - network.scids.len());
     let rare_scid = scids.pop().unwrap();
-    write_history(node, &scids, rare_scid, forward_count);
+    network.bob.run_command(&["stop"]);
+    network.bob.process.take().unwrap().child.wait().unwrap();
+    write_history(&network.bob, &scids, rare_scid, forward_count);
+    write_history_position(&network.bob, forward_count);
+    network.bob.restart();
+    let node = &network.bob;
+    wait_until("the live peers reconnect", || node.get("/v1/getinfo")["active_channel_count"] == network.scids.len());
+    create_invoices(node, invoice_count);
     assert_eq!(node.get("/v1/fees")["total"]["upfront_fee_msat"], 11 * forward_count);
 
     for command in [
@@ -102,10 +128,14 @@ fn main() {
         "listchannels",
         "listpeers",
         "reputation",
+        "alerts",
+        "listhtlcs",
+        "listinvoices",
+        &format!("listinvoices --start-index {} --limit 1000", invoice_count / 2),
         "feereport",
         "feereport --last-hours 240",
         "explain",
-        &format!("explain {}", FIRST_INDEX + forward_count / 2),
+        &format!("explain {}", forward_count / 2),
         "listforwards",
         "listforwards --status local_failed --oldest-first",
         &format!("listforwards --outgoing-scid {}", scids[0]),
@@ -115,7 +145,24 @@ fn main() {
         print_latency(command, 9, || drop(node.run_command(&command.split(' ').collect::<Vec<_>>())));
     }
     let token = node.read_token(Scope::ReadOnly);
-    for path in ["/v1/channels", "/v1/peers", "/v1/admission", "/v1/alerts", "/v1/forwards?reverse=true", "/metrics"] {
+    // The requests of the dashboard, and the metrics.
+    for path in [
+        "/v1/getinfo",
+        "/v1/channels",
+        "/v1/peers",
+        "/v1/admission",
+        "/v1/alerts",
+        &format!("/v1/htlcs?scid={}", scids[0]),
+        &format!("/v1/fees?start_ms={}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() - 86_400_000),
+        "/v1/fees/series?interval_ms=2000&interval_count=61",
+        "/v1/fees/series?interval_ms=60000&interval_count=61",
+        "/v1/fees/series?interval_ms=3600000&interval_count=25",
+        "/v1/fees/series?interval_ms=86400000&interval_count=31",
+        &format!("/v1/fees/series?interval_ms=86400000&interval_count=31&outgoing_scid={}", scids[0]),
+        "/v1/forwards?status=local_failed&reverse=true&limit=1000",
+        &format!("/v1/forwards?status=local_failed&reverse=true&limit=1000&outgoing_scid={}", scids[500]),
+        "/metrics",
+    ] {
         print_latency(path, 9, || assert_eq!(node.send_request(&token, "GET", path, "").0, 200));
     }
 
@@ -133,7 +180,7 @@ fn main() {
         assert_eq!(counter.join().unwrap() as u64, forward_count);
     });
     assert!(export.wait().unwrap().success());
-    println!("{:64} {:.1?}", "export", started_at.elapsed());
+    println!("{:88} {:.1?}", "export", started_at.elapsed());
     print_peak_memory("peak node memory after the export", node);
     print_latency("invoice and payment without an export", 200, pay);
 }

@@ -49,8 +49,12 @@ impl Api {
         self.scan_driver(|driver| Ok(driver.switch.list_channels().collect())).await
     }
 
-    pub(super) async fn list_htlcs(&self) -> ApiResult<Vec<HtlcView>> {
-        self.scan_driver(|driver| Ok(driver.switch.list_htlcs().collect())).await
+    pub(super) async fn list_htlcs(&self, query: HtlcQuery) -> ApiResult<Vec<HtlcView>> {
+        let call = self.scan_driver(move |driver| match query.scid {
+            Some(scid) => get_channel(&driver.switch, scid).map(|_| driver.switch.list_channel_htlcs(scid).collect()),
+            None => Ok(driver.switch.list_htlcs().collect()),
+        });
+        call.await
     }
 
     pub(super) async fn get_admission(&self) -> ApiResult<AdmissionView> {

@@ -3,9 +3,13 @@
 use std::{io, sync::Arc};
 
 use sablewire_api::*;
+use sablewire_proto::Timestamp;
 use tokio::task;
 
-use super::{Api, ApiResult, request::validate_page_limit};
+use super::{
+    Api, ApiResult,
+    request::{reject_argument, validate_page_limit},
+};
 use crate::{driver::Driver, explain::describe_forward, history::HistoryReader};
 
 pub(super) fn convert_internal_error(error: impl ToString) -> ApiError {
@@ -31,6 +35,20 @@ impl HistoryState {
     }
 }
 
+/// Returns the start of each interval, and the end of the last.
+fn list_interval_bounds(query: SeriesQuery, now: Timestamp) -> ApiResult<Vec<Timestamp>> {
+    let SeriesQuery { interval_ms, interval_count, .. } = query;
+    if !(1..=MAX_INTERVAL_COUNT).contains(&interval_count) {
+        return Err(reject_argument(format!("interval_count {interval_count} is outside 1 to {MAX_INTERVAL_COUNT}")));
+    }
+    let next_multiple = (now.0 + 1).checked_next_multiple_of(interval_ms);
+    let end_ms = query.end_ms.map(|end| end.0).or(next_multiple).filter(|_| interval_ms > 0);
+    let compute_bound = |count| end_ms?.checked_sub(interval_ms.checked_mul(count)?).map(Timestamp);
+    (0..=interval_count as u64).rev().map(compute_bound).collect::<Option<_>>().ok_or_else(|| {
+        reject_argument(format!("interval_ms {interval_ms} is 0, or {interval_count} such intervals start before 1970"))
+    })
+}
+
 impl Api {
     pub(super) async fn list_forwards(&self, query: ForwardQuery) -> ApiResult<Page<ForwardView>> {
         validate_page_limit(query.limit)?;
@@ -47,6 +65,18 @@ impl Api {
         let ((has_lost_data, state), _) = call.await?;
         let report = self.run_history_query(state, move |reader| reader.compute_fee_report(range)).await?;
         Ok(FeeReport { is_complete: report.is_complete && !has_lost_data, ..report })
+    }
+
+    pub(super) async fn get_fee_series(&self, query: SeriesQuery) -> ApiResult<FeeSeries> {
+        let call = self.driver.read_committed_state(|driver| {
+            (driver.wall_time, driver.switch.get_info().has_lost_data, HistoryState::new(driver))
+        });
+        let ((now, has_lost_data, state), _) = call.await?;
+        let times = list_interval_bounds(query, now)?;
+        let mut intervals =
+            self.run_history_query(state, move |reader| reader.compute_fee_series(&times, query.outgoing_scid)).await?;
+        intervals.iter_mut().for_each(|interval| interval.is_complete &= !has_lost_data);
+        Ok(FeeSeries { intervals })
     }
 
     pub(super) async fn get_forward(&self, index: u64) -> ApiResult<ForwardView> {

@@ -33,10 +33,17 @@ static OPENAPI_DOCUMENT: LazyLock<String> =
 
 /// Returns the content type and the content of a file that needs no token. These hold nothing about the node.
 fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
+    const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
     Some(match path {
         "/" => ("text/html; charset=utf-8", include_str!("../../assets/dashboard.html")),
         "/dashboard.css" => ("text/css; charset=utf-8", include_str!("../../assets/dashboard.css")),
-        "/dashboard.js" => ("text/javascript; charset=utf-8", include_str!("../../assets/dashboard.js")),
+        "/dashboard.js" => (SCRIPT_TYPE, include_str!("../../assets/dashboard.js")),
+        "/chart.js" => (SCRIPT_TYPE, include_str!("../../assets/chart.js")),
+        "/client.js" => (SCRIPT_TYPE, include_str!("../../assets/client.js")),
+        "/elements.js" => (SCRIPT_TYPE, include_str!("../../assets/elements.js")),
+        "/lists.js" => (SCRIPT_TYPE, include_str!("../../assets/lists.js")),
+        "/panels.js" => (SCRIPT_TYPE, include_str!("../../assets/panels.js")),
+        "/table.js" => (SCRIPT_TYPE, include_str!("../../assets/table.js")),
         "/openapi.json" => (JSON_CONTENT_TYPE, &OPENAPI_DOCUMENT),
         _ => return None,
     })

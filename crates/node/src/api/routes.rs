@@ -111,7 +111,7 @@ fn list_channel_endpoints() -> Vec<Endpoint> {
         )
         .serve_json(|api, Body(transfer)| async move { api.transfer_funds(transfer).await }),
         Route::get("/v1/htlcs", "listHtlcs", "The pending HTLCs.")
-            .serve_json(|api, ()| async move { api.list_htlcs().await }),
+            .serve_json(|api, Query(query)| async move { api.list_htlcs(query).await }),
         Route::get("/v1/admission", "getAdmission", "Bucket usage and reputation.")
             .serve_json(|api, ()| async move { api.get_admission().await }),
         Route::get("/v1/alerts", "listAlerts", "Possible attacks, newest first.")
@@ -196,5 +196,7 @@ fn list_forward_endpoints() -> Vec<Endpoint> {
             .serve_json(|api, Path(index)| async move { api.get_forward(index).await }),
         get("/v1/fees", "getFeeReport", "Forward counts and income by channel.")
             .serve_json(|api, Query(range)| async move { api.get_fee_report(range).await }),
+        get("/v1/fees/series", "getFeeSeries", "Forward counts and income over time.")
+            .serve_json(|api, Query(query)| async move { api.get_fee_series(query).await }),
     ]
 }

@@ -2,7 +2,10 @@
 
 use std::{io, ops::Range, path::Path};
 
-use sablewire_api::{FeeReport, ForwardEvent, ForwardQuery, ForwardStatus, Page, SupersededForwards, TimeRange};
+use sablewire_api::{
+    FeeInterval, FeeReport, ForwardEvent, ForwardQuery, ForwardStatus, Page, SupersededForwards, TimeRange,
+};
+use sablewire_proto::{Scid, Timestamp};
 
 use super::{fees, index::SegmentIndex, scan::Scan, segment::Gap};
 
@@ -89,6 +92,11 @@ impl HistoryReader {
 
     pub fn compute_fee_report(&self, range: TimeRange) -> io::Result<FeeReport> {
         fees::compute_fee_report(&self.index, range)
+    }
+
+    /// Returns the totals of each interval between the ascending `times`.
+    pub fn compute_fee_series(&self, times: &[Timestamp], outgoing_scid: Option<Scid>) -> io::Result<Vec<FeeInterval>> {
+        fees::compute_fee_series(&self.index, times, outgoing_scid)
     }
 }
 

@@ -37,3 +37,29 @@ fn upfront_fee_that_arrives_with_a_payout_is_in_every_report() {
         forwarder.wait_until_synced();
     }
 }
+
+#[test]
+fn fee_series_ends_with_the_present_and_names_an_invalid_parameter() {
+    let network = crate::network::Network::start();
+    let (bob, fee_msat) = (&network.bob, network.pay(1000)["success_fee_msat"].clone());
+    network.wait_until_drained();
+    for (scid, expected_fee_msat) in [(network.scids[0], 0), (network.scids[1], fee_msat.as_u64().unwrap())] {
+        let series = bob.get(&format!("/v1/fees/series?outgoing_scid={scid}"));
+        let fees =
+            series["intervals"].as_array().unwrap().iter().map(|interval| &interval["total"]["success_fee_msat"]);
+        assert_eq!((fees.len(), fees.filter_map(|fee| fee.as_u64()).sum()), (24, expected_fee_msat), "{series}");
+    }
+    let token = bob.read_token(sablewire_node::Scope::ReadOnly);
+    for (query, expected_text) in [
+        ("interval_ms=0", "interval_ms 0"),
+        ("interval_ms=0&end_ms=5", "interval_ms 0"),
+        ("interval_ms=18446744073709551615", "before 1970"),
+        ("end_ms=5", "before 1970"),
+        ("interval_count=0", "interval_count 0"),
+        ("interval_count=401", "interval_count 401"),
+    ] {
+        let (status, body) = bob.send_request(&token, "GET", &format!("/v1/fees/series?{query}"), "");
+        assert!(status == 400 && body.contains(expected_text), "{query}: {status} {body}");
+    }
+    assert_eq!(bob.send_request(&token, "GET", "/v1/htlcs?scid=404", "").0, 404);
+}
