@@ -260,11 +260,16 @@ fn pause_of_an_honest_peer_raises_no_alert_and_a_jam_raises_one_that_survives_a_
         start_payments((0..10).map(|_| carol.create_hold_invoice(90_000)).collect());
         bob.get("/v1/alerts") != json!([])
     });
+    let list_pending = || {
+        let payments = alice.get("/v1/payments?limit=1000")["items"].as_array().unwrap().clone();
+        Vec::from_iter(payments.into_iter().filter(|payment| payment["status"] == "pending"))
+    };
+    wait_until("only the holds are pending", || list_pending().len() == 10);
     let alert = bob.get("/v1/alerts")[0].clone();
-    let htlc_count =
-        get_integer(&alert, "/sources/0/forward_count") + get_integer(&alert, "/sources/0/pending_htlc_count");
-    let fee_msat = get_integer(&bob.get("/v1/forwards?reverse=true"), "/items/0/upfront_fee_msat");
-    assert_eq!(alert["upfront_fee_msat"], htlc_count * fee_msat, "{alert}");
+    let refusals = bob.get(&format!("/v1/forwards?reverse=true&limit={}", alert["forward_count"]));
+    let attempts = refusals["items"].as_array().unwrap().iter().cloned().chain(list_pending());
+    let fee_msat: u64 = attempts.map(|attempt| get_integer(&attempt, "/upfront_fee_msat")).sum();
+    assert_eq!(alert["upfront_fee_msat"], fee_msat, "{alert}");
     network.bob.restart();
     let restored = &network.bob.get("/v1/alerts")[0];
     assert_eq!([&restored["started_at_ms"], &restored["scid"]], [&alert["started_at_ms"], &alert["scid"]]);
