@@ -159,6 +159,10 @@ impl HostedStream {
         Ok(())
     }
 
+    pub fn has_credit(&self) -> bool {
+        self.send_credit > 0
+    }
+
     pub fn add_credit(&mut self, byte_count: u32) {
         self.send_credit = self.send_credit.saturating_add(byte_count as usize);
     }

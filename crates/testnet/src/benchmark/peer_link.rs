@@ -46,9 +46,14 @@ impl PeerLink {
         stream.open(&mut session);
         writer.send(&[]).await?;
         ensure!(reader.receive().await?.is_empty(), "the hub has sent a message on its socket");
-        stream.finish_socket_input(&mut session);
         let wake_signal = register_descriptor(session.get_wake_signal().try_clone_to_owned()?, Interest::WRITABLE)?;
-        Ok(Self { connection, hosted: Some(HostedLink { session, stream, wake_signal }) })
+        let mut link = Self { connection, hosted: Some(HostedLink { session, stream, wake_signal }) };
+        // A peer reads nothing while it awaits the start, so it needs its credit before the hub's first message.
+        while !link.hosted.as_ref().is_some_and(|hosted| hosted.stream.has_credit()) {
+            link.exchange_messages().await?;
+        }
+        link.hosted.iter_mut().for_each(|hosted| hosted.stream.finish_socket_input(&mut hosted.session));
+        Ok(link)
     }
 
     pub fn enqueue_message(&mut self, message: &PeerMessage) -> Result<()> {
