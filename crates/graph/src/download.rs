@@ -12,6 +12,7 @@ use sablewire_proto::{
     graph::{GraphSnapshot, GraphUpdate},
 };
 use sablewire_routing::{Graph, GraphOrigin};
+use sablewire_transport::Transport;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::mpsc,
@@ -54,6 +55,28 @@ impl GraphWriter {
         let warn = |error: &io::Error| tracing::warn!(path = %self.path.display(), %error, "cannot store the graph");
         Arc::new(stored.inspect_err(warn).unwrap_or(graph))
     }
+}
+
+/// Downloads and verifies what a client at `version` would to reach `target`, and keeps none of it. For load tests.
+pub async fn read_graph(
+    transport: &Transport,
+    address: &str,
+    mut version: u64,
+    target: GraphPosition,
+) -> io::Result<u64> {
+    let mut connection = GraphConnection::connect(transport, address, false).await?;
+    while version < target.version {
+        let segments =
+            if version == 0 { None } else { connection.fetch_segments(GraphPosition { version, ..target }).await? };
+        if let Some(segments) = segments {
+            version = segments.last().ok_or(io::ErrorKind::TimedOut)?.body.get_end_version();
+        } else {
+            let manifest = connection.fetch_manifest().await?.body;
+            connection.fetch_chunks(manifest.chunk_hashes, |_, _| {}).await?;
+            version = manifest.position.version;
+        }
+    }
+    Ok(version)
 }
 
 impl Download {

@@ -17,6 +17,7 @@ mod server;
 
 pub use archive::{GraphArchive, SharedArchive};
 pub use client::{GraphChange, GraphClient, GraphSources, GraphStorage};
+pub use download::read_graph;
 pub use mirror::mirror_graph;
 pub use protocol::GraphPosition;
 pub use publisher::GraphPublisher;

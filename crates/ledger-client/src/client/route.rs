@@ -19,17 +19,20 @@ use crate::protocol::SessionRequest;
 
 /// A relayed request that is unanswered for this long starts the direct attempts.
 pub(super) const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest wait for a session through a silent relay, and through one that reports a busy or absent ledger.
-const MAX_SILENT_WAIT: Duration = Duration::from_millis(1500);
-const MAX_BUSY_WAIT: Duration = Duration::from_secs(5);
+/// The longest wait for a session through a silent relay, and through one that reports a busy or absent ledger. Shorter
+/// waits multiply the handshakes after a failover, and a node with a claim does not wait. See journal/relays.md.
+const MAX_SILENT_WAIT: Duration = Duration::from_secs(2);
+const MAX_BUSY_WAIT: Duration = Duration::from_secs(8);
 const RELAY_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The time without relays after one has failed a session.
 const MIN_PENALTY: Duration = Duration::from_secs(8);
 const MAX_PENALTY: Duration = Duration::from_secs(600);
-/// A failover ends a session too, so only this many short ones in a row count as a failure.
-const MAX_SHORT_SESSION_COUNT: u32 = 3;
+/// A failover also ends a session early or lets the direct attempts win, so only this many such faults count as a failure.
+const MAX_FAULT_COUNT: u32 = 3;
+/// A relayed session of this length cancels the earlier faults.
+const FAULT_MEMORY: Duration = Duration::from_secs(60);
 
 type RelayAttempt = Pin<Box<dyn Future<Output = Result<Connection, TransportError>> + Send>>;
 
@@ -48,10 +51,12 @@ pub(super) struct RouteSelector {
     /// When `direct` starts.
     fallback_time: Option<Instant>,
     relay_attempt: Option<RelayAttempt>,
+    /// The node has had no session since it began to wait for a relay.
+    is_awaiting_relay: bool,
     relay_index: usize,
     /// The relays that have failed since the last session.
     failure_count: usize,
-    short_session_count: u32,
+    fault_count: u32,
     retry_interval: Backoff,
     penalty: Backoff,
 }
@@ -66,8 +71,9 @@ impl RouteSelector {
             direct: None,
             fallback_time: None,
             relay_attempt: None,
+            is_awaiting_relay: false,
             failure_count: 0,
-            short_session_count: 0,
+            fault_count: 0,
             retry_interval: Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
             penalty: Backoff::new(MIN_PENALTY, MAX_PENALTY),
         };
@@ -89,6 +95,7 @@ impl RouteSelector {
                     Ok(connection) => {
                         (self.direct, self.fallback_time, self.relay_attempt) = (None, None, None);
                         (self.route, self.failure_count) = (Route::Relayed { since: Instant::now() }, 0);
+                        self.is_awaiting_relay = false;
                         self.retry_interval.reset_delay();
                         return connection;
                     }
@@ -97,6 +104,8 @@ impl RouteSelector {
                 (connection, _) = poll_optional(direct.as_mut().map(LeaderSearch::wait_for_leader)) => {
                     if self.is_relayed() {
                         self.penalize_relay("it has withheld an answer");
+                    } else if std::mem::take(&mut self.is_awaiting_relay) && self.record_fault() {
+                        self.penalize_relay("it delays new sessions");
                     }
                     self.route = Route::Direct;
                     return connection;
@@ -122,9 +131,10 @@ impl RouteSelector {
             self.route = Route::None { since: Instant::now() };
             return self.direct.iter_mut().for_each(LeaderSearch::forget_leader);
         };
-        let is_short = since.elapsed() < MIN_HEALTHY_SESSION_DURATION;
-        self.short_session_count = if is_short { self.short_session_count + 1 } else { 0 };
-        if self.short_session_count >= MAX_SHORT_SESSION_COUNT {
+        if since.elapsed() >= FAULT_MEMORY {
+            self.fault_count = 0;
+        }
+        if since.elapsed() < MIN_HEALTHY_SESSION_DURATION && self.record_fault() {
             self.penalize_relay("its sessions end early");
             self.route = Route::None { since: Instant::now() };
             self.start_direct_search();
@@ -156,7 +166,7 @@ impl RouteSelector {
         if self.relay_addresses.is_empty() {
             return self.start_direct_search();
         }
-        self.fallback_time = Some(now + apply_jitter(MAX_SILENT_WAIT));
+        (self.fallback_time, self.is_awaiting_relay) = (Some(now + apply_jitter(MAX_SILENT_WAIT)), true);
         self.start_relay_attempt(relay_delay);
     }
 
@@ -165,7 +175,7 @@ impl RouteSelector {
         if let TransportError::Busy(return_delay) = *error {
             self.retry_interval.reset_delay();
             delay = return_delay.max(self.retry_interval.take_delay());
-            if let (Route::None { since }, Some(_), 0) = (self.route, self.fallback_time, self.failure_count) {
+            if let (Route::None { since }, Some(_)) = (self.route, self.fallback_time) {
                 self.fallback_time = Some(since + apply_jitter(MAX_BUSY_WAIT));
             }
         } else {
@@ -181,6 +191,12 @@ impl RouteSelector {
             }
         }
         self.start_relay_attempt(delay);
+    }
+
+    /// Returns whether the faults now count as a failure.
+    fn record_fault(&mut self) -> bool {
+        self.fault_count = self.fault_count.saturating_add(1);
+        self.fault_count >= MAX_FAULT_COUNT
     }
 
     fn penalize_relay(&mut self, reason: &str) {

@@ -7,7 +7,8 @@ use sablewire_proto::Msat;
 use sablewire_report::format_table;
 use sablewire_scenario::Scenario;
 use sablewire_testnet::benchmark::{
-    HubOptions, LedgerOptions, UnitCost, measure_hub, measure_ledger, measure_pathfinding, measure_unit_costs,
+    HubOptions, LedgerOptions, StartupOptions, UnitCost, measure_hub, measure_ledger, measure_pathfinding,
+    measure_startup, measure_unit_costs,
 };
 
 use crate::{
@@ -37,6 +38,8 @@ enum Benchmark {
     Hub(Box<HubOptions>),
     /// Loads a ledger with synthetic clients, and prints its tick rate and their latencies
     Ledger(LedgerOptions),
+    /// Prints how soon an idle network is usable after its launch, and after each failover of its ledger
+    Startup(Box<StartupOptions>),
     /// Prints the time of a route search for a scenario's payments
     Pathfinding {
         /// The directory with scenario.toml
@@ -52,6 +55,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         Benchmark::Roofline { directory, json } => print_roofline(&measure_unit_costs(&directory)?, json),
         Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
         Benchmark::Ledger(options) => print!("{}", run_launcher(measure_ledger(options))?),
+        Benchmark::Startup(options) => print!("{}", run_launcher(measure_startup(*options))?),
         Benchmark::Pathfinding { scenario_directory, fee_limit_msat } => {
             let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
             let (durations, route_count) = measure_pathfinding(&scenario, fee_limit_msat.map(Msat));

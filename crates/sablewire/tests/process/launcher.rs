@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::network::{Process, assert_command_fails, create_command, run_command, wait_until};
 
-const RUN_ARGUMENTS: [&str; 4] = ["run", "scenario", "--output-directory", "output"];
+pub const RUN_ARGUMENTS: [&str; 4] = ["run", "scenario", "--output-directory", "output"];
 const SENDER: u32 = 0;
 pub const RECEIVER: u32 = 3;
 const AMOUNT: Msat = Msat(1_000_000);

@@ -33,6 +33,7 @@ mod partition;
 mod payment_flow;
 mod payments;
 mod recovery;
+mod relays;
 mod reload;
 mod restarts;
 mod results;

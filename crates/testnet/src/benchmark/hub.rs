@@ -124,7 +124,7 @@ async fn saturate_hub(network: &Network, plan: &NetworkPlan, options: &HubOption
     for replica in network.replicas.iter().flatten() {
         replica.process.start().await?;
     }
-    if let Some(process) = &network.host_daemon {
+    for process in network.host_daemon.iter().chain(&network.relays.processes) {
         process.start().await?;
     }
     network.ledger.start_clock().await?;

@@ -6,9 +6,11 @@ mod pathfinding;
 mod peer;
 mod peer_link;
 mod roofline;
+mod startup;
 
 pub use hub::{HubOptions, HubResult, measure_hub};
 pub use ledger::{LedgerOptions, LedgerResult, measure_ledger};
 pub use pathfinding::measure_pathfinding;
 pub(crate) use roofline::estimate_unit_costs;
 pub use roofline::{UnitCost, measure_unit_costs};
+pub use startup::{StartupOptions, StartupResult, measure_startup};

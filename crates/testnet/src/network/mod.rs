@@ -7,6 +7,7 @@ pub mod loopback;
 pub mod options;
 pub mod provision;
 pub mod proxy;
+pub mod relays;
 pub mod sizing;
 mod standbys;
 pub mod supervisor;
@@ -85,6 +86,7 @@ pub struct Network {
     /// `None` for a replica on another host.
     pub replicas: Vec<Option<Daemon>>,
     pub host_daemon: Option<Process>,
+    pub relays: relays::Relays,
     pub ledger: AdminClient,
     pub ledger_endpoint: LedgerEndpoint,
     pub ledger_parameters: LedgerParameters,
@@ -163,12 +165,15 @@ impl Network {
     fn list_processes(&self) -> impl Iterator<Item = &Process> {
         let daemons = self.replicas.iter().flatten().chain(self.list_local_nodes().map(|node| &node.daemon));
         let daemons = daemons.chain(self.standbys.values().map(|standby| &standby.daemon));
-        daemons.map(|daemon| &daemon.process).chain(&self.host_daemon)
+        daemons.map(|daemon| &daemon.process).chain(&self.host_daemon).chain(&self.relays.processes)
     }
 
     pub async fn start_daemons(&self) -> Result<()> {
         let progress = create_progress_bar("Starting nodes", self.list_local_nodes().count());
         for process in self.replicas.iter().flatten().map(|replica| &replica.process).chain(&self.host_daemon) {
+            process.start().await?;
+        }
+        for process in &self.relays.processes {
             process.start().await?;
         }
         self.ledger.get_status().await?;
@@ -231,6 +236,7 @@ impl Network {
         tokio::select! {
             biased;
             error = detect_exit => error,
+            Err(error) = self.relays.inject_faults() => Err(error),
             result = work => result,
         }
     }

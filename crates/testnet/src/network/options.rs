@@ -8,7 +8,11 @@ use sablewire_scenario::{FaultTarget, NodeIndex, REPLICA_COUNTS, Scenario};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
-use super::{layout::Layout, sizing::count_cores};
+use super::{
+    layout::Layout,
+    relays::{DEFAULT_NODES_PER_RELAY, MIN_RELAYED_NETWORK_SIZE},
+    sizing::count_cores,
+};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct NetworkOptions {
@@ -31,6 +35,12 @@ pub struct NetworkOptions {
     /// Kill and pause the host daemon in turn, each for 300 ms, once in this interval.
     #[arg(long, value_name = "MS", requires = "host_daemon")]
     pub host_fault_interval_ms: Option<std::num::NonZeroU64>,
+    /// Each relay to the ledger serves this many nodes of its host, and 0 starts none. The default is 4000 in a network of 500 nodes or more.
+    #[arg(long, value_name = "COUNT")]
+    pub nodes_per_relay: Option<usize>,
+    /// Kill and pause the relays in turn, each for 2 s, with this interval between two faults.
+    #[arg(long, value_name = "MS", requires = "nodes_per_relay")]
+    pub relay_fault_interval_ms: Option<std::num::NonZeroU64>,
     /// Confine the daemons to this many cores, which leaves the others to the load generator.
     #[arg(long, value_name = "COUNT")]
     pub daemon_cores: Option<std::num::NonZeroUsize>,
@@ -56,6 +66,10 @@ impl NetworkOptions {
         scenario.placement.set_replica_count(replica_count);
         scenario.check_host_faults()?;
         Layout::reserve_loopback(scenario.topology.node_count(), replica_count)
+    }
+
+    pub(crate) fn select_nodes_per_relay(&self, node_count: usize) -> usize {
+        self.nodes_per_relay.unwrap_or(if node_count >= MIN_RELAYED_NETWORK_SIZE { DEFAULT_NODES_PER_RELAY } else { 0 })
     }
 
     pub(crate) fn select_replica_count(&self, scenario: &Scenario) -> Result<usize> {

@@ -24,6 +24,7 @@ use super::{
     layout::{Layout, Location},
     links::Links,
     options::apply_settings,
+    relays::Relays,
     sizing::{NodeSize, RowSummary, compute_node_sizes},
     supervisor::{Supervisor, raise_descriptor_limit},
 };
@@ -47,6 +48,7 @@ struct Provisioner<'a> {
     supervisor: Supervisor,
     network_id: NodeId,
     links: Links<'a>,
+    relays: Relays,
     host_directory: Option<PathBuf>,
 }
 
@@ -86,7 +88,10 @@ pub fn provision_host(
     let links = Links::new(scenario, &layout);
     let local_nodes = (0..).zip(&layout.nodes).filter(|(_, location)| layout.is_local(location)).map(|(node, _)| node);
     let local_node_count = local_nodes.clone().count();
-    let descriptor_count: usize = local_nodes.map(|node| 3 + 2 * links.count_relayed_connections(node)).sum();
+    // Only the rows keep connections to the nodes open.
+    let api_connection_count = if rows.row_count == 0 { 0 } else { 3 };
+    let descriptor_count: usize =
+        local_nodes.map(|node| api_connection_count + 2 * links.count_relayed_connections(node)).sum();
     raise_descriptor_limit((descriptor_count + SPARE_DESCRIPTOR_COUNT) as u64)?;
 
     (Graph::from_snapshot(&plan.build_graph_snapshot()).write_file(directory.path.join(GRAPH_FILE_NAME)))
@@ -98,6 +103,12 @@ pub fn provision_host(
     let sizes = compute_node_sizes(scenario, rows, &layout, options.count_daemon_cores());
     let is_busy = sizes.iter().any(|size| size.batch_interval_ms > 0);
     let has_host_daemon = options.host_daemon || (is_busy && !options.no_host_daemon);
+    let supervisor = Supervisor::new(std::env::current_exe()?, options.count_daemon_cores())?;
+    let (graph_file, nodes_per_relay) =
+        (directory.path.join(GRAPH_FILE_NAME), options.select_nodes_per_relay(layout.nodes.len()));
+    let mut relays = Relays::new(supervisor.clone(), &directory.path, Some(graph_file), nodes_per_relay)?;
+    relays.fault_interval =
+        options.relay_fault_interval_ms.map(|interval_ms| std::time::Duration::from_millis(interval_ms.get()));
     let mut provisioner = Provisioner {
         scenario,
         rows,
@@ -105,7 +116,8 @@ pub fn provision_host(
         layout: &layout,
         directory: &directory,
         plan,
-        supervisor: Supervisor::new(std::env::current_exe()?, options.count_daemon_cores())?,
+        supervisor,
+        relays,
         network_id,
         links,
         host_directory: has_host_daemon.then(|| directory.path.join(HOST_DIRECTORY_NAME)),
@@ -149,7 +161,8 @@ pub fn provision_host(
         });
     }
 
-    let Provisioner { plan, links: Links { proxy: ledger_proxy, .. }, supervisor, host_directory, .. } = provisioner;
+    let Provisioner { plan, links: Links { proxy: ledger_proxy, .. }, supervisor, host_directory, relays, .. } =
+        provisioner;
     let define_host_daemon = |path: PathBuf| {
         let threads = format!("--threads={}", local_node_count.div_ceil(MAX_NODES_PER_HOST_THREAD).max(1));
         let mut arguments = vec!["host".into(), path.clone().into(), threads.into()];
@@ -167,6 +180,7 @@ pub fn provision_host(
         standbys,
         node_ids: plan.node_ids,
         host_daemon: host_directory.map(define_host_daemon),
+        relays,
         replicas,
         ledger,
         ledger_endpoint: LedgerEndpoint::new(network_id, addresses),
@@ -202,7 +216,8 @@ impl Provisioner<'_> {
     }
 
     fn build_node_config(&mut self, node: NodeIndex, size: &NodeSize) -> Result<NodeConfig> {
-        let ledger = LedgerEndpoint::new(self.network_id, self.links.route_node(node)?);
+        let mut ledger = LedgerEndpoint::new(self.network_id, self.links.route_node(node)?);
+        ledger.relay_addresses = self.relays.assign_node(self.network_id, &ledger.addresses)?;
         let location = &self.layout.nodes[node as usize];
         let alias = self.scenario.topology.get_alias(node).to_owned();
         let mut config = NodeConfig::new(alias, location.public.listen_address, ledger);

@@ -100,7 +100,9 @@ fn measure_resources(network: &Network, time_ms: u64, includes_memory: bool) -> 
     let mut sample = ResourceSample {
         time_ms,
         node_cpu_ms: sum_cpu_ms(list_nodes().map(|daemon| &daemon.process).chain(&network.host_daemon)),
-        ledger_cpu_ms: sum_cpu_ms(network.replicas.iter().flatten().map(|daemon| &daemon.process)),
+        ledger_cpu_ms: sum_cpu_ms(
+            network.replicas.iter().flatten().map(|daemon| &daemon.process).chain(&network.relays.processes),
+        ),
         launcher_cpu_ms: read_cpu_time(std::process::id()).unwrap_or_default().as_millis() as u64,
         ..ResourceSample::default()
     };

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use sablewire_graph::{GraphPosition, read_graph};
 use sablewire_ledger_client::{ClientEvent, LedgerClient};
 use sablewire_proto::{
     InstanceId, LockHash, Msat, NodeId, Preimage, Scid, Tick, Timestamp,
@@ -15,8 +16,11 @@ use sablewire_proto::{
     lock::Opening,
     proof::{HashLock, Signed},
 };
+use sablewire_transport::Transport;
 use tokio::{
+    runtime::Handle,
     sync::watch,
+    task::JoinSet,
     time::{Instant, sleep_until},
 };
 
@@ -34,6 +38,8 @@ pub(super) enum Role {
     Duplicator,
     Unfunded,
     Joiner,
+    /// Runs in a worker process, as an honest client without requests.
+    Idle,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,9 +58,16 @@ pub(super) struct Workload {
     pub origin: Instant,
     pub load_start: watch::Sender<Option<Instant>>,
     pub samples: Mutex<Samples>,
+    /// Runs the graph downloads, so that their verification does not delay the clients' sessions.
+    graph_runtime: Handle,
 }
 
 impl Workload {
+    pub fn new(options: LedgerOptions, network_id: NodeId, addresses: Vec<String>, graph_runtime: Handle) -> Self {
+        let (origin, load_start) = (Instant::now(), watch::Sender::new(None));
+        Self { options, network_id, addresses, origin, load_start, samples: Mutex::default(), graph_runtime }
+    }
+
     pub fn lock_samples(&self) -> MutexGuard<'_, Samples> {
         self.samples.lock().expect("no thread panics while it holds the samples")
     }
@@ -69,7 +82,7 @@ impl Workload {
             ],
             Role::Duplicator => vec![(RequestKind::Duplicate, options.duplicate_rate)],
             Role::Unfunded => vec![(RequestKind::Unfunded, options.unfunded_rate)],
-            Role::Monitor | Role::Joiner => Vec::new(),
+            Role::Monitor | Role::Joiner | Role::Idle => Vec::new(),
         }
     }
 }
@@ -102,6 +115,11 @@ pub(super) struct Client {
     keys: Arc<Keys>,
     ledger: LedgerClient,
     graph_version: u64,
+    relay_addresses: Vec<String>,
+    /// Has at most one task, which returns the new version.
+    graph_download: JoinSet<std::io::Result<u64>>,
+    /// Whether the current session is relayed, once it has had a heartbeat.
+    is_session_relayed: Option<bool>,
     is_ready: bool,
     next_heartbeat_time: Option<Instant>,
     arrivals: Vec<Arrivals>,
@@ -110,7 +128,7 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub async fn run(index: u64, role: Role, workload: Arc<Workload>) {
+    pub async fn run(index: u64, role: Role, relay_addresses: Vec<String>, workload: Arc<Workload>) {
         let mut load_start = workload.load_start.subscribe();
         if role == Role::Joiner {
             let _ = load_start.wait_for(Option::is_some).await;
@@ -120,7 +138,11 @@ impl Client {
         let mut client = Self {
             index,
             role,
-            ledger: LedgerClient::new(keys.clone(), workload.network_id, workload.addresses.clone()),
+            ledger: LedgerClient::new(keys.clone(), workload.network_id, workload.addresses.clone())
+                .with_relays(relay_addresses.clone()),
+            relay_addresses,
+            graph_download: JoinSet::new(),
+            is_session_relayed: None,
             keys,
             workload,
             graph_version: if role == Role::Joiner { 0 } else { GENESIS_GRAPH_VERSION },
@@ -138,6 +160,7 @@ impl Client {
                 () = async { sleep_until(due_time.expect("the branch is enabled")).await }, if due_time.is_some() => {
                     client.send_due_requests();
                 }
+                Some(Ok(Ok(version))) = client.graph_download.join_next() => client.finish_download(version),
                 _ = load_start.changed(), if !has_started => {
                     let start_time = *load_start.borrow();
                     has_started = start_time.inspect(|start_time| client.start_load(*start_time)).is_some();
@@ -146,6 +169,7 @@ impl Client {
             if has_started
                 && !has_finished
                 && client.is_ready
+                && client.graph_version > 0
                 && client.arrivals.is_empty()
                 && client.pending_requests.is_empty()
             {
@@ -230,7 +254,12 @@ impl Client {
             }
             ClientEvent::Disconnected => {
                 self.next_heartbeat_time = None;
-                self.workload.lock_samples().disconnection_count += 1;
+                let mut samples = self.workload.lock_samples();
+                samples.disconnection_count += 1;
+                self.is_session_relayed
+                    .take()
+                    .into_iter()
+                    .for_each(|is_relayed| samples.session_counts[usize::from(is_relayed)] -= 1);
             }
             ClientEvent::Event(LedgerEvent::Ownership(_)) => self.next_heartbeat_time = Some(Instant::now()),
             ClientEvent::Event(LedgerEvent::Heartbeat(heartbeat)) => self.handle_heartbeat(heartbeat),
@@ -244,10 +273,14 @@ impl Client {
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
         // A node answers an unrequested heartbeat with a request.
         let Some(sent_at) = heartbeat.requested_at else { return self.send_heartbeat(Instant::now()) };
+        self.start_download(heartbeat.graph_version);
         let (send_time, mut samples) =
             (self.workload.origin + Duration::from_micros(sent_at.0), self.workload.lock_samples());
         let is_first = !std::mem::replace(&mut self.is_ready, true);
         samples.ready_count += usize::from(is_first);
+        if self.is_session_relayed.replace(self.ledger.is_relayed()).is_none() {
+            samples.session_counts[usize::from(self.ledger.is_relayed())] += 1;
+        }
         let load_start = *self.workload.load_start.borrow();
         match (self.role, load_start) {
             (Role::Monitor, _) => {
@@ -256,12 +289,36 @@ impl Client {
                 }
                 return samples.tick_observations.push((send_time, heartbeat.tick));
             }
-            (Role::Joiner, Some(start_time)) if is_first => samples.join_latencies.push(start_time.elapsed()),
-            (Role::Honest, Some(_)) => samples.heartbeat_latencies.push(send_time.elapsed()),
+            (Role::Honest | Role::Joiner, Some(_)) => samples.heartbeat_latencies.push(send_time.elapsed()),
             _ => {}
         }
         let fraction = if is_first { rand::random() } else { 1.0 };
         self.next_heartbeat_time = Some(send_time + HEARTBEAT_INTERVAL.mul_f64(fraction));
+    }
+
+    /// A client with a relay and a graph stands for a node that maps the relay's file, and downloads nothing.
+    fn start_download(&mut self, target_version: u64) {
+        let has_shared_file = !self.relay_addresses.is_empty() && self.graph_version > 0;
+        if self.graph_version >= target_version
+            || has_shared_file
+            || self.role == Role::Monitor
+            || !self.graph_download.is_empty()
+        {
+            return;
+        }
+        let addresses = if self.relay_addresses.is_empty() { &self.workload.addresses } else { &self.relay_addresses };
+        let (address, version) = (addresses[rand::random_range(0..addresses.len())].clone(), self.graph_version);
+        let transport = Transport::new(self.keys.clone(), self.workload.network_id, 0);
+        let target = GraphPosition { reset_count: 0, version: target_version };
+        let download = async move { read_graph(&transport, &address, version, target).await };
+        self.graph_download.spawn_on(download, &self.workload.graph_runtime);
+    }
+
+    fn finish_download(&mut self, version: u64) {
+        if let (0, Some(start_time)) = (self.graph_version, *self.workload.load_start.borrow()) {
+            self.workload.lock_samples().join_latencies.push(start_time.elapsed());
+        }
+        self.graph_version = self.graph_version.max(version);
     }
 
     fn finish_request(&mut self, id: u64, receipt: Option<Receipt>) {

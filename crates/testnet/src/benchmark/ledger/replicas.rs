@@ -30,6 +30,7 @@ pub(super) struct Replicas {
     pub network_id: NodeId,
     pub addresses: Vec<String>,
     pub admin: AdminClient,
+    pub supervisor: Supervisor,
     processes: Vec<Process>,
     _proxy: LedgerProxy,
     _loopback_block: LoopbackBlock,
@@ -83,6 +84,7 @@ impl Replicas {
             network_id: keys.node_id(),
             addresses,
             admin,
+            supervisor,
             processes,
             _proxy: proxy,
             _loopback_block: loopback_block,
@@ -113,7 +115,7 @@ fn build_genesis(options: &LedgerOptions, roles: &[Role]) -> Genesis {
         let keys = derive_client_keys(index);
         let (node_id, onion_key) = (keys.node_id(), keys.onion_key());
         genesis.accounts.push(GenesisAccount { node_id, balance_msat: BALANCE });
-        if *role == Role::Honest {
+        if matches!(role, Role::Honest | Role::Idle) {
             genesis.nodes.push(GraphNode {
                 node_id,
                 onion_key,

@@ -12,6 +12,8 @@ pub(super) struct Samples {
     /// The clients that have had a heartbeat, and those that have all their answers.
     pub ready_count: usize,
     pub finished_count: usize,
+    /// The clients whose current session has had a heartbeat: direct ones, and relayed ones.
+    pub session_counts: [i64; 2],
     /// Of the honest clients, without heartbeats.
     pub request_count: u64,
     pub answer_count: u64,
@@ -44,6 +46,8 @@ impl Samples {
 pub struct LedgerResult {
     pub(super) samples: Samples,
     pub(super) start_duration: Duration,
+    pub(super) recovery_duration: Option<Duration>,
+    pub(super) relay_cores: f64,
     pub(super) load_period: Range<Instant>,
     pub(super) tick_ms: u64,
     pub(super) cpu_cores: Vec<f64>,
@@ -58,6 +62,15 @@ impl fmt::Display for LedgerResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let samples = &self.samples;
         writeln!(formatter, "all clients served after: {:.1?}", self.start_duration)?;
+        if let Some(duration) = self.recovery_duration {
+            writeln!(formatter, "all clients served again after the kill: {duration:.1?}")?;
+        }
+        let [direct_count, relayed_count] = samples.session_counts;
+        writeln!(
+            formatter,
+            "sessions at the end: {direct_count} direct, {relayed_count} relayed; cores of all relays: {:.2}",
+            self.relay_cores
+        )?;
         let changes: Vec<_> =
             samples.tick_changes.iter().filter(|(time, _)| self.load_period.contains(time)).copied().collect();
         if let [(first_time, first_tick), .., (last_time, last_tick)] = changes[..] {
