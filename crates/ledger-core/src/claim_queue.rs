@@ -83,6 +83,10 @@ impl ClaimQueue {
         Admission::Queued
     }
 
+    pub fn claim_count(&self) -> usize {
+        self.lock_hashes.len()
+    }
+
     /// Returns the first transactions of the next block.
     pub fn take_transactions(&mut self) -> Vec<Transaction> {
         self.lock_hashes.clear();

@@ -172,6 +172,11 @@ impl LedgerService {
         self.submitters.len()
     }
 
+    /// Returns the number of locks that the next block registers.
+    pub fn queued_claim_count(&self) -> usize {
+        self.claims.claim_count()
+    }
+
     /// Registers a connection whose remote end has authenticated as `node_id`.
     pub fn open_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
         self.connections.insert(connection_id, Connection { node_id, subscription: None });

@@ -117,7 +117,6 @@ fn simulate_reboot(config: &LedgerConfig) {
 
 /// The channel's capacity is `MIN_CAPACITY_MSAT` plus `nonce`.
 fn create_open_request(nonce: u64) -> LedgerRequest {
-    let keys = create_keys(NODE_SEED);
     let operation = Operation::OpenChannel {
         peer: NodeId([7; 32]),
         capacity: Msat(MIN_CAPACITY_MSAT + nonce),
@@ -125,6 +124,11 @@ fn create_open_request(nonce: u64) -> LedgerRequest {
         push: Msat::ZERO,
         policy: ChannelPolicy::default(),
     };
+    create_submission(nonce, operation)
+}
+
+fn create_submission(nonce: u64, operation: Operation) -> LedgerRequest {
+    let keys = create_keys(NODE_SEED);
     let transaction = Transaction { author: keys.node_id(), nonce, operation };
     LedgerRequest::Submit(Box::new(Signed::new(transaction, &*keys, &get_network_id())))
 }

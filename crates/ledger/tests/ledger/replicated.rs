@@ -1,5 +1,6 @@
 use sablewire_ledger::ReplicationConfig;
 use sablewire_ledger_client::protocol::SessionRequest;
+use sablewire_proto::{Preimage, lock::Opening};
 use sablewire_transport::{Transport, bind_listener};
 use tokio::{
     io::{AsyncReadExt, copy_bidirectional},
@@ -200,6 +201,32 @@ async fn uncommitted_block_is_never_reported_and_leaves_no_trace_in_its_leader()
     cluster.servers[successor] = None;
     cluster.isolated_index.send_replace(None);
     assert_channels(&create_admin(&cluster.configs), 4).await;
+}
+
+/// The leader keeps its term, and commits every block once it returns. 100 ticks are due between the two claims.
+#[tokio::test]
+async fn leader_without_a_quorum_soon_stops_its_clock() {
+    let cluster = Cluster::start_with_config(3, |config| {
+        (config.parameters.tick_ms, config.replication.as_mut().unwrap().election_timeout_ms) = (25, 4000)
+    });
+    let (leader, mut client) = (cluster.wait_for_leader().await, create_client(&cluster.configs));
+    open_channel(&mut client, 1).await;
+    cluster.isolated_index.send_replace(Some(leader));
+    for (nonce, delay_ms) in [(2, 0), (3, 2500)] {
+        sleep(Duration::from_millis(delay_ms)).await;
+        let claim = Claim { opening: Opening::plain(Preimage([nonce as u8; 32])), deadline: Tick(u64::MAX) };
+        client.send_request(&create_submission(nonce, Operation::RegisterPreimages(vec![claim])));
+    }
+    cluster.isolated_index.send_replace(None);
+    let mut ticks = Vec::new();
+    while ticks.len() < 2 {
+        let event = receive_event(&mut client).await;
+        let ClientEvent::Event(LedgerEvent::Receipt { receipt: Receipt::Registered(registrations), .. }) = event else {
+            panic!("expected a registration, got {event:?}")
+        };
+        ticks.push(registrations[0].tick);
+    }
+    assert!(ticks[1].ticks_since(ticks[0]) < 50, "{ticks:?}");
 }
 
 /// The tick is long and the client sends nothing, so neither the old leader nor a timeout ends the session.

@@ -1,6 +1,6 @@
 //! The loop of one leadership: handles requests, and proposes one block per tick.
 
-use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_ledger_client::protocol::{AdminRequest, CheckpointStatement};
@@ -67,7 +67,6 @@ pub(super) struct Leader {
     pipeline: Pipeline,
     /// Includes the blocks that are not committed yet.
     service: LedgerService,
-    funded_connections: HashSet<ConnectionId>,
     start_time: Instant,
     schedule: TickSchedule,
     next_grant_time: Instant,
@@ -96,7 +95,6 @@ impl Leader {
             requests: RequestQueue::new(context.keyring.clone()),
             pipeline,
             service,
-            funded_connections: HashSet::new(),
             start_time: now,
             schedule: TickSchedule::resume(context.tick_interval, now),
             next_grant_time: now,
@@ -282,14 +280,10 @@ impl Leader {
     }
 
     fn serve_batch(&mut self) {
-        let Some(batch) = self.requests.take_batch(&self.service) else { return };
         self.supersede_copies();
-        let mut results = batch.results.into_iter();
-        for request in batch.requests {
-            self.service.handle_prepared_request(batch.connection_id, request, results.next().unwrap_or_default());
-        }
+        let Some((connection_id, done_sender)) = self.requests.serve_batch(&mut self.service) else { return };
         self.hold_events();
-        self.outputs.finish_batch(batch.connection_id, batch.done_sender, self.pipeline.get_next_step());
+        self.outputs.finish_batch(connection_id, done_sender, self.pipeline.get_next_step());
     }
 
     fn handle_input(&mut self, input: Input) -> Result<(), RollbackError> {
@@ -301,20 +295,19 @@ impl Leader {
                 self.outputs.hold_output(self.pipeline.get_next_step(), acceptance);
                 self.service.open_connection(connection_id, node_id);
                 let is_funded = self.service.state().is_funded(&node_id);
-                self.funded_connections.extend(is_funded.then_some(connection_id));
+                self.requests.add_connection(connection_id, is_funded);
                 let _ = is_funded_sender.send(is_funded);
                 self.hold_events();
             }
             Input::Requests { connection_id, requests, done_sender } => {
-                let is_funded = self.funded_connections.contains(&connection_id);
-                self.requests.push_batch(connection_id, requests, done_sender, is_funded);
+                self.requests.push_batch(connection_id, requests, done_sender);
             }
             Input::Checkpoint { statement, is_stored, is_accepted_sender } => {
                 let _ = is_accepted_sender.send(self.check_statement(&statement, is_stored)?);
             }
             Input::Close(connection_id) => {
                 self.outputs.remove_connection(connection_id);
-                self.funded_connections.remove(&connection_id);
+                self.requests.remove_connection(connection_id);
                 self.service.close_connection(connection_id);
             }
             Input::Admin { request, response_sender } => self.handle_admin_request(request, response_sender),

@@ -1,6 +1,6 @@
 //! The batches of requests that wait for the sequencer's thread, or for the pool that makes and verifies signatures.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use sablewire_ledger_core::{ConnectionId, LedgerService, SignatureResult, SignatureTask};
 use sablewire_proto::{
@@ -11,22 +11,32 @@ use tokio::{sync::oneshot, task::JoinSet};
 
 use super::fair_queue::FairQueue;
 
-/// Identities without funds cost nothing to create, so each gets this much less than a funded one.
-const UNFUNDED_COST_FACTOR: u64 = 64;
+/// Claims that pay a fee get this much more of the thread than other requests. So does a funded identity than an unfunded
+/// one, which costs nothing to create.
+const PRIORITY_FACTOR: u64 = 64;
 /// Keeps the pool busy while the sequencer's thread applies a block.
 const RUNNING_BATCHES_PER_THREAD: usize = 4;
 
-pub(super) struct Batch {
-    pub connection_id: ConnectionId,
-    pub requests: Vec<LedgerRequest>,
-    pub done_sender: oneshot::Sender<()>,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    Unfunded,
+    /// Most claims of the connection's last batch with claims have not entered a block.
+    UnpaidClaims,
+    Funded,
+}
+
+struct Batch {
+    connection_id: ConnectionId,
+    requests: Vec<LedgerRequest>,
+    done_sender: oneshot::Sender<()>,
     /// One for each request, or none if the batch has not been in the pool.
-    pub results: Vec<SignatureResult>,
+    results: Vec<SignatureResult>,
     cost: u64,
 }
 
 pub(super) struct RequestQueue {
     keyring: Arc<dyn Keyring>,
+    priorities: HashMap<ConnectionId, Priority>,
     ready_batches: FairQueue<Batch>,
     unsigned_batches: FairQueue<(Batch, Vec<Option<SignatureTask>>)>,
     running_batches: JoinSet<Batch>,
@@ -36,27 +46,45 @@ pub(super) fn count_pool_threads() -> usize {
     std::thread::available_parallelism().map_or(1, |core_count| (core_count.get() / 2).clamp(1, 8))
 }
 
-/// Returns about the microseconds that `request` takes.
-fn estimate_cost(request: &LedgerRequest) -> u64 {
+fn find_operation(request: &LedgerRequest) -> Option<&Operation> {
     match request {
         LedgerRequest::Submit(transaction) | LedgerRequest::SubmitAsOwner { transaction, .. } => {
-            match &transaction.body.operation {
-                Operation::RegisterPreimages(claims) => 4 + claims.len() as u64,
-                Operation::ForceClose { .. } => 256,
-                _ => 16,
-            }
+            Some(&transaction.body.operation)
         }
-        LedgerRequest::QueryRegistry { locks, .. } => 16 + locks.len() as u64,
-        LedgerRequest::QueryPayout { lock_hashes, .. } => 16 + lock_hashes.len() as u64,
-        LedgerRequest::Heartbeat { .. } => 4,
-        _ => 64,
+        _ => None,
     }
+}
+
+/// Returns `None` unless `request` is a registration. One without claims counts as one unpaid claim.
+fn count_claims(request: &LedgerRequest) -> Option<usize> {
+    let Operation::RegisterPreimages(claims) = find_operation(request)? else { return None };
+    Some(claims.len().max(1))
+}
+
+/// Returns about the microseconds that `request` takes, multiplied by the factors of its priority.
+fn estimate_cost(request: &LedgerRequest, priority: Priority) -> u64 {
+    let duration_us = match (request, find_operation(request)) {
+        (_, Some(Operation::RegisterPreimages(claims))) => 4 + claims.len(),
+        (_, Some(Operation::ForceClose { .. })) => 256,
+        (_, Some(_)) => 16,
+        (LedgerRequest::QueryRegistry { locks, .. }, _) => 16 + locks.len(),
+        (LedgerRequest::QueryPayout { lock_hashes, .. }, _) => 16 + lock_hashes.len(),
+        (LedgerRequest::Heartbeat { .. }, _) => 4,
+        _ => 64,
+    };
+    let factor = match priority {
+        Priority::Funded if count_claims(request).is_some() => 1,
+        Priority::Funded | Priority::UnpaidClaims => PRIORITY_FACTOR,
+        Priority::Unfunded => PRIORITY_FACTOR * PRIORITY_FACTOR,
+    };
+    duration_us as u64 * factor
 }
 
 impl RequestQueue {
     pub fn new(keyring: Arc<dyn Keyring>) -> Self {
         Self {
             keyring,
+            priorities: HashMap::new(),
             ready_batches: FairQueue::new(),
             unsigned_batches: FairQueue::new(),
             running_batches: JoinSet::new(),
@@ -67,19 +95,44 @@ impl RequestQueue {
         !self.ready_batches.is_empty()
     }
 
+    pub fn add_connection(&mut self, connection_id: ConnectionId, is_funded: bool) {
+        self.priorities.insert(connection_id, if is_funded { Priority::Funded } else { Priority::Unfunded });
+    }
+
+    pub fn remove_connection(&mut self, connection_id: ConnectionId) {
+        self.priorities.remove(&connection_id);
+    }
+
     pub fn push_batch(
         &mut self,
         connection_id: ConnectionId,
         requests: Vec<LedgerRequest>,
         done_sender: oneshot::Sender<()>,
-        is_funded: bool,
     ) {
-        let cost = requests.iter().map(estimate_cost).sum::<u64>() * if is_funded { 1 } else { UNFUNDED_COST_FACTOR };
+        let Some(&priority) = self.priorities.get(&connection_id) else { return };
+        let cost = requests.iter().map(|request| estimate_cost(request, priority)).sum();
         self.ready_batches.push(cost, Batch { connection_id, requests, done_sender, results: Vec::new(), cost });
     }
 
-    /// Takes the next batch. Returns it unless it first goes to the pool.
-    pub fn take_batch(&mut self, service: &LedgerService) -> Option<Batch> {
+    /// Handles the next batch, unless it first goes to the pool. Returns its connection and `done_sender`.
+    pub fn serve_batch(&mut self, service: &mut LedgerService) -> Option<(ConnectionId, oneshot::Sender<()>)> {
+        let Batch { connection_id, requests, done_sender, results, .. } = self.take_batch(service)?;
+        let claim_count: usize = requests.iter().filter_map(count_claims).sum();
+        let (mut results, queued_count) = (results.into_iter(), service.queued_claim_count());
+        for request in requests {
+            service.handle_prepared_request(connection_id, request, results.next().unwrap_or_default());
+        }
+        if claim_count > 0
+            && let Some(priority @ (Priority::Funded | Priority::UnpaidClaims)) =
+                self.priorities.get_mut(&connection_id)
+        {
+            let has_paid = 2 * (service.queued_claim_count() - queued_count) >= claim_count;
+            *priority = if has_paid { Priority::Funded } else { Priority::UnpaidClaims };
+        }
+        Some((connection_id, done_sender))
+    }
+
+    fn take_batch(&mut self, service: &LedgerService) -> Option<Batch> {
         let batch = self.ready_batches.pop()?;
         if !batch.results.is_empty() {
             return Some(batch);
@@ -118,5 +171,55 @@ impl RequestQueue {
         let Some(result) = self.running_batches.join_next().await else { return std::future::pending().await };
         self.ready_batches.push(0, result?);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sablewire_ledger_core::LedgerState;
+    use sablewire_proto::{
+        Msat, NodeId, Preimage, Tick,
+        crypto::Keys,
+        ledger::{Claim, Genesis, GenesisAccount, Transaction},
+        lock::Opening,
+        proof::Signed,
+    };
+
+    use super::*;
+
+    #[test]
+    fn large_batch_of_new_claims_passes_the_small_batches_of_duplicates_and_of_unfunded_identities() {
+        const HONEST_INDEX: u8 = 0;
+        let is_funded = |index: &u8| index.is_multiple_of(2);
+        let accounts = (0..20)
+            .filter(is_funded)
+            .map(|index| GenesisAccount { node_id: NodeId([index; 32]), balance_msat: Msat(1 << 30) });
+        let state = LedgerState::from_genesis(
+            &Genesis { accounts: accounts.collect(), ..Genesis::default() },
+            Default::default(),
+        );
+        let keyring = Arc::new(Keys::from_seed(&[0; 32]));
+        let (mut service, mut queue) =
+            (LedgerService::new(state.unwrap(), keyring.clone()), RequestQueue::new(keyring));
+        let push_claims = |queue: &mut RequestQueue, index: u8, preimages: std::ops::Range<u8>| {
+            let claims =
+                preimages.map(|byte| Claim { opening: Opening::plain(Preimage([byte; 32])), deadline: Tick(9) });
+            let operation = Operation::RegisterPreimages(claims.collect());
+            let transaction = Transaction { author: NodeId([index; 32]), nonce: rand::random(), operation };
+            let request = LedgerRequest::Submit(Box::new(Signed::without_signature(transaction)));
+            queue.push_batch(ConnectionId(index.into()), vec![request], oneshot::channel().0);
+        };
+        for index in 0..20 {
+            service.open_connection(ConnectionId(index.into()), NodeId([index; 32]));
+            queue.add_connection(ConnectionId(index.into()), is_funded(&index));
+        }
+        for _ in 0..2 {
+            (1..20).for_each(|index| push_claims(&mut queue, index, 0..1));
+            while queue.serve_batch(&mut service).is_some() {}
+        }
+        (1..20).for_each(|index| push_claims(&mut queue, index, 0..1));
+        push_claims(&mut queue, HONEST_INDEX, 1..129);
+        assert_eq!(queue.serve_batch(&mut service).unwrap().0, ConnectionId(HONEST_INDEX.into()));
+        assert_eq!(service.queued_claim_count(), 129);
     }
 }
