@@ -217,9 +217,13 @@ impl Client {
     }
 
     fn build_request(&self, kind: RequestKind, id: u64) -> LedgerRequest {
-        let create_registration = |preimage| {
-            let claim = Claim { opening: Opening::plain(Preimage(preimage)), deadline: Tick(u64::MAX) };
-            Operation::RegisterPreimages(vec![claim])
+        let create_registration = |mut preimage: [u8; 32]| {
+            let claim_count = if self.role == Role::Honest { 1 } else { self.workload.options.flood_claims };
+            let create_claim = |index| {
+                preimage[0] = index;
+                Claim { opening: Opening::plain(Preimage(preimage)), deadline: Tick(u64::MAX) }
+            };
+            Operation::RegisterPreimages((0..claim_count).map(create_claim).collect())
         };
         let operation = match kind {
             RequestKind::Query => {

@@ -63,12 +63,15 @@ pub struct LedgerOptions {
     /// Policy changes per second
     #[arg(long, value_name = "RATE", default_value_t = 0)]
     policy_rate: u32,
-    /// Registrations per second of one lock for each tick, by as many further funded clients
+    /// Registrations per second of the same locks for each tick, by as many further funded clients
     #[arg(long, value_name = "RATE", default_value_t = 0)]
     duplicate_rate: u32,
     /// Registrations per second by as many further clients without funds
     #[arg(long, value_name = "RATE", default_value_t = 0)]
     unfunded_rate: u32,
+    /// The claims in each duplicate or unfunded registration
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..=128))]
+    flood_claims: u8,
     /// Further clients that connect without a graph when the load starts
     #[arg(long, value_name = "N", default_value_t = 0)]
     joiners: u32,
