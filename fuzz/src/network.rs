@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use sablewire_admission::AdmissionConfig;
 use sablewire_api::{
-    CloseChannelRequest, ForwardQuery, InvoiceRequest, InvoiceSource, OpenChannelRequest, PageQuery, PaymentOptions,
+    CloseChannelRequest, ForwardQuery, InvoiceRequest, InvoiceSource, ListQuery, OpenChannelRequest, PaymentOptions,
     PaymentRequest, PipelineRequest, PolicyUpdate, SettleInvoiceRequest, TimeRange, Transfer,
 };
 use sablewire_ledger_core::{ConnectionId, LedgerService, LedgerState};
@@ -89,7 +89,7 @@ fn execute_request(switch: &mut Switch, endpoint: u8, body: &[u8], invoice: &mut
         10 => _ = from_slice::<PipelineRequest>(body),
         _ => {
             _ = serde_urlencoded::from_bytes::<ForwardQuery>(body);
-            _ = serde_urlencoded::from_bytes::<PageQuery>(body);
+            _ = serde_urlencoded::from_bytes::<ListQuery<sablewire_api::InvoiceStatus>>(body);
             _ = serde_urlencoded::from_bytes::<TimeRange>(body);
             _ = String::from_utf8_lossy(body).parse::<NodeId>();
         }

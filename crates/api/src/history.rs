@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     forwards::{ForwardEvent, ForwardStatus},
-    requests::PageQuery,
+    requests::DEFAULT_PAGE_LIMIT,
 };
 
 /// Selects forwards by `resolved_at_ms`, from `start_ms` inclusive to `end_ms` exclusive.
@@ -40,7 +40,7 @@ impl Default for ForwardQuery {
     fn default() -> Self {
         Self {
             start_index: None,
-            limit: PageQuery::default().limit,
+            limit: DEFAULT_PAGE_LIMIT,
             reverse: false,
             status: None,
             incoming_scid: None,

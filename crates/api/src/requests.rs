@@ -1,6 +1,6 @@
 //! Request and response bodies.
 
-use sablewire_proto::{Msat, NodeId, Preimage, invoice::Invoice};
+use sablewire_proto::{Msat, NodeId, Preimage, Timestamp, invoice::Invoice};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -14,19 +14,43 @@ use crate::{
 pub const MAX_INVOICE_BATCH_COUNT: usize = 1000;
 /// The most items in one [`Page`].
 pub const MAX_PAGE_LIMIT: usize = 1000;
+pub const DEFAULT_PAGE_LIMIT: usize = 100;
 
-/// The query string of a paged list.
+/// The query string of the invoices or the payments, whose status has the type `S`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
-pub struct PageQuery {
-    pub start_index: u64,
+pub struct ListQuery<S> {
+    /// The first index to consider in the query's order.
+    pub start_index: Option<u64>,
     #[schemars(range(min = 1, max = MAX_PAGE_LIMIT))]
     pub limit: usize,
+    /// Newest first.
+    pub reverse: bool,
+    pub status: Option<S>,
+    /// The earliest `created_at_ms`.
+    pub start_ms: Option<Timestamp>,
+    /// Exclusive.
+    pub end_ms: Option<Timestamp>,
 }
 
-impl Default for PageQuery {
+impl<S> Default for ListQuery<S> {
     fn default() -> Self {
-        Self { start_index: 0, limit: 100 }
+        Self {
+            start_index: None,
+            limit: DEFAULT_PAGE_LIMIT,
+            reverse: false,
+            status: None,
+            start_ms: None,
+            end_ms: None,
+        }
+    }
+}
+
+impl<S: PartialEq> ListQuery<S> {
+    pub fn matches(&self, status: &S, created_at: Timestamp) -> bool {
+        self.status.as_ref().is_none_or(|expected| expected == status)
+            && self.start_ms.is_none_or(|start_ms| created_at >= start_ms)
+            && self.end_ms.is_none_or(|end_ms| created_at < end_ms)
     }
 }
 

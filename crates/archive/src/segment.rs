@@ -102,6 +102,11 @@ impl Segment {
         self.info.bounds
     }
 
+    /// Returns the lowest index of a readable record.
+    pub fn get_first_index(&self) -> Option<u64> {
+        self.read_records(0).next().map(|record| record.index)
+    }
+
     /// Returns the file and its length, unless it could not be opened.
     pub fn get_file(&self) -> Option<(&dyn ReadAt, u64)> {
         Some((&*self.content.as_ref()?.file, self.info.length))

@@ -118,7 +118,12 @@ impl Client {
     }
 
     pub async fn list_invoices(&self, start_index: u64, limit: usize) -> Result<Page<InvoiceView>> {
-        self.get(&format!("/v1/invoices?start_index={start_index}&limit={limit}")).await
+        self.query_invoices(&ListQuery { start_index: Some(start_index), limit, ..ListQuery::default() }).await
+    }
+
+    /// With a filter or `reverse`, a page can be short, even empty, and still have a `next_index`.
+    pub async fn query_invoices(&self, query: &ListQuery<InvoiceStatus>) -> Result<Page<InvoiceView>> {
+        self.get(&append_query("/v1/invoices", query)).await
     }
 
     pub async fn settle_invoice(&self, payment_hash: &PaymentHash, preimage: Option<Preimage>) -> Result<InvoiceView> {
@@ -151,7 +156,12 @@ impl Client {
     }
 
     pub async fn list_payments(&self, start_index: u64, limit: usize) -> Result<Page<PaymentView>> {
-        self.get(&format!("/v1/payments?start_index={start_index}&limit={limit}")).await
+        self.query_payments(&ListQuery { start_index: Some(start_index), limit, ..ListQuery::default() }).await
+    }
+
+    /// With a filter or `reverse`, a page can be short, even empty, and still have a `next_index`.
+    pub async fn query_payments(&self, query: &ListQuery<PaymentStatus>) -> Result<Page<PaymentView>> {
+        self.get(&append_query("/v1/payments", query)).await
     }
 
     /// Opens a pipeline, on an idle connection if there is one.

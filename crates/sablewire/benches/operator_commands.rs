@@ -123,6 +123,7 @@ fn main() {
     create_invoices(node, invoice_count);
     assert_eq!(node.get("/v1/fees")["total"]["upfront_fee_msat"], 11 * forward_count);
 
+    let middle_ms = &node.get(&format!("/v1/invoices?start_index={}", invoice_count / 2))["items"][0]["created_at_ms"];
     for command in [
         "getinfo",
         "listchannels",
@@ -132,6 +133,10 @@ fn main() {
         "listhtlcs",
         "listinvoices",
         &format!("listinvoices --start-index {} --limit 1000", invoice_count / 2),
+        "listinvoices --reverse --limit 1000",
+        "listinvoices --status open",
+        "listinvoices --status settled --reverse",
+        &format!("listinvoices --start-ms {middle_ms}"),
         "feereport",
         "feereport --last-hours 240",
         "explain",
@@ -161,6 +166,8 @@ fn main() {
         &format!("/v1/fees/series?interval_ms=86400000&interval_count=31&outgoing_scid={}", scids[0]),
         "/v1/forwards?status=local_failed&reverse=true&limit=1000",
         &format!("/v1/forwards?status=local_failed&reverse=true&limit=1000&outgoing_scid={}", scids[500]),
+        "/v1/invoices?end_ms=1",
+        "/v1/invoices?end_ms=1&reverse=true",
         "/metrics",
     ] {
         print_latency(path, 9, || assert_eq!(node.send_request(&token, "GET", path, "").0, 200));

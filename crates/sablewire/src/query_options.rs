@@ -1,9 +1,10 @@
-//! The options that select a page, a time range or a set of forwards.
+//! The options that select a page, a time range or a set of forwards, invoices or payments.
 
 use std::time::SystemTime;
 
-use sablewire_api::{ForwardQuery, ForwardStatus, PageQuery, TimeRange};
+use sablewire_api::{DEFAULT_PAGE_LIMIT, ForwardQuery, ForwardStatus, ListQuery, Page, TimeRange};
 use sablewire_proto::{Scid, Timestamp};
+use serde::de::DeserializeOwned;
 
 #[derive(clap::Args)]
 pub struct PageOptions {
@@ -11,19 +12,19 @@ pub struct PageOptions {
     #[arg(long)]
     pub start_index: Option<u64>,
     /// The most items to print, up to 1000.
-    #[arg(long, default_value_t = PageQuery::default().limit)]
+    #[arg(long, default_value_t = DEFAULT_PAGE_LIMIT)]
     pub limit: usize,
 }
 
 #[derive(clap::Args)]
 pub struct TimeOptions {
-    /// Only forwards resolved at or after this Unix time in milliseconds.
+    /// Only items from this Unix time in milliseconds on. A forward has the time of its result.
     #[arg(long)]
     start_ms: Option<Timestamp>,
-    /// Only forwards resolved before this Unix time in milliseconds.
+    /// Only items before this Unix time in milliseconds.
     #[arg(long)]
     end_ms: Option<Timestamp>,
-    /// Only forwards resolved in the last HOURS hours.
+    /// Only items of the last HOURS hours.
     #[arg(long, value_name = "HOURS", conflicts_with = "start_ms")]
     last_hours: Option<u32>,
 }
@@ -39,7 +40,7 @@ impl TimeOptions {
 #[derive(clap::Args)]
 pub struct ForwardFilter {
     /// settled, failed (downstream) or local_failed (refused by this node).
-    #[arg(long, value_parser = |text: &str| serde_json::from_value::<ForwardStatus>(text.into()))]
+    #[arg(long, value_parser = parse_variant::<ForwardStatus>)]
     status: Option<ForwardStatus>,
     /// Only forwards that arrived on this channel.
     #[arg(long, value_name = "SCID")]
@@ -56,5 +57,43 @@ impl ForwardFilter {
         let (&Self { status, incoming_scid, outgoing_scid, .. }, TimeRange { start_ms, end_ms }) =
             (self, self.time.to_range());
         ForwardQuery { status, incoming_scid, outgoing_scid, start_ms, end_ms, ..ForwardQuery::default() }
+    }
+}
+
+pub fn parse_variant<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    serde_json::from_value(text.into())
+}
+
+#[derive(clap::Args)]
+pub struct ListOptions {
+    #[command(flatten)]
+    time: TimeOptions,
+    /// Start at the newest.
+    #[arg(long)]
+    reverse: bool,
+    #[command(flatten)]
+    page: PageOptions,
+}
+
+impl ListOptions {
+    pub fn to_query<S>(&self, status: Option<S>) -> ListQuery<S> {
+        let (PageOptions { start_index, limit }, TimeRange { start_ms, end_ms }) = (&self.page, self.time.to_range());
+        ListQuery { start_index: *start_index, limit: *limit, reverse: self.reverse, status, start_ms, end_ms }
+    }
+}
+
+/// Joins short pages until it has `query.limit` items or the list has ended.
+pub async fn fill_page<S, T, E>(
+    mut query: ListQuery<S>,
+    read_page: impl AsyncFn(&ListQuery<S>) -> Result<Page<T>, E>,
+) -> Result<Page<T>, E> {
+    let mut items = Vec::new();
+    loop {
+        let mut page = read_page(&query).await?;
+        (query.start_index, query.limit) = (page.next_index, query.limit.saturating_sub(page.items.len()));
+        items.append(&mut page.items);
+        if query.limit == 0 || page.next_index.is_none() {
+            return Ok(Page { items, ..page });
+        }
     }
 }

@@ -9,7 +9,6 @@ use tokio::time::{Instant, sleep};
 use super::{
     Api, ApiResult,
     request::{reject_argument, validate_page_limit},
-    response::collect_page,
 };
 use crate::driver::{Driver, DriverHandle};
 
@@ -72,13 +71,9 @@ impl Api {
         call.await
     }
 
-    pub(super) async fn list_invoices(&self, query: PageQuery) -> ApiResult<Page<InvoiceView>> {
+    pub(super) async fn list_invoices(&self, query: ListQuery<InvoiceStatus>) -> ApiResult<Page<InvoiceView>> {
         validate_page_limit(query.limit)?;
-        let call = self.scan_driver(move |driver| {
-            let page = collect_page(driver.switch.list_invoices(query.start_index), query.limit, |view| view.index);
-            Ok(Page { warnings: driver.switch.list_invoice_damage(), ..page })
-        });
-        call.await
+        self.scan_driver(move |driver| Ok(driver.switch.query_invoices(&query))).await
     }
 
     async fn authorize_invoice_change(&self, payment_hash: PaymentHash) -> ApiResult<()> {

@@ -10,7 +10,6 @@ use super::{
     Api, ApiResult,
     openapi::Operation,
     request::{Body, Call, Input, Query, parse_json, reject_argument, validate_page_limit},
-    response::collect_page,
 };
 use crate::driver::{Driver, DriverHandle};
 
@@ -110,12 +109,8 @@ impl Api {
         receiver
     }
 
-    pub(super) async fn list_payments(&self, query: PageQuery) -> ApiResult<Page<PaymentView>> {
+    pub(super) async fn list_payments(&self, query: ListQuery<PaymentStatus>) -> ApiResult<Page<PaymentView>> {
         validate_page_limit(query.limit)?;
-        let call = self.scan_driver(move |driver| {
-            let page = collect_page(driver.switch.list_payments(query.start_index), query.limit, |view| view.index);
-            Ok(Page { warnings: driver.switch.list_payment_damage(), ..page })
-        });
-        call.await
+        self.scan_driver(move |driver| Ok(driver.switch.query_payments(&query))).await
     }
 }

@@ -5,7 +5,7 @@ use hyper::{
     StatusCode,
     header::{self, HeaderValue},
 };
-use sablewire_api::{ApiError, ErrorCode, Page};
+use sablewire_api::{ApiError, ErrorCode};
 use sablewire_http::ndjson::{OutgoingBody, encode_line};
 use serde::Serialize;
 
@@ -51,11 +51,4 @@ pub fn build_error_response(error: ApiError) -> Response {
         response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
     response
-}
-
-pub fn collect_page<T>(items: impl Iterator<Item = T>, limit: usize, get_index: fn(&T) -> u64) -> Page<T> {
-    let mut items: Vec<T> = items.take(limit + 1).collect();
-    let next_index = items.get(limit).map(get_index);
-    items.truncate(limit);
-    Page { items, next_index, warnings: Vec::new() }
 }

@@ -127,7 +127,7 @@ fn list_invoice_endpoints() -> Vec<Endpoint> {
             .require_node_records()
     };
     vec![
-        Route::get("/v1/invoices", "listInvoices", "The invoices, oldest first.")
+        Route::get("/v1/invoices", "listInvoices", "The invoices, oldest first unless reversed.")
             .require_node_records()
             .serve_json(|api, Query(query)| async move { api.list_invoices(query).await }),
         post("/v1/invoices", "createInvoice", "Creates an invoice.")
@@ -152,7 +152,7 @@ fn list_invoice_endpoints() -> Vec<Endpoint> {
 
 fn list_payment_endpoints() -> Vec<Endpoint> {
     vec![
-        Route::get("/v1/payments", "listPayments", "The payments, oldest first.")
+        Route::get("/v1/payments", "listPayments", "The payments, oldest first unless reversed.")
             .require_node_records()
             .serve_json(|api, Query(query)| async move { api.list_payments(query).await }),
         Route::post("/v1/payments", "sendPayment", "Pays an invoice. Idempotent.")

@@ -280,3 +280,67 @@ fn result_files_keep_at_most_an_eighth_of_the_descriptors_for_connections() {
     let paths = entries.filter_map(|entry| entry.path().read_link().ok());
     assert!(paths.filter(|path| path.parent().is_some_and(|parent| parent.ends_with("results"))).count() <= 8);
 }
+
+#[test]
+fn filtered_and_reversed_lists_equal_a_full_scan() {
+    let (_testbed, [alice, bob]) = Testbed::create_chain(["alice", "bob"]);
+    let rare_invoices = [(); 2].map(|()| {
+        // These expire and move to an archive. A page reads fewer.
+        let batch = json!({"requests": vec![json!({"amount_msat": 1, "expiry_ms": 1}); 1000], "omit_text": true});
+        (0..5).for_each(|_| drop(bob.post("/v1/invoices/batch", batch.clone())));
+        [(); 3].map(|()| bob.create_invoice())
+    });
+    for [paid, cancelled, _open] in &rare_invoices {
+        alice.pay_invoice(paid);
+        bob.wait_for_invoice_status(paid, "settled");
+        bob.cancel_invoice(cancelled);
+        assert_status(&alice.pay_invoice(cancelled), "failed");
+    }
+    let list_indices =
+        |items: &[serde_json::Value]| Vec::from_iter(items.iter().map(|item| get_integer(item, "/index")));
+    let read_all_pages = |node: &Node, path: &str| {
+        let (mut items, mut cursor) = (Vec::new(), String::new());
+        loop {
+            let page = node.get(&format!("{path}{cursor}"));
+            items.extend_from_slice(page["items"].as_array().unwrap());
+            let Some(next_index) = page["next_index"].as_u64() else { return items };
+            cursor = format!("&start_index={next_index}");
+        }
+    };
+    wait_until("two invoices are open", || read_all_pages(&bob, "/v1/invoices?status=open&limit=1000").len() == 2);
+
+    for (node, name, statuses) in [(&bob, "invoices", ["open", "settled"]), (&alice, "payments", ["failed", "settled"])]
+    {
+        let all = read_all_pages(node, &format!("/v1/{name}?limit=1000"));
+        let [middle_ms, last_ms] =
+            [all.len() / 2, all.len() - 1].map(|index| get_integer(&all[index], "/created_at_ms"));
+        for (status, limit, start_ms, end_ms) in [
+            (None, 777, 0, u64::MAX),
+            (None, 1000, middle_ms, last_ms),
+            (None, 1, last_ms, u64::MAX),
+            (Some(statuses[0]), 1, 0, u64::MAX),
+            (Some(statuses[1]), 100, 0, last_ms),
+        ] {
+            let mut expected = all.clone();
+            expected.retain(|item| {
+                status.is_none_or(|status| item["status"] == status)
+                    && (start_ms..end_ms).contains(&get_integer(item, "/created_at_ms"))
+            });
+            let status = status.map_or(String::new(), |status| format!("&status={status}"));
+            for reverse in [false, true] {
+                let path =
+                    format!("/v1/{name}?limit={limit}&start_ms={start_ms}&end_ms={end_ms}&reverse={reverse}{status}");
+                assert!(
+                    !expected.is_empty() && list_indices(&read_all_pages(node, &path)) == list_indices(&expected),
+                    "{path}"
+                );
+                expected.reverse();
+            }
+        }
+    }
+    for (query, option) in [("reverse=false", "--start-index=0"), ("reverse=true", "--reverse")] {
+        let short_page = bob.get(&format!("/v1/invoices?end_ms=1&{query}"));
+        assert!(short_page["items"] == json!([]) && short_page["next_index"].is_u64(), "{short_page}");
+        assert!(bob.run_json_command(&["listinvoices", "--end-ms=1", option])["next_index"].is_null());
+    }
+}

@@ -204,12 +204,25 @@ impl<T: HistoryEntry> History<T> {
 
     /// Returns the live and the archived entries from `start_index` on, oldest first.
     pub fn list_from(&self, start_index: u64) -> impl Iterator<Item = T> {
+        self.list_classes(start_index, &ResultClass::ALL)
+    }
+
+    /// Like [`Self::list_from`], with only the archives of `classes`.
+    pub fn list_classes(&self, start_index: u64, classes: &[ResultClass]) -> impl Iterator<Item = T> {
         let live = self.entries.range(start_index..).map(|(_, entry)| T::clone(entry));
         let mut sources: Vec<Box<dyn Iterator<Item = T>>> = vec![Box::new(live)];
-        for archive in self.list_archives() {
+        for archive in classes.iter().map(|class| self.get_archive(*class)) {
             sources.push(Box::new(archive.read_values(start_index).map(|value| decode_entry(&value))));
         }
         merge_sorted(sources, T::index)
+    }
+
+    /// Returns an index before which every entry was created before `time`.
+    pub fn bound_first_index_since(&self, time: Timestamp) -> u64 {
+        let segments = self.list_archives().flat_map(Archive::segments);
+        let archived = segments.filter(|segment| segment.get_time_bounds().created_at_ms >= time.0);
+        let live = self.entries.keys().next().copied();
+        archived.filter_map(|segment| segment.get_first_index()).chain(live).min().unwrap_or(self.next_index)
     }
 
     /// Applies `update` to each live entry that `is_selected`, and returns their indices.

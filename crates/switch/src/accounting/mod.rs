@@ -2,6 +2,7 @@
 
 mod bookings;
 mod history;
+mod listing;
 mod results;
 mod totals;
 

@@ -1,12 +1,20 @@
+use sablewire_api::InvoiceStatus;
+
 use crate::{
-    failure::CommandResult, node_connection::NodeConnection, output::OutputFormat, query_options::PageOptions,
+    failure::CommandResult,
+    node_connection::NodeConnection,
+    output::OutputFormat,
+    query_options::{ListOptions, fill_page, parse_variant},
 };
 
-/// Lists the invoices, oldest first.
+/// Lists the invoices, oldest first. The time options select by the time of creation.
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// open, accepted, settled, cancelled or outcome_unknown.
+    #[arg(long, value_parser = parse_variant::<InvoiceStatus>)]
+    status: Option<InvoiceStatus>,
     #[command(flatten)]
-    page: PageOptions,
+    list: ListOptions,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -14,9 +22,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let PageOptions { start_index, limit } = arguments.page;
-    let page =
-        arguments.node.query_history(async |client| client.list_invoices(start_index.unwrap_or(0), limit).await)?;
+    let query = arguments.list.to_query(arguments.status);
+    let page = arguments
+        .node
+        .query_history(async |client| fill_page(query, async |query| client.query_invoices(query).await).await)?;
     let columns = &[
         ("INDEX", "/index"),
         ("STATUS", "/status"),

@@ -1,12 +1,20 @@
+use sablewire_api::PaymentStatus;
+
 use crate::{
-    failure::CommandResult, node_connection::NodeConnection, output::OutputFormat, query_options::PageOptions,
+    failure::CommandResult,
+    node_connection::NodeConnection,
+    output::OutputFormat,
+    query_options::{ListOptions, fill_page, parse_variant},
 };
 
-/// Lists the payments that this node has sent, oldest first.
+/// Lists the payments that this node has sent, oldest first. The time options select by the time of creation.
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// pending, settled or failed.
+    #[arg(long, value_parser = parse_variant::<PaymentStatus>)]
+    status: Option<PaymentStatus>,
     #[command(flatten)]
-    page: PageOptions,
+    list: ListOptions,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -14,9 +22,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let PageOptions { start_index, limit } = arguments.page;
-    let page =
-        arguments.node.query_history(async |client| client.list_payments(start_index.unwrap_or(0), limit).await)?;
+    let query = arguments.list.to_query(arguments.status);
+    let page = arguments
+        .node
+        .query_history(async |client| fill_page(query, async |query| client.query_payments(query).await).await)?;
     let columns = &[
         ("INDEX", "/index"),
         ("STATUS", "/status"),
