@@ -155,6 +155,11 @@ impl Switch {
         self.state.payments.history().list_damage().map(String::from).collect()
     }
 
+    /// Returns whether a late settle can still pay an incoming HTLC that [`Self::list_htlcs`] omits.
+    pub fn has_detached_htlcs(&self) -> bool {
+        self.state.links.iter().any(|link| self.state.circuits.get_counters(link.scid()).detached_incoming_count > 0)
+    }
+
     pub fn list_htlcs(&self) -> impl Iterator<Item = HtlcView> {
         self.state.links.iter().flat_map(|link| self.list_channel_htlcs(link.scid()))
     }

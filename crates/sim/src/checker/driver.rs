@@ -80,7 +80,7 @@ impl World {
         while self.get_checker_mut().violation.is_none() && self.now_ms() < deadline_ms {
             if !self.commit_if_drained() || self.has_pending_cancellation() {
                 busy_at_ms = self.now_ms();
-            } else if !(self.has_accepted_invoice() || self.has_unanswered_close())
+            } else if !(self.has_accepted_invoice() || self.has_detached_htlcs() || self.has_unanswered_close())
                 || self.now_ms() >= busy_at_ms + NOTICE_TIMEOUT_MS
             {
                 break;
@@ -126,6 +126,11 @@ impl World {
         self.get_ledger_state().channels().any(|channel| {
             matches!(channel.status, ChannelStatus::Closed { has_submitted, .. } if has_submitted.contains(&false))
         })
+    }
+
+    /// A payer that has lost its disk pays such an HTLC only after its payee's next query.
+    fn has_detached_htlcs(&self) -> bool {
+        self.list_nodes().filter_map(|node| self.find_switch(node)).any(Switch::has_detached_htlcs)
     }
 
     fn has_accepted_invoice(&self) -> bool {

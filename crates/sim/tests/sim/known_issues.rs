@@ -3,11 +3,12 @@
 
 use sablewire_api::{
     HoldAction::{Settle, Wait},
-    InvoiceRequest, InvoiceStatus, PaymentOptions,
+    InvoiceRequest, InvoiceStatus, PaymentOptions, PaymentStatus,
 };
 use sablewire_proto::Tick;
 use sablewire_scenario::FaultAction::{EmptyDisk, Kill};
 use sablewire_sim::{LEDGER, World};
+use sablewire_switch::Switch;
 
 use crate::support::*;
 
@@ -86,6 +87,30 @@ fn two_processes_generate_different_idempotency_keys() {
         result.unwrap().unwrap().idempotency_key
     });
     assert_ne!(keys[0], keys[1], "K345: one generated key names two payments");
+}
+
+#[test]
+#[should_panic(expected = "K345:")]
+fn key_that_one_process_reports_as_failed_is_not_settled_by_another() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.lease_ms = 1500);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    world.execute_command(A, Switch::request_heartbeat);
+    world.run_for(10);
+    let original = world.get_primary(A);
+    world.partition_hosts(B, C, 500);
+    world.partition_machines(original, world.get_primary(LEDGER), 10_000);
+    let copy = world.start_second_copy(A, 60_000).unwrap();
+    world.run_for(10);
+    for host in [original, copy] {
+        let invoice = invoice.clone();
+        world.execute_logged_command(host, |switch| switch.send_payment(invoice, PaymentOptions::default()));
+    }
+    world.run_for(10_000);
+    assert_gain(&world, C, 1);
+    let results: Vec<_> = world.resolved_payments.iter().map(|(_, _, view)| view).collect();
+    let [failed, settled] = results[..] else { panic!("{results:?}") };
+    assert_eq!([failed.status, settled.status], [PaymentStatus::Failed, PaymentStatus::Settled]);
+    assert_ne!(failed.idempotency_key, settled.idempotency_key, "K345: one generated key has two results");
 }
 
 #[test]
@@ -194,6 +219,24 @@ fn swap_keeps_both_legs_while_a_stale_channel_hides_its_incoming_leg() {
     wait_until(&mut world, |world| get_invoice_status(world, B, &incoming_invoice) == InvoiceStatus::Accepted);
     world.partition_hosts(A, B, 400 * TICK_MS);
     restore_disk(&mut world, B, Restore::Backup, 0);
+    world.run_for(1000);
+    pay_invoice(&mut world, &[B, C], &outgoing_invoice, None);
+    wait_for_tick(&mut world, Tick(600));
+    assert!(!has_paid_amount(&world, B), "K29: only the outgoing leg is paid");
+}
+
+#[test]
+#[should_panic(expected = "K29:")]
+fn swap_keeps_both_legs_after_a_memory_snapshot_from_before_its_invoice() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| config.snapshot_nodes = vec![B]);
+    let backup_index = world.back_up_disk(B);
+    let outgoing_invoice = create_invoice(&mut world, C, build_request(Settle, 0));
+    let request = InvoiceRequest { payment_hash: Some(outgoing_invoice.payment_hash), ..build_request(Wait, 0) };
+    let incoming_invoice = create_invoice(&mut world, B, request);
+    pay_invoice(&mut world, &[A, B], &incoming_invoice, Some(Tick(300)));
+    wait_until(&mut world, |world| get_invoice_status(world, B, &incoming_invoice) == InvoiceStatus::Accepted);
+    world.partition_hosts(A, B, 400 * TICK_MS);
+    world.resume_from_backup(B, backup_index, 50);
     world.run_for(1000);
     pay_invoice(&mut world, &[B, C], &outgoing_invoice, None);
     wait_for_tick(&mut world, Tick(600));

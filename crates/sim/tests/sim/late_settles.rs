@@ -390,6 +390,29 @@ fn stale_closer_is_refunded_for_a_released_htlc_whose_lock_is_registered() {
     }
 }
 
+/// No node has an HTLC in a channel or an accepted invoice, and the settle waits at B for the next query of C.
+#[test]
+fn drain_awaits_the_late_settle_of_a_lost_detachment() {
+    let mut world = start_network(&[[A, B], [B, C], [C, D]], |config| config.switch.max_stall_ticks = Some(60));
+    world.allow_long_outages();
+    let payment_hash = send_payment(&mut world, &[A, B, C, D], Settle, 100);
+    wait_for_decision(&mut world, A, payment_hash);
+    [B, C, D].into_iter().for_each(|node| world.inject_fault(node, Kill, 12_000));
+    world.run_for(10);
+    world.inject_fault(A, Kill, 30_000);
+    world.run_for(25_000);
+    [B, D].into_iter().for_each(|node| world.inject_fault(node, EmptyDisk, 0));
+    capture_messages(&mut world, |envelope| {
+        matches!(envelope.payload, Payload::Peer(PeerMessage::QueryDetached { .. }))
+    });
+    wait_for_status(&mut world, A, payment_hash, PaymentStatus::Settled);
+    wait_until(&mut world, World::is_drained);
+    assert_late_settles(&world, C, 0);
+    world.set_interceptor(|_, _| true);
+    assert_eq!(world.drain_and_verify(60_000), Ok(()));
+    assert_eq!(world.get_ledger_state().late_settles(world.plan.node_ids[C as usize]).len(), 1);
+}
+
 /// A is down from its decision to pay until B has detached the HTLC to C. B is then restored from before the payment.
 #[test]
 fn settle_reaches_an_htlc_that_a_lost_period_has_detached() {

@@ -1,9 +1,12 @@
 //! A sender reports `settled` only once its peer or the ledger has a copy of the decision to pay.
 
-use sablewire_api::{HoldAction::Settle, PaymentStatus};
-use sablewire_proto::PaymentHash;
+use sablewire_api::{
+    HoldAction::{Fail, Settle},
+    InvoiceRequest, PaymentStatus,
+};
+use sablewire_proto::{PaymentHash, Tick};
 use sablewire_scenario::{
-    FaultAction::{EmptyDisk, Isolate, Kill},
+    FaultAction::{EmptyDisk, Isolate, Kill, Pause},
     NodeIndex,
 };
 use sablewire_sim::{LEDGER, World};
@@ -54,7 +57,7 @@ fn registration_settles_a_payment_whose_peer_is_down() {
 }
 
 /// Returns the status of a registered payment on `path`, from an older storage format, while its payees are down.
-fn register_attempt_without_final_expiry(path: &[u32], expiry_tick: Option<sablewire_proto::Tick>) -> PaymentStatus {
+fn register_attempt_without_final_expiry(path: &[u32], expiry_tick: Option<Tick>) -> PaymentStatus {
     let mut world = start_line();
     let invoice = create_invoice(&mut world, path[path.len() - 1], build_request(Settle, 3000));
     pay_invoice(&mut world, path, &invoice, expiry_tick);
@@ -124,5 +127,24 @@ fn unsynced_decision_does_not_pay_a_failed_payment() {
     restore_disk(&mut world, A, Restore::Backup, 0);
     world.run_for(30_000);
     assert_gain(&world, B, 0);
+    assert_promises(&mut world);
+}
+
+/// A third node registers the plain lock while the receiver is paused. The receiver then releases the HTLC.
+#[test]
+fn foreign_registration_of_a_plain_lock_does_not_settle_a_payment() {
+    let mut world = start_line_with_registrant(|_| {});
+    let payment_hash = Some(SWAP_PREIMAGE.compute_hash());
+    let invoice = create_invoice(&mut world, B, InvoiceRequest { payment_hash, ..build_request(Fail, 4000) });
+    stage_plain_lock(&mut world, &[A, B], &invoice, Some(Tick(120)));
+    wait_for_acknowledgement(&mut world, A, AB);
+    world.back_up_disk(A);
+    world.inject_fault(B, Pause, 20_000);
+    register_swap_preimage(&mut world);
+    wait_for_decision(&mut world, A, invoice.payment_hash);
+    world.run_for(1000);
+    assert_eq!(get_status(&world, A, invoice.payment_hash), PaymentStatus::Pending);
+    restore_disk(&mut world, A, Restore::Backup, 0);
+    world.run_for(20_000);
     assert_promises(&mut world);
 }

@@ -109,6 +109,8 @@ impl Switch {
 
     /// Decides to pay an outgoing HTLC, even one that is released, expired or detached.
     pub(crate) fn settle_outgoing(&mut self, key: HtlcKey, opening: Opening) {
+        let is_fulfilled =
+            self.state.circuits.get_outgoing(key).is_some_and(|outgoing| outgoing.fulfilled_at.is_some());
         self.free_slot(key, true);
         let Self { context, state, .. } = self;
         let previous = state.circuits.update_outgoing(key, |outgoing| {
@@ -123,7 +125,7 @@ impl Switch {
                 self.fulfill_incoming(incoming_key, opening);
             }
             Some((Source::Payment { index }, htlc)) => {
-                sending::handle_attempt_settle(self, index, key, htlc.lock, opening)
+                sending::handle_attempt_settle(self, index, key, htlc.lock, opening, is_fulfilled)
             }
             Some((Source::Unknown, htlc)) => self.wake_orphans(htlc.lock.hash),
             Some((Source::None, ..)) | None => {}

@@ -44,10 +44,17 @@ pub(crate) fn handle_attempt_failure(
 }
 
 /// Handles the decision to pay the HTLC `key` of the payment `index`.
-pub(crate) fn handle_attempt_settle(switch: &mut Switch, index: u64, key: HtlcKey, lock: HashLock, opening: Opening) {
+pub(crate) fn handle_attempt_settle(
+    switch: &mut Switch,
+    index: u64,
+    key: HtlcKey,
+    lock: HashLock,
+    opening: Opening,
+    is_fulfilled: bool,
+) {
     let payment_hash = switch.state.payments.history().get(index).map(|record| record.payment_hash);
     switch.router.finish_attempt(index);
-    switch.start_own_settle(key, index, opening);
+    switch.start_own_settle(key, index, opening, is_fulfilled);
     switch.wake_orphans(lock.hash);
     if let Some(payment_hash) = payment_hash {
         switch.wake_swap_legs(payment_hash);

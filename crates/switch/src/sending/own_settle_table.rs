@@ -17,7 +17,7 @@ use crate::{
 pub(crate) struct OwnSettle {
     pub payment_index: u64,
     pub opening: Opening,
-    /// The last hop's expiry, which an attempt of storage formats 1 to 3 lacks.
+    /// A registration before this tick makes every hop owed. `None` if none does, and for an attempt of formats 1 to 3.
     pub final_expiry: Option<Tick>,
     /// The decision follows from the registry, so every process of this node makes it.
     pub is_owed: bool,

@@ -15,13 +15,15 @@ use crate::{
 
 impl Switch {
     /// Stores the decision to pay the HTLC `key` of the payment `payment_index`.
-    pub(super) fn start_own_settle(&mut self, key: HtlcKey, payment_index: u64, opening: Opening) {
+    pub(super) fn start_own_settle(&mut self, key: HtlcKey, payment_index: u64, opening: Opening, is_fulfilled: bool) {
         let Self { context, state, .. } = self;
         let Some(active) = state.payments.get_active(payment_index) else { return };
         let Some((attempt, outgoing)) = active.attempt.as_ref().zip(state.circuits.get_outgoing(key)) else { return };
         // Storage formats 1 to 3 lack `attempt.final_expiry`.
         let direct_expiry = (attempt.hops.len() == 1).then_some(outgoing.htlc.lock.expiry);
         let final_expiry = attempt.final_expiry.or(direct_expiry).or(active.terms.expiry.get_final_expiry());
+        // Anybody can register a plain lock. A receiver that has not fulfilled it can still release it, which voids that.
+        let final_expiry = final_expiry.filter(|_| is_fulfilled || opening.attempt_secret.is_some());
         let is_registered = matches!(outgoing.registry, RegistryProgress::Owed(registration)
             if final_expiry.is_some_and(|expiry| registration.tick < expiry));
         let settle = OwnSettle {
