@@ -60,8 +60,12 @@ pub(crate) enum PayerStep {
     SendPayment,
     ReceiveReestablish(Evidence),
     ReceiveFulfill,
+    /// A forwarder does so within the claim margin, which its clock can place anywhere.
+    IgnoreFulfill,
     ReceiveRelease(Release),
-    ReceiveAck { sequence: u8 },
+    ReceiveAck {
+        sequence: u8,
+    },
     QueryRegistry,
     SignRemoval,
     ReachStallTimeout,
@@ -118,8 +122,8 @@ impl Configuration {
                     self.hops[hop].lock_index == index
                         && (claims[PAYER] || claims[PAYEE] || state.channels[hop].has_foreign_claim)
                 };
-                // The cheater always knows the opening.
-                if !state.locks[index].is_registered && (self.cheater.is_some() || (0..self.hops.len()).any(has_claim))
+                if !state.locks[index].is_registered
+                    && (self.is_opening_known_to_cheater(index) || (0..self.hops.len()).any(has_claim))
                 {
                     visit(if self.is_swap_due(state) { Guaranteed } else { Optional }, Action::RegisterOpening(index));
                 }
@@ -248,12 +252,16 @@ impl Configuration {
             && link.proof == Proof::Initial
             && !state.is_payment_started[payment_index]
             && !self.is_swap_leg_blocked(state, hop)
+            && !(self.has_retry && payment_index == 1 && state.endpoints[0].status != Status::Failed)
         {
             visit(Optional, PayerStep::SendPayment);
         }
         if channel.is_fulfill_in_flight && !channel.is_with_other_process {
             let is_repeated = channel.is_connected && !channel.is_disputed();
             visit(if is_repeated { Guaranteed } else { Optional }, PayerStep::ReceiveFulfill);
+            if self.has_deadlines && htlc.source == Source::Forward && !htlc.is_fulfilled {
+                visit(Optional, PayerStep::IgnoreFulfill);
+            }
         }
         if self.can_receive(state, hop, link) {
             if (peer_link.release, link.release) == (Release::Named, Release::Empty) {
@@ -388,7 +396,7 @@ impl Configuration {
     fn is_booking_delayed(&self, state: &State, hop: usize) -> bool {
         !state.channels[hop].has_submitted[PAYER]
             && state.payers[hop].htlc.is_undecided()
-            && state.tick < self.hops[hop].expiry
+            && state.tick < self.hops[hop].deadline
             && self.has_rule(Rule::MissedWindowAwaitsExpiry)
     }
 

@@ -23,6 +23,10 @@ pub(crate) struct Hop {
     pub is_last: bool,
     /// Ticks matter only relative to the expiries, so one tick stands for each interval between two of them.
     pub expiry: u8,
+    /// A registration before this tick makes the HTLC owed. It is the claim deadline, or `expiry` for a lock without one.
+    pub deadline: u8,
+    /// The ledger signs an expiry statement from this tick on. Only a mutant has it differ from `deadline`.
+    pub statement_tick: u8,
 }
 
 /// A sender's payment or a receiver's invoice.
@@ -62,6 +66,9 @@ pub(crate) struct Configuration {
     /// The outgoing leg was paid without a registration, as in the data of storage format 3.
     pub has_unregistered_swap: bool,
     has_staggered_expiries: bool,
+    pub has_deadlines: bool,
+    /// The second payment is the next attempt of the first.
+    pub has_retry: bool,
     pub cheater: Option<usize>,
     pub crashing_nodes: Vec<usize>,
     pub max_close_count: usize,
@@ -74,6 +81,18 @@ pub(crate) struct Configuration {
     pub has_held_payments: bool,
     pub has_eager_peers: bool,
     pub removed_rule: Option<Rule>,
+}
+
+impl Hop {
+    /// For a lock without a claim deadline.
+    fn set_expiry(&mut self, expiry: u8) {
+        self.expiry = expiry;
+        self.set_deadline(expiry);
+    }
+
+    fn set_deadline(&mut self, deadline: u8) {
+        (self.deadline, self.statement_tick) = (deadline, deadline);
+    }
 }
 
 fn parse_node_name(name: char) -> usize {
@@ -114,6 +133,8 @@ impl Configuration {
                 is_first: position == 0,
                 is_last: position + 1 == hop_count,
                 expiry: (hop_count - position) as u8,
+                deadline: (hop_count - position) as u8,
+                statement_tick: (hop_count - position) as u8,
             }));
             endpoints[invoice_index].hops.push(hops.len() - 1);
         }
@@ -134,6 +155,8 @@ impl Configuration {
             swap_hop: None,
             has_unregistered_swap: false,
             has_staggered_expiries: false,
+            has_deadlines: false,
+            has_retry: false,
             cheater: None,
             crashing_nodes: Vec::new(),
             max_close_count: 0,
@@ -157,6 +180,29 @@ impl Configuration {
     /// Lets each hop of the first payment expire one tick later.
     pub fn with_staggered_expiries(self) -> Self {
         Self { has_staggered_expiries: true, ..self.delay_first_payment(1) }
+    }
+
+    /// Gives the first payment a claim deadline at the expiry of its last hop, and the second one a tick later.
+    pub fn with_deadlines(mut self) -> Self {
+        for hop in &mut self.hops {
+            hop.expiry += hop.payment_index as u8;
+            hop.set_deadline(1 + hop.payment_index as u8);
+            self.last_tick = self.last_tick.max(hop.expiry);
+        }
+        Self { has_deadlines: true, ..self }
+    }
+
+    /// Lets every hop expire at least one tick after its claim deadline.
+    pub fn with_early_deadlines(self) -> Self {
+        let mut configuration = Self { has_staggered_expiries: true, ..self.with_deadlines() };
+        configuration.hops.iter_mut().for_each(|hop| hop.expiry += 1);
+        Self { last_tick: configuration.last_tick + 1, ..configuration }
+    }
+
+    /// Makes the second payment the attempt that its sender starts when the first one has failed.
+    pub fn with_retry(self) -> Self {
+        assert_eq!(self.endpoints[0].node, self.endpoints[1].node, "the routes {} need one sender", self.routes);
+        Self { has_retry: true, ..self.with_deadlines() }
     }
 
     /// Makes the two payments the legs of a swap. The first one's receiver sends the second, and learns the preimage
@@ -237,9 +283,11 @@ impl Configuration {
                 self.hops[hop + 1..].iter_mut().for_each(|hop| hop.lock_index = 1)
             }
             (Rule::SwapLegExpiresFirst, Some(hop)) => {
-                self.hops[hop + 1].expiry = self.hops[hop].expiry + 1;
-                self.last_tick = self.last_tick.max(self.hops[hop + 1].expiry);
+                let expiry = self.hops[hop].expiry + 1;
+                self.hops[hop + 1].set_expiry(expiry);
+                self.last_tick = self.last_tick.max(expiry);
             }
+            (Rule::RegistrationPrecedesDeadline, _) => self.hops.iter_mut().for_each(|hop| hop.deadline = hop.expiry),
             _ => {}
         }
         Self { removed_rule: Some(rule), ..self }
@@ -272,7 +320,10 @@ impl Configuration {
     }
 
     fn delay_first_payment(mut self, tick_count: u8) -> Self {
-        self.hops.iter_mut().filter(|hop| hop.payment_index == 0).for_each(|hop| hop.expiry += tick_count);
+        self.hops
+            .iter_mut()
+            .filter(|hop| hop.payment_index == 0)
+            .for_each(|hop| hop.set_expiry(hop.expiry + tick_count));
         Self { last_tick: self.last_tick.max(self.hops[0].expiry), ..self }
     }
 }
@@ -284,7 +335,13 @@ impl fmt::Display for Configuration {
             Some(self.routes.into()),
             (self.lock_kind == LockKind::Plain).then(|| self.swap_hop.map_or("plain lock", |_| "swap").into()),
             self.has_unregistered_swap.then(|| "format 3".into()),
-            self.has_staggered_expiries.then(|| "staggered".into()),
+            match (self.has_deadlines, self.has_staggered_expiries) {
+                (true, true) => Some("early deadlines".into()),
+                (true, false) => Some("deadlines".into()),
+                (false, true) => Some("staggered".into()),
+                (false, false) => None,
+            },
+            self.has_retry.then(|| "retry".into()),
             self.cheater.map(|index| format!("cheater {}", get_node_name(index))),
             self.rollback.map(|(index, rollback)| {
                 let kind = if rollback == Rollback::Known { "known" } else { "hidden" };

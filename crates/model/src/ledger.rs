@@ -75,7 +75,14 @@ impl Configuration {
     pub(crate) fn is_claim_timely(&self, state: &State, hop: usize) -> bool {
         let hop = &self.hops[hop];
         !state.locks[hop.lock_index].is_registered
-            && (state.tick < hop.expiry || !self.has_rule(Rule::ClaimHasDeadline))
+            && (state.tick < hop.deadline || !self.has_rule(Rule::ClaimHasDeadline))
+    }
+
+    /// The cheater knows the opening of every lock that it receives or sends.
+    pub(crate) fn is_opening_known_to_cheater(&self, lock_index: usize) -> bool {
+        self.cheater.is_some()
+            && (0..self.hops.len())
+                .any(|hop| self.hops[hop].lock_index == lock_index && self.find_cheating_side(hop).is_some())
     }
 
     pub(crate) fn find_cheating_side(&self, hop: usize) -> Option<usize> {
@@ -94,7 +101,7 @@ impl Configuration {
                 without_settles[side].proof = Proof::Removed;
             }
         }
-        state.tick < self.hops[hop].expiry
+        state.tick < self.hops[hop].deadline
             && !state.is_registered_in_time(&self.hops[hop])
             && self.get_payout(without_settles, true) > 0
     }

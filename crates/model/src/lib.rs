@@ -9,6 +9,7 @@ mod array;
 mod carriers;
 mod check;
 mod configuration;
+mod deadlines;
 mod ledger;
 mod mutants;
 mod node;

@@ -119,5 +119,14 @@ fn list_payment_rules() -> Vec<(Rule, Configuration)> {
         (Rule::NoticeAwaitsPayout, route("AB").with_closes(1).with_missed_dispute_windows()),
         (Rule::StalePayerSendsNoNotice, route("AB").with_rollback('A', Known).with_two_restores().with_closes(1)),
         (Rule::NoticeAwaitsHeartbeat, route("AB").with_closes(1)),
+        (Rule::RegistrationPrecedesDeadline, route("ABC").with_early_deadlines()),
+        (Rule::OrphansAreOrderedByExpiry, route("ABC").with_deadlines().with_rollback('B', Known)),
+        (Rule::RetryHasSamePaymentId, route("AC+BC").with_deadlines()),
+        (Rule::RetryHasLaterDeadline, route("AB+AB").with_retry()),
+        (Rule::RestoredInvoiceRefusesRetry, route("AB+AB").with_retry().with_rollback('B', Known)),
+        (Rule::RestoredDeadlineHoldIsUnknown, route("AB+AB").with_retry().with_rollback('B', Known)),
+        (Rule::RetransmittedRetryAsksRegistry, route("AC+ABC").with_retry().with_rollback('C', Known)),
+        (Rule::RestartedSenderDeclinesLateFulfill, route("AB+AB").with_retry().with_rollback('A', Hidden)),
+        (Rule::RestartRenewsPaymentId, route("ABC+AC").with_retry().with_rollback('A', Hidden)),
     ]
 }

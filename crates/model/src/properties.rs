@@ -50,7 +50,8 @@ impl Configuration {
                     && self.cheater.is_some()
                     && (!history.has_revealed_preimage
                         || !history.has_reported_failed
-                        || history.has_notice_of_cheater);
+                        || history.has_notice_of_cheater
+                        || self.is_failed_attempt_paid(state, hops));
                 // A cheater can also refuse a settle, which the sender then owes until the channel resumes or closes.
                 let is_settle_refused = !is_invoice
                     && self.find_cheating_side(hops[0]).is_some()
@@ -180,6 +181,12 @@ impl Configuration {
 
     pub(crate) fn is_paid(&self, state: &State, hop: usize) -> bool {
         self.compute_paid_range(state, hop).min > 0
+    }
+
+    /// Returns whether only a cheater has paid any of the last `hops` of two attempts. It can pay the one that has failed.
+    fn is_failed_attempt_paid(&self, state: &State, hops: &[usize]) -> bool {
+        let mut paid_hops = hops.iter().filter(|&&hop| self.compute_paid_range(state, hop).max > 0);
+        self.has_retry && paid_hops.all(|&hop| self.find_cheating_side(hop).is_some())
     }
 
     fn is_invoice_paid_twice(&self, state: &State) -> bool {

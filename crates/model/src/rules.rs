@@ -123,6 +123,26 @@ pub(crate) enum Rule {
     StalePayerSendsNoNotice,
     /// A payee applies a notice only after it has read the ledger's late settles.
     NoticeAwaitsHeartbeat,
+
+    // Claim deadlines.
+    /// The ledger counts no registration from a lock's claim deadline on.
+    RegistrationPrecedesDeadline,
+    /// Recovery takes the order of two orphans from their expiries, not from their common deadline.
+    OrphansAreOrderedByExpiry,
+    /// An accepted invoice takes another HTLC only if that has the same `payment_id`.
+    RetryHasSamePaymentId,
+    /// That HTLC also has a later deadline.
+    RetryHasLaterDeadline,
+    /// A restored invoice takes none, because its lost period may have taken one.
+    RestoredInvoiceRefusesRetry,
+    /// For the same reason it becomes `outcome_unknown` when its HTLC ends unpaid.
+    RestoredDeadlineHoldIsUnknown,
+    /// And the registry is asked before a retransmitted retry is refused.
+    RetransmittedRetryAsksRegistry,
+    /// A sender that may have forgotten a fulfill retries with a new `payment_id`.
+    RestartRenewsPaymentId,
+    /// It may have forgotten a retry too, so from the deadline on it pays only an HTLC that is owed.
+    RestartedSenderDeclinesLateFulfill,
 }
 
 impl Rule {

@@ -267,3 +267,26 @@ pub(crate) const LOST_SWAP_OPENING_EXCEPTION: Situation = Situation {
         configuration.is_swap_opening_lost(state, hop) && configuration.is_quiescent(state)
     },
 };
+
+pub(crate) const COMMON_DEADLINE: Situation = Situation {
+    name: "a sender's attempt fails before its expiry, while its payee still waits",
+    matches_hop: |configuration, state, hop| {
+        let Hop { is_first, payment_index, expiry, .. } = configuration.hops[hop];
+        is_first
+            && state.tick < expiry
+            && state.endpoints[payment_index].status == Status::Failed
+            && state.payees[hop].htlc.state == IncomingState::Pending
+    },
+};
+
+pub(crate) const RETRY_AFTER_REVEAL: Situation = Situation {
+    name: "a retry settles an invoice whose first HTLC is fulfilled and still in its channel",
+    matches_hop: |configuration, state, hop| {
+        let (Hop { is_last, payment_index, invoice_index, .. }, incoming) =
+            (configuration.hops[hop], &state.payees[hop].htlc);
+        (is_last, payment_index) == (true, 0)
+            && incoming.is_in_channel()
+            && incoming.state == IncomingState::Lapsed
+            && state.endpoints[invoice_index].status == Status::Settled
+    },
+};

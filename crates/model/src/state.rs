@@ -223,6 +223,8 @@ pub(crate) struct EndpointState {
     pub is_restored: bool,
     /// The status has become `Failed` since the last start, and is withdrawn if the disk turns out to be stale.
     pub is_failure_provisional: bool,
+    /// The invoice has the `payment_id` of its accepted HTLC, which a cancellation erases.
+    pub has_payment_id: bool,
 }
 
 /// The state, besides its channels and endpoints, of the node that can roll back.
@@ -312,6 +314,8 @@ pub struct State {
     pub(crate) tick: u8,
     pub(crate) locks: Locks,
     pub(crate) is_payment_started: FlagPair,
+    /// The two payments have one `payment_id`.
+    pub(crate) has_common_payment_id: bool,
     pub(crate) payers: Payers,
     pub(crate) payees: Payees,
     pub(crate) channels: Channels,
@@ -400,12 +404,12 @@ impl Channel {
 impl State {
     pub(crate) fn is_registered_in_time(&self, hop: &Hop) -> bool {
         let lock = &self.locks[hop.lock_index];
-        lock.is_registered && lock.registration_tick < hop.expiry
+        lock.is_registered && lock.registration_tick < hop.deadline
     }
 
     /// Returns whether the ledger signs an expiry statement for `hop`.
     pub(crate) fn is_expired(&self, hop: &Hop) -> bool {
-        self.tick >= hop.expiry && !self.is_registered_in_time(hop)
+        self.tick >= hop.statement_tick && !self.is_registered_in_time(hop)
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{
     situations::*,
 };
 
-fn check_payments(configuration: Configuration, situations: &[Situation]) -> Box<dyn Check> {
+pub(crate) fn check_payments(configuration: Configuration, situations: &[Situation]) -> Box<dyn Check> {
     Box::new(PaymentModel::new(configuration, situations))
 }
 
@@ -93,6 +93,7 @@ pub fn list_quick_checks() -> Vec<Box<dyn Check>> {
         Box::new(CarrierModel { is_payer_honest: false, removed_rule: None }),
     ]
     .into_iter()
+    .chain(crate::deadlines::list_quick_checks())
     .chain(crate::standby::list_quick_checks())
     .collect()
 }
@@ -343,6 +344,7 @@ pub fn list_full_checks() -> Vec<Box<dyn Check>> {
         check_ownership(4, 1),
     ]
     .into_iter()
+    .chain(crate::deadlines::list_full_checks())
     .chain(crate::standby::list_full_checks())
     .collect()
 }

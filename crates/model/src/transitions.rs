@@ -104,7 +104,7 @@ impl Configuration {
                 state.payers[hop].acknowledged_sequence = 0;
             }
             is_every_lock_registered &= state.locks[self.hops[hop].lock_index].is_registered;
-            if self.cheater.is_some() || !self.is_claim_timely(state, hop) {
+            if self.is_opening_known_to_cheater(self.hops[hop].lock_index) || !self.is_claim_timely(state, hop) {
                 state.channels[hop].has_queued_claim = Default::default();
                 state.channels[hop].has_foreign_claim = false;
             }
@@ -155,6 +155,7 @@ fn apply_payer_step(node: &mut Node, hop: usize, step: PayerStep) {
             node.reestablish_outgoing(hop, evidence);
         }
         PayerStep::ReceiveFulfill => node.handle_fulfill(hop),
+        PayerStep::IgnoreFulfill => node.state.channels[hop].is_fulfill_in_flight = false,
         PayerStep::ReceiveRelease(release) => node.handle_release(hop, release),
         PayerStep::ReceiveAck { sequence } => node.acknowledge_sequence(hop, sequence),
         PayerStep::QueryRegistry => node.query_outgoing(hop),

@@ -28,7 +28,7 @@ impl Node<'_> {
         };
         let circuit = Circuit {
             view: View::Incoming(downstream),
-            expiry: self.get_expiry(hop),
+            expiry: self.get_deadline(hop),
             sync_state: get_sync_state(&link),
             is_endpoint: incoming.successor == Successor::Invoice,
         };
@@ -95,10 +95,7 @@ impl Node<'_> {
         if has_successor {
             self.state.payers[hop + 1].htlc.source = Source::None;
         } else if is_hold {
-            self.set_status(
-                self.get_invoice_index(hop),
-                if incoming.has_opening() { Status::Open } else { Status::Failed },
-            );
+            self.end_unpaid_hold(hop, incoming.has_opening());
         }
     }
 
@@ -131,7 +128,7 @@ impl Node<'_> {
             }
             Successor::Forward | Successor::None => Downstream::Failed,
             Successor::Prepaid => Downstream::HiddenUntil(Tick(0)),
-            Successor::Invoice => Downstream::HiddenUntil(self.get_expiry(hop)),
+            Successor::Invoice => Downstream::HiddenUntil(self.get_deadline(hop)),
             Successor::Unknown | Successor::Deferred => {
                 Downstream::HiddenUntil(self.find_last_claim_tick(hop).max(self.find_release_tick(hop)))
             }

@@ -111,6 +111,10 @@ impl<'a> Node<'a> {
         Tick(self.configuration.hops[hop].expiry.into())
     }
 
+    fn get_deadline(&self, hop: usize) -> Tick {
+        Tick(self.configuration.hops[hop].deadline.into())
+    }
+
     fn has_same_lock(&self, hop: usize, other_hop: usize) -> bool {
         self.configuration.hops[hop].lock_index == self.configuration.hops[other_hop].lock_index
     }
@@ -125,7 +129,8 @@ impl<'a> Node<'a> {
 
     fn query_registry(&self, hop: usize) -> RegistryProgress {
         let hop = &self.configuration.hops[hop];
-        if self.state.is_expired(hop) || (self.state.tick >= hop.expiry && !self.has_rule(Rule::ExpiryNeedsStatement)) {
+        if self.state.is_expired(hop) || (self.state.tick >= hop.deadline && !self.has_rule(Rule::ExpiryNeedsStatement))
+        {
             RegistryProgress::Expired
         } else if self.state.is_registered_in_time(hop) {
             RegistryProgress::Owed

@@ -43,7 +43,7 @@ impl Node<'_> {
     }
 
     pub(super) fn find_last_claim_tick(&self, hop: usize) -> Tick {
-        let latest_tick = Tick(self.get_expiry(hop).0 - 1);
+        let latest_tick = Tick(self.get_orphan_order(hop).0 - 1);
         if !self.is_complete() {
             return latest_tick;
         }
@@ -53,9 +53,15 @@ impl Node<'_> {
         expiries.filter(|expiry| *expiry <= latest_tick).max().unwrap_or_default()
     }
 
+    /// All hops of an attempt have one claim deadline, so only the expiries show which of two precedes the other.
+    fn get_orphan_order(&self, hop: usize) -> Tick {
+        if self.has_rule(Rule::OrphansAreOrderedByExpiry) { self.get_expiry(hop) } else { self.get_deadline(hop) }
+    }
+
     pub(super) fn may_have_orphan_source(&self, hop: usize) -> bool {
-        let is_source =
-            |&other: &usize| self.is_incoming_orphan(other, hop) && self.get_expiry(other) > self.get_expiry(hop);
+        let is_source = |&other: &usize| {
+            self.is_incoming_orphan(other, hop) && self.get_orphan_order(other) > self.get_orphan_order(hop)
+        };
         !self.is_complete() || self.incoming_hops().iter().any(is_source)
     }
 

@@ -66,7 +66,7 @@ impl Node<'_> {
         }
         let circuit = Circuit {
             view: View::Outgoing { upstream: self.describe_upstream(hop, has_stalled), is_released },
-            expiry: self.get_expiry(hop),
+            expiry: self.get_deadline(hop),
             sync_state: match get_sync_state(&link) {
                 SyncState::Verified if link.is_frozen() => SyncState::Unverified,
                 sync_state => sync_state,
@@ -102,6 +102,11 @@ impl Node<'_> {
             {
                 self.claim_htlc(hop, PAYER)
             }
+            Source::Payment
+                if self.configuration.has_deadlines
+                    && self.state.endpoints[self.get_payment_index(hop)].is_stored
+                    && self.state.tick >= self.configuration.hops[hop].deadline
+                    && self.has_rule(Rule::RestartedSenderDeclinesLateFulfill) => {}
             Source::Forward | Source::Payment => self.settle_outgoing(hop),
             Source::Unknown => self.claim_htlc(hop, PAYER),
             Source::None => {}

@@ -13,6 +13,9 @@ impl Node<'_> {
         if self.offer_htlc(hop, Source::Payment) {
             let index = self.get_payment_index(hop);
             self.state.is_payment_started[index] = true;
+            self.state.has_common_payment_id |= self.configuration.has_retry
+                && index == 1
+                && (!self.state.endpoints[0].is_stored || !self.has_rule(Rule::RestartRenewsPaymentId));
             let payment = &mut self.state.endpoints[index];
             (payment.status, payment.is_stored, payment.is_restored) = (Status::Pending, false, false);
         }
@@ -35,7 +38,8 @@ impl Node<'_> {
 
     pub fn cancel_invoice(&mut self, index: usize) {
         let invoice = self.state.endpoints[index];
-        let hop = invoice.accepted_hop.into();
+        let hop = usize::from(invoice.accepted_hop);
+        self.state.endpoints[index].has_payment_id &= self.state.payees[hop].htlc.has_opening();
         if invoice.status == Status::Open {
             if !self.get_recovery().is_superseded {
                 self.set_status(index, Status::Failed);
@@ -57,19 +61,56 @@ impl Node<'_> {
         let index = self.get_invoice_index(hop);
         let status = self.state.endpoints[index].status;
         let is_payable = status == Status::Open
+            || self.is_retry(hop)
             || (matches!(status, Status::Pending | Status::Settled) && !self.has_rule(Rule::InvoiceAcceptsOneHtlc));
-        let is_accepted = is_admitted && is_payable && !self.state.is_expired(&self.configuration.hops[hop]);
-        let may_be_claimed =
-            self.state.payees[hop].link.is_unverified && matches!(status, Status::Open | Status::OutcomeUnknown);
+        let is_accepted = is_admitted && is_payable && !self.is_too_late(hop);
+        let may_be_claimed = self.state.payees[hop].link.is_unverified
+            && (matches!(status, Status::Open | Status::OutcomeUnknown)
+                || (status == Status::Pending
+                    && self.configuration.has_deadlines
+                    && self.has_rule(Rule::RetransmittedRetryAsksRegistry)));
         if is_accepted || may_be_claimed {
             self.state.payees[hop].htlc.successor = Successor::Invoice;
         }
         if is_accepted {
             self.set_status(index, Status::Pending);
-            self.state.endpoints[index].accepted_hop = hop as u8;
+            let invoice = &mut self.state.endpoints[index];
+            (invoice.accepted_hop, invoice.has_payment_id) = (hop as u8, self.configuration.has_deadlines);
         } else {
             self.reject_incoming(hop, may_be_claimed);
         }
+    }
+
+    /// A claim deadline is seconds away, so a receiver whose clock is behind by that much may accept an expired HTLC.
+    fn is_too_late(&self, hop: usize) -> bool {
+        !self.configuration.has_deadlines && self.state.is_expired(&self.configuration.hops[hop])
+    }
+
+    /// Returns whether the HTLC of `hop` replaces the one that its invoice has accepted.
+    fn is_retry(&self, hop: usize) -> bool {
+        let invoice = &self.state.endpoints[self.get_invoice_index(hop)];
+        let is_later = self.get_deadline(hop) > self.get_deadline(invoice.accepted_hop.into());
+        invoice.has_payment_id
+            && (self.state.has_common_payment_id || !self.has_rule(Rule::RetryHasSamePaymentId))
+            && (is_later || !self.has_rule(Rule::RetryHasLaterDeadline))
+            && (!invoice.is_restored || !self.has_rule(Rule::RestoredInvoiceRefusesRetry))
+    }
+
+    /// Reopens or cancels the invoice whose accepted HTLC, that of `hop`, can no longer be paid.
+    pub(super) fn end_unpaid_hold(&mut self, hop: usize, is_revealed: bool) {
+        let index = self.get_invoice_index(hop);
+        let invoice = self.state.endpoints[index];
+        let status = if self.configuration.has_deadlines
+            && invoice.is_restored
+            && self.has_rule(Rule::RestoredDeadlineHoldIsUnknown)
+        {
+            Status::OutcomeUnknown
+        } else if invoice.has_payment_id || is_revealed {
+            Status::Open
+        } else {
+            Status::Failed
+        };
+        self.set_status(index, status);
     }
 
     /// A superseded process has no lease, so its payment stays pending.
@@ -96,7 +137,7 @@ impl Node<'_> {
     pub(super) fn set_status(&mut self, index: usize, status: Status) {
         let (recovery, can_roll_back) = (self.get_recovery(), self.can_roll_back());
         let endpoint = &mut self.state.endpoints[index];
-        (endpoint.status, endpoint.accepted_hop) = (status, 0);
+        (endpoint.status, endpoint.accepted_hop, endpoint.has_payment_id) = (status, 0, false);
         endpoint.is_failure_provisional =
             status == Status::Failed && endpoint.is_stored && can_roll_back && !recovery.has_lost_period;
         self.state.histories[index].has_acted_in_hidden_rollback |=
@@ -143,7 +184,7 @@ impl Node<'_> {
     pub(super) fn cancel_expired_hold(&mut self, hop: usize) {
         if self.is_hold(hop) && !self.is_invoice_restored(hop) {
             match self.state.payees[hop].htlc.registry {
-                RegistryProgress::Expired => self.set_status(self.get_invoice_index(hop), Status::Failed),
+                RegistryProgress::Expired => self.end_unpaid_hold(hop, false),
                 RegistryProgress::Owed => {}
                 RegistryProgress::Idle => self.state.payees[hop].htlc.is_query_due = true,
             }
