@@ -220,7 +220,8 @@ impl GraphClient {
     fn choose_job(&mut self) -> Option<Job> {
         let (position, target) = (self.get_position(), self.target?);
         let shared_tail_length = (self.base.channel_count() / 128).max(256);
-        let own_tail_length = if self.storage.is_own_file_shared { shared_tail_length } else { 8 * shared_tail_length };
+        let own_tail_length =
+            if self.storage.is_own_file_shared { shared_tail_length } else { (8 * shared_tail_length).max(8192) };
         let missing_count = target.version.saturating_sub(position.version);
         if let Some(path) = self.storage.shared_path.clone()
             && (position.version == 0 || self.tail.len() as u64 + missing_count >= shared_tail_length as u64)

@@ -6,11 +6,11 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sablewire_proto::{
-    NodeId,
+    NodeId, Signature,
     crypto::{Keyring, Signable},
     encode,
+    extension::decode_value,
     graph::GraphUpdate,
-    proof::Signed,
 };
 
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -64,12 +64,33 @@ pub struct Verified<T> {
     pub bytes: Arc<[u8]>,
 }
 
-impl Signable for GraphManifest {
+/// A value whose encoding is followed by the ledger's signature of its hash.
+pub trait SignedValue: BorshSerialize + BorshDeserialize {
+    const DOMAIN: &'static str;
+}
+
+/// Every node verifies every update, and BLAKE3 is several times faster than the SHA-512 of a signature.
+#[derive(BorshSerialize)]
+struct ValueHash {
+    #[borsh(skip)]
+    domain: &'static str,
+    hash: [u8; 32],
+}
+
+impl SignedValue for GraphManifest {
     const DOMAIN: &'static str = "graph manifest";
 }
 
-impl Signable for GraphSegment {
+impl SignedValue for GraphSegment {
     const DOMAIN: &'static str = "graph segment";
+}
+
+impl Signable for ValueHash {
+    const DOMAIN: &'static str = "graph";
+
+    fn domain(&self) -> &'static str {
+        self.domain
+    }
 }
 
 impl GraphSegment {
@@ -78,19 +99,24 @@ impl GraphSegment {
     }
 }
 
-impl<T: Signable + BorshDeserialize> Verified<T> {
+impl<T: SignedValue> Verified<T> {
     /// `keyring` is the ledger's.
     pub fn sign_value(body: T, keyring: &dyn Keyring) -> Self {
-        let signed = Signed::new(body, keyring, &keyring.node_id());
-        Self { bytes: encode(&signed).into(), body: signed.body }
+        let mut bytes = encode(&body);
+        let hash = ValueHash { domain: T::DOMAIN, hash: hash_chunk(&bytes) };
+        bytes.extend(hash.compute_signature(keyring, &keyring.node_id()).0);
+        Self { body, bytes: bytes.into() }
     }
 
     pub fn verify_encoding(bytes: Arc<[u8]>, keyring: &dyn Keyring, network_id: &NodeId) -> io::Result<Self> {
-        let signed: Signed<T> = borsh::from_slice(&bytes)?;
-        if !signed.is_signed_by(network_id, keyring, network_id) {
-            return Err(create_invalid_data(format!("the {} lacks the signature of network {network_id}", T::DOMAIN)));
-        }
-        Ok(Self { body: signed.body, bytes })
+        let signed_bytes = bytes.split_last_chunk().filter(|(body_bytes, signature)| {
+            let hash = ValueHash { domain: T::DOMAIN, hash: hash_chunk(body_bytes) };
+            hash.is_signed_by(network_id, &Signature(**signature), keyring, network_id)
+        });
+        let (body_bytes, _) = signed_bytes.ok_or_else(|| {
+            create_invalid_data(format!("the {} lacks the signature of network {network_id}", T::DOMAIN))
+        })?;
+        Ok(Self { body: decode_value(body_bytes)?, bytes })
     }
 }
 

@@ -209,7 +209,9 @@ async fn restarted_client_downloads_only_the_log_after_its_stored_graph() {
     });
     let mut node = Node::start(&directory, &[], &address);
     node.assert_catch_up(&ledger).await;
-    ledger.publish_updates(3000);
+    ledger.publish_updates(1);
+    node.assert_catch_up(&ledger).await;
+    ledger.publish_updates(8192);
     node.assert_catch_up(&ledger).await;
     while !matches!(timeout(TIMEOUT, node.client.receive_change()).await.unwrap(), GraphChange::Replacement { .. }) {}
 

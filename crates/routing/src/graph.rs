@@ -40,15 +40,15 @@ struct NodeEntry {
 }
 
 /// Channels are sorted by scid.
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C)]
-struct ChannelEntry {
+pub(crate) struct ChannelEntry {
     scid: u64,
     capacity: u64,
     /// What the edges omit of each side's policy.
     max_in_flight: [u64; 2],
     has_policy: [u32; 2],
-    nodes: [u32; 2],
+    pub nodes: [u32; 2],
 }
 
 /// One direction of a channel with its exact policy, in which `max_in_flight_msat` is at most the capacity.
@@ -142,6 +142,29 @@ impl Header {
 
     fn get_origin(&self) -> GraphOrigin {
         GraphOrigin { network_id: NodeId(self.network_id), reset_count: self.reset_count }
+    }
+}
+
+impl ChannelEntry {
+    pub fn new(channel: &GraphChannel, nodes: [u32; 2]) -> Self {
+        Self {
+            scid: channel.scid.0,
+            capacity: channel.capacity.0,
+            max_in_flight: channel.policies.map(|policy| policy.map_or(0, |policy| policy.max_in_flight_msat.0)),
+            has_policy: channel.policies.map(|policy| policy.is_some().into()),
+            nodes,
+        }
+    }
+
+    /// `ends` has the id and the channels of each of `nodes`.
+    pub fn to_channel(self, ends: [(NodeId, Adjacency); 2]) -> GraphChannel {
+        let scid = Scid(self.scid);
+        let policies = [0, 1].map(|index| {
+            let edges = ends[index].1.edges;
+            let edge = edges[find_edge_index(edges, scid).ok().filter(|_| self.has_policy[index] != 0)?];
+            Some(ChannelPolicy { max_in_flight_msat: Msat(self.max_in_flight[index]), ..edge.to_policy() })
+        });
+        GraphChannel { scid, nodes: ends.map(|(node_id, _)| node_id), capacity: Msat(self.capacity), policies }
     }
 }
 
@@ -249,13 +272,7 @@ impl Graph {
         sorted_channels.sort_by_key(|channel| channel.scid);
         for channel in sorted_channels {
             let nodes = channel.nodes.map(|node_id| node_ids.partition_point(|other| *other < node_id) as u32);
-            channels.push(ChannelEntry {
-                scid: channel.scid.0,
-                capacity: channel.capacity.0,
-                max_in_flight: channel.policies.map(|policy| policy.map_or(0, |policy| policy.max_in_flight_msat.0)),
-                has_policy: channel.policies.map(|policy| policy.is_some().into()),
-                nodes,
-            });
+            channels.push(ChannelEntry::new(channel, nodes));
             for side in Side::BOTH {
                 adjacencies[nodes[side.index()] as usize].upsert_channel(channel, side, nodes[side.opposite().index()]);
             }
@@ -409,32 +426,22 @@ impl Graph {
         self.nodes().binary_search_by(|node| node.node_id.cmp(&node_id.0)).ok().map(|index| index as u32)
     }
 
-    pub(crate) fn find_channel(&self, scid: Scid) -> Option<GraphChannel> {
+    pub(crate) fn find_channel(&self, scid: Scid) -> Option<ChannelEntry> {
         let channels: &[ChannelEntry] = self.get_section(Section::Channels);
-        Some(self.decode_channel(&channels[channels.binary_search_by_key(&scid.0, |channel| channel.scid).ok()?]))
+        channels.binary_search_by_key(&scid.0, |channel| channel.scid).ok().map(|index| channels[index])
     }
 
     pub(crate) fn list_channels(&self, after: Option<Scid>) -> impl Iterator<Item = GraphChannel> {
         let channels: &[ChannelEntry] = self.get_section(Section::Channels);
         let first_index = channels.partition_point(|channel| Some(Scid(channel.scid)) <= after);
-        channels[first_index..].iter().map(|channel| self.decode_channel(channel))
+        let get_end = |node_index| (self.get_keys(node_index).0, self.get_adjacency(node_index));
+        channels[first_index..].iter().map(move |channel| channel.to_channel(channel.nodes.map(get_end)))
     }
 
     /// Returns each announced node with its index.
     pub(crate) fn list_nodes(&self, after: Option<NodeId>) -> impl Iterator<Item = (u32, GraphNode)> {
         let first_index = self.nodes().partition_point(|node| Some(NodeId(node.node_id)) <= after) as u32;
         (first_index..self.node_count()).filter_map(|node_index| Some((node_index, self.get_announcement(node_index)?)))
-    }
-
-    fn decode_channel(&self, channel: &ChannelEntry) -> GraphChannel {
-        let scid = Scid(channel.scid);
-        let policies = [0, 1].map(|index| {
-            let edges = self.get_adjacency(channel.nodes[index]).edges;
-            let edge = edges[find_edge_index(edges, scid).ok().filter(|_| channel.has_policy[index] != 0)?];
-            Some(ChannelPolicy { max_in_flight_msat: Msat(channel.max_in_flight[index]), ..edge.to_policy() })
-        });
-        let nodes = channel.nodes.map(|node_index| self.get_keys(node_index).0);
-        GraphChannel { scid, nodes, capacity: Msat(channel.capacity), policies }
     }
 
     pub(crate) fn get_keys(&self, node_index: u32) -> (NodeId, Option<OnionKey>) {

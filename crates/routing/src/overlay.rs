@@ -13,7 +13,7 @@ use sablewire_proto::{
     graph::{GraphChannel, GraphNode, GraphUpdate},
 };
 
-use crate::graph::{Adjacency, Edge, Graph, OwnedAdjacency};
+use crate::graph::{Adjacency, ChannelEntry, Edge, Graph, OwnedAdjacency};
 
 /// A clone shares the base and the adjacency lists.
 #[derive(Clone)]
@@ -23,7 +23,7 @@ pub struct GraphOverlay {
     added_nodes: Vec<NodeId>,
     added_node_indices: HashMap<NodeId, u32>,
     /// `None` for a removed channel.
-    channels: BTreeMap<Scid, Option<GraphChannel>>,
+    channels: BTreeMap<Scid, Option<ChannelEntry>>,
     announcements: HashMap<u32, GraphNode>,
     adjacencies: HashMap<u32, Arc<OwnedAdjacency>>,
     /// Changes with every update that has an effect, so that cached routes can be dropped.
@@ -62,16 +62,18 @@ impl GraphOverlay {
     }
 
     pub fn find_channel(&self, scid: Scid) -> Option<GraphChannel> {
-        self.channels.get(&scid).cloned().unwrap_or_else(|| self.base.find_channel(scid))
+        self.find_entry(scid).map(|entry| self.decode_entry(entry))
     }
 
     /// Returns the channels after `after`, in ascending order of scid.
     pub fn list_channels(&self, after: Option<Scid>) -> impl Iterator<Item = GraphChannel> {
         let changes = self.channels.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let unchanged = self.base.list_channels(after).filter(|channel| !self.channels.contains_key(&channel.scid));
-        merge_sorted(unchanged.peekable(), changes.filter_map(|(_, channel)| channel.clone()).peekable(), |channel| {
-            channel.scid
-        })
+        merge_sorted(
+            unchanged.peekable(),
+            changes.filter_map(|(_, entry)| entry.map(|entry| self.decode_entry(entry))).peekable(),
+            |channel| channel.scid,
+        )
     }
 
     /// Returns the announced nodes after `after`, in ascending order of id.
@@ -84,25 +86,36 @@ impl GraphOverlay {
         merge_sorted(unchanged.peekable(), changes.into_iter().cloned().peekable(), |node| node.node_id)
     }
 
+    fn find_entry(&self, scid: Scid) -> Option<ChannelEntry> {
+        self.channels.get(&scid).copied().unwrap_or_else(|| self.base.find_channel(scid))
+    }
+
+    fn decode_entry(&self, entry: ChannelEntry) -> GraphChannel {
+        entry.to_channel(entry.nodes.map(|node_index| (self.get_keys(node_index).0, self.get_adjacency(node_index))))
+    }
+
     fn set_channel(&mut self, scid: Scid, channel: Option<GraphChannel>) {
-        let previous = self.find_channel(scid);
+        let previous_entry = self.find_entry(scid);
+        let previous = previous_entry.map(|entry| self.decode_entry(entry));
         if previous == channel {
             return;
         }
-        let new_ends = channel.as_ref().map(|channel| channel.nodes);
-        for node_id in
-            previous.map(|previous| previous.nodes).filter(|ends| Some(*ends) != new_ends).into_iter().flatten()
-        {
-            let node_index = self.intern_node(node_id);
-            self.copy_adjacency(node_index).remove_channel(scid);
+        let mut nodes = previous_entry.map(|entry| entry.nodes);
+        if previous.map(|previous| previous.nodes) != channel.as_ref().map(|channel| channel.nodes) {
+            nodes
+                .take()
+                .into_iter()
+                .flatten()
+                .for_each(|node_index| self.copy_adjacency(node_index).remove_channel(scid));
         }
-        if let Some(channel) = &channel {
-            let nodes = channel.nodes.map(|node_id| self.intern_node(node_id));
+        let entry = channel.map(|channel| {
+            let nodes = nodes.unwrap_or_else(|| channel.nodes.map(|node_id| self.intern_node(node_id)));
             for side in Side::BOTH {
-                self.copy_adjacency(nodes[side.index()]).upsert_channel(channel, side, nodes[side.opposite().index()]);
+                self.copy_adjacency(nodes[side.index()]).upsert_channel(&channel, side, nodes[side.opposite().index()]);
             }
-        }
-        self.channels.insert(scid, channel);
+            ChannelEntry::new(&channel, nodes)
+        });
+        self.channels.insert(scid, entry);
         self.revision += 1;
     }
 
