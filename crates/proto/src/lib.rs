@@ -4,6 +4,7 @@ pub mod channel;
 pub mod crypto;
 pub mod extension;
 pub mod graph;
+mod hex_text;
 pub mod invoice;
 pub mod ledger;
 pub mod lock;

@@ -73,7 +73,7 @@ macro_rules! define_bytes {
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(transparent)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(#[serde(with = "crate::hex_text")] pub [u8; $length]);
 
         define_json_schema!($name, {"type": "string", "pattern": format!("^[0-9a-fA-F]{{{}}}$", 2 * $length)});
 
