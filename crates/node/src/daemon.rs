@@ -91,6 +91,10 @@ impl Daemon {
         })
     }
 
+    pub fn has_host_daemon(&self) -> bool {
+        self.config.host_directory.is_some()
+    }
+
     /// Runs the node on the calling thread until it is stopped through the API, SIGTERM or SIGINT, or a write fails.
     ///
     /// SIGHUP reloads the configuration. Any other signal may end the node: all that it has acknowledged is durable.

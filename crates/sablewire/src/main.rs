@@ -6,6 +6,7 @@ mod commands;
 mod deadline;
 mod failure;
 mod history_damage;
+mod huge_pages;
 mod init_process;
 mod launcher;
 mod node_connection;
