@@ -47,6 +47,7 @@ enum Destination {
 struct Frame {
     tail_id: u64,
     destination: Destination,
+    /// It gets its `queued_at_ms` after any write, which is no time in the receiver's queue.
     delivery: Delivery,
     /// In `Dispatcher::payloads`.
     payload_range: Range<usize>,
@@ -55,7 +56,6 @@ struct Frame {
 pub struct Dispatcher {
     routes: Arc<Routes>,
     trunks: Option<Arc<TrunkTable>>,
-    queued_at_ms: u64,
     /// By `is_ordered`.
     frames: [Vec<Frame>; 2],
     payloads: Vec<u8>,
@@ -76,12 +76,11 @@ impl Sender {
 impl Dispatcher {
     pub fn new(routes: Arc<Routes>, trunks: Option<Arc<TrunkTable>>) -> Self {
         let (frames, payloads, recipients, unflushed_trunks) = Default::default();
-        Self { routes, trunks, queued_at_ms: 0, frames, payloads, recipients, unflushed_trunks }
+        Self { routes, trunks, frames, payloads, recipients, unflushed_trunks }
     }
 
     pub fn start_cycle(&mut self) {
         self.payloads.clear();
-        self.queued_at_ms = read_clock_ms();
     }
 
     pub fn has_frames(&self) -> bool {
@@ -121,7 +120,7 @@ impl Dispatcher {
             TRUNK_SESSION_ID => Destination::Trunk(Arc::clone(&sender.streams.get(&(stream_id >> 1))?.trunk)),
             session_id => Destination::Session(session_id),
         };
-        let delivery = Delivery { source: sender.session_id, stream_id, queued_at_ms: self.queued_at_ms, kind };
+        let delivery = Delivery { source: sender.session_id, stream_id, queued_at_ms: 0, kind };
         let payload_range = self.payloads.len()..self.payloads.len() + payload.len();
         self.payloads.extend_from_slice(payload);
         Some(Frame { tail_id: sender.tail_id, destination, delivery, payload_range })
@@ -156,13 +155,13 @@ impl Dispatcher {
 
     /// A frame to a session or a stream that has ended is dropped. Its sender learns that from its own connection to that node.
     pub fn deliver_frames(&mut self, is_ordered: bool) {
-        let routes = self.routes.read().unwrap();
+        let (routes, queued_at_ms) = (self.routes.read().unwrap(), read_clock_ms());
         for Frame { tail_id, destination, delivery, payload_range } in self.frames[usize::from(is_ordered)].drain(..) {
             let payload = &self.payloads[payload_range];
             match destination {
                 Destination::Session(session_id) => {
                     if let Some(mailbox) = routes.get(&session_id) {
-                        mailbox.deliver_frame(tail_id, delivery, payload);
+                        mailbox.deliver_frame(tail_id, Delivery { queued_at_ms, ..delivery }, payload);
                         self.recipients.push(Arc::clone(mailbox));
                     }
                 }

@@ -232,6 +232,18 @@ fn connection_without_a_stream_is_closed() {
 }
 
 #[test]
+fn connection_without_a_stream_cannot_flood_the_daemon() {
+    let (host, mut mock) = (start_host(), MockDaemon::new());
+    mock.connect(host.add_node(0).get_endpoint());
+    let (optional_frame, mut sent_bytes) = (encode(&vec![128_u8; 16_000]), 0);
+    while mock.runtime.block_on(mock.connection.as_mut().unwrap().writer.send(&optional_frame)).is_ok() {
+        sent_bytes += optional_frame.len();
+        // Nearly all of them are in the sockets' buffers.
+        assert!(sent_bytes < 64 << 20, "the daemon keeps reading");
+    }
+}
+
+#[test]
 fn stream_opens_if_one_daemon_can_dial_and_another_peer_lies_about_its_address() {
     let (hosts, mock) = ([start_host(), start_host()], MockDaemon::new());
     let [mut first, mut second] = hosts.each_ref().map(|host| host.add_node(0));

@@ -215,9 +215,7 @@ fn report_attributes_the_round_trips_of_regions_to_the_network() {
         assert!(!profile.receiver_lags_ms.is_empty(), "{option}");
         for trace in &profile.payments {
             // The route has round trips of 61 and 80 ms. The arrival of each of its messages is known to a tick.
-            // With a host daemon, a simulated delay starts with the sender's write, and not after it.
-            let overlap_us = if option == "--host-daemon" { trace.disk_us } else { 0 };
-            assert!(trace.network_us + overlap_us > 100_000 && trace.disk_us > 0, "{option}: {trace:?}");
+            assert!(trace.network_us > 100_000 && trace.disk_us > 0, "{option}: {trace:?}");
             assert!(trace.sender_queue_us >= 0 && trace.response_us > -1000, "{option}: {trace:?}");
         }
         let timing = Report::read(&directory.path().join("single")).unwrap().timing.unwrap();

@@ -16,10 +16,11 @@ use anyhow::{Context as _, ensure};
 use sablewire_transport::{Connection, ConnectionSlot, DELIVERY_TIMEOUT, MessageReader, TransportError};
 use tokio::{
     net::TcpStream,
-    time::{Instant, MissedTickBehavior, interval, timeout},
+    task,
+    time::{Instant, timeout},
 };
 
-use super::{Trunk, TrunkState, TrunkTable};
+use super::{Trunk, TrunkState, TrunkTable, create_interval};
 use crate::protocol::read_clock_ms;
 
 /// An interval without a write ends with a heartbeat. Timeouts count intervals, so a pause of this process causes none.
@@ -30,6 +31,8 @@ const SILENT_INTERVAL_COUNT: u32 = 5;
 const MAX_SILENT_INTERVAL_COUNT: u32 = 25;
 /// It also ends after this many intervals without a stream.
 const MAX_UNUSED_INTERVAL_COUNT: u32 = 15;
+/// After a read of this size, the other trunks get their turns.
+const MAX_TURN_BYTES: usize = 16 << 10;
 /// A connection that has had a stream and lasts this long resets the backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(10);
 
@@ -53,7 +56,10 @@ impl Drop for Adoption {
 
 impl TrunkTable {
     pub(super) async fn accept_trunk(self: Arc<Self>, stream: TcpStream, slot: ConnectionSlot) -> anyhow::Result<()> {
-        let serve = async { self.serve_trunk(self.transport.accept(stream).await?, Some(&slot)).await };
+        let serve = async {
+            self.accept_turns.lock().await.tick().await;
+            self.serve_trunk(self.transport.accept(stream).await?, Some(&slot)).await
+        };
         match slot.run_until_evicted(serve).await? {}
     }
 
@@ -103,9 +109,8 @@ impl Trunk {
         reader: &mut MessageReader,
         slot: Option<&ConnectionSlot>,
     ) -> anyhow::Result<Infallible> {
-        let mut ticks = interval(HEARTBEAT_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut silent_count, mut unused_count, mut is_in_use) = (0, 0, false);
+        let mut ticks = create_interval(HEARTBEAT_INTERVAL);
+        let (mut silent_count, mut unused_count, mut is_in_use, mut is_protected) = (0, 0, false, false);
         loop {
             tokio::select! {
                 biased;
@@ -116,18 +121,26 @@ impl Trunk {
                     unused_count = if has_streams { 0 } else { unused_count + 1 };
                     ensure!(unused_count <= MAX_UNUSED_INTERVAL_COUNT, "the trunk has no stream");
                 }
-                message = reader.receive() => {
-                    let (mut next_message, now_ms, mut state) = (Some(message?), read_clock_ms(), self.state.lock().unwrap());
-                    while let Some(message) = next_message {
-                        state.streams.receive_message(message, now_ms)?;
-                        next_message = reader.try_receive()?;
+                // Anyone can connect, so a trunk that no node uses gets one read in each interval.
+                message = reader.receive(), if is_in_use || silent_count > 0 => {
+                    let (mut next_message, now_ms, mut byte_count) = (Some(message?), read_clock_ms(), 0);
+                    {
+                        let mut state = self.state.lock().unwrap();
+                        while let Some(message) = next_message {
+                            byte_count += size_of::<u32>() + message.len();
+                            state.streams.receive_message(message, now_ms)?;
+                            next_message = reader.try_receive()?;
+                        }
+                        is_in_use = state.streams.has_opened_stream() && !state.streams.is_empty();
+                        self.wake_recipients(state);
                     }
-                    let has_opened_stream = state.streams.has_opened_stream();
-                    self.wake_recipients(state);
                     silent_count = 0;
-                    if has_opened_stream && !mem::replace(&mut is_in_use, true) {
+                    if is_in_use && !mem::replace(&mut is_protected, true) {
                         slot.inspect(|slot| slot.protect_from_eviction());
                         tracing::info!(host_id = %self.host_id, "trunk connected");
+                    }
+                    if byte_count >= MAX_TURN_BYTES {
+                        task::yield_now().await;
                     }
                 }
             }

@@ -4,10 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
 use sablewire_transport::Connection;
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::{MAX_TRUNK_COUNT, Trunk, TrunkStatus, TrunkTable};
 
@@ -15,27 +12,10 @@ use super::{MAX_TRUNK_COUNT, Trunk, TrunkStatus, TrunkTable};
 const DIAL_DELAY_RANGE: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(30)];
 /// The daemon with the higher id waits this much longer, so that usually only one dials.
 const HIGHER_ID_DELAY: Duration = Duration::from_millis(500);
-/// Between any two dials of the daemon.
-const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 /// The failure of this dial is a warning. It comes after about 5 s.
 const WARNING_DIAL_COUNT: u32 = 7;
 /// A trunk whose loss has ended all its streams keeps its backoff for this long, while its nodes reconnect.
 const BACKOFF_RETENTION: Duration = Duration::from_secs(30);
-
-/// Has the time of the next dial. The mutex is fair, so dials start in the order in which they became due.
-pub struct DialLimiter(Mutex<Instant>);
-
-impl DialLimiter {
-    pub fn new() -> Self {
-        Self(Mutex::new(Instant::now()))
-    }
-
-    async fn wait_for_turn(&self) {
-        let mut next_time = self.0.lock().await;
-        sleep_until(*next_time).await;
-        *next_time = Instant::now() + MIN_DIAL_INTERVAL;
-    }
-}
 
 impl TrunkTable {
     /// Runs until it has removed `trunk` from the table.
@@ -81,7 +61,7 @@ impl TrunkTable {
             delay += HIGHER_ID_DELAY;
         }
         sleep(rand::random_range(delay / 2..=delay)).await;
-        self.dial_limiter.wait_for_turn().await;
+        self.dial_turns.lock().await.tick().await;
         let address = trunk.update_state(|state| {
             state.dial_count = state.dial_count.saturating_add(1);
             state.streams.choose_dial_address()

@@ -11,6 +11,7 @@ use std::{
     mem,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -19,11 +20,12 @@ use sablewire_proto::{NodeId, crypto::Keys};
 use sablewire_transport::{ConnectionTable, MessageWriter, Transport, TransportError, bind_listener};
 use tokio::{
     runtime::{self, Runtime},
-    sync::{Notify, watch},
+    sync::{Mutex as AsyncMutex, Notify, watch},
+    time::{Interval, MissedTickBehavior, interval},
 };
 
 pub use self::streams::StreamRequest;
-use self::{dialer::DialLimiter, streams::StreamTable};
+use self::streams::StreamTable;
 use super::pacing::Pacing;
 use crate::protocol::{
     Delivery, MAX_PAYLOAD_BYTES, MAX_TRUNK_ADDRESS_BYTES, StreamAddress, TrunkEndpoint, read_clock_ms,
@@ -37,6 +39,10 @@ const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 64;
 const MAX_TRUNK_COUNT: usize = 8192;
 /// A new connection evicts one on which no stream has opened.
 const MAX_INBOUND_CONNECTION_COUNT: usize = 2048;
+/// Between two dials, whose addresses peers choose.
+const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
+/// Between two inbound handshakes, which anyone can start, and which share their threads with the heartbeats.
+const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(2);
 /// What leaves the backlog for one write. Its senders no longer take turns.
 const MAX_WRITE_BYTES: usize = 256 << 10;
 
@@ -52,7 +58,9 @@ pub struct TrunkTable {
     transport: Transport,
     /// By host id. Lock it before a trunk's state.
     trunks: Mutex<HashMap<NodeId, Arc<Trunk>>>,
-    dial_limiter: DialLimiter,
+    /// The mutexes are fair, so handshakes start in the order in which they became due.
+    dial_turns: AsyncMutex<Interval>,
+    accept_turns: AsyncMutex<Interval>,
     pacing: Arc<Pacing>,
     runtime: Runtime,
 }
@@ -87,6 +95,13 @@ enum TrunkStatus {
 pub struct StreamHandle {
     pub trunk: Arc<Trunk>,
     local: StreamAddress,
+}
+
+/// Missed ticks cause no burst.
+fn create_interval(period: Duration) -> Interval {
+    let mut ticks = interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }
 
 impl TrunkOptions {
@@ -126,8 +141,10 @@ impl TrunkTable {
         let address = public_address.unwrap_or(listener.local_addr()?.to_string());
         let endpoint = TrunkEndpoint { host_id: transport.keyring.node_id(), address };
         tracing::info!(%listen_address, address = endpoint.address, host_id = %endpoint.host_id, "accepting trunks");
-        let (trunks, dial_limiter) = (Mutex::default(), DialLimiter::new());
-        let table = Arc::new(Self { endpoint, transport, trunks, dial_limiter, pacing, runtime });
+        let [dial_turns, accept_turns] =
+            [MIN_DIAL_INTERVAL, MIN_ACCEPT_INTERVAL].map(create_interval).map(AsyncMutex::new);
+        let table =
+            Arc::new(Self { endpoint, transport, trunks: Mutex::default(), dial_turns, accept_turns, pacing, runtime });
         let server = Arc::clone(&table);
         let accept_trunk = move |stream, slot| Arc::clone(&server).accept_trunk(stream, slot);
         tokio::spawn(ConnectionTable::new(MAX_INBOUND_CONNECTION_COUNT).accept_connections(listener, accept_trunk));
