@@ -8,7 +8,7 @@ use sablewire_scenario::{
     AliasIndex, FileError, NodeIndex, Scenario,
     files::{
         json::{JsonFile, write_json},
-        table::{Row, escape_formula, read_table, write_table},
+        table::{Row, TableWriter, escape_formula, read_table, write_table},
         values::{check_range, parse_boolean, parse_integer, parse_time_ms, parse_variant},
     },
 };
@@ -50,19 +50,43 @@ const RESOURCE_SAMPLES: Schema = (
 
 /// Writes the records, with a copy of the scenario, so that `directory` alone suffices for an audit.
 pub fn write_run(directory: &Path, scenario: &Scenario, records: &RunRecords) -> Result<(), FileError> {
-    scenario.write(&directory.join(SCENARIO_DIRECTORY))?;
+    write_run_with_rows(directory, scenario, records, Rows::from_records(scenario, records))
+}
+
+pub fn write_run_with_rows(
+    directory: &Path,
+    scenario: &Scenario,
+    records: &RunRecords,
+    rows: Rows,
+) -> Result<(), FileError> {
+    let payment_file = if let Rows::Stored(store) = rows { Some(&store.payment_file) } else { None };
+    scenario.write_with_payments(&directory.join(SCENARIO_DIRECTORY), payment_file)?;
     write_json(&directory.join(RUN_FILE), &records.run)?;
     write_json(&directory.join(LEDGER_FILE), &records.ledger)?;
     write_json(&directory.join(PROFILE_FILE), &records.samples.profile)?;
     let get_alias = |node: NodeIndex| escape_formula(scenario.topology.get_alias(node));
 
-    let results = records.results.iter().enumerate().map(|(row_index, result)| {
-        let PaymentResult { status, attempt_count, latency_ms, success_fee_msat, upfront_fee_msat, .. } = *result;
+    let create_writer = |(file_name, header): Schema| {
+        TableWriter::create(&directory.join(file_name), &header.split(',').collect::<Vec<_>>())
+    };
+    let (mut results, mut invoices) = (create_writer(RESULTS)?, create_writer(INVOICES)?);
+    rows.visit(|crate::Row { index, result, invoice, .. }| {
+        let PaymentResult { status, attempt_count, latency_ms, success_fee_msat, upfront_fee_msat, hop_count, .. } =
+            *result;
         let reason: Option<Cow<str>> = result.failure_reason.as_deref().map(escape_formula);
-        (row_index, status, attempt_count, latency_ms, success_fee_msat, upfront_fee_msat, reason, result.hop_count)
+        results.write_row((
+            index,
+            status,
+            attempt_count,
+            latency_ms,
+            success_fee_msat,
+            upfront_fee_msat,
+            reason,
+            hop_count,
+        ));
+        invoices.write_row((index, invoice));
     });
-    write_rows(directory, RESULTS, results)?;
-    write_rows(directory, INVOICES, records.invoices.iter().enumerate())?;
+    results.finish().and(invoices.finish())?;
 
     let channels = records.channels.iter().map(|end| {
         let amounts = (end.capacity_msat, end.local_balance_msat, end.remote_balance_msat, end.in_flight_msat);
@@ -89,28 +113,44 @@ pub fn write_run(directory: &Path, scenario: &Scenario, records: &RunRecords) ->
     write_rows(directory, RESOURCE_SAMPLES, &records.samples.resources)
 }
 
-/// Reads what [`write_run`] wrote. Missing or repeated rows are not an error here; the audit reports them.
+/// Like [`open_run`], with the rows in memory. Each repeated or surplus record becomes a placeholder at the end.
 pub fn read_run(directory: &Path) -> Result<(Scenario, RunRecords), FileError> {
+    let (mut scenario, mut records, store) = open_run(directory)?;
+    Rows::Stored(&store).visit(|row| {
+        scenario.payments.push(row.payment.clone());
+        records.results.push(row.result.clone());
+        records.invoices.push(row.invoice);
+    });
+    let [_, result_count, invoice_count] = Rows::Stored(&store).count_records();
+    records.results.resize_with(result_count, PaymentResult::missing);
+    records.invoices.resize(invoice_count, None);
+    Ok((Scenario { omitted_rows_end_ms: 0, ..scenario }, records))
+}
+
+/// Reads what [`write_run`] wrote. Missing or repeated rows are not an error here; the audit reports them.
+pub fn open_run(directory: &Path) -> Result<(Scenario, RunRecords, RowStore), FileError> {
     let run = JsonFile::read(&directory.join(RUN_FILE))?.parse()?;
-    let scenario = Scenario::read(&directory.join(SCENARIO_DIRECTORY))?;
+    let (mut scenario, payment_file) = Scenario::open(&directory.join(SCENARIO_DIRECTORY))?;
+    let mut store = RowStore::new(&mut scenario, payment_file)?;
+    let parse_index = |row: &Row| row.parse("row_index", parse_integer).map(|row_index| row_index as usize);
+    read_rows(directory, RESULTS, |row| store.add_result(parse_index(row)?, &parse_result(row)?))?;
+    read_rows(directory, INVOICES, |row| {
+        store.add_invoice(parse_index(row)?, row.parse_optional("status", parse_variant)?)
+    })?;
     let aliases = AliasIndex::new(&scenario.topology);
-    let missing_result = PaymentResult { failure_reason: None, ..PaymentResult::unknown() };
     let total_names: Vec<_> = list_totals(&Totals::default()).map(|(name, _)| name).collect();
     let node_header =
         OPTIONAL_TOTALS.iter().fold(build_node_header(), |header, name| header.replace(name, &format!("{name}?")));
-    let row_count = scenario.payments.len();
     let records = RunRecords {
         run,
-        results: read_indexed_rows(directory, RESULTS, row_count, missing_result, parse_result)?,
-        invoices: read_indexed_rows(directory, INVOICES, row_count, None, |row| {
-            row.parse_optional("status", parse_variant)
-        })?,
+        results: Vec::new(),
+        invoices: Vec::new(),
         channels: read_rows(directory, CHANNELS, |row| parse_channel_end(row, &aliases))?,
         nodes: read_rows(directory, (NODES.0, &node_header), |row| parse_node(row, &aliases, &total_names))?,
         ledger: JsonFile::read(&directory.join(LEDGER_FILE))?.parse()?,
         samples: read_samples(directory, &aliases)?,
     };
-    Ok((scenario, records))
+    Ok((scenario, records, store))
 }
 
 fn write_rows(
@@ -127,27 +167,6 @@ fn read_rows<T>(
     parse_row: impl FnMut(&Row) -> Result<T, FileError>,
 ) -> Result<Vec<T>, FileError> {
     read_table(&directory.join(file_name), &header.split(',').collect::<Vec<_>>(), parse_row)
-}
-
-/// Orders the rows by `row_index`. A missing row becomes `placeholder`; repeated and surplus rows go at the end.
-fn read_indexed_rows<T: Clone>(
-    directory: &Path,
-    schema: Schema,
-    row_count: usize,
-    placeholder: T,
-    parse_row: impl Fn(&Row) -> Result<T, FileError>,
-) -> Result<Vec<T>, FileError> {
-    let (mut values, mut is_present) = (vec![placeholder; row_count], vec![false; row_count]);
-    read_rows(directory, schema, |row| {
-        let (row_index, value) = (row.parse("row_index", parse_integer)? as usize, parse_row(row)?);
-        if is_present.get(row_index) == Some(&false) {
-            (values[row_index], is_present[row_index]) = (value, true);
-        } else {
-            values.push(value);
-        }
-        Ok(())
-    })?;
-    Ok(values)
 }
 
 fn list_totals(totals: &Totals) -> serde_json::map::IntoIter {

@@ -7,10 +7,12 @@ mod checks;
 mod files;
 mod profile;
 mod records;
+mod rows;
 mod verdict;
 
-pub use checks::{VictimSuccess, audit_records, measure_victim_success};
-pub use files::{read_run, write_run};
+pub use checks::{VictimSuccess, audit_records, audit_rows, measure_victim_success};
+pub use files::{open_run, read_run, write_run, write_run_with_rows};
 pub use profile::*;
 pub use records::*;
+pub use rows::{Row, RowStore, Rows};
 pub use verdict::{Audit, PromiseResult, Verdict};

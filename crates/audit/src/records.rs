@@ -17,7 +17,7 @@ const UNKNOWN_REASON: &str = "unknown";
 #[derive(Clone, Debug, PartialEq)]
 pub struct RunRecords {
     pub run: RunInfo,
-    /// Indexed by `row_index`.
+    /// Indexed by `row_index`. This and `invoices` are empty if a [`crate::RowStore`] has the rows.
     pub results: Vec<PaymentResult>,
     /// Indexed by `row_index`: the receiver's invoice after the drain, or `None` if the receiver has none.
     pub invoices: Vec<Option<InvoiceStatus>>,
@@ -104,11 +104,21 @@ impl PaymentResult {
     pub fn not_started(failure_reason: &str, latency_ms: u64) -> Self {
         Self {
             status: PaymentStatus::Failed,
-            attempt_count: 0,
             latency_ms,
+            failure_reason: Some(failure_reason.to_owned()),
+            ..Self::missing()
+        }
+    }
+
+    /// A row of which the records have no result.
+    pub(crate) fn missing() -> Self {
+        Self {
+            status: PaymentStatus::Pending,
+            attempt_count: 0,
+            latency_ms: 0,
             success_fee_msat: Msat::ZERO,
             upfront_fee_msat: Msat::ZERO,
-            failure_reason: Some(failure_reason.to_owned()),
+            failure_reason: None,
             hop_count: 0,
         }
     }

@@ -1,14 +1,17 @@
 //! Scores the payments that have a healthy route apart from the others.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
+use foldhash::HashMap;
+use sablewire_audit::{Row, Rows};
 use sablewire_proto::ledger::DEFAULT_LEASE_MS;
-use sablewire_scenario::{FaultAction, NodeIndex, Outcome, PaymentClass, Scenario, files::values::format_variant};
+use sablewire_scenario::{FaultAction, NodeIndex, Payment, Scenario, files::values::format_variant};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     format::*,
-    statistics::{Latency, Row, compute_ratio, select_rows},
+    histogram::Histogram,
+    statistics::{Latency, compute_net_latency_ms, compute_ratio},
 };
 
 /// A payment that settles later counts as failed.
@@ -68,41 +71,83 @@ pub(crate) fn list_outages(scenario: &Scenario) -> impl Iterator<Item = Outage> 
     })
 }
 
-/// Returns for each `row_index` whether its given route, or else any path between its endpoints, avoids every node
-/// that has an outage at its `time_ms`. The row's result has no part in that.
-pub fn find_healthy_rows(scenario: &Scenario, outages: impl IntoIterator<Item = Outage>) -> Vec<bool> {
-    let list_changes = |Outage { node, range_ms }| [(range_ms.start, node, 1), (range_ms.end, node, -1)];
-    let mut changes: Vec<_> = outages.into_iter().flat_map(list_changes).collect();
-    changes.sort_unstable();
-    let mut changes = changes.into_iter().peekable();
-    let (mut outage_counts, mut components) = (vec![0; scenario.topology.node_count()], None);
-    let mut is_healthy = vec![false; scenario.payments.len()];
-    for row_index in scenario.list_rows_by_time() {
-        let payment = &scenario.payments[row_index];
-        while let Some((_, node, change)) = changes.next_if(|(time_ms, ..)| *time_ms <= payment.time_ms) {
-            outage_counts[node as usize] += change;
-            components = None;
+/// The connected components between two changes of the outages.
+struct Components {
+    start_ms: u64,
+    /// The nodes outside the largest component, each with the label of its own, or `None` during its outage.
+    labels: HashMap<NodeIndex, Option<NodeIndex>>,
+}
+
+/// Returns a test of whether a row's given route, or else any path between its endpoints, avoids every node that has an
+/// outage at its `time_ms`. The row's result has no part in that.
+fn build_health_filter(scenario: &Scenario, outages: impl IntoIterator<Item = Outage>) -> impl Fn(&Payment) -> bool {
+    let mut changes = BTreeMap::from([(0, Vec::new())]);
+    for Outage { node, range_ms } in outages {
+        changes.entry(range_ms.start).or_default().push((node, 1));
+        changes.entry(range_ms.end).or_default().push((node, -1));
+    }
+    let mut outage_counts = vec![0; scenario.topology.node_count()];
+    let build_components = |(start_ms, changes): (u64, Vec<(NodeIndex, i32)>)| {
+        changes.into_iter().for_each(|(node, change)| outage_counts[node as usize] += change);
+        let is_up = |node: NodeIndex| outage_counts[node as usize] == 0;
+        let labels = scenario.topology.label_components(|channel| channel.nodes.into_iter().all(is_up));
+        let mut sizes = vec![0; labels.len()];
+        labels.iter().for_each(|&label| sizes[label as usize] += 1);
+        let largest_label = (0..).zip(sizes).max_by_key(|(_, size)| *size).map(|(label, _)| label);
+        let labels = (0..).zip(labels).map(|(node, label)| (node, is_up(node).then_some(label)));
+        Components {
+            start_ms,
+            labels: labels.filter(|(_, label)| label.is_none() || *label != largest_label).collect(),
         }
-        let is_up = |node: &NodeIndex| outage_counts[*node as usize] == 0;
-        is_healthy[row_index] = is_up(&payment.sender)
+    };
+    let periods: Vec<_> = changes.into_iter().map(build_components).collect();
+    move |payment| {
+        let labels = &periods[periods.partition_point(|period| period.start_ms <= payment.time_ms) - 1].labels;
+        let is_up = |node: &NodeIndex| labels.get(node) != Some(&None);
+        is_up(&payment.sender)
             && match &payment.route {
                 Some(route) => route.iter().all(is_up),
-                None => {
-                    let label_components =
-                        || scenario.topology.label_components(|channel| channel.nodes.iter().all(is_up));
-                    let labels = components.get_or_insert_with(label_components);
-                    labels[payment.sender as usize] == labels[payment.receiver as usize]
-                }
-            };
+                None => labels.get(&payment.sender) == labels.get(&payment.receiver),
+            }
     }
-    is_healthy
+}
+
+/// Returns for each `row_index` whether the row has a healthy route.
+pub fn find_healthy_rows(scenario: &Scenario, outages: impl IntoIterator<Item = Outage>) -> Vec<bool> {
+    scenario.payments.iter().map(build_health_filter(scenario, outages)).collect()
+}
+
+#[derive(Default)]
+struct ScoreCounter {
+    row_count: u64,
+    success_count: u64,
+    latencies_ms: Histogram,
+}
+
+impl ScoreCounter {
+    fn add_row(&mut self, row: &Row) {
+        self.row_count += 1;
+        if let Some(latency_ms) = compute_net_latency_ms(row) {
+            self.success_count += u64::from(row.result.is_settled() && latency_ms <= SUCCESS_DEADLINE_MS);
+            self.latencies_ms.add_value(latency_ms);
+        }
+    }
 }
 
 impl Score {
-    fn compute(rows: &[Row]) -> Self {
-        let is_success = |row: &&Row| row.result.is_settled() && row.compute_net_latency_ms() <= SUCCESS_DEADLINE_MS;
-        let (row_count, success_count) = (rows.len() as u64, rows.iter().filter(is_success).count() as u64);
-        Self { row_count, success_rate: compute_ratio(success_count, row_count), latency: Latency::from_rows(rows) }
+    fn compute<'a>(counters: impl Iterator<Item = &'a ScoreCounter>) -> Self {
+        let mut sum = ScoreCounter::default();
+        for counter in counters {
+            sum.row_count += counter.row_count;
+            sum.success_count += counter.success_count;
+            sum.latencies_ms.add_histogram(&counter.latencies_ms);
+        }
+        let ScoreCounter { row_count, success_count, latencies_ms } = sum;
+        Self {
+            row_count,
+            success_rate: compute_ratio(success_count, row_count),
+            latency: Latency::from_histogram(&latencies_ms),
+        }
     }
 
     fn format_cells(&self) -> [String; 4] {
@@ -121,26 +166,40 @@ impl Score {
 }
 
 impl Availability {
-    pub(crate) fn build(scenario: &Scenario, rows: &[Row]) -> Self {
-        let is_healthy = find_healthy_rows(scenario, list_outages(scenario));
-        let compute_scores = |rows: &[Row]| {
-            let (healthy, other): (Vec<_>, Vec<_>) = (rows.iter().copied())
-                .filter(|row| (row.payment.class, row.payment.outcome) == (PaymentClass::Honest, Outcome::Settle))
-                .partition(|row| is_healthy[row.index]);
-            RouteScores { healthy: Score::compute(&healthy), other: Score::compute(&other) }
+    pub(crate) fn build(scenario: &Scenario, rows: Rows) -> Self {
+        let is_healthy = build_health_filter(scenario, list_outages(scenario));
+        let mut bounds_ms: Vec<_> =
+            scenario.faults.iter().flat_map(|fault| [fault.time_ms, fault.compute_end_ms()]).chain([0]).collect();
+        bounds_ms.sort_unstable();
+        // By the start of a period that lies within one second, and within or outside each fault. Then by `is_healthy`.
+        let mut counters = BTreeMap::<u64, [ScoreCounter; 2]>::new();
+        rows.visit(|row @ Row { payment, .. }| {
+            let bound_ms = bounds_ms[bounds_ms.partition_point(|bound_ms| *bound_ms <= payment.time_ms) - 1];
+            let counters = counters.entry(bound_ms.max(payment.time_ms / 1000 * 1000)).or_default();
+            if payment.is_honest_settle() {
+                counters[usize::from(is_healthy(payment))].add_row(&row);
+            }
+        });
+        let compute_scores = |range_ms: Range<u64>| {
+            let [other, healthy] = [0, 1]
+                .map(|index| Score::compute(counters.range(range_ms.clone()).map(|(_, counters)| &counters[index])));
+            RouteScores { healthy, other }
         };
-        let get_second = |row: &Row| row.payment.time_ms / 1000;
-        let seconds = rows.chunk_by(|first, second| get_second(first) == get_second(second));
+        let mut seconds: Vec<_> = counters.keys().map(|start_ms| start_ms / 1000).collect();
+        seconds.dedup();
         let faults = scenario.faults.iter().map(|fault| FaultScores {
             time_ms: fault.time_ms,
             duration_ms: fault.duration_ms,
             action: fault.action,
             target: scenario.format_fault_target(fault.target),
-            scores: compute_scores(select_rows(rows, fault.time_ms, fault.compute_end_ms())),
+            scores: compute_scores(fault.time_ms..fault.compute_end_ms()),
         });
         Self {
-            total: compute_scores(rows),
-            seconds: seconds.map(|rows| (get_second(&rows[0]), compute_scores(rows))).collect(),
+            total: compute_scores(0..u64::MAX),
+            seconds: seconds
+                .into_iter()
+                .map(|second| (second, compute_scores(second * 1000..(second + 1) * 1000)))
+                .collect(),
             faults: faults.collect(),
         }
     }

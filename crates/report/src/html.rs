@@ -1,6 +1,6 @@
 //! The self-contained `report.html`.
 
-use sablewire_audit::{RunRecords, Verdict};
+use sablewire_audit::{Rows, RunRecords, Verdict};
 use sablewire_scenario::{Scenario, files::values::format_variant};
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
 /// The hosts, senders and faults that the page lists. `report.json` has all of them.
 const MAX_RANKED_ROW_COUNT: usize = 32;
 
-pub(crate) fn render_page(report: &Report, scenario: &Scenario, records: &RunRecords) -> String {
+pub(crate) fn render_page(report: &Report, scenario: &Scenario, records: &RunRecords, rows: Rows) -> String {
     let duration_ms = report.total.duration_ms;
     let render_charts =
         |charts: Vec<Chart>| charts.iter().map(|chart| chart.render_figure(scenario, duration_ms)).collect::<String>();
@@ -33,7 +33,7 @@ pub(crate) fn render_page(report: &Report, scenario: &Scenario, records: &RunRec
         );
         sections.push(("Faults", html));
     }
-    let charts = render_charts(series::build_charts(scenario, records));
+    let charts = render_charts(series::build_charts(scenario, records, rows));
     sections.push(("Time series", format!("<div class=\"charts\">\n{charts}</div>\n")));
     let payments = format!(
         "<p>Rates and latencies are over the rows that their receiver settles. Latency is net of holds. Victims and \

@@ -4,6 +4,7 @@ mod availability;
 mod bar_chart;
 mod chart;
 mod format;
+mod histogram;
 mod html;
 mod report;
 mod series;
@@ -18,7 +19,7 @@ pub use bar_chart::{Bar, render_bar_chart};
 pub use format::{Table, format_mebibytes, format_percentage, format_table};
 pub use html::{render_document, render_table, render_target};
 pub use report::{Condition, MainFigure, PeriodReport, Report, ResourceReport, Revenue};
-use sablewire_audit::{RunRecords, write_run};
+use sablewire_audit::{Rows, RunRecords, write_run_with_rows};
 use sablewire_scenario::{
     FileError, Scenario,
     files::{
@@ -44,10 +45,20 @@ pub fn write_output_directory(
     scenario: &Scenario,
     records: &RunRecords,
 ) -> Result<Report, FileError> {
-    write_run(output_directory, scenario, records)?;
-    let report = Report::build(scenario, records);
+    write_output_with_rows(output_directory, scenario, records, Rows::from_records(scenario, records))
+}
+
+/// Like [`write_output_directory`], wherever the rows are.
+pub fn write_output_with_rows(
+    output_directory: &Path,
+    scenario: &Scenario,
+    records: &RunRecords,
+    rows: Rows,
+) -> Result<Report, FileError> {
+    write_run_with_rows(output_directory, scenario, records, rows)?;
+    let report = Report::build_with_rows(scenario, records, rows);
     write_json(&output_directory.join(REPORT_FILE_NAME), &report)?;
-    let page = html::render_page(&report, scenario, records);
+    let page = html::render_page(&report, scenario, records, rows);
     write_text(&output_directory.join("report.html"), &page)?;
     Ok(report)
 }

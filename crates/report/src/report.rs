@@ -1,9 +1,10 @@
 //! The contents of `report.json`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use sablewire_audit::{
-    Audit, ResourceSample, RevenueSample, RunInfo, RunRecords, VictimSuccess, audit_records, measure_victim_success,
+    Audit, ResourceSample, RevenueSample, Row, Rows, RunInfo, RunRecords, VictimSuccess, audit_rows,
+    measure_victim_success,
 };
 use sablewire_scenario::{NodeIndex, PhaseName, Scenario};
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     availability::Availability,
     format::{format_optional, format_percentage},
-    statistics::{Group, GroupStatistics, Latency, Row, compute_ratio, list_rows, select_rows},
+    statistics::{Group, GroupCounter, GroupStatistics, Latency, compute_ratio},
     timing::Timing,
 };
 
@@ -105,18 +106,37 @@ pub struct ResourceReport {
     pub max_node_memory_bytes: Option<u64>,
 }
 
+/// Sums the rows of one period.
+struct PeriodCounter {
+    range_ms: Range<u64>,
+    /// In the order of `Group::ALL`.
+    groups: [GroupCounter; Group::ALL.len()],
+    attacker_fee_paid_msat: u64,
+}
+
 impl Report {
     /// Audits `records` and computes the report, without any I/O.
     pub fn build(scenario: &Scenario, records: &RunRecords) -> Self {
-        let rows = list_rows(scenario, &records.results);
+        Self::build_with_rows(scenario, records, Rows::from_records(scenario, records))
+    }
+
+    pub(crate) fn build_with_rows(scenario: &Scenario, records: &RunRecords, rows: Rows) -> Self {
         let node_count = scenario.topology.node_count();
         let mut is_attacker = vec![false; node_count];
         scenario.attackers.iter().for_each(|&node| is_attacker[node as usize] = true);
-        let build_period = |start_ms, end_ms| PeriodReport::build(&rows, records, &is_attacker, start_ms, end_ms);
-        let phase_ranges = scenario.list_phase_ranges().into_iter();
-        let phases = phase_ranges.map(|(name, range)| (name, build_period(range.start, range.end))).collect();
-
-        let mut total = build_period(0, scenario.compute_duration_ms());
+        let (names, mut ranges_ms): (Vec<_>, Vec<_>) = scenario.list_phase_ranges().into_iter().unzip();
+        ranges_ms.push(0..scenario.compute_duration_ms());
+        let create_counter =
+            |range_ms| PeriodCounter { range_ms, groups: Default::default(), attacker_fee_paid_msat: 0 };
+        let (mut counters, is_victim) =
+            (Vec::from_iter(ranges_ms.into_iter().map(create_counter)), scenario.build_victim_filter());
+        rows.visit(|row| {
+            let (is_victim, is_attacker) = (is_victim(row.payment), is_attacker[row.payment.sender as usize]);
+            counters.iter_mut().for_each(|counter| counter.add_row(&row, is_victim, is_attacker));
+        });
+        let mut periods = counters.into_iter().map(|counter| PeriodReport::build(counter, records));
+        let mut total = periods.next_back().expect("the last period is the whole run");
+        let phases = names.into_iter().zip(periods).collect();
         total.target_revenue = Revenue::default();
         let target_nodes = scenario.list_target_nodes();
         let mut attacker_net_cost_msat = total.attacker_fee_paid_msat as i64;
@@ -133,8 +153,8 @@ impl Report {
             }
         }
 
-        let audit = audit_records(scenario, records);
-        let victim_success = measure_victim_success(scenario, &records.results);
+        let audit = audit_rows(scenario, records, rows);
+        let victim_success = measure_victim_success(scenario, rows);
         let hop_count = records.nodes.iter().map(|record| record.totals.outgoing_add_count).sum();
         let report = Self {
             scenario_name: scenario.name.clone(),
@@ -155,10 +175,10 @@ impl Report {
             phases,
             total,
             audit,
-            availability: Some(Availability::build(scenario, &rows)),
+            availability: Some(Availability::build(scenario, rows)),
             timing: None,
         };
-        Self { timing: Timing::build(scenario, records, &rows, &report), ..report }
+        Self { timing: Timing::build(scenario, records, rows, &report), ..report }
     }
 
     pub fn get_statistics(&self, phase: PhaseName, group: Group) -> Option<&GroupStatistics> {
@@ -213,21 +233,37 @@ impl MainFigure {
     }
 }
 
+impl PeriodCounter {
+    fn add_row(&mut self, row: &Row, is_victim: bool, is_attacker: bool) {
+        if !self.range_ms.contains(&row.payment.time_ms) {
+            return;
+        }
+        let counters =
+            self.groups.iter_mut().zip(Group::ALL).filter(|(_, group)| group.contains(row.payment, is_victim));
+        counters.for_each(|(counter, _)| counter.add_row(row));
+        if is_attacker {
+            self.attacker_fee_paid_msat += (row.result.success_fee_msat + row.result.upfront_fee_msat).0;
+        }
+    }
+}
+
 impl PeriodReport {
-    fn build(rows: &[Row], records: &RunRecords, is_attacker: &[bool], start_ms: u64, end_ms: u64) -> Self {
-        let (rows, duration_ms) = (select_rows(rows, start_ms, end_ms), end_ms - start_ms);
-        let attacker_results = rows.iter().filter(|row| is_attacker[row.payment.sender as usize]).map(|row| row.result);
+    fn build(counter: PeriodCounter, records: &RunRecords) -> Self {
+        let PeriodCounter { range_ms: Range { start: start_ms, end: end_ms }, groups, attacker_fee_paid_msat } =
+            counter;
+        let duration_ms = end_ms - start_ms;
         let samples = &records.samples.resources;
         let find_nearest = |time_ms: u64| samples.iter().min_by_key(|sample| sample.time_ms.abs_diff(time_ms));
         let bounds = find_nearest(start_ms).zip(find_nearest(end_ms));
         Self {
             start_ms,
             duration_ms,
-            classes: Group::ALL.map(|group| (group, GroupStatistics::compute(rows, group, duration_ms))).into(),
+            classes: Group::ALL
+                .into_iter()
+                .zip(groups.map(|counter| counter.compute_statistics(duration_ms)))
+                .collect(),
             target_revenue: Revenue::from_samples(&records.samples.revenue, start_ms, end_ms),
-            attacker_fee_paid_msat: attacker_results
-                .map(|result| (result.success_fee_msat + result.upfront_fee_msat).0)
-                .sum(),
+            attacker_fee_paid_msat,
             mean_cpu_cores: bounds.and_then(|(first, last)| {
                 compute_ratio(compute_cpu_ms(first, last).iter().sum(), last.time_ms - first.time_ms)
             }),

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use sablewire_audit::{Profile, RevenueSample, RunRecords, Samples};
+use sablewire_audit::{Profile, RevenueSample, Rows, RunRecords, Samples};
 use sablewire_scenario::Scenario;
 
 use crate::{
     availability::{Availability, Score},
     chart::{Chart, Point, Series},
     report::compute_cpu_ms,
-    statistics::{Group, GroupStatistics, compute_ratio, list_rows, select_rows},
+    statistics::{Group, GroupCounter, GroupStatistics, compute_ratio},
     timing::{Shares, compute_tick_rate},
 };
 
@@ -17,9 +17,9 @@ const MAX_INTERVAL_COUNT: u64 = 120;
 const MIN_INTERVAL_MS: u64 = 500;
 
 /// Returns the charts that have data.
-pub(crate) fn build_charts(scenario: &Scenario, records: &RunRecords) -> Vec<Chart> {
+pub(crate) fn build_charts(scenario: &Scenario, records: &RunRecords, rows: Rows) -> Vec<Chart> {
     let duration_ms = scenario.compute_duration_ms();
-    let mut charts = build_payment_charts(scenario, records, duration_ms);
+    let mut charts = build_payment_charts(scenario, rows, duration_ms);
     charts.extend([build_slot_chart, build_revenue_chart, build_cpu_chart].map(|build| build(&records.samples)));
     drop_empty_charts(charts, duration_ms)
 }
@@ -77,18 +77,23 @@ fn drop_empty_charts(mut charts: Vec<Chart>, duration_ms: u64) -> Vec<Chart> {
     charts
 }
 
-fn build_payment_charts(scenario: &Scenario, records: &RunRecords, duration_ms: u64) -> Vec<Chart> {
-    let rows = list_rows(scenario, &records.results);
+fn build_payment_charts(scenario: &Scenario, rows: Rows, duration_ms: u64) -> Vec<Chart> {
     let interval_count = (duration_ms / MIN_INTERVAL_MS).clamp(1, MAX_INTERVAL_COUNT);
     let interval_ms = duration_ms.div_ceil(interval_count);
-    let compute_intervals = |group| -> Vec<(u64, GroupStatistics)> {
-        let compute_interval = |index| {
-            let interval_rows = select_rows(&rows, index * interval_ms, (index + 1) * interval_ms);
-            (index * interval_ms + interval_ms / 2, GroupStatistics::compute(interval_rows, group, interval_ms))
-        };
-        (0..interval_count).map(compute_interval).collect()
+    let mut groups = [Group::Honest, Group::Victim, Group::Attack]
+        .map(|group| (group, vec![GroupCounter::default(); interval_count as usize]));
+    let is_victim = scenario.build_victim_filter();
+    rows.visit(|row| {
+        let is_victim = is_victim(row.payment);
+        for (_, counters) in groups.iter_mut().filter(|(group, _)| group.contains(row.payment, is_victim)) {
+            counters[(row.payment.time_ms / interval_ms) as usize].add_row(&row);
+        }
+    });
+    let compute_interval = |(index, counter): (u64, GroupCounter)| {
+        (index * interval_ms + interval_ms / 2, counter.compute_statistics(interval_ms))
     };
-    let [honest, victims, attacks] = [Group::Honest, Group::Victim, Group::Attack].map(compute_intervals);
+    let [honest, victims, attacks] =
+        groups.map(|(_, counters)| Vec::from_iter((0..).zip(counters).map(compute_interval)));
     let extract = |intervals: &[(u64, GroupStatistics)], get_value: &dyn Fn(&GroupStatistics) -> Option<f64>| {
         intervals.iter().filter_map(|(time_ms, statistics)| Some((*time_ms, get_value(statistics)?))).collect()
     };

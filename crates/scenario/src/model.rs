@@ -22,6 +22,8 @@ pub struct Scenario {
     pub topology: Topology,
     /// In file order, which defines `row_index` and need not be the order of time.
     pub payments: Vec<Payment>,
+    /// If `payments` omits rows that are too many for memory, the time just after the last one.
+    pub omitted_rows_end_ms: u64,
     pub faults: Vec<Fault>,
     pub attackers: Vec<NodeIndex>,
     pub target_channels: Vec<Scid>,
@@ -68,7 +70,7 @@ pub enum Outcome {
 pub type Route = Arc<[NodeIndex]>;
 
 /// One row of `payments.csv`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Payment {
     pub time_ms: u64,
     pub sender: NodeIndex,
@@ -161,7 +163,7 @@ impl Scenario {
 
     /// Returns the time at which the drain starts: the end of the last phase, or just after the last row if later.
     pub fn compute_duration_ms(&self) -> u64 {
-        let phase_end_ms = self.phases.iter().map(|phase| phase.duration_ms).sum();
+        let phase_end_ms = self.phases.iter().map(|phase| phase.duration_ms).sum::<u64>().max(self.omitted_rows_end_ms);
         self.payments.iter().map(|payment| payment.time_ms + 1).fold(phase_end_ms, u64::max)
     }
 

@@ -12,15 +12,20 @@ impl Payment {
 }
 
 impl Scenario {
-    /// Returns for each row whether it is a victim: an endorsed `honest` row with outcome `settle` whose route
-    /// crosses a target channel or, without a route, whose endpoints the target channels separate.
+    /// Returns for each row whether it is a victim.
     pub fn find_victims(&self) -> Vec<bool> {
+        self.payments.iter().map(self.build_victim_filter()).collect()
+    }
+
+    /// Returns a test of whether a row is a victim: an endorsed `honest` row with outcome `settle` whose route
+    /// crosses a target channel or, without a route, whose endpoints the target channels separate.
+    pub fn build_victim_filter(&self) -> impl Fn(&Payment) -> bool + use<> {
         let list_directions = |channel: &Channel| [channel.nodes, [channel.nodes[1], channel.nodes[0]]];
         let target_hops: HashSet<_> = self.list_target_channels().into_iter().flat_map(list_directions).collect();
         let components = self.topology.label_components(|_| true);
         let components_without_targets =
             self.topology.label_components(|channel| !self.target_channels.contains(&channel.scid));
-        let depends_on_target = |payment: &Payment| match &payment.route {
+        let depends_on_target = move |payment: &Payment| match &payment.route {
             Some(route) => {
                 let payers = std::iter::once(&payment.sender).chain(route.iter());
                 payers.zip(route.iter()).any(|(&payer, &payee)| target_hops.contains(&[payer, payee]))
@@ -31,8 +36,6 @@ impl Scenario {
                     && components_without_targets[sender] != components_without_targets[receiver]
             }
         };
-        let is_victim =
-            |payment: &Payment| payment.is_honest_settle() && payment.is_endorsed() && depends_on_target(payment);
-        self.payments.iter().map(is_victim).collect()
+        move |payment: &Payment| payment.is_honest_settle() && payment.is_endorsed() && depends_on_target(payment)
     }
 }

@@ -18,7 +18,7 @@ pub use experiments::{Experiment, ExperimentKind, Measurement};
 pub use network::{options::NetworkOptions, supervisor::bind_to_supervisor};
 pub use run::{
     Run,
-    merge::{HostRecords, RunOutput, merge_hosts},
+    merge::{RunOutput, merge_hosts},
 };
 pub use runtime::run_until_interrupted;
 

@@ -11,7 +11,7 @@ use super::{Context, Violations, widen};
 
 pub(super) fn check_atomicity(context: &Context, violations: &mut Violations) -> String {
     let (mut compared_count, mut settled_count) = (0, 0);
-    for row in context.list_rows() {
+    context.rows.visit(|row| {
         let (index, result) = (row.index, row.result);
         if result.is_settled() {
             settled_count += 1;
@@ -33,7 +33,7 @@ pub(super) fn check_atomicity(context: &Context, violations: &mut Violations) ->
                 format!("row {index}: the sender reports {:?}, and the receiver reports {invoice}", result.status)
             });
         }
-    }
+    });
     for (record, flows) in context.list_intact_nodes() {
         for (field, total, expected_msat) in [
             ("sent_msat", record.totals.sent_msat, flows.sent_msat),

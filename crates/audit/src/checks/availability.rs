@@ -3,7 +3,7 @@
 use sablewire_scenario::{PhaseName, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::{PaymentResult, PromiseResult, RunRecords, Verdict};
+use crate::{PromiseResult, Rows, Verdict};
 
 const PROMISED_PERCENTAGE: u64 = 90;
 
@@ -17,16 +17,19 @@ pub struct VictimSuccess {
     pub ratio: Option<f64>,
 }
 
-pub fn measure_victim_success(scenario: &Scenario, results: &[PaymentResult]) -> VictimSuccess {
-    let victims = scenario.find_victims();
-    let count_rows = |phase| {
-        let range = scenario.find_phase_range(phase).unwrap_or(0..0);
-        let rows = scenario.payments.iter().zip(results).zip(&victims);
-        rows.filter(|((payment, _), is_victim)| **is_victim && range.contains(&payment.time_ms))
-            .fold((0, 0), |(rows, settled), ((_, result), _)| (rows + 1, settled + u64::from(result.is_settled())))
-    };
-    let (baseline_row_count, baseline_settled_count) = count_rows(PhaseName::Baseline);
-    let (attack_row_count, attack_settled_count) = count_rows(PhaseName::Attack);
+pub fn measure_victim_success(scenario: &Scenario, rows: Rows) -> VictimSuccess {
+    let is_victim = scenario.build_victim_filter();
+    let mut phases =
+        [PhaseName::Baseline, PhaseName::Attack].map(|name| (scenario.find_phase_range(name).unwrap_or(0..0), 0, 0));
+    rows.visit(|row| {
+        for (range, row_count, settled_count) in &mut phases {
+            if range.contains(&row.payment.time_ms) && is_victim(row.payment) {
+                *row_count += 1;
+                *settled_count += u64::from(row.result.is_settled());
+            }
+        }
+    });
+    let [(_, baseline_row_count, baseline_settled_count), (_, attack_row_count, attack_settled_count)] = phases;
     // One division of exact products keeps a ratio of exactly 90% from rounding below it.
     let (numerator, denominator) =
         (attack_settled_count * baseline_row_count, attack_row_count * baseline_settled_count);
@@ -40,8 +43,8 @@ impl VictimSuccess {
     }
 }
 
-pub(super) fn check_availability(scenario: &Scenario, records: &RunRecords) -> PromiseResult {
-    let success = measure_victim_success(scenario, &records.results);
+pub(super) fn check_availability(scenario: &Scenario, rows: Rows) -> PromiseResult {
+    let success = measure_victim_success(scenario, rows);
     let counts = format!(
         "{} of {} victim payments settled in the baseline phase and {} of {} in the attack phase",
         success.baseline_settled_count,

@@ -3,9 +3,9 @@
 use foldhash::HashMap;
 use sablewire_api::InvoiceStatus;
 use sablewire_proto::{Msat, Scid, onion::FailureCode};
-use sablewire_scenario::{Channel, Fault, FaultTarget, NodeIndex, Payment, Scenario};
+use sablewire_scenario::{Channel, Fault, FaultTarget, NodeIndex, Scenario};
 
-use crate::{ChannelEnd, NodeRecord, PaymentResult, RunRecords, verdict::Violations};
+use crate::{ChannelEnd, NodeRecord, Row, Rows, RunRecords, verdict::Violations};
 
 pub(super) const MAX_RESTART_MS: u64 = 1000;
 
@@ -24,16 +24,12 @@ pub(super) struct Flows {
     pub unknown_row_count: usize,
 }
 
-pub(super) struct RowRecord<'a> {
-    pub index: usize,
-    pub payment: &'a Payment,
-    pub result: &'a PaymentResult,
-    pub invoice: Option<InvoiceStatus>,
-}
-
 pub(super) struct Context<'a> {
     pub scenario: &'a Scenario,
     pub records: &'a RunRecords,
+    pub rows: Rows<'a>,
+    /// By node, the other end of each of its channels.
+    pub peers: Vec<Vec<NodeIndex>>,
     pub ends: HashMap<(Scid, NodeIndex), &'a ChannelEnd>,
     /// By node. It follows from the scenario's faults, never from a node's own claim.
     pub has_lost_history: Vec<bool>,
@@ -45,12 +41,12 @@ pub(super) struct Context<'a> {
     pub flows: Vec<Flows>,
     /// The node outages of at least `max_stall_ticks`, after which a peer may close a channel.
     pub long_outages: Vec<Fault>,
-    /// By sender, the sorted times at which rows have failed with `node_overloaded`.
+    /// By sender, the sorted times at which rows have failed with `node_overloaded`, if the run has stale periods.
     pub overload_times_ms: Vec<Vec<u64>>,
 }
 
 impl<'a> Context<'a> {
-    pub fn new(scenario: &'a Scenario, records: &'a RunRecords) -> Self {
+    pub fn new(scenario: &'a Scenario, records: &'a RunRecords, rows: Rows<'a>) -> Self {
         let node_count = scenario.topology.node_count();
         let mut is_lost = vec![false; node_count];
         for (host, _) in
@@ -62,12 +58,12 @@ impl<'a> Context<'a> {
                 .into_iter()
                 .for_each(|node| is_lost[node as usize] = true);
         }
-        let mut has_lost_peer = vec![false; node_count];
-        for [first, second] in scenario.topology.channels.iter().map(|channel| channel.nodes.map(|node| node as usize))
-        {
-            has_lost_peer[first] |= is_lost[second];
-            has_lost_peer[second] |= is_lost[first];
+        let mut peers = vec![Vec::new(); node_count];
+        for [first, second] in scenario.topology.channels.iter().map(|channel| channel.nodes) {
+            peers[first as usize].push(second);
+            peers[second as usize].push(first);
         }
+        let has_lost_peer = peers.iter().map(|peers| peers.iter().any(|&peer| is_lost[peer as usize])).collect();
         let mut has_lost_history = is_lost.clone();
         for fault in scenario.faults.iter().filter(|fault| fault.action.loses_history()) {
             if let FaultTarget::Node(node) = fault.target {
@@ -76,26 +72,26 @@ impl<'a> Context<'a> {
         }
         let ends = records.channels.iter().map(|end| ((end.scid, end.node), end)).collect();
         let long_outages = list_long_outages(scenario, records.run.max_stall_ticks);
-        let mut overload_times_ms = vec![Vec::new(); node_count];
-        for (payment, result) in scenario.payments.iter().zip(&records.results) {
-            if result.failure_reason.as_deref() == Some(FailureCode::NodeOverloaded.as_str()) {
-                overload_times_ms[payment.sender as usize].push(payment.time_ms.saturating_add(result.latency_ms));
-            }
-        }
-        overload_times_ms.iter_mut().for_each(|times_ms| times_ms.sort_unstable());
         let mut context = Self {
             scenario,
             records,
+            rows,
+            peers,
             ends,
             has_lost_history,
             is_lost,
             has_lost_peer,
             flows: Vec::new(),
             long_outages,
-            overload_times_ms,
+            overload_times_ms: Vec::new(),
         };
-        let mut flows = vec![Flows::default(); node_count];
-        for row in context.list_rows() {
+        let (mut flows, mut overload_times_ms) = (vec![Flows::default(); node_count], vec![Vec::new(); node_count]);
+        rows.visit(|row| {
+            let is_overloaded = || row.result.failure_reason.as_deref() == Some(FailureCode::NodeOverloaded.as_str());
+            if !records.run.stale_periods.is_empty() && is_overloaded() {
+                overload_times_ms[row.payment.sender as usize]
+                    .push(row.payment.time_ms.saturating_add(row.result.latency_ms));
+            }
             let amount_msat = widen(row.payment.amount_msat);
             let sender = &mut flows[row.payment.sender as usize];
             sender.sent_msat += if row.result.is_settled() { amount_msat } else { 0 };
@@ -109,14 +105,10 @@ impl<'a> Context<'a> {
                 row.result.is_settled()
             };
             flows[row.payment.receiver as usize].received_msat += if is_received { amount_msat } else { 0 };
-        }
-        context.flows = flows;
+        });
+        overload_times_ms.iter_mut().for_each(|times_ms| times_ms.sort_unstable());
+        (context.flows, context.overload_times_ms) = (flows, overload_times_ms);
         context
-    }
-
-    pub fn list_rows(&self) -> impl Iterator<Item = RowRecord<'a>> + use<'a> {
-        let rows = self.scenario.payments.iter().zip(&self.records.results).zip(&self.records.invoices);
-        rows.enumerate().map(|(index, ((payment, result), &invoice))| RowRecord { index, payment, result, invoice })
     }
 
     /// Returns each recorded channel end with its channel and its index in the channel's arrays.
@@ -131,7 +123,7 @@ impl<'a> Context<'a> {
         nodes.map(|record| (record, &self.flows[record.node as usize]))
     }
 
-    pub fn is_result_lost(&self, row: &RowRecord) -> bool {
+    pub fn is_result_lost(&self, row: &Row) -> bool {
         self.has_lost_history[row.payment.sender as usize] && row.result.is_unknown()
     }
 
@@ -157,7 +149,7 @@ impl<'a> Context<'a> {
     }
 
     /// A fault lasts until its target has restarted. A row whose result is lost has no known end.
-    pub fn is_pending_during(&self, row: &RowRecord, fault: &Fault) -> bool {
+    pub fn is_pending_during(&self, row: &Row, fault: &Fault) -> bool {
         row.payment.time_ms <= fault.compute_end_ms().saturating_add(MAX_RESTART_MS)
             && (self.is_result_lost(row) || fault.time_ms <= row.payment.time_ms.saturating_add(row.result.latency_ms))
     }

@@ -2,7 +2,8 @@
 
 use sablewire_proto::onion::FailureCode;
 
-use super::{Context, RowRecord, Violations};
+use super::{Context, Violations};
+use crate::Row;
 
 /// Stated here again, so that a changed constant in the protocol cannot relax the check.
 const PROMISED_SLOT_LIMIT: u32 = 483;
@@ -35,21 +36,33 @@ pub(super) fn check_limits(context: &Context, violations: &mut Violations) -> St
 /// A refusal makes part of the round trip of a settled payment, so those payments calibrate its limit for the run's links
 /// and machine. Returns the highest latency of a refused single attempt that no fault overlaps.
 fn check_refusal_latency(context: &Context, violations: &mut Violations) -> u64 {
-    let list_single_attempts = || context.list_rows().filter(|row| row.result.attempt_count == 1);
-    let is_uninterrupted =
-        |row: &RowRecord| !context.scenario.faults.iter().any(|fault| context.is_pending_during(row, fault));
-    let settled_rows = list_single_attempts().filter(|row| row.result.is_settled() && row.payment.hold_ms == 0);
-    let max_settled_ms = settled_rows.filter(is_uninterrupted).map(|row| row.result.latency_ms).max().unwrap_or(0);
+    let is_uninterrupted_attempt = |row: &Row| {
+        row.result.attempt_count == 1
+            && !context.scenario.faults.iter().any(|fault| context.is_pending_during(row, fault))
+    };
+    let mut max_settled_ms = 0;
+    context.rows.visit(|row| {
+        let Row { payment, result, .. } = row;
+        if result.latency_ms > max_settled_ms
+            && result.is_settled()
+            && payment.hold_ms == 0
+            && is_uninterrupted_attempt(&row)
+        {
+            max_settled_ms = result.latency_ms;
+        }
+    });
     let limit_ms = max_settled_ms.saturating_mul(2).saturating_add(REFUSAL_MARGIN_MS);
-    let is_refused =
-        |row: &RowRecord| row.result.failure_reason.as_deref() == Some(FailureCode::ChannelCongested.as_str());
+    let is_refused = |row: &Row| row.result.failure_reason.as_deref() == Some(FailureCode::ChannelCongested.as_str());
     let mut max_refusal_ms = 0;
-    for row in list_single_attempts().filter(is_refused).filter(is_uninterrupted) {
+    context.rows.visit(|row| {
+        if !is_refused(&row) || !is_uninterrupted_attempt(&row) {
+            return;
+        }
         let latency_ms = row.result.latency_ms;
         violations.require(latency_ms <= limit_ms, || {
             format!("row {}: the refusal took {latency_ms} ms, and the limit is {limit_ms} ms", row.index)
         });
         max_refusal_ms = max_refusal_ms.max(latency_ms);
-    }
+    });
     max_refusal_ms
 }

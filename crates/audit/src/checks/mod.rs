@@ -10,14 +10,19 @@ mod timeouts;
 mod upfront_fees;
 
 pub use availability::{VictimSuccess, measure_victim_success};
-use context::{Context, RowRecord, widen};
+use context::{Context, widen};
 use sablewire_scenario::Scenario;
 
-use crate::{Audit, PromiseResult, RunRecords, Verdict, verdict::Violations};
+use crate::{Audit, PromiseResult, Rows, RunRecords, Verdict, verdict::Violations};
 
 /// Checks `records` against each promise.
 pub fn audit_records(scenario: &Scenario, records: &RunRecords) -> Audit {
-    let context = Context::new(scenario, records);
+    audit_rows(scenario, records, Rows::from_records(scenario, records))
+}
+
+/// Like [`audit_records`], wherever the rows are.
+pub fn audit_rows(scenario: &Scenario, records: &RunRecords, rows: Rows) -> Audit {
+    let context = Context::new(scenario, records, rows);
     let check_safety = |number, title: &str, check: fn(&Context, &mut Violations) -> String| {
         let mut violations = Violations::default();
         let evidence = check(&context, &mut violations);
@@ -30,7 +35,7 @@ pub fn audit_records(scenario: &Scenario, records: &RunRecords) -> Audit {
         check_safety(2, "acknowledged HTLCs resolve in time", resolution::check_resolution),
         check_safety(3, "upfront fees are credited once", upfront_fees::check_upfront_fees),
         check_safety(4, "channel limits hold", limits::check_limits),
-        availability::check_availability(scenario, records),
+        availability::check_availability(scenario, rows),
         check_safety(6, "timeouts need no ledger transaction", timeouts::check_timeouts),
         check_safety(7, "payments settle on every hop or none", atomicity::check_atomicity),
     ];

@@ -4,7 +4,8 @@ use sablewire_api::{InvoiceStatus, OUTCOME_UNKNOWN, PaymentStatus};
 use sablewire_proto::Msat;
 use sablewire_scenario::{Fault, FaultTarget, NodeIndex};
 
-use super::{Context, RowRecord, Violations, context::MAX_RESTART_MS};
+use super::{Context, Violations, context::MAX_RESTART_MS};
+use crate::Row;
 
 /// The longest that the load generator creates an invoice before its row.
 const MAX_INVOICE_LEAD_MS: u64 = 5000;
@@ -12,7 +13,8 @@ const MAX_INVOICE_LEAD_MS: u64 = 5000;
 const MAX_OVERLOAD_DELAY_MS: u64 = 60_000;
 
 pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -> String {
-    check_rows(context, violations);
+    let repeated_count = check_rows(context, violations);
+    let unexplained_counts = count_unexplained_late_failures(context);
     for (channel, side, end) in context.list_ends() {
         violations
             .require(end.in_flight_msat == Msat::ZERO || context.is_lost[channel.nodes[1 - side] as usize], || {
@@ -34,9 +36,7 @@ pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -
         violations.require(record.pending_htlc_count == 0 || has_lost_peer, || {
             describe(format!("{} HTLCs are pending after the drain", record.pending_htlc_count))
         });
-        let is_explained = totals.late_failure_count == 0
-            || totals.late_failure_count <= count_interrupted_htlcs(context, record.node);
-        violations.require(is_explained, || {
+        violations.require(unexplained_counts[record.node as usize] == 0, || {
             describe(format!("{} HTLCs were failed upstream after their expiry", totals.late_failure_count))
         });
         if !context.has_lost_history[record.node as usize] {
@@ -59,32 +59,34 @@ pub(super) fn check_resolution(context: &Context, violations: &mut Violations) -
     format!(
         "{} payments and {add_count} acknowledged HTLCs through {} faults; {late_count} failures after their expiry; \
          {} results unknown after a lost disk",
-        context.records.results.len(),
+        context.rows.count_records()[1],
         context.scenario.faults.len(),
-        context.count_unknown_rows() + context.list_rows().filter(|row| may_repeat_lost_payment(context, row)).count(),
+        context.count_unknown_rows() + repeated_count,
     )
 }
 
-fn check_rows(context: &Context, violations: &mut Violations) {
-    let row_count = context.scenario.payments.len();
-    for (kind, count) in [("results", context.records.results.len()), ("invoices", context.records.invoices.len())] {
+/// Returns the number of rows that may repeat a lost payment.
+fn check_rows(context: &Context, violations: &mut Violations) -> usize {
+    let ([row_count, result_count, invoice_count], mut repeated_count) = (context.rows.count_records(), 0);
+    for (kind, count) in [("results", result_count), ("invoices", invoice_count)] {
         violations.require(count == row_count, || format!("{count} {kind} are recorded for {row_count} rows"));
     }
-    for row in context.list_rows() {
-        violations.require(
-            row.result.status != PaymentStatus::Pending
-                || context.is_result_lost(&row)
-                || may_repeat_lost_payment(context, &row),
-            || format!("row {}: the sender reports no final status", row.index),
-        );
+    context.rows.visit(|row| {
+        let may_repeat = may_repeat_lost_payment(context, &row);
+        repeated_count += usize::from(may_repeat);
+        violations
+            .require(row.result.status != PaymentStatus::Pending || context.is_result_lost(&row) || may_repeat, || {
+                format!("row {}: the sender reports no final status", row.index)
+            });
         violations.require(row.invoice != Some(InvoiceStatus::Accepted), || {
             format!("row {}: the receiver still holds the payment", row.index)
         });
-    }
+    });
+    repeated_count
 }
 
 /// Returns whether the sender lost its disk after the invoice was created, so that it cannot rule out an earlier payment.
-fn may_repeat_lost_payment(context: &Context, row: &RowRecord) -> bool {
+fn may_repeat_lost_payment(context: &Context, row: &Row) -> bool {
     let (payment, result) = (row.payment, row.result);
     if result.status != PaymentStatus::Pending
         || result.failure_reason.as_deref() != Some(OUTCOME_UNKNOWN)
@@ -136,27 +138,46 @@ fn compute_lost_period_end_ms(context: &Context, node: NodeIndex, loss: &Fault) 
     list_dependencies(context, node).filter_map(compute_meeting_ms).max().unwrap_or_default()
 }
 
-/// Returns an upper bound on the HTLCs of `node` that were pending during an outage of that node, of a peer or of the
-/// ledger. Only such an outage can delay a failure past its deadline.
-fn count_interrupted_htlcs(context: &Context, node: NodeIndex) -> u64 {
-    let targets: Vec<_> = list_dependencies(context, node).collect();
-    let faults: Vec<_> = context
-        .scenario
-        .faults
-        .iter()
-        .filter(|fault| targets.iter().any(|&target| context.is_hit(target, fault)))
-        .collect();
-    let rows = context.list_rows().filter(|row| faults.iter().any(|fault| context.is_pending_during(row, fault)));
-    rows.map(|row| {
-        let visit_count =
-            row.payment.route.as_ref().map_or(1, |route| route.iter().filter(|&&hop| hop == node).count());
-        u64::from(row.result.attempt_count.max(context.is_result_lost(&row).into())) * visit_count as u64
-    })
-    .sum()
+/// Returns by node its late failures, less an upper bound on its HTLCs that were pending during an outage of that node, of
+/// a peer or of the ledger. Only such an outage can delay a failure past its deadline.
+fn count_unexplained_late_failures(context: &Context) -> Vec<u64> {
+    let mut counts = vec![0; context.peers.len()];
+    for record in &context.records.nodes {
+        counts[record.node as usize] = record.totals.late_failure_count.max(counts[record.node as usize]);
+    }
+    let late_nodes: Vec<_> = (0..).zip(&counts).filter(|(_, count)| **count > 0).map(|(node, _)| node).collect();
+    let list_dependents = |fault| {
+        let is_dependent =
+            |&node: &NodeIndex| list_dependencies(context, node).any(|target| context.is_hit(target, fault));
+        (fault, Vec::from_iter(late_nodes.iter().copied().filter(is_dependent)))
+    };
+    let mut faults: Vec<_> =
+        context.scenario.faults.iter().map(list_dependents).filter(|(_, nodes)| !nodes.is_empty()).collect();
+    if faults.is_empty() {
+        return counts;
+    }
+    // A row counts once for a node, however many faults it overlaps.
+    let mut last_row_indices = vec![None; counts.len()];
+    context.rows.visit(|row| {
+        let attempt_count = u64::from(row.result.attempt_count.max(context.is_result_lost(&row).into()));
+        for (_, nodes) in
+            faults.iter_mut().filter(|(fault, _)| attempt_count > 0 && context.is_pending_during(&row, fault))
+        {
+            nodes.retain(|&node| {
+                let count = &mut counts[node as usize];
+                if last_row_indices[node as usize].replace(row.index) != Some(row.index) {
+                    let route = row.payment.route.as_ref();
+                    let visit_count = route.map_or(1, |route| route.iter().filter(|&&hop| hop == node).count());
+                    *count = count.saturating_sub(attempt_count * visit_count as u64);
+                }
+                *count > 0
+            });
+        }
+    });
+    counts
 }
 
-/// Returns both ends of each channel of `node`, and the ledger.
+/// Returns `node`, its peers and the ledger.
 fn list_dependencies(context: &Context, node: NodeIndex) -> impl Iterator<Item = FaultTarget> {
-    let channels = context.scenario.topology.channels.iter().filter(move |channel| channel.nodes.contains(&node));
-    channels.flat_map(|channel| channel.nodes).map(FaultTarget::Node).chain([FaultTarget::Ledger])
+    context.peers[node as usize].iter().copied().chain([node]).map(FaultTarget::Node).chain([FaultTarget::Ledger])
 }

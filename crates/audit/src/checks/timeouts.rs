@@ -6,7 +6,8 @@ use foldhash::HashMap;
 use sablewire_api::{ChannelState, InvoiceStatus};
 use sablewire_proto::ledger::{ChannelStatus, CloseReason};
 
-use super::{Context, RowRecord, Violations, widen};
+use super::{Context, Violations, widen};
+use crate::Row;
 
 pub(super) fn check_timeouts(context: &Context, violations: &mut Violations) -> String {
     check_closes(context, violations);
@@ -14,12 +15,13 @@ pub(super) fn check_timeouts(context: &Context, violations: &mut Violations) -> 
     let counts = ledger.transaction_counts;
 
     // A registration is a claim by the holder of a revealed preimage, and a timeout reveals none.
-    let may_reveal_preimage = |row: &RowRecord| {
+    let may_reveal_preimage = |row: &Row| {
         let is_started = row.result.attempt_count > 0 || row.result.is_unknown();
         row.invoice == Some(InvoiceStatus::Settled)
             || (is_started && row.payment.outcome == sablewire_scenario::Outcome::Settle)
     };
-    let revealed_count = context.list_rows().filter(may_reveal_preimage).count() as u64;
+    let mut revealed_count = 0;
+    context.rows.visit(|row| revealed_count += u64::from(may_reveal_preimage(&row)));
     violations.require(ledger.registration_count <= revealed_count, || {
         format!("{} preimages are registered, and receivers revealed {revealed_count}", ledger.registration_count)
     });

@@ -10,7 +10,7 @@ use super::{Context, Violations, widen};
 pub(super) fn check_upfront_fees(context: &Context, violations: &mut Violations) -> String {
     let has_upfront_fees = context.records.run.policy != PolicyKind::None;
     let mut attempt_count = 0;
-    for row in context.list_rows() {
+    context.rows.visit(|row| {
         let fee = row.result.upfront_fee_msat;
         attempt_count += u64::from(row.result.attempt_count);
         violations.require(fee == Msat::ZERO || row.result.attempt_count > 0, || {
@@ -19,7 +19,7 @@ pub(super) fn check_upfront_fees(context: &Context, violations: &mut Violations)
         violations.require(fee == Msat::ZERO || has_upfront_fees, || {
             format!("row {}: upfront_fee_msat is {fee} under policy none", row.index)
         });
-    }
+    });
     for (record, flows) in context.list_intact_nodes() {
         let total = record.totals.upfront_fee_paid_msat;
         violations.require(widen(total) == flows.upfront_fee_msat, || {

@@ -3,11 +3,11 @@
 use std::ops::RangeInclusive;
 
 use sablewire_audit::PaymentTrace;
-use sablewire_scenario::PaymentClass;
+use sablewire_scenario::NodeIndex;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use crate::statistics::{Row, get_percentile};
+use crate::statistics::get_percentile;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LatencySplit {
@@ -45,12 +45,9 @@ pub struct ReceiverLag {
 
 impl LatencySplit {
     pub(super) fn build(context: &Context) -> Self {
-        let mut latencies_ms: Vec<_> = context.rows.iter().map(|row| row.result.latency_ms).collect();
-        latencies_ms.sort_unstable();
-        let build_parts = |percentages: [usize; 2]| {
-            let [min_ms, max_ms] =
-                latencies_ms.first().map(|_| percentages.map(|value| get_percentile(&latencies_ms, value)))?;
-            LatencyParts::build(context, context.rows.iter(), min_ms..=max_ms)
+        let build_parts = |percentages| {
+            let [min_ms, max_ms] = context.rows.latencies_ms.find_percentiles(percentages)?;
+            LatencyParts::build(context, |_| true, min_ms..=max_ms)
         };
         Self {
             trace_interval: context.hosts[0].setup.trace_interval,
@@ -73,18 +70,18 @@ impl LatencyParts {
         "response",
     ];
 
-    /// Returns `None` if no row with a latency in `range_ms` was sampled.
-    pub(super) fn build<'a>(
+    /// Returns `None` if no main row with such a sender and a latency in `range_ms` was sampled.
+    pub(super) fn build(
         context: &Context,
-        rows: impl Iterator<Item = &'a Row<'a>>,
+        includes_sender: impl Fn(NodeIndex) -> bool,
         range_ms: RangeInclusive<u64>,
     ) -> Option<Self> {
-        let traces = &context.records.samples.profile.payments;
-        let find_trace = |row: &Row| {
-            traces.binary_search_by_key(&row.index, |trace| trace.row_index).ok().map(|index| traces[index])
-        };
-        let traces: Vec<_> =
-            rows.filter(|row| range_ms.contains(&row.result.latency_ms)).filter_map(find_trace).collect();
+        let traces = context
+            .rows
+            .traces
+            .iter()
+            .filter(|(sender, latency_ms, _)| range_ms.contains(latency_ms) && includes_sender(*sender));
+        let traces: Vec<_> = traces.map(|(.., trace)| *trace).collect();
         let compute_mean_ms = |select: fn(&PaymentTrace) -> i64| {
             traces.iter().map(select).sum::<i64>() as f64 / 1e3 / traces.len() as f64
         };
@@ -124,11 +121,7 @@ impl LatencyParts {
 
 impl ReceiverLag {
     pub(super) fn build(context: &Context) -> Option<Self> {
-        let is_honest = |row_index: usize| {
-            context.scenario.payments.get(row_index).is_some_and(|row| row.class == PaymentClass::Honest)
-        };
-        let lags = context.records.samples.profile.receiver_lags_ms.iter();
-        let mut lags_ms: Vec<_> = lags.filter(|(row_index, _)| is_honest(*row_index)).map(|(_, lag)| *lag).collect();
+        let mut lags_ms = context.rows.receiver_lags_ms.clone();
         lags_ms.sort_unstable();
         let max_ms = *lags_ms.last()?;
         let [p50_ms, p99_ms] = [50, 99].map(|percentage| get_percentile(&lags_ms, percentage));

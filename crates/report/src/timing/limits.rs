@@ -1,15 +1,10 @@
 //! The headline figures, each beside its target and the best that the hardware allows.
 
 use sablewire_audit::{HostProfile, Stage, UnitCosts};
-use sablewire_scenario::{Outcome, PaymentClass};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Timing, compute_median};
-use crate::{
-    Report,
-    report::get_latency_limits,
-    statistics::{compute_ratio, get_percentile},
-};
+use super::{Context, MainRows, Timing, compute_median};
+use crate::{Report, report::get_latency_limits, statistics::compute_ratio};
 
 const MAX_RECEIVER_LAG_MS: f64 = 1000.0;
 
@@ -26,7 +21,8 @@ pub struct Limit {
 }
 
 pub(super) fn list_limits(context: &Context, timing: &Timing, report: &Report) -> Vec<Limit> {
-    let Context { scenario, records, hosts, latency, .. } = context;
+    let Context { scenario, hosts, .. } = context;
+    let MainRows { latency, offered_count, settled_count, hop_count, .. } = context.rows;
     let get_median_us =
         |select: fn(UnitCosts) -> u64| compute_median(hosts.iter().map(|host| select(host.unit_costs) as f64 / 1e3));
     let [onion_us, signature_us, write_us] = [
@@ -39,23 +35,11 @@ pub(super) fn list_limits(context: &Context, timing: &Timing, report: &Report) -
     let core_count: usize = HostProfile::list_core_owners(context.hosts).map(|host| host.core_count).sum();
 
     let (_, range_ms) = Stage::select_main_stage(scenario);
-    let (mut offered_count, mut settled_count, mut hop_count) = (0, 0, 0);
-    for (payment, result) in scenario.payments.iter().zip(&records.results) {
-        if range_ms.contains(&payment.time_ms) {
-            let is_honest = payment.class == PaymentClass::Honest;
-            offered_count += u64::from(is_honest && payment.outcome == Outcome::Settle);
-            settled_count += u64::from(is_honest && result.is_settled());
-            hop_count += u64::from(result.hop_count);
-        }
-    }
     let compute_rate = |count: u64| compute_ratio(1000 * count, range_ms.end - range_ms.start);
     let hops_per_payment = compute_ratio(hop_count, settled_count);
 
-    let mut route_lengths: Vec<_> =
-        context.rows.iter().filter(|row| row.result.is_settled()).map(|row| u64::from(row.result.hop_count)).collect();
-    route_lengths.sort_unstable();
     let build_latency_limit = |percentage, measured_ms: Option<u64>, target_ms: Option<u64>| {
-        let length = route_lengths.first().map_or(0, |_| get_percentile(&route_lengths, percentage)) as f64;
+        let length = context.rows.route_lengths.find_percentiles([percentage]).map_or(0, |[length]| length) as f64;
         Limit {
             figure: format!("p{percentage} latency, ms"),
             measured: measured_ms.map(|value| value as f64),

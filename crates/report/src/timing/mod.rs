@@ -2,23 +2,22 @@
 
 mod latency;
 mod limits;
+mod main_rows;
 mod slowest;
 mod stages;
 pub(crate) mod tables;
 
 pub use latency::{LatencyParts, LatencySplit, ReceiverLag};
 pub use limits::Limit;
-use sablewire_audit::{HostProfile, RunRecords, Stage};
+use sablewire_audit::{HostProfile, Rows, RunRecords, Stage};
 use sablewire_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 pub use slowest::{Cause, HostTiming, SenderTiming, Tail};
 pub(crate) use stages::compute_tick_rate;
 pub use stages::{HopCosts, Shares, StageTiming};
 
-use crate::{
-    Report,
-    statistics::{Latency, Row, select_rows},
-};
+use self::main_rows::MainRows;
+use crate::Report;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Timing {
@@ -45,10 +44,7 @@ struct Context<'a> {
     /// By node.
     host_indices: Vec<usize>,
     main_stage: Stage,
-    /// The main stage's rows that should settle at once.
-    rows: Vec<Row<'a>>,
-    /// Of `rows`.
-    latency: Option<Latency>,
+    rows: MainRows,
 }
 
 impl Context<'_> {
@@ -66,7 +62,7 @@ impl Context<'_> {
 
 impl Timing {
     /// Returns `None` for a simulation.
-    pub(crate) fn build(scenario: &Scenario, records: &RunRecords, rows: &[Row], report: &Report) -> Option<Self> {
+    pub(crate) fn build(scenario: &Scenario, records: &RunRecords, rows: Rows, report: &Report) -> Option<Self> {
         let hosts = Some(&records.samples.profile.hosts[..]).filter(|hosts| !hosts.is_empty())?;
         let mut host_indices = vec![0; scenario.topology.node_count()];
         for (host_index, host) in hosts.iter().enumerate() {
@@ -74,16 +70,16 @@ impl Timing {
                 *host_indices.get_mut(usage.node as usize)? = host_index;
             }
         }
-        let (main_stage, range_ms) = Stage::select_main_stage(scenario);
-        let main_rows: Vec<_> =
-            select_rows(rows, range_ms.start, range_ms.end).iter().copied().filter(Row::is_immediate).collect();
-        let latency = Latency::from_rows(&main_rows);
-        let context = Context { scenario, records, hosts, host_indices, main_stage, rows: main_rows, latency };
+        let ((main_stage, _), rows) = (
+            Stage::select_main_stage(scenario),
+            MainRows::gather(scenario, &records.samples.profile, rows, &host_indices),
+        );
+        let context = Context { scenario, records, hosts, host_indices, main_stage, rows };
         let mut timing = Self {
             setup: describe_setup(hosts, records.run.has_standbys),
             main_stage,
             limits: Vec::new(),
-            stages: StageTiming::build_all(&context, rows),
+            stages: StageTiming::build_all(&context),
             per_hop: HopCosts::build(&context, report.hop_count),
             latency: LatencySplit::build(&context),
             receiver_lag: ReceiverLag::build(&context),

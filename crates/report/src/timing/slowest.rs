@@ -1,18 +1,14 @@
 //! The hosts and the senders with the slowest payments, and why.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
 
 use sablewire_audit::HostProfile;
 use sablewire_scenario::NodeIndex;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, LatencyParts, Shares, compute_median};
-use crate::{
-    availability::{Outage, list_outages},
-    statistics::{Latency, Row, compute_ratio},
-};
+use super::{Context, LatencyParts, Shares, compute_median, main_rows::RowGroup};
+use crate::statistics::{Latency, compute_ratio};
 
-const MAX_SENDER_COUNT: usize = 10;
 /// A host is slower than the median one with this much more stolen time, or this factor in its unit costs.
 const STOLEN_SHARE_MARGIN: f64 = 0.05;
 const UNIT_COST_FACTOR: f64 = 1.25;
@@ -75,52 +71,32 @@ impl Tail {
     /// `resource_cause` applies unless faults or retries explain most of the slow rows.
     fn build(
         context: &Context,
-        rows: &[Row],
-        outages: &BTreeMap<NodeIndex, Vec<Outage>>,
+        group: &RowGroup,
+        includes_sender: impl Fn(NodeIndex) -> bool,
         resource_cause: Cause,
     ) -> Self {
-        let slow_rows: Vec<_> = rows.iter().filter(|row| is_slow(context, row)).collect();
-        let holds_for_most = |condition: &dyn Fn(&Row) -> bool| {
-            2 * slow_rows.iter().filter(|row| condition(row)).count() > slow_rows.len()
-        };
-        let has_failed_endpoint = |Row { payment, result, .. }: &Row| {
-            let endpoints = [payment.sender, payment.receiver];
-            endpoints.iter().filter_map(|node| outages.get(node)).flatten().any(|Outage { range_ms, .. }| {
-                range_ms.start <= payment.time_ms + result.latency_ms && payment.time_ms < range_ms.end
-            })
-        };
-        let cause = if holds_for_most(&has_failed_endpoint) {
+        let slow_latency_ms = context.rows.get_slow_latency_ms();
+        let slow_row_count = group.latencies_ms.count_values_from(slow_latency_ms);
+        let cause = if 2 * group.interrupted_count > slow_row_count {
             Cause::Fault
-        } else if holds_for_most(&|row| row.result.attempt_count > 1) {
+        } else if 2 * group.retried_count > slow_row_count {
             Cause::Retries
         } else {
             resource_cause
         };
         Self {
-            row_count: rows.len() as u64,
-            latency: Latency::from_rows(rows),
-            slow_row_count: slow_rows.len() as u64,
-            slow_parts: LatencyParts::build(context, slow_rows.iter().copied(), 0..=u64::MAX),
-            cause: (!slow_rows.is_empty()).then_some(cause),
+            row_count: group.latencies_ms.count_values_from(0),
+            latency: Latency::from_histogram(&group.latencies_ms),
+            slow_row_count,
+            slow_parts: LatencyParts::build(context, includes_sender, slow_latency_ms..=u64::MAX),
+            cause: (slow_row_count > 0).then_some(cause),
         }
     }
 }
 
-fn is_slow(context: &Context, row: &Row) -> bool {
-    context.latency.is_some_and(|latency| row.result.latency_ms >= latency.p99_ms)
-}
-
-fn group_outages(context: &Context) -> BTreeMap<NodeIndex, Vec<Outage>> {
-    let mut outages = BTreeMap::<_, Vec<_>>::new();
-    list_outages(context.scenario).for_each(|outage| outages.entry(outage.node).or_default().push(outage));
-    outages
-}
-
 impl HostTiming {
     pub(super) fn build_all(context: &Context) -> Vec<Self> {
-        let (hosts, outages) = (context.hosts, group_outages(context));
-        let mut rows_by_host = vec![Vec::new(); hosts.len()];
-        context.rows.iter().for_each(|row| rows_by_host[context.host_indices[row.payment.sender as usize]].push(*row));
+        let hosts = context.hosts;
         let get_shares = |host: &HostProfile| context.compute_shares([host].into_iter(), context.main_stage);
         let get_unit_cost_us =
             |host: &HostProfile| (host.unit_costs.onion_ns + host.unit_costs.signature_ns) as f64 / 1e3;
@@ -131,7 +107,7 @@ impl HostTiming {
         let median_stolen = compute_median(hosts.iter().map(|host| get_shares(host).stolen));
         let median_unit_cost_us = compute_median(hosts.iter().map(get_unit_cost_us));
         let median_work = compute_median(hosts.iter().map(get_work));
-        let build_host = |(host, rows): (&HostProfile, Vec<Row>)| {
+        let build_host = |(host_index, host): (usize, &HostProfile)| {
             let (shares, unit_cost_us) = (get_shares(host), get_unit_cost_us(host));
             let cause = if shares.stolen > median_stolen + STOLEN_SHARE_MARGIN
                 || unit_cost_us > UNIT_COST_FACTOR * median_unit_cost_us
@@ -151,10 +127,15 @@ impl HostTiming {
                 node_count,
                 shares,
                 unit_cost_us,
-                tail: Tail::build(context, &rows, &outages, cause),
+                tail: Tail::build(
+                    context,
+                    &context.rows.hosts[host_index],
+                    |node| context.host_indices[node as usize] == host_index,
+                    cause,
+                ),
             }
         };
-        let mut timings: Vec<_> = hosts.iter().zip(rows_by_host).map(build_host).collect();
+        let mut timings: Vec<_> = hosts.iter().enumerate().map(build_host).collect();
         timings.sort_by_key(|timing| Reverse(timing.tail.latency.map(|latency| latency.p99_ms)));
         timings
     }
@@ -162,14 +143,7 @@ impl HostTiming {
 
 impl SenderTiming {
     pub(super) fn build_slowest(context: &Context) -> Vec<Self> {
-        let mut slow_counts = BTreeMap::<_, u64>::new();
-        for row in context.rows.iter().filter(|row| is_slow(context, row)) {
-            *slow_counts.entry(row.payment.sender).or_default() += 1;
-        }
-        let mut senders: Vec<_> = slow_counts.into_iter().collect();
-        senders.sort_by_key(|(_, count)| Reverse(*count));
-        let outages = group_outages(context);
-        let build_sender = |(node, _): (NodeIndex, u64)| {
+        let build_sender = |&(node, ref group): &(NodeIndex, RowGroup)| {
             let host = &context.hosts[context.host_indices[node as usize]];
             let usage = host.nodes.iter().find(|usage| usage.node == node).copied().unwrap_or_default();
             let duration_us = host.find_stage(context.main_stage).map_or(0, |stage| 1000 * stage.duration_ms);
@@ -182,16 +156,15 @@ impl SenderTiming {
             } else {
                 Cause::WaitingForCores
             };
-            let rows: Vec<_> = context.rows.iter().copied().filter(|row| row.payment.sender == node).collect();
             Self {
                 alias: context.scenario.topology.get_alias(node).to_owned(),
                 host: host.name.clone(),
                 worker_count: usage.worker_count,
                 driver_cpu_share,
                 driver_run_queue_share,
-                tail: Tail::build(context, &rows, &outages, cause),
+                tail: Tail::build(context, group, |sender| sender == node, cause),
             }
         };
-        senders.into_iter().take(MAX_SENDER_COUNT).map(build_sender).collect()
+        context.rows.slowest_senders.iter().map(build_sender).collect()
     }
 }

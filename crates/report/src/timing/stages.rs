@@ -1,12 +1,12 @@
 //! The duration of each stage, the use of the cores in it, and the costs of a hop.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use sablewire_audit::{CpuTimes, HostProfile, ProcessUsage, SentCounts, Stage, StageUsage};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use crate::statistics::{Row, compute_ratio, get_percentile, select_rows};
+use crate::statistics::{compute_ratio, get_percentile};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StageTiming {
@@ -73,16 +73,18 @@ pub(crate) fn compute_tick_rate(ticks: &[(u64, u64)]) -> Option<f64> {
 }
 
 impl StageTiming {
-    pub(super) fn build_all(context: &Context, rows: &[Row]) -> Vec<Self> {
+    pub(super) fn build_all(context: &Context) -> Vec<Self> {
         let Context { scenario, hosts, .. } = context;
         let mut stages = vec![Self::build(context, Stage::Launch, hosts.iter().map(|host| host.ready_ms).collect())];
-        for (stage, range_ms) in Stage::list_load_stages(scenario) {
+        for ((stage, range_ms), finish_times_ms) in
+            Stage::list_load_stages(scenario).into_iter().zip(&context.rows.finish_times_ms)
+        {
             let ticks = &hosts[0].ticks;
             // The samples from the last one before the stage through the first one after it.
             let first_index = ticks.partition_point(|(time_ms, _)| *time_ms <= range_ms.start).saturating_sub(1);
             let end_index = ticks.len().min(ticks.partition_point(|(time_ms, _)| *time_ms < range_ms.end) + 1);
             let ticks = ticks.get(first_index..end_index).unwrap_or_default();
-            let timing = Self::build(context, stage, list_finish_times(context, rows, range_ms));
+            let timing = Self::build(context, stage, finish_times_ms.clone());
             stages.push(Self { ticks_per_second: compute_tick_rate(ticks), ..timing });
         }
         let duration_ms = scenario.compute_duration_ms();
@@ -117,16 +119,6 @@ impl StageTiming {
             ticks_per_second: None,
         }
     }
-}
-
-/// Returns for each host the time from the start of `range_ms` until it had the results of its immediate rows.
-fn list_finish_times(context: &Context, rows: &[Row], range_ms: Range<u64>) -> Vec<u64> {
-    let mut times_ms = vec![0; context.hosts.len()];
-    for row in select_rows(rows, range_ms.start, range_ms.end).iter().filter(|row| row.is_immediate()) {
-        let time_ms = &mut times_ms[context.host_indices[row.payment.sender as usize]];
-        *time_ms = (*time_ms).max(row.payment.time_ms + row.result.latency_ms - range_ms.start);
-    }
-    times_ms
 }
 
 impl HopCosts {

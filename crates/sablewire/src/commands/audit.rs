@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::{print, println};
-use sablewire_audit::{audit_records, read_run};
+use sablewire_audit::{Rows, audit_rows, open_run};
 
 use crate::failure::{CommandResult, Failure};
 
@@ -18,8 +18,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let (scenario, records) = read_run(&arguments.directory).map_err(Failure::invalid_input)?;
-    let audit = audit_records(&scenario, &records);
+    let (scenario, records, store) = open_run(&arguments.directory).map_err(Failure::invalid_input)?;
+    let audit = audit_rows(&scenario, &records, Rows::Stored(&store));
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&audit)?);
     } else {

@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 
-use sablewire_scenario::Scenario;
-use sablewire_testnet::{HostRecords, merge_hosts};
+use sablewire_testnet::merge_hosts;
 
 use crate::{
     failure::{CommandResult, Failure},
@@ -22,8 +21,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let scenario = Scenario::read(&arguments.scenario_directory).map_err(Failure::invalid_input)?;
-    let hosts = arguments.host_directories.iter().map(|directory| HostRecords::read(directory));
-    let hosts = hosts.collect::<Result<Vec<_>, _>>().map_err(Failure::InvalidInput)?;
-    print_output(&merge_hosts(scenario, hosts, &arguments.output_directory).map_err(Failure::InvalidInput)?)
+    let Arguments { scenario_directory, host_directories, output_directory } = arguments;
+    print_output(
+        &merge_hosts(&scenario_directory, &host_directories, &output_directory).map_err(Failure::InvalidInput)?,
+    )
 }

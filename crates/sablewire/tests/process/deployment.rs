@@ -106,6 +106,11 @@ fn several_hosts_need_the_hops_and_fees_of_one() {
     assert_eq!(totals, expected_totals, "each node's HTLCs, success fees and upfront fees");
     assert_eq!(results, expected_results);
     assert_eq!(runs[1].invoices, runs[0].invoices);
+    let (report, (scenario, records)) =
+        (Report::read(&directory.path().join("output")).unwrap(), read_run(&directory.path().join("output")).unwrap());
+    let expected: Report =
+        serde_json::from_str(&serde_json::to_string(&Report::build(&scenario, &records)).unwrap()).unwrap();
+    assert_eq!(report, expected, "the merge streams the rows, and must report what they give in memory");
     assert_eq!(runs[1].ledger.transaction_counts, runs[0].ledger.transaction_counts);
 }
 

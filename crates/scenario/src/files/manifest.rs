@@ -121,7 +121,10 @@ impl Scenario {
     /// Reads and validates a scenario directory.
     pub fn read(directory: &Path) -> Result<Self, FileError> {
         let ((scenario, file), mut payments) = (Self::open(directory)?, Vec::new());
-        file.visit_rows(&scenario, |payment| payments.push(payment))?;
+        file.visit_rows(&scenario, |payment| {
+            payments.push(payment);
+            Ok(())
+        })?;
         Ok(Self { payments, ..scenario })
     }
 
@@ -172,7 +175,19 @@ impl Scenario {
         let file = PaymentFile { path: resolve_path("payments", &manifest.payments)?, max_time_ms };
         let (Manifest { name, seed, .. }, payments) = (manifest, Vec::new());
         Ok((
-            Self { name, seed, tick_ms, topology, payments, faults, attackers, target_channels, phases, placement },
+            Self {
+                name,
+                seed,
+                tick_ms,
+                topology,
+                payments,
+                omitted_rows_end_ms: 0,
+                faults,
+                attackers,
+                target_channels,
+                phases,
+                placement,
+            },
             file,
         ))
     }
@@ -184,6 +199,11 @@ impl Scenario {
 
     /// Creates `directory` if necessary and writes the scenario's files into it.
     pub fn write(&self, directory: &Path) -> Result<(), FileError> {
+        self.write_with_payments(directory, None)
+    }
+
+    /// Like [`Self::write`], but copies the rows from `payment_file` if there is one.
+    pub fn write_with_payments(&self, directory: &Path, payment_file: Option<&PaymentFile>) -> Result<(), FileError> {
         fn add_empty_span<T>(value: T) -> Spanned<T> {
             Spanned::new(0..0, value)
         }
@@ -209,7 +229,11 @@ impl Scenario {
         };
         create_directory(directory)?;
         self.topology.write(&directory.join(manifest.topology.get_ref()))?;
-        write_payments(&directory.join(manifest.payments.get_ref()), &self.topology, &self.payments)?;
+        let payments_path = directory.join(manifest.payments.get_ref());
+        match payment_file {
+            Some(file) => file.copy_to(&payments_path)?,
+            None => write_payments(&payments_path, &self.topology, &self.payments)?,
+        }
         if let Some(name) = &manifest.faults {
             write_faults(&directory.join(name.get_ref()), self)?;
         }

@@ -1,6 +1,10 @@
 //! `payments.csv`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::File,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use foldhash::{HashMap, HashSet};
 use sablewire_proto::{MAX_AMOUNT, Msat, Tick};
@@ -36,7 +40,11 @@ struct PaymentParser<'a> {
 
 impl PaymentFile {
     /// Validates and visits the rows in the order of `row_index`. `scenario` is the one that was opened with this file.
-    pub fn visit_rows(&self, scenario: &Scenario, mut visit_row: impl FnMut(Payment)) -> Result<(), FileError> {
+    pub fn visit_rows(
+        &self,
+        scenario: &Scenario,
+        mut visit_row: impl FnMut(Payment) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
         let Scenario { ref topology, tick_ms, .. } = *scenario;
         let mut parser = PaymentParser {
             topology,
@@ -46,7 +54,18 @@ impl PaymentFile {
             adjacent_nodes: topology.channels.iter().map(|channel| channel.nodes).collect(),
             routes_by_text: HashMap::default(),
         };
-        visit_table(&self.path, &COLUMNS, |row| parser.parse_row(row).map(&mut visit_row))
+        visit_table(&self.path, &COLUMNS, |row| visit_row(parser.parse_row(row)?))
+    }
+
+    /// Does nothing if `path` is this file.
+    pub(super) fn copy_to(&self, path: &Path) -> Result<(), FileError> {
+        let get_id = |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+        let copy_file = || std::io::copy(&mut File::open(&self.path)?, &mut File::create(path)?).map(drop);
+        if get_id(path) == get_id(&self.path) {
+            Ok(())
+        } else {
+            copy_file().map_err(|error| FileError::from_write_error(path, error))
+        }
     }
 }
 

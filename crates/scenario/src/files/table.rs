@@ -1,6 +1,11 @@
 //! CSV files as programs, editors and spreadsheets save them.
 
-use std::{borrow::Cow, fs::File, io::Read, path::Path};
+use std::{
+    borrow::Cow,
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+};
 
 use csv::StringRecord;
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -158,13 +163,39 @@ pub fn write_table(
     columns: &[&str],
     rows: impl IntoIterator<Item = impl Serialize>,
 ) -> Result<(), FileError> {
-    let write_rows = || -> csv::Result<()> {
-        let mut writer = csv::WriterBuilder::new().has_headers(false).buffer_capacity(BUFFER_BYTES).from_path(path)?;
-        writer.write_record(columns)?;
-        rows.into_iter().try_for_each(|row| writer.serialize(row))?;
-        Ok(writer.flush()?)
-    };
-    write_rows().map_err(|error| FileError::from_write_error(path, error))
+    let mut writer = TableWriter::create(path, columns)?;
+    rows.into_iter().for_each(|row| writer.write_row(row));
+    writer.finish()
+}
+
+pub struct TableWriter {
+    path: PathBuf,
+    /// Holds the first error, after which no row is written.
+    writer: csv::Result<csv::Writer<File>>,
+}
+
+impl TableWriter {
+    pub fn create(path: &Path, columns: &[&str]) -> Result<Self, FileError> {
+        let writer = csv::WriterBuilder::new().has_headers(false).buffer_capacity(BUFFER_BYTES).from_path(path);
+        let mut table = Self {
+            path: path.to_owned(),
+            writer: Ok(writer.map_err(|error| FileError::from_write_error(path, error))?),
+        };
+        table.write_row(columns);
+        Ok(table)
+    }
+
+    pub fn write_row(&mut self, row: impl Serialize) {
+        if let Ok(Err(error)) = self.writer.as_mut().map(|writer| writer.serialize(row)) {
+            self.writer = Err(error);
+        }
+    }
+
+    pub fn finish(self) -> Result<(), FileError> {
+        self.writer
+            .and_then(|mut writer| Ok(writer.flush()?))
+            .map_err(|error| FileError::from_write_error(&self.path, error))
+    }
 }
 
 /// Prefixes an apostrophe to text that a spreadsheet would evaluate. Distinct inputs stay distinct.

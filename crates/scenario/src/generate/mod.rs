@@ -68,6 +68,7 @@ pub fn generate_scenario(parameters: &Parameters) -> Result<Scenario, GenerateEr
         tick_ms: parameters.tick_ms,
         topology,
         payments: traffic.payments,
+        omitted_rows_end_ms: 0,
         faults: Vec::new(),
         attackers: targets.iter().flat_map(attacks::Target::list_attackers).collect(),
         target_channels: targets.iter().map(|target| target.scid).collect(),

@@ -41,7 +41,7 @@ impl Experiment {
 
     fn read_measurement(&self) -> anyhow::Result<Measurement> {
         let (scenario, records) = read_run(&self.output_directory)?;
-        let output = RunOutput::write_reports(&scenario, records, Vec::new(), &self.output_directory)?;
+        let output = RunOutput::write_reports(&scenario, records, None, &self.output_directory)?;
         Ok(Measurement::new(Arc::new(scenario), output))
     }
 }

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{BufWriter, Write},
+    mem,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -11,17 +12,19 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use foldhash::HashSet;
 use sablewire_audit::{
-    HostProfile, LedgerRecord, NodeRecord, PaymentResult, Profile, ResourceSample, RunInfo, RunMode, RunRecords,
-    Samples,
+    HostProfile, LedgerRecord, NodeRecord, PaymentResult, Profile, ResourceSample, RowStore, Rows, RunInfo, RunMode,
+    RunRecords, Samples,
 };
-use sablewire_report::{Report, write_output_directory};
+use sablewire_report::{Report, write_output_with_rows};
 use sablewire_scenario::{
-    FaultTarget, HostIndex, NodeIndex, Payment, Placement, Scenario,
+    FaultTarget, HostIndex, Placement, Scenario,
     files::table::{escape_formula, write_table},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{faults::Recovery, records::LocalRecords, restarts::RestartRecord, traces::join_traces};
+use super::{
+    faults::Recovery, records::LocalRecords, restarts::RestartRecord, row_table::FinalRow, traces::join_traces,
+};
 use crate::deployment::observer::{Observations, find_unscheduled_faults};
 
 const HOST_FILE_NAME: &str = "host.json";
@@ -29,7 +32,7 @@ const RECOVERY_COLUMNS: [&str; 5] = ["time_ms", "node", "action", "api_ready_ms"
 
 /// Everything that one host observed.
 #[derive(Serialize, Deserialize)]
-pub struct HostRecords {
+pub(crate) struct HostRecords {
     /// Random, and equal on all hosts of one run.
     pub(crate) run_id: u64,
     pub(crate) host_index: usize,
@@ -61,13 +64,25 @@ impl RunOutput {
     pub(crate) fn write_reports(
         scenario: &Scenario,
         records: RunRecords,
-        recoveries: Vec<Recovery>,
+        store: Option<&RowStore>,
         output_directory: &Path,
     ) -> Result<Self> {
         let start_time = Instant::now();
-        let report = write_output_directory(output_directory, scenario, &records)?;
+        let report = write_output_with_rows(
+            output_directory,
+            scenario,
+            &records,
+            store.map_or(Rows::from_records(scenario, &records), Rows::Stored),
+        )?;
         let report_path = output_directory.join("report.html");
-        Ok(Self { records, report, report_path, audit_time: start_time.elapsed(), recoveries, restarts: Vec::new() })
+        Ok(Self {
+            records,
+            report,
+            report_path,
+            audit_time: start_time.elapsed(),
+            recoveries: Vec::new(),
+            restarts: Vec::new(),
+        })
     }
 }
 
@@ -81,6 +96,11 @@ pub(crate) fn remove_reports(output_directory: &Path) -> Result<()> {
 }
 
 impl HostRecords {
+    fn take_results(&mut self) -> Result<Vec<FinalRow>> {
+        let rows = mem::take(&mut self.local.rows).list_rows();
+        rows.with_context(|| format!("the rows of the host at index {} are damaged", self.host_index))
+    }
+
     pub(crate) fn write(&self, directory: &Path) -> Result<()> {
         let path = directory.join(HOST_FILE_NAME);
         let write_file = || {
@@ -92,7 +112,7 @@ impl HostRecords {
         write_file().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn read(directory: &Path) -> Result<Self> {
+    fn read(directory: &Path) -> Result<Self> {
         let path = directory.join(HOST_FILE_NAME);
         let read_file = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
         read_file().with_context(|| format!("cannot read {}", path.display()))
@@ -101,7 +121,23 @@ impl HostRecords {
 
 /// Combines the records of a run on several hosts, audits them, and writes `output_directory`. Only those of a host that the
 /// others have lost may be missing.
-pub fn merge_hosts(mut scenario: Scenario, mut hosts: Vec<HostRecords>, output_directory: &Path) -> Result<RunOutput> {
+pub fn merge_hosts(
+    scenario_directory: &Path,
+    host_directories: &[PathBuf],
+    output_directory: &Path,
+) -> Result<RunOutput> {
+    let (mut scenario, payment_file) = Scenario::open(scenario_directory)?;
+    let (mut store, mut hosts) = (RowStore::new(&mut scenario, payment_file)?, Vec::new());
+    for directory in host_directories {
+        let mut host = HostRecords::read(directory)?;
+        for (row_index, result) in host.take_results()? {
+            store.add_result(row_index, &result)?;
+        }
+        mem::take(&mut host.local.invoices)
+            .list_rows()
+            .try_for_each(|(row_index, status)| store.add_invoice(row_index, Some(status)))?;
+        hosts.push(host);
+    }
     hosts.sort_by_key(|host| host.host_index);
     let first_host = hosts.first().context("no host's records were given")?;
     let host_count = first_host.host_count;
@@ -141,14 +177,26 @@ pub fn merge_hosts(mut scenario: Scenario, mut hosts: Vec<HostRecords>, output_d
     scenario.faults.extend(faults);
     let lost_nodes =
         missing_hosts.iter().flat_map(|&index| scenario.placement.list_nodes(FaultTarget::Host(index as HostIndex)));
-    combine_records(&scenario, hosts, &lost_nodes.collect(), output_directory)
+    let lost_nodes: HashSet<_> = lost_nodes.collect();
+    let missing_count =
+        store.complete_results(|payment| lost_nodes.contains(&payment.sender).then(PaymentResult::unknown))?;
+    let (mut aliases, [row_count, result_count, invoice_count]) = (Vec::new(), Rows::Stored(&store).count_records());
+    aliases.extend(hosts.iter().flat_map(|host| &host.local.nodes).map(|state| (state.node, &state.info.alias)));
+    aliases.sort_unstable();
+    ensure!(
+        (missing_count, result_count, invoice_count) == (0, row_count, row_count)
+            && (0..).zip(&scenario.topology.aliases).filter(|(node, _)| !lost_nodes.contains(node)).eq(aliases),
+        "the records, with {} rows and {node_count} nodes, belong to a different scenario",
+        result_count - missing_count
+    );
+    combine_records(&scenario, hosts, Some(&store), output_directory)
 }
 
-/// `hosts` are in the order of `host_index`, and have the records of all nodes but `lost_nodes`.
+/// `hosts` are in the order of `host_index`. Without a `store` there is only one, which has all rows.
 pub(super) fn combine_records(
     scenario: &Scenario,
     mut hosts: Vec<HostRecords>,
-    lost_nodes: &HashSet<NodeIndex>,
+    store: Option<&RowStore>,
     output_directory: &Path,
 ) -> Result<RunOutput> {
     let run = RunInfo {
@@ -174,20 +222,10 @@ pub(super) fn combine_records(
     let end_ms = hosts.iter().filter_map(|host| host.samples.resources.last()).map(|sample| sample.time_ms).max();
     let (mut nodes, mut recoveries, mut samples) = (Vec::new(), Vec::new(), Samples::default());
     let (mut profiles, mut traces) = (Vec::new(), Vec::new());
-    let row_count = scenario.payments.len();
-    let (mut results, mut invoices) = (vec![None; row_count], vec![None; row_count]);
-    let describe_mismatch = || format!("the records belong to a different scenario than this one of {row_count} rows");
+    let results: Vec<_> = hosts[0].take_results()?.into_iter().map(|(_, result)| result).collect();
+    let mut invoices = vec![None; results.len()];
+    hosts[0].local.invoices.list_rows().for_each(|(row_index, status)| invoices[row_index] = Some(status));
     for mut host in hosts {
-        let rows = host.local.rows.list_rows();
-        for (row_index, result) in
-            rows.with_context(|| format!("the rows of the host at index {} are damaged", host.host_index))?
-        {
-            *results.get_mut(row_index).filter(|result| result.is_none()).with_context(describe_mismatch)? =
-                Some(result);
-        }
-        for (row_index, status) in host.local.invoices.list_rows() {
-            *invoices.get_mut(row_index).with_context(describe_mismatch)? = Some(status);
-        }
         // Each host takes its last sample when it learns that the run has drained.
         if let Some((sample, end_ms)) = host.samples.resources.last_mut().zip(end_ms) {
             sample.time_ms = end_ms;
@@ -205,15 +243,7 @@ pub(super) fn combine_records(
     samples.revenue.sort_by_key(|sample| (sample.time_ms, sample.node));
     samples.slots.sort_by_key(|sample| (sample.time_ms, sample.scid, sample.node));
     samples.resources = sum_resource_samples(&samples.resources, host_count);
-    let aliases = (0..).zip(&scenario.topology.aliases).filter(|(node, _)| !lost_nodes.contains(node));
-    ensure!(nodes.iter().map(|state| (state.node, &state.info.alias)).eq(aliases), describe_mismatch());
-    let complete_result = |(result, payment): (Option<_>, &Payment)| {
-        result.or_else(|| lost_nodes.contains(&payment.sender).then(PaymentResult::unknown))
-    };
-    let results = results.into_iter().zip(&scenario.payments).map(complete_result);
-    let results = results.collect::<Option<Vec<_>>>().with_context(describe_mismatch)?;
-    samples.profile = Profile { hosts: profiles, ..join_traces(scenario, &results, &traces) };
-    let records = RunRecords {
+    let mut records = RunRecords {
         run,
         results,
         invoices,
@@ -222,7 +252,10 @@ pub(super) fn combine_records(
         ledger,
         samples,
     };
-    let output = RunOutput { restarts, ..RunOutput::write_reports(scenario, records, recoveries, output_directory)? };
+    let rows = store.map_or(Rows::from_records(scenario, &records), Rows::Stored);
+    records.samples.profile = Profile { hosts: profiles, ..join_traces(scenario, rows, &traces) };
+    let output =
+        RunOutput { restarts, recoveries, ..RunOutput::write_reports(scenario, records, store, output_directory)? };
     let recovery_rows = output.recoveries.iter().map(|recovery| {
         let alias = escape_formula(scenario.topology.get_alias(recovery.node));
         (recovery.time_ms, alias, recovery.action, recovery.api_ready_ms, recovery.channels_active_ms)

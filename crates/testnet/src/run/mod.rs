@@ -36,7 +36,7 @@ use self::{
     fault_schedule::FaultSchedule,
     faults::{back_up_disks, inject_faults},
     load::{InvoiceIssuer, LoadGenerator, LoadProgress},
-    merge::{combine_records, remove_reports},
+    merge::{HostRecords, combine_records, remove_reports},
     profiler::Profiler,
     records::{read_ledger, read_local_records, watch_invoices},
     restarts::{PlannedRestart, restart_nodes},
@@ -46,7 +46,7 @@ use self::{
     workload::Workload,
 };
 use crate::{
-    Deployment, HostRecords, NetworkOptions, RunOutput, TestnetError,
+    Deployment, NetworkOptions, RunOutput, TestnetError,
     deployment::{Barrier, HostGroup, observer::HostStage},
     network::{
         LocalNode, Network, RESPONSE_TIMEOUT, directory::NetworkDirectory, layout::Layout, provision::provision_host,
@@ -117,10 +117,8 @@ impl Run {
         let network = self.create_network(&workload, layout, false).map_err(TestnetError::InvalidInput)?;
         let launch = Launch { workload, network, start_time, deployment: None, resumed_state: None };
         let records = self.supervise_launch(launch).await?;
-        Ok(spawn_blocking(move || {
-            combine_records(&self.scenario, vec![records], &Default::default(), &self.output_directory)
-        })
-        .await??)
+        Ok(spawn_blocking(move || combine_records(&self.scenario, vec![records], None, &self.output_directory))
+            .await??)
     }
 
     /// Plays one host's share of the scenario, whose rows are in `payments`, and writes `host.json`. If the other hosts still

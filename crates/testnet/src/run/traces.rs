@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use foldhash::{HashMap, HashSet};
 use sablewire_api::{Trace, TraceEvent, TraceStep, get_trace_key};
-use sablewire_audit::{PaymentResult, PaymentTrace, Profile};
+use sablewire_audit::{PaymentResult, PaymentTrace, Profile, Rows};
 use sablewire_scenario::{NodeIndex, Scenario};
 use serde::{Deserialize, Serialize};
 
@@ -63,9 +63,15 @@ struct LocatedStep {
 }
 
 /// Returns a profile without hosts. `hosts` is in the order of `host_index`.
-pub fn join_traces(scenario: &Scenario, results: &[PaymentResult], hosts: &[HostTraces]) -> Profile {
+pub fn join_traces(scenario: &Scenario, rows: Rows, hosts: &[HostTraces]) -> Profile {
     let row_indices: HashMap<_, _> = hosts.iter().flat_map(|host| host.rows.iter().copied()).collect();
-    let find_settled_row = |key| row_indices.get(&key).copied().filter(|&row_index| results[row_index].is_settled());
+    let (sampled_indices, mut settled_rows) = (HashSet::from_iter(row_indices.values().copied()), HashMap::default());
+    rows.visit(|row| {
+        if row.result.is_settled() && sampled_indices.contains(&row.index) {
+            settled_rows.insert(row.index, (row.index, row.payment.time_ms, row.result.clone()));
+        }
+    });
+    let find_settled_row = |key| settled_rows.get(row_indices.get(&key)?);
     let mut steps_by_lock = HashMap::<_, Vec<_>>::default();
     for (host_index, host) in hosts.iter().enumerate() {
         for &(node, step) in &host.steps {
@@ -77,8 +83,7 @@ pub fn join_traces(scenario: &Scenario, results: &[PaymentResult], hosts: &[Host
     for steps in steps_by_lock.values() {
         for first in steps {
             let TraceEvent::Request(Some(key)) = first.step.input else { continue };
-            let Some(row_index) = find_settled_row(key) else { continue };
-            let (time_ms, result) = (scenario.payments[row_index].time_ms, &results[row_index]);
+            let Some(&(row_index, time_ms, ref result)) = find_settled_row(key) else { continue };
             match follow_steps(first, steps) {
                 Some(path) => profile.payments.push(split_latency(&path, row_index, time_ms, result)),
                 None => profile.incomplete_trace_count += 1,
@@ -86,8 +91,8 @@ pub fn join_traces(scenario: &Scenario, results: &[PaymentResult], hosts: &[Host
         }
     }
     for &(key, time_us) in hosts.iter().flat_map(|host| &host.settled_invoices) {
-        let Some(row_index) = find_settled_row(key) else { continue };
-        let sender_time_ms = scenario.payments[row_index].time_ms + results[row_index].latency_ms;
+        let Some(&(row_index, time_ms, ref result)) = find_settled_row(key) else { continue };
+        let sender_time_ms = time_ms + result.latency_ms;
         profile.receiver_lags_ms.push((row_index, (time_us / 1000) as i64 - sender_time_ms as i64));
     }
     profile.payments.sort_unstable_by_key(|trace| trace.row_index);
@@ -193,7 +198,7 @@ mod tests {
             Scenario { payments: vec![Payment { time_ms: 100, ..Payment::default() }], ..Scenario::default() };
         let result =
             PaymentResult { status: PaymentStatus::Settled, attempt_count, ..PaymentResult::not_started("", 30) };
-        join_traces(&scenario, &[result], hosts)
+        join_traces(&scenario, Rows::Memory(&scenario.payments, &[result], &[None]), hosts)
     }
 
     #[test]

@@ -44,8 +44,9 @@ impl Workload {
                 payments.push(payment);
                 row_indices.push(row_index);
             }
+            Ok(())
         })?;
-        scenario.payments = payments;
+        (scenario.payments, scenario.omitted_rows_end_ms) = (payments, duration_ms);
         Ok((
             Self { scenario: Arc::new(scenario), row_indices: Some(row_indices), summary, duration_ms },
             hasher.finish(),
