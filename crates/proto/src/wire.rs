@@ -112,6 +112,11 @@ pub struct RouteQueue {
     pub hop_index: u8,
 }
 
+impl RouteQueue {
+    /// A shorter queue is not located, because its index would show a forwarder that the route continues that far.
+    pub const MIN_LOCATED_DELAY_MS: u16 = 100;
+}
+
 /// The payee's measurements, from which senders detect an overload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RouteTiming {

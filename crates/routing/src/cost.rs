@@ -11,8 +11,20 @@ const HOP_COST_MSAT: f32 = 10_000.0;
 const HOP_COST_RATE: f32 = 0.002;
 /// The cost in msat of one tick of expiry delta.
 const EXPIRY_COST_MSAT: f32 = 2.0;
-/// The cost, in hops, of using all of a channel's slots or liquidity. It falls with the square of the share used.
-pub(crate) const FULL_EDGE_COST: f32 = 16.0;
+/// The cost, in hops, of an amount that equals the channel's in-flight cap. It falls with the square of the ratio.
+const FULL_AMOUNT_COST: f32 = 4.0;
+/// One side of a channel often has less than this share, so a larger amount costs one more hop.
+const DEPLETED_SHARE: f32 = 0.05;
+/// The round trip that costs as much as one hop.
+const HOP_TIME_MS: f32 = 250.0;
+/// Times count in whole steps, so that the noise of a measurement does not decide between equal routes.
+const TIME_STEP_MS: f32 = 10.0;
+
+/// Returns the cost of `time_ms` in hops.
+#[inline]
+pub(crate) fn price_time(time_ms: f32) -> f32 {
+    (time_ms / TIME_STEP_MS) as u32 as f32 * (TIME_STEP_MS / HOP_TIME_MS)
+}
 
 /// Prices every edge at the delivered amount, without later hops' fees.
 #[derive(Clone, Copy)]
@@ -41,6 +53,13 @@ impl Add for CostTerms {
     }
 }
 
+impl CostTerms {
+    /// Returns the cost of sending the same amount in `part_count` HTLCs.
+    pub fn repeat_fixed_costs(self, part_count: f32) -> Self {
+        Self { fixed_cost: self.fixed_cost * part_count, hop_count: self.hop_count * part_count, ..self }
+    }
+}
+
 impl CostModel {
     pub fn new(amount: Msat) -> Self {
         let amount = amount.0 as f32;
@@ -49,13 +68,24 @@ impl CostModel {
 
     #[inline]
     pub fn compute_terms(self, edge: &EdgeCost, is_first_hop: bool) -> CostTerms {
-        let fill_ratio = if self.amount < edge.max_amount { self.amount / edge.max_amount } else { 1.0 };
-        let hop_count = 1.0 + FULL_EDGE_COST * fill_ratio * fill_ratio;
+        let share = if self.amount < edge.max_in_flight { self.amount / edge.max_in_flight } else { 1.0 };
+        let mut terms = self.compute_fixed_terms(edge, is_first_hop);
+        terms.hop_count += FULL_AMOUNT_COST * share * share;
+        if !is_first_hop {
+            terms.hop_count += (share / DEPLETED_SHARE).min(1.0).powi(2);
+        }
+        terms
+    }
+
+    /// Returns the terms without the risk that the edge is too small.
+    #[inline]
+    pub fn compute_fixed_terms(self, edge: &EdgeCost, is_first_hop: bool) -> CostTerms {
+        // The source has measured its own channels.
         if is_first_hop {
-            return CostTerms { hop_count, ..CostTerms::default() };
+            return CostTerms { hop_count: 1.0, ..CostTerms::default() };
         }
         let fixed_cost = edge.base_fee + EXPIRY_COST_MSAT * f32::from(edge.expiry_delta_ticks);
-        CostTerms { fixed_cost, fee_rate: edge.fee_rate, hop_count }
+        CostTerms { fixed_cost, fee_rate: edge.fee_rate, hop_count: 1.0 + price_time(edge.round_trip_ms.into()) }
     }
 
     #[inline]

@@ -37,9 +37,6 @@ pub(crate) fn find_fast_path(scorer: &EdgeScorer) -> Option<Vec<u32>> {
                 }
             }
         }
-        let mut nodes: Vec<u32> = frontiers.forward.trace_nodes(meeting_node?).collect();
-        nodes.reverse();
-        nodes.extend(frontiers.backward.trace_nodes(meeting_node?).skip(1));
-        Some(nodes)
+        Some(frontiers.trace_path(meeting_node?))
     })
 }

@@ -43,6 +43,6 @@ pub(crate) fn find_affordable_nodes(scorer: &EdgeScorer, budget: Msat) -> Option
 }
 
 fn list_lower_bounds(frontier: &mut Frontier) -> impl Iterator<Item = f32> {
-    let radius = frontier.peek_nearest().map_or(f32::INFINITY, |(distance, _)| distance);
+    let radius = frontier.get_radius();
     frontier.distances.iter().map(move |distance| distance.min(radius))
 }

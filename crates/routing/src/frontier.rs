@@ -78,7 +78,7 @@ impl Frontier {
     }
 
     /// Returns the distance and the index of the nearest node that is not expanded.
-    pub fn peek_nearest(&mut self) -> Option<(f32, u32)> {
+    fn peek_nearest(&mut self) -> Option<(f32, u32)> {
         while let Some(&Reverse((bits, node))) = self.queue.peek() {
             if self.distances[node as usize].to_bits() == bits {
                 return Some((f32::from_bits(bits), node));
@@ -88,8 +88,13 @@ impl Frontier {
         None
     }
 
+    /// This side has expanded every node that is nearer.
+    pub fn get_radius(&mut self) -> f32 {
+        self.peek_nearest().map_or(f32::INFINITY, |(distance, _)| distance)
+    }
+
     /// Returns the nodes from `node` to this side's origin.
-    pub fn trace_nodes(&self, node: u32) -> impl Iterator<Item = u32> {
+    fn trace_nodes(&self, node: u32) -> impl Iterator<Item = u32> {
         std::iter::successors(Some(node), |&node| Some(self.parents[node as usize]).filter(|parent| *parent != node))
     }
 }
@@ -102,6 +107,14 @@ impl Frontiers {
             frontiers.backward.reset(graph.node_count(), target);
             search(frontiers)
         })
+    }
+
+    /// Returns the nodes from the source through `meeting_node` to the target.
+    pub fn trace_path(&self, meeting_node: u32) -> Vec<u32> {
+        let mut nodes: Vec<u32> = self.forward.trace_nodes(meeting_node).collect();
+        nodes.reverse();
+        nodes.extend(self.backward.trace_nodes(meeting_node).skip(1));
+        nodes
     }
 
     /// Takes the nearest node of the side that will have scanned fewer edges, which avoids a hub while the other side is

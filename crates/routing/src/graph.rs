@@ -73,6 +73,7 @@ pub(crate) struct EdgeCost {
     pub fee_rate: f32,
     pub min_amount: f32,
     pub max_amount: f32,
+    pub max_in_flight: f32,
     pub expiry_delta_ticks: u16,
     /// The larger of the round trips that the two ends have published, or 0.
     pub round_trip_ms: u16,
@@ -215,6 +216,7 @@ impl EdgeCost {
             fee_rate: policy.fee_rate_ppm as f32 / 1e6,
             min_amount: policy.min_htlc_msat.0 as f32,
             max_amount: if policy.max_htlc_count == 0 { 0.0 } else { max_amount.0 as f32 },
+            max_in_flight: policy.max_in_flight_msat.0 as f32,
             expiry_delta_ticks: policy.cltv_expiry_delta,
             round_trip_ms: 0,
         }
@@ -245,7 +247,7 @@ impl OwnedAdjacency {
     }
 }
 
-fn find_edge_index(edges: &[Edge], scid: Scid) -> Result<usize, usize> {
+pub(crate) fn find_edge_index(edges: &[Edge], scid: Scid) -> Result<usize, usize> {
     edges.binary_search_by_key(&scid.0, |edge| edge.scid)
 }
 

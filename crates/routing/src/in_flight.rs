@@ -6,13 +6,14 @@ use foldhash::HashMap;
 use sablewire_proto::{Msat, Scid, Timestamp};
 
 use crate::{
-    cost::FULL_EDGE_COST,
     knowledge::{Hop, Pair, remap_pair},
     overlay::GraphOverlay,
 };
 
 /// An attempt whose end has not been reported is dropped after one to two times this age.
 const MAX_AGE_MS: u64 = 600_000;
+/// The penalty, in hops, of holding nearly all of a channel's slots or liquidity. It falls with the square of the share.
+const FULL_LOAD_PENALTY: f32 = 16.0;
 /// The penalty, in hops, of a channel whose slots or in-flight cap the own attempts exhaust.
 const EXHAUSTED_PENALTY: f32 = 32.0;
 
@@ -47,7 +48,7 @@ impl Load {
         let [own_share, total_share] =
             [amount, amount + self.amount.0 as f32].map(|amount| amount / self.max_in_flight.0 as f32);
         if slot_share < 1.0 && total_share <= 1.0 {
-            FULL_EDGE_COST * (slot_share * slot_share + total_share * total_share - own_share * own_share)
+            FULL_LOAD_PENALTY * (slot_share * slot_share + total_share * total_share - own_share * own_share)
         } else {
             EXHAUSTED_PENALTY
         }
@@ -63,10 +64,10 @@ impl InFlightTable {
     /// Replaces any earlier attempt with `id`.
     pub fn insert_attempt(&mut self, graph: &GraphOverlay, now: Timestamp, id: u64, hops: Vec<Hop>, amount: Msat) {
         self.remove_attempt(id);
-        for &(pair @ (payer, payee), scid) in &hops {
+        for &(pair, scid) in &hops {
             let load = self.loads.entry((pair, scid)).or_insert_with(|| {
                 *self.channel_counts.entry(pair).or_default() += 1;
-                let policy = graph.find_edge(payer, payee, scid).map(|edge| edge.to_policy()).unwrap_or_default();
+                let policy = graph.find_edge(pair, scid).map(|(_, edge)| edge.to_policy()).unwrap_or_default();
                 let (max_htlc_count, max_in_flight) = (policy.max_htlc_count, policy.max_in_flight_msat);
                 Load { htlc_count: 0, amount: Msat::ZERO, max_htlc_count, max_in_flight }
             });

@@ -1,8 +1,17 @@
 //! What a sender has learned from its own attempts. Nodes are named by their indices in the graph.
 
+use std::hash::Hash;
+
+use foldhash::HashMap;
 use sablewire_proto::{Msat, Scid, Timestamp};
 
-use crate::{in_flight::InFlightTable, liquidity::LiquidityTable, overlay::GraphOverlay, penalties::Penalties};
+use crate::{
+    in_flight::InFlightTable, latency::LatencyTable, liquidity::LiquidityTable, overlay::GraphOverlay,
+    penalties::Penalties,
+};
+
+/// The limit on the pairs or nodes of one table.
+pub(crate) const MAX_ENTRY_COUNT: usize = 4096;
 
 /// A payer and its payee.
 pub(crate) type Pair = (u32, u32);
@@ -28,28 +37,43 @@ pub(crate) struct Knowledge {
     pub penalties: Penalties,
     pub liquidity: LiquidityTable,
     pub in_flight: InFlightTable,
+    pub latency: LatencyTable,
 }
 
 pub(crate) fn remap_pair((payer, payee): Pair, remap: &impl Fn(u32) -> Option<u32>) -> Option<Pair> {
     remap(payer).zip(remap(payee))
 }
 
+/// Drops the older half of a full table.
+pub(crate) fn limit_entry_count<K: Copy + Ord + Hash, V, T: Ord>(
+    table: &mut HashMap<K, V>,
+    get_update_time: impl Fn(&V) -> T,
+) {
+    if table.len() >= MAX_ENTRY_COUNT {
+        let mut keys: Vec<_> = table.iter().map(|(key, value)| (get_update_time(value), *key)).collect();
+        for (_, key) in keys.select_nth_unstable(MAX_ENTRY_COUNT / 2).0 {
+            table.remove(key);
+        }
+    }
+}
+
 impl Knowledge {
-    pub fn has_failures(&self) -> bool {
-        !self.penalties.is_empty() || !self.liquidity.is_empty()
+    pub fn has_transient_costs(&self) -> bool {
+        !self.penalties.is_empty() || !self.liquidity.is_empty() || self.latency.has_queues()
     }
 
     /// Learns whether the forwarder of `hop` had the balance for `amount`, and whether the HTLC has moved it.
     pub fn record_hop(&mut self, graph: &GraphOverlay, now: Timestamp, hop: Hop, amount: Msat, result: HopResult) {
-        let (((payer, payee), scid), amount) = (hop, amount.0 as f32);
+        let ((pair @ (payer, payee), scid), amount) = (hop, amount.0 as f32);
+        let held_amount = self.in_flight.find_load(pair, || scid).map_or(0.0, |load| load.amount.0 as f32);
         let reverse_hop = ((payee, payer), scid);
-        self.liquidity.record_result(now, hop, amount, result == HopResult::InsufficientBalance);
+        self.liquidity.record_result(now, hop, amount + held_amount, result == HopResult::InsufficientBalance);
         match result {
             HopResult::InsufficientBalance => {
                 self.penalties.penalize_refusing_node(now, payer);
                 // The rest of the capacity, of which `max_amount` is a lower bound, is the payee's or in flight.
-                let capacity = graph.find_edge(payer, payee, scid).map_or(0, |edge| edge.max_amount().0);
-                self.liquidity.raise_lower_bound(now, reverse_hop, capacity as f32 - amount);
+                let capacity = graph.find_edge(pair, scid).map_or(0, |(_, edge)| edge.max_amount().0);
+                self.liquidity.raise_lower_bound(now, reverse_hop, capacity as f32 - amount - held_amount);
             }
             HopResult::Settled => {
                 self.liquidity.shift_bounds(hop, -amount);
@@ -64,6 +88,7 @@ impl Knowledge {
         self.penalties.remove_expired(now);
         self.liquidity.remove_expired(now);
         self.in_flight.remove_expired(now);
+        self.latency.remove_expired(now);
     }
 
     /// Returns the same knowledge for the node indices of `new_graph`.
@@ -72,6 +97,7 @@ impl Knowledge {
         Self {
             penalties: self.penalties.remap_nodes(&remap),
             liquidity: self.liquidity.remap_nodes(&remap),
+            latency: self.latency.remap_nodes(&remap),
             in_flight: self.in_flight.remap_nodes(new_graph, &remap),
         }
     }

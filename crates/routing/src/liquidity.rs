@@ -5,14 +5,12 @@
 use foldhash::HashMap;
 use sablewire_proto::{Scid, Timestamp};
 
-use crate::knowledge::{Hop, Pair, remap_pair};
+use crate::knowledge::{Hop, Pair, limit_entry_count, remap_pair};
 
 /// The time in which the confidence in an observation falls linearly to 0.
 const MEMORY_DURATION_MS: u64 = 600_000;
 /// A younger failure excludes its channel from retries, and an older one is due for a probe.
 const STALE_AGE_MS: u64 = 3000;
-/// The limit on the pairs of nodes. A full table drops its older half.
-const MAX_ENTRY_COUNT: usize = 4096;
 /// The limit on the channels of one pair.
 const MAX_PARALLEL_COUNT: usize = 64;
 /// The penalty, in hops, for an amount that has just failed.
@@ -21,9 +19,22 @@ const DEPLETED_PENALTY: f32 = 32.0;
 /// channel to a peer usually empties the others too.
 const PARALLEL_FAILURE_PENALTY: f32 = 1.5;
 /// The penalty, in hops, of an untried channel if every untried channel fails.
-const UNTRIED_PENALTY: f32 = 8.0;
+const UNTRIED_PENALTY: f32 = 16.0;
 /// The number of untried channels over which the failure rate is averaged.
 const MAX_SAMPLE_COUNT: u32 = 64;
+
+/// The least and the greatest assumed share of channels that are nearly empty.
+const EMPTY_SHARES: [f32; 2] = [0.1, 0.8];
+/// A part takes at most this share of an amount that has just failed.
+const BELOW_FAILURE_SHARE: f32 = 0.98;
+
+/// A channel is nearly empty with `empty_probability`. Otherwise its balance is uniform between the bounds.
+#[derive(Clone, Copy)]
+pub(crate) struct BalanceEstimate {
+    pub lower: f32,
+    pub upper: f32,
+    pub empty_probability: f32,
+}
 
 /// How a search treats a channel that has lacked the amount.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +73,17 @@ pub(crate) struct LiquidityTable {
 
 fn compute_confidence(now: Timestamp, observed_at: Timestamp) -> f32 {
     MEMORY_DURATION_MS.saturating_sub(now.ms_since(observed_at)) as f32 / MEMORY_DURATION_MS as f32
+}
+
+impl BalanceEstimate {
+    /// Returns the probability that a channel that is not empty has `amount`.
+    pub fn compute_fit_probability(&self, amount: f32) -> f32 {
+        if amount <= self.lower { 1.0 } else { ((self.upper - amount) / (self.upper - self.lower)).max(1e-3) }
+    }
+
+    pub fn compute_success_probability(&self, amount: f32) -> f32 {
+        if amount <= self.lower { 1.0 } else { (1.0 - self.empty_probability) * self.compute_fit_probability(amount) }
+    }
 }
 
 impl Bounds {
@@ -125,6 +147,33 @@ impl LiquidityTable {
         }
         unproven_penalty * (1.0 - own_bounds.compute_proven_amount(now, amount) / amount.max(1.0))
             + DEPLETED_PENALTY * own_bounds.estimate_failure(now, amount, view)
+    }
+
+    /// Estimates what remains of the balance of a channel of `pair`, of which own attempts hold `held_amount`.
+    #[inline]
+    pub fn estimate_balance(
+        &self,
+        now: Timestamp,
+        pair: Pair,
+        get_scid: impl Fn() -> Scid,
+        [capacity, held_amount]: [f32; 2],
+        view: FailureView,
+    ) -> BalanceEstimate {
+        let bounds = self.entries.get(&pair).and_then(|_| self.find_bounds((pair, get_scid())));
+        let bounds = bounds.copied().unwrap_or_default();
+        let lower = bounds.compute_proven_amount(now, capacity).max(held_amount);
+        let upper = match bounds.upper.map(|upper| (upper, now.ms_since(upper.observed_at))) {
+            Some((upper, ..STALE_AGE_MS)) => upper.amount * BELOW_FAILURE_SHARE,
+            Some((upper, _)) if view != FailureView::Optimistic => {
+                capacity + (upper.amount - capacity) * compute_confidence(now, upper.observed_at)
+            }
+            _ => capacity,
+        };
+        let upper = upper.min(capacity);
+        // An empty channel fails for certain, and another one with the probability `upper / capacity`.
+        let empty_share = if lower > 0.0 { 0.0 } else { self.failure_rate.clamp(EMPTY_SHARES[0], EMPTY_SHARES[1]) };
+        let empty_probability = empty_share / (empty_share + (1.0 - empty_share) * (upper / capacity).max(1e-3));
+        BalanceEstimate { lower: lower.min(upper) - held_amount, upper: upper - held_amount, empty_probability }
     }
 
     /// Returns when `hop` last lacked `amount` or less, if that is still remembered.
@@ -191,15 +240,7 @@ impl LiquidityTable {
     }
 
     fn insert_entry(&mut self, (pair, scid): Hop) -> &mut Bounds {
-        if self.entries.len() >= MAX_ENTRY_COUNT {
-            let get_update_time =
-                |channels: &[(Scid, Bounds)]| channels.iter().map(|(_, bounds)| bounds.updated_at()).max();
-            let mut keys: Vec<_> =
-                self.entries.iter().map(|(key, channels)| (get_update_time(channels), *key)).collect();
-            for (_, key) in keys.select_nth_unstable(MAX_ENTRY_COUNT / 2).0 {
-                self.entries.remove(key);
-            }
-        }
+        limit_entry_count(&mut self.entries, |channels| channels.iter().map(|(_, bounds)| bounds.updated_at()).max());
         let channels = self.entries.entry(pair).or_insert_with(|| Vec::with_capacity(1));
         let index = channels.iter().position(|entry| entry.0 == scid).unwrap_or_else(|| {
             if channels.len() == MAX_PARALLEL_COUNT {
@@ -215,6 +256,7 @@ impl LiquidityTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::knowledge::MAX_ENTRY_COUNT;
 
     #[test]
     fn table_keeps_the_newest_entries_within_its_limit_and_empties_after_the_last_failure() {

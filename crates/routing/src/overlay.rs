@@ -13,7 +13,7 @@ use sablewire_proto::{
     graph::{GraphChannel, GraphNode, GraphUpdate},
 };
 
-use crate::graph::{Adjacency, ChannelEntry, Edge, Graph, OwnedAdjacency};
+use crate::graph::{Adjacency, ChannelEntry, Edge, EdgeCost, Graph, OwnedAdjacency, find_edge_index};
 
 /// A clone shares the base and the adjacency lists.
 #[derive(Clone)]
@@ -53,6 +53,21 @@ impl GraphOverlay {
             }
             GraphUpdate::UpsertChannel(channel) => self.set_channel(channel.scid, Some(channel)),
             GraphUpdate::RemoveChannel(scid) => self.set_channel(scid, None),
+        }
+    }
+
+    /// Sets the round trips that the two ends of the channel `scid` have published, until the channel changes. The longer one
+    /// counts, so that neither end alone can understate it.
+    pub fn set_round_trips(&mut self, scid: Scid, round_trips_ms: [u16; 2]) {
+        for node_id in self.find_channel(scid).into_iter().flat_map(|channel| channel.nodes) {
+            let node_index = self.intern_node(node_id);
+            let adjacency = self.copy_adjacency(node_index);
+            if let Ok(index) = find_edge_index(&adjacency.edges, scid) {
+                let round_trip_ms = round_trips_ms[0].max(round_trips_ms[1]);
+                adjacency.outgoing[index].round_trip_ms = round_trip_ms;
+                adjacency.incoming[index].round_trip_ms = round_trip_ms;
+            }
+            self.revision += 1;
         }
     }
 
@@ -151,14 +166,16 @@ impl GraphOverlay {
         }
     }
 
-    /// Returns the parallel channels from `payer` to `payee`.
-    pub(crate) fn find_edges(&self, payer: u32, payee: u32) -> impl Iterator<Item = &Edge> {
+    /// Returns the approximate and the exact terms of each channel from `payer` to `payee`.
+    pub(crate) fn find_edges(&self, payer: u32, payee: u32) -> impl Iterator<Item = (&EdgeCost, &Edge)> {
         let Adjacency { edges, outgoing, .. } = self.get_adjacency(payer);
-        outgoing.iter().zip(edges).filter(move |(terms, _)| terms.neighbor == payee).map(|(_, edge)| edge)
+        outgoing.iter().zip(edges).filter(move |(terms, _)| terms.neighbor == payee)
     }
 
-    pub(crate) fn find_edge(&self, payer: u32, payee: u32, scid: Scid) -> Option<&Edge> {
-        self.find_edges(payer, payee).find(|edge| edge.scid == scid.0)
+    pub(crate) fn find_edge(&self, (payer, payee): (u32, u32), scid: Scid) -> Option<(&EdgeCost, &Edge)> {
+        let Adjacency { edges, outgoing, .. } = self.get_adjacency(payer);
+        let index = find_edge_index(edges, scid).ok()?;
+        (outgoing[index].neighbor == payee).then(|| (&outgoing[index], &edges[index]))
     }
 
     pub(crate) fn get_adjacency(&self, node_index: u32) -> Adjacency<'_> {

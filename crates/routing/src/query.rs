@@ -23,6 +23,8 @@ pub struct RouteQuery<'a> {
     pub kind: AttemptKind,
     /// Returns what `source` can spend on one of its channels, or `None` if the channel is unusable.
     pub get_spendable_balance: &'a dyn Fn(Scid) -> Option<Msat>,
+    /// Returns the least round trip that `source` has measured on one of its channels.
+    pub get_round_trip_ms: &'a dyn Fn(Scid) -> u16,
 }
 
 /// Decides how a search treats the channels that have lacked the balance.
@@ -103,6 +105,7 @@ impl RouteQuery<'_> {
             excluded_channels: &[],
             kind: AttemptKind::Single,
             get_spendable_balance: &|_| Some(Msat(u64::MAX)),
+            get_round_trip_ms: &|_| 0,
         }
     }
 }

@@ -8,7 +8,9 @@ use crate::{
     cache::RouteCache,
     graph::{Edge, Graph},
     knowledge::{AttemptOutcome, Hop, HopResult, Knowledge},
+    latency::AttemptTiming,
     overlay::GraphOverlay,
+    parts::{PaymentPlan, plan_parts},
     probes::{ProbeBudget, justifies_probe},
     query::{AttemptKind, Limit, RouteQuery},
     route::{HtlcTerms, Path, RouteHop, check_path, price_path},
@@ -77,6 +79,16 @@ impl Router {
         }
     }
 
+    /// Returns the route of `find_route` if it is likely to succeed. Otherwise it may split the amount over at most
+    /// `max_part_count` routes, which together meet every limit of `query`. The error is that of `find_route`.
+    ///
+    /// To replace failed parts, plan their amount with the other parts still in flight. A channel that has lacked the balance
+    /// need not be excluded, because a smaller part may pass.
+    pub fn plan_payment(&mut self, query: &RouteQuery, max_part_count: usize) -> Result<PaymentPlan, Limit> {
+        let route = self.find_route(query);
+        plan_parts(&EdgeScorer::new(&self.graph, &self.knowledge, query)?, route, max_part_count)
+    }
+
     /// Chooses a channel for each step from `query.source` through `nodes`. Among parallel channels it prefers one that
     /// accepts the HTLC, then one that has not lacked the balance, then the cheapest. It fails only if a step has no
     /// channel, a node has not announced itself, or the fees exceed `query.max_fee`.
@@ -98,7 +110,12 @@ impl Router {
                 let failed_at = self.knowledge.liquidity.find_failure_time(query.now, hop, query.amount.0 as f32);
                 (!is_usable, failed_at, policy.compute_success_fee(htlc.amount), scid)
             };
-            let edge = self.graph.find_edges(payer, payee).min_by_key(rank_edge).ok_or(Limit::Connectivity)?;
+            let edge = self
+                .graph
+                .find_edges(payer, payee)
+                .map(|(_, edge)| edge)
+                .min_by_key(rank_edge)
+                .ok_or(Limit::Connectivity)?;
             htlc = htlc.add_forwarder(&edge.to_policy());
             path.push((edge, payee));
         }
@@ -118,6 +135,18 @@ impl Router {
 
     pub fn finish_attempt(&mut self, id: u64) {
         self.knowledge.in_flight.remove_attempt(id);
+    }
+
+    /// Finishes the attempt `id`, whose fulfill has arrived `now`, and learns from its round trip.
+    pub fn record_fulfill(&mut self, now: Timestamp, id: u64, timing: AttemptTiming) {
+        let Some(attempt) = self.knowledge.in_flight.remove_attempt(id) else { return };
+        let get_published_ms = |hop_index: usize| {
+            let (pair, scid) = attempt.hops[hop_index];
+            self.graph.find_edge(pair, scid).map_or(0.0, |(edge, _)| edge.round_trip_ms.into())
+        };
+        let pairs: Vec<_> = attempt.hops.iter().map(|(pair, _)| *pair).collect();
+        let round_trip_ms = now.ms_since(attempt.started_at) as f32;
+        self.knowledge.latency.record_round_trip(now, &pairs, round_trip_ms, timing, get_published_ms);
     }
 
     /// Learns from an attempt to deliver `amount` over `hops`, which holds each channel with its payee.

@@ -5,10 +5,10 @@ use std::cell::Cell;
 use sablewire_proto::Scid;
 
 use crate::{
-    cost::{CostModel, CostTerms},
+    cost::{CostModel, CostTerms, price_time},
     graph::EdgeCost,
-    knowledge::Knowledge,
-    liquidity::FailureView,
+    knowledge::{Knowledge, Pair},
+    liquidity::{BalanceEstimate, FailureView},
     overlay::GraphOverlay,
     query::{AttemptKind, Limit, RouteQuery},
     route::Path,
@@ -38,6 +38,8 @@ pub(crate) struct EdgeScorer<'a> {
     knowledge: &'a Knowledge,
     failure_view: FailureView,
     enforces_balance: bool,
+    /// Excluded as the query's are, but without having failed.
+    banned_channels: &'a [Scid],
     /// Differs between pairs of a sender and a receiver, which therefore choose differently among equal routes.
     salt: u64,
     has_refused_first_hop: Cell<bool>,
@@ -77,6 +79,7 @@ impl<'a> EdgeScorer<'a> {
             knowledge,
             failure_view: if query.kind == AttemptKind::Retry { FailureView::Strict } else { FailureView::Neutral },
             enforces_balance: true,
+            banned_channels: &[],
             salt: source_bits ^ target_bits.rotate_left(29),
             has_refused_first_hop: Cell::new(false),
         })
@@ -99,46 +102,80 @@ impl<'a> EdgeScorer<'a> {
 
     /// Returns whether a search with this scorer has avoided something that may end at any time.
     pub fn has_transient_costs(&self) -> bool {
-        self.has_refused_first_hop.get() || self.knowledge.has_failures()
+        self.has_refused_first_hop.get() || self.knowledge.has_transient_costs()
+    }
+
+    pub fn ban_channels<'b>(&self, banned_channels: &'b [Scid]) -> EdgeScorer<'b>
+    where
+        'a: 'b,
+    {
+        EdgeScorer { banned_channels, ..self.clone() }
     }
 
     /// Returns an extra cost in hops, which is infinite for an unusable edge. `get_scid` can cost a cache miss.
     #[inline]
     pub fn get_penalty(&self, payer: u32, payee: u32, get_scid: impl Fn() -> Scid) -> f32 {
         let (Self { query, knowledge, model, .. }, pair) = (self, (payer, payee));
-        let excluded_count = query.excluded_channels.len();
-        if excluded_count > 0 && query.excluded_channels.contains(&get_scid()) {
-            return f32::INFINITY;
-        }
         let load = knowledge.in_flight.find_load(pair, &get_scid);
-        let mut penalty = self.break_tie(u64::from(payer) << 32 | u64::from(payee))
-            + knowledge.penalties.get_penalty(query.now, pair)
-            + load.map_or(0.0, |load| load.compute_penalty(model.amount));
-        if payer == self.endpoints[0] {
+        let liquidity_penalty = if payer == self.endpoints[0] {
             let balance = (query.get_spendable_balance)(get_scid());
             if balance.is_none_or(|balance| self.enforces_balance && balance < query.amount) {
                 self.has_refused_first_hop.set(true);
                 return f32::INFINITY;
             }
-            return penalty;
+            0.0
+        } else {
+            let amount = model.amount + load.map_or(0.0, |load| load.amount.0 as f32);
+            knowledge.liquidity.get_penalty(query.now, pair, &get_scid, amount, self.failure_view)
+        };
+        let load_penalty = load.map_or(0.0, |load| load.compute_penalty(model.amount));
+        self.get_fixed_penalty(pair, get_scid)
+            .map_or(f32::INFINITY, |penalty| penalty + liquidity_penalty + load_penalty)
+    }
+
+    /// Returns the part of the extra cost that does not depend on the amount, or `None` for an excluded channel.
+    #[inline]
+    pub fn get_fixed_penalty(&self, pair @ (payer, payee): Pair, get_scid: impl Fn() -> Scid) -> Option<f32> {
+        let Self { query, knowledge, .. } = self;
+        let is_listed = |channels: &[Scid]| !channels.is_empty() && channels.contains(&get_scid());
+        if is_listed(query.excluded_channels) || is_listed(self.banned_channels) {
+            return None;
         }
-        let amount = model.amount + load.map_or(0.0, |load| load.amount.0 as f32);
-        penalty += knowledge.liquidity.get_penalty(query.now, pair, get_scid, amount, self.failure_view);
-        if excluded_count > 1 {
+        let mut penalty = self.break_tie(u64::from(payer) << 32 | u64::from(payee))
+            + knowledge.penalties.get_penalty(query.now, pair);
+        if payer == self.endpoints[0] {
+            // The sender also waits for its peer to confirm the settle.
+            return Some(penalty + price_time(2.0 * f32::from((query.get_round_trip_ms)(get_scid()))));
+        }
+        if let failure_count @ 2.. = query.excluded_channels.len() {
             let channel_count = self.graph.get_adjacency(payer).edges.len();
-            penalty += SMALL_NODE_PENALTY * (excluded_count - 1) as f32 / channel_count as f32;
+            penalty += SMALL_NODE_PENALTY * (failure_count - 1) as f32 / channel_count as f32;
         }
-        penalty
+        Some(penalty + price_time(knowledge.latency.estimate_delay_ms(query.now, pair)))
+    }
+
+    /// Estimates how much more `edge` can carry.
+    #[inline]
+    pub fn estimate_balance(&self, pair: Pair, edge: &EdgeCost, get_scid: impl Fn() -> Scid) -> BalanceEstimate {
+        let Self { query, knowledge, .. } = self;
+        let held_amount = knowledge.in_flight.find_load(pair, &get_scid).map_or(0.0, |load| load.amount.0 as f32);
+        if pair.0 != self.endpoints[0] {
+            let amounts = [edge.max_in_flight, held_amount];
+            return knowledge.liquidity.estimate_balance(query.now, pair, get_scid, amounts, self.failure_view);
+        }
+        let balance = (query.get_spendable_balance)(get_scid()).map_or(0.0, |balance| balance.0 as f32);
+        let upper = balance.min(edge.max_in_flight - held_amount);
+        BalanceEstimate { lower: upper, upper, empty_probability: 0.0 }
     }
 
     /// Chooses the cheapest of the parallel channels for each step through `nodes`. Returns `None` if one has no usable channel.
     pub fn select_channels(&self, nodes: &[u32]) -> Option<(Path<'a>, CostTerms)> {
         let (mut path, mut total) = (Path::with_capacity(nodes.len()), CostTerms::default());
         for (&payer, &payee) in nodes.iter().zip(&nodes[1..]) {
-            let adjacency = self.graph.get_adjacency(payer);
-            let parallel_edges = adjacency.outgoing.iter().zip(adjacency.edges);
-            let (_, terms, edge) = parallel_edges
-                .filter(|(edge_cost, _)| edge_cost.neighbor == payee && self.filter.accepts_edge(edge_cost))
+            let (_, terms, edge) = self
+                .graph
+                .find_edges(payer, payee)
+                .filter(|(edge_cost, _)| self.filter.accepts_edge(edge_cost))
                 .map(|(edge_cost, edge)| {
                     let mut terms = self.model.compute_terms(edge_cost, payer == self.endpoints[0]);
                     terms.hop_count += self.get_penalty(payer, payee, || Scid(edge.scid)) + self.break_tie(edge.scid);

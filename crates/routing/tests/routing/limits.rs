@@ -47,7 +47,7 @@ fn sample_policy(rng: &mut ChaCha8Rng, amount: u64) -> Option<ChannelPolicy> {
     rng.random_bool(0.95).then_some(policy)
 }
 
-fn sample_snapshot(rng: &mut ChaCha8Rng, node_count: u8, amount: u64) -> GraphSnapshot {
+pub fn sample_snapshot(rng: &mut ChaCha8Rng, node_count: u8, amount: u64) -> GraphSnapshot {
     let channels = (0..rng.random_range(8..22))
         .map(|scid| {
             let first = rng.random_range(0..node_count);
@@ -61,7 +61,7 @@ fn sample_snapshot(rng: &mut ChaCha8Rng, node_count: u8, amount: u64) -> GraphSn
 }
 
 /// Returns every path from the last of `nodes` to the target over usable channels that visits no node twice.
-fn list_paths<'a>(snapshot: &'a GraphSnapshot, query: &RouteQuery, nodes: &[NodeId]) -> Vec<Vec<Hop<'a>>> {
+pub fn list_paths<'a>(snapshot: &'a GraphSnapshot, query: &RouteQuery, nodes: &[NodeId]) -> Vec<Vec<Hop<'a>>> {
     let payer = nodes[nodes.len() - 1];
     if payer == query.target {
         return vec![Vec::new()];
@@ -84,7 +84,7 @@ fn list_paths<'a>(snapshot: &'a GraphSnapshot, query: &RouteQuery, nodes: &[Node
 }
 
 /// Returns each hop's HTLC, or the first limit that `path` violates.
-fn evaluate_path(query: &RouteQuery, path: &[Hop]) -> Result<Vec<HtlcTerms>, Limit> {
+pub fn evaluate_path(query: &RouteQuery, path: &[Hop]) -> Result<Vec<HtlcTerms>, Limit> {
     let get_policy = |&(channel, side): &Hop| channel.policies[side].unwrap();
     let total_delta: u64 = path[1..].iter().map(|hop| get_policy(hop).expiry_delta_ticks()).sum();
     let ExpiryLimits { final_ticks, min_final_ticks, max_ticks } = query.expiry;

@@ -1,8 +1,10 @@
 //! Pathfinding against a brute-force reference, and the graph's file and overlay.
 
 mod cache;
+mod latency;
 mod limits;
 mod liquidity;
+mod parts;
 mod spreading;
 
 use std::{collections::HashMap, sync::Arc};

@@ -332,3 +332,16 @@ fn held_payments_spread_over_parallel_channels() {
     assert_eq!(world.resolved_payments.len(), 24);
     world.resolved_payments.iter().for_each(|(_, _, view)| assert_settled(view, 1));
 }
+
+#[test]
+fn sender_leaves_a_cheap_route_whose_first_or_later_hop_is_long() {
+    let (cheap, dear) = (build_policy(100, 40), build_policy(1000, 40));
+    for (long_link, max_slow_count) in [([A, B], 0), ([B, D], 3)] {
+        let mut world = start_with_policies(&[([A, B], cheap), ([B, D], cheap), ([A, C], cheap), ([C, D], dear)]);
+        crate::payment_flow::replace_link(&mut world, long_link, 200, None);
+        let fees: Vec<_> = (0..20)
+            .map(|_| complete_payment(&mut world, [A, D], AMOUNT, PaymentOptions::default()).success_fee_msat)
+            .collect();
+        assert!(fees[max_slow_count..].iter().all(|fee| *fee == Msat(1000)), "{long_link:?}: {fees:?}");
+    }
+}

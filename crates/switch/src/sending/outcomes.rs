@@ -1,11 +1,12 @@
 //! What the end of an attempt's HTLC means for its payment.
 
 use sablewire_proto::{
-    Tick,
+    Tick, Timestamp,
     lock::{LockKind, Opening},
     onion::FailurePacket,
     proof::HashLock,
 };
+use sablewire_routing::AttemptTiming;
 
 use crate::{
     Switch,
@@ -15,6 +16,7 @@ use crate::{
 
 /// Handles the payee's `opening` for the HTLC `key` of the payment `index`.
 pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcKey, expiry: Tick, opening: Opening) {
+    switch.record_round_trip(index, key);
     if switch.register_swap(index, key, expiry, opening) {
         switch.advance_outgoing(key)
     } else if index >= switch.state.recovery.lost_period().first_new_payment_index {
@@ -63,6 +65,18 @@ pub(crate) fn handle_attempt_settle(
 }
 
 impl Switch {
+    /// Lets the router learn from the fulfill of the HTLC `key` of the payment `index`, unless its receiver may have held it.
+    fn record_round_trip(&mut self, index: u64, key: HtlcKey) {
+        let Self { context, state, router, .. } = self;
+        if let Some(active) = state.payments.get_active(index)
+            && (active.invoice.hold_ms, active.lock_kind) == (0, LockKind::Attempt)
+            && let Some(queue) = state.circuits.get_outgoing(key).and_then(|outgoing| outgoing.queue)
+        {
+            let timing = AttemptTiming { first_hop_ms: state.links.get(key.scid).get_round_trip_ms(), queue };
+            router.record_fulfill(Timestamp(context.now().0), index, timing);
+        }
+    }
+
     /// Returns whether the registration of an own payment's plain lock is likely to be that of another payment. The
     /// sender then waits for its payee or the payout. A forwarder has a deadline and cannot.
     pub(crate) fn may_share_registration(&self, key: HtlcKey, outgoing: &OutgoingHtlc) -> bool {

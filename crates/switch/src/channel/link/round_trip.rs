@@ -6,8 +6,6 @@ use crate::runtime::NodeTime;
 
 /// The least round trip grows by 1 ms in this many, so that it follows a path that has become longer.
 const AGING_DIVISOR: u64 = 256;
-/// A shorter queue is not located, because its index would show a forwarder that the route continues that far.
-const MIN_LOCATED_DELAY_MS: u16 = 100;
 
 /// The measurements of one session.
 #[derive(Clone, Copy, Default)]
@@ -47,7 +45,7 @@ impl RoundTripEstimator {
             now.ms_since(added_at).checked_sub(timing.response_ms.into()).filter(|_| added_at >= self.session_start)?;
         let link_delay_ms = self.record_sample(now, round_trip_ms);
         let (link_delay_ms, downstream) = (link_delay_ms.try_into().unwrap_or(u16::MAX), timing.queue);
-        let is_downstream = downstream.delay_ms > link_delay_ms.max(MIN_LOCATED_DELAY_MS);
+        let is_downstream = downstream.delay_ms > link_delay_ms.max(RouteQueue::MIN_LOCATED_DELAY_MS);
         Some(RouteQueue {
             delay_ms: downstream.delay_ms.saturating_add(link_delay_ms),
             hop_index: if is_downstream { downstream.hop_index.saturating_add(1) } else { 0 },

@@ -386,12 +386,7 @@ impl OutboundPayments {
             let hop_index = usize::from(queue.hop_index).min(attempt.hops.len() - 1);
             let payer = attempt.hops[..hop_index].last().map_or(context.node_id, |(_, node_id)| *node_id);
             let (_, payee) = attempt.hops[hop_index];
-            // In a general overload, a longer route would only add to it.
-            if self.window.record_queue_delay(context.now(), queue.delay_ms, [payer, payee])
-                && !self.window.has_widespread_queues()
-            {
-                router.penalize_pair(Timestamp(context.now().0), &payer, &payee);
-            }
+            self.window.record_queue_delay(context.now(), queue.delay_ms, [payer, payee]);
         }
         let (amount, success_fee) = (record.amount, attempt.success_fee);
         router.record_attempt(Timestamp(context.now().0), &attempt.hops, amount, AttemptOutcome::Settled);

@@ -78,6 +78,7 @@ impl RoutePlanner<'_> {
                     })
                     .map(|link| link.compute_balance_after_removals())
             },
+            get_round_trip_ms: &|scid| links.find(scid).map_or(0, |link| link.get_round_trip_ms()),
         };
         let hops = match &payment.terms.route {
             Some(nodes) => router.resolve_route(&query, nodes)?,

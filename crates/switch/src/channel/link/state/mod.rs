@@ -198,6 +198,11 @@ impl Link {
         &self.settle_log
     }
 
+    /// Returns the least round trip of the current session, or 0 before the first sample.
+    pub fn get_round_trip_ms(&self) -> u16 {
+        self.round_trip.get_minimum_ms().try_into().unwrap_or(u16::MAX)
+    }
+
     pub fn scid(&self) -> Scid {
         self.channel.scid
     }
