@@ -2,6 +2,7 @@
 
 mod error;
 mod forwards;
+mod graph;
 mod history;
 mod invoices;
 mod node;
@@ -13,6 +14,7 @@ mod trace;
 
 pub use error::*;
 pub use forwards::*;
+pub use graph::*;
 pub use history::*;
 pub use invoices::*;
 pub use node::*;

@@ -173,6 +173,27 @@ impl Client {
         self.get(&format!("/v1/decode/{}", utf8_percent_encode(text.trim(), NON_ALPHANUMERIC))).await
     }
 
+    pub async fn list_graph_nodes(&self, query: &GraphNodeQuery) -> Result<GraphPage<GraphNodeView, NodeId>> {
+        self.get(&append_query("/v1/graph/nodes", query)).await
+    }
+
+    pub async fn get_graph_node(&self, node_id: &NodeId) -> Result<GraphNodeView> {
+        self.get(&format!("/v1/graph/nodes/{node_id}")).await
+    }
+
+    pub async fn list_graph_channels(&self, query: &GraphChannelQuery) -> Result<GraphPage<GraphChannelView, Scid>> {
+        self.get(&append_query("/v1/graph/channels", query)).await
+    }
+
+    pub async fn get_graph_channel(&self, scid: Scid) -> Result<GraphChannelView> {
+        self.get(&format!("/v1/graph/channels/{scid}")).await
+    }
+
+    /// A quote without a route has a `route_limit`, and is no error.
+    pub async fn quote_routes(&self, query: &RouteQuoteQuery) -> Result<RouteQuote> {
+        self.get(&append_query("/v1/routes", query)).await
+    }
+
     pub async fn list_peers(&self) -> Result<Vec<PeerView>> {
         self.get("/v1/peers").await
     }

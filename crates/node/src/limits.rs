@@ -27,6 +27,8 @@ pub const MAX_API_CONNECTION_COUNT: usize = 544;
 pub const RESERVED_API_CONNECTION_DIVISOR: usize = 17;
 /// The API calls whose work on the driver grows with the node's channels or with a page, and that may be outstanding.
 pub const MAX_SCAN_COUNT: usize = 2;
+/// The route searches for quotes that run at once, each on a thread of its own.
+pub const MAX_QUOTE_COUNT: usize = 1;
 pub const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Applies separately to the TLS handshake, to idleness plus a request's headers, and to its body.
 pub const API_READ_TIMEOUT: Duration = Duration::from_secs(30);

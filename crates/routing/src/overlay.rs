@@ -91,6 +91,21 @@ impl GraphOverlay {
         )
     }
 
+    /// Returns the channels of `node_id` after `after`, in ascending order of scid.
+    pub fn list_node_channels(&self, node_id: NodeId, after: Option<Scid>) -> impl Iterator<Item = GraphChannel> {
+        let edges = self.get_node_edges(&node_id);
+        let start = edges.partition_point(|edge| Some(Scid(edge.scid)) <= after);
+        edges[start..].iter().filter_map(|edge| self.find_channel(Scid(edge.scid)))
+    }
+
+    pub fn count_channels(&self, node_id: &NodeId) -> usize {
+        self.get_node_edges(node_id).len()
+    }
+
+    fn get_node_edges(&self, node_id: &NodeId) -> &[Edge] {
+        self.find_node_index(node_id).map_or(&[], |node_index| self.get_adjacency(node_index).edges)
+    }
+
     /// Returns the announced nodes after `after`, in ascending order of id.
     pub fn list_nodes(&self, after: Option<NodeId>) -> impl Iterator<Item = GraphNode> {
         let mut changes: Vec<_> = self.announcements.values().filter(|node| Some(node.node_id) > after).collect();

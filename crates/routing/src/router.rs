@@ -31,6 +31,12 @@ impl Router {
         Self { graph: GraphOverlay::new(graph), knowledge, cache, probe_budget }
     }
 
+    /// Returns a router with the same graph and knowledge, for a search on another thread. It shares the graph's bulk.
+    pub fn copy_without_cache(&self) -> Self {
+        let (cache, probe_budget) = Default::default();
+        Self { graph: self.graph.clone(), knowledge: self.knowledge.clone(), cache, probe_budget }
+    }
+
     /// Continues with `graph`, and keeps what attempts have shown about the nodes that it has.
     pub fn replace_graph(&mut self, graph: GraphOverlay) {
         self.knowledge = take(&mut self.knowledge).remap_nodes(&self.graph, &graph);

@@ -5,6 +5,7 @@ mod clock_guard;
 mod downloads;
 mod endpoint;
 mod events;
+mod graph;
 mod history;
 mod invoices;
 mod ledger;
@@ -74,6 +75,7 @@ pub struct Api {
     backup_permits: Arc<Semaphore>,
     history_permits: Arc<Semaphore>,
     scan_permits: Arc<Semaphore>,
+    quote_permits: Arc<Semaphore>,
     transaction_permits: Arc<Semaphore>,
     /// One entry for each held permit of `transaction_permits`.
     pending_nonces: Arc<std::sync::Mutex<Vec<u64>>>,
@@ -105,6 +107,7 @@ impl Api {
             backup_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
             history_permits: Arc::new(Semaphore::new(MAX_HISTORY_QUERY_COUNT)),
             scan_permits: Arc::new(Semaphore::new(MAX_SCAN_COUNT)),
+            quote_permits: Arc::new(Semaphore::new(MAX_QUOTE_COUNT)),
             transaction_permits: Arc::new(Semaphore::new(MAX_PENDING_TRANSACTION_COUNT)),
             pending_nonces: Arc::default(),
             read_timeout: API_READ_TIMEOUT,

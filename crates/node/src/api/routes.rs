@@ -15,6 +15,7 @@ pub fn list_endpoints() -> Vec<Endpoint> {
         list_node_endpoints,
         list_standby_endpoints,
         list_channel_endpoints,
+        list_graph_endpoints,
         list_invoice_endpoints,
         list_payment_endpoints,
         list_forward_endpoints,
@@ -116,6 +117,21 @@ fn list_channel_endpoints() -> Vec<Endpoint> {
             .serve_json(|api, ()| async move { api.get_admission().await }),
         Route::get("/v1/alerts", "listAlerts", "Possible attacks, newest first.")
             .serve_json(|api, ()| async move { api.list_alerts().await }),
+    ]
+}
+
+fn list_graph_endpoints() -> Vec<Endpoint> {
+    vec![
+        Route::get("/v1/graph/nodes", "listGraphNodes", "The announced nodes of the network, by id.")
+            .serve_json(|api, Query(query)| async move { api.list_graph_nodes(query).await }),
+        Route::get("/v1/graph/nodes/{node_id}", "getGraphNode", "One node of the network.")
+            .serve_json(|api, Path(node_id)| async move { api.get_graph_node(node_id).await }),
+        Route::get("/v1/graph/channels", "listGraphChannels", "The open channels of the network, by scid.")
+            .serve_json(|api, Query(query)| async move { api.list_graph_channels(query).await }),
+        Route::get("/v1/graph/channels/{scid}", "getGraphChannel", "One channel of the network with its policies.")
+            .serve_json(|api, Path(scid)| async move { api.get_graph_channel(scid).await }),
+        Route::get("/v1/routes", "quoteRoutes", "The route that a payment would take now, and its fees.")
+            .serve_json(|api, Query(query)| async move { api.quote_routes(query).await }),
     ]
 }
 

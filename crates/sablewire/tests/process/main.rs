@@ -11,6 +11,7 @@ mod deployment;
 mod environment;
 mod experiments;
 mod fee_accounting;
+mod graph_queries;
 mod history_retention;
 mod host_daemon;
 mod host_faults;

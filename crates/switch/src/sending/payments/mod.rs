@@ -38,8 +38,9 @@ use crate::{
 };
 
 pub(crate) use attempt::PlannedAttempt;
-pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState};
+pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState, compute_default_fee_limit};
 pub(crate) use reservation::compute_reservation_expiry;
+pub(crate) use route::compute_default_expiry;
 
 /// How long a payment waits for the ledger's graph changes.
 const GRAPH_TIMEOUT_MS: u64 = 1000;

@@ -142,7 +142,7 @@ impl ActivePayment {
         // An invoice with a plain lock waits for its application, whatever hold it announces.
         let is_prompt = lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
         let terms = PaymentTerms {
-            fee_limit: options.fee_limit_msat.unwrap_or(DEFAULT_BASE_FEE_LIMIT + Msat(invoice.amount_msat.0 / 100)),
+            fee_limit: options.fee_limit_msat.unwrap_or(compute_default_fee_limit(invoice.amount_msat)),
             is_endorsed: options.endorsed.unwrap_or(is_prompt),
             expiry: options.expiry_tick.map_or(ExpiryTerms::Default, ExpiryTerms::Final),
             route: options.route,
@@ -185,6 +185,10 @@ impl ActivePayment {
     pub fn is_windowed(&self) -> bool {
         self.terms.route.is_none() && self.invoice.hold_ms == 0
     }
+}
+
+pub(crate) fn compute_default_fee_limit(amount: Msat) -> Msat {
+    DEFAULT_BASE_FEE_LIMIT + Msat(amount.0 / 100)
 }
 
 pub(super) fn format_generated_key_prefix(payment_hash: PaymentHash) -> String {

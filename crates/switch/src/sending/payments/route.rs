@@ -108,18 +108,8 @@ impl RoutePlanner<'_> {
             let final_ticks = final_expiry.ticks_since(context.tick());
             return ExpiryLimits { final_ticks, min_final_ticks: final_ticks, max_ticks: MAX_EXPIRY_TICKS };
         }
-        let (config, tick_ms) = (&context.config, context.ticks.tick_ms);
-        let hold_ticks = payment.invoice.hold_ms.div_ceil(tick_ms);
-        let claim_ticks = config.final_expiry_ticks.max(config.min_final_expiry_ms.div_ceil(tick_ms));
-        let min_final_ticks = config.final_expiry_ticks.max(hold_ticks.saturating_add(MIN_EXPIRY_TICKS));
-        ExpiryLimits {
-            // The expiry and the upfront fees must suit every tick that a hop may assume around a ledger outage.
-            final_ticks: claim_ticks
-                .saturating_add(hold_ticks)
-                .saturating_add(context.ticks.estimate_peer_lead(context.now())),
-            min_final_ticks: if payment.terms.route.is_some() { 0 } else { min_final_ticks },
-            max_ticks: MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS,
-        }
+        let limits = compute_default_expiry(context, payment.invoice.hold_ms);
+        if payment.terms.route.is_some() { ExpiryLimits { min_final_ticks: 0, ..limits } } else { limits }
     }
 
     fn build_payloads(&self, hops: Vec<RouteHop>) -> PricedRoute {
@@ -144,5 +134,21 @@ impl RoutePlanner<'_> {
             hops.iter().enumerate().map(|(hop_index, hop)| (hop.onion_key, build_payload(hop_index))).collect();
         let HtlcTerms { amount, upfront_fee, .. } = hops[0].htlc;
         PricedRoute { expiry: compute_expiry(&hops[0]), hops, payloads, amount, upfront_fee, attempt_secret }
+    }
+}
+
+/// Returns the limits of a payment without a given expiry, whose receiver may hold it for `hold_ms`.
+pub(crate) fn compute_default_expiry(context: &Context, hold_ms: u64) -> ExpiryLimits {
+    let (config, tick_ms) = (&context.config, context.ticks.tick_ms);
+    let hold_ticks = hold_ms.div_ceil(tick_ms);
+    let claim_ticks = config.final_expiry_ticks.max(config.min_final_expiry_ms.div_ceil(tick_ms));
+    let min_final_ticks = config.final_expiry_ticks.max(hold_ticks.saturating_add(MIN_EXPIRY_TICKS));
+    ExpiryLimits {
+        // The expiry and the upfront fees must suit every tick that a hop may assume around a ledger outage.
+        final_ticks: claim_ticks
+            .saturating_add(hold_ticks)
+            .saturating_add(context.ticks.estimate_peer_lead(context.now())),
+        min_final_ticks,
+        max_ticks: MAX_EXPIRY_TICKS - EXPIRY_MARGIN_TICKS,
     }
 }
