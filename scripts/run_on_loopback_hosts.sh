@@ -17,7 +17,8 @@ pids=() directories=() peak_counts=()
 trap 'kill $(jobs -rp) 2> /dev/null || true' EXIT
 for ((index = 0; index < host_count; index++)); do
     directories+=("$output/host$index") peak_counts+=(0)
-    "$binary" run "$scenario" --manifest "$output/hosts.toml" --host "host$index" \
+    # The hosts of the replicas stand for machines of their own.
+    nice -n $((index < 3 ? 0 : 15)) "$binary" run "$scenario" --manifest "$output/hosts.toml" --host "host$index" \
         --output-directory "$output/host$index" "${@:5}" > "$output/host$index.log" 2>&1 &
     pids+=($!)
 done

@@ -152,7 +152,7 @@ fn regions_delay_every_link_and_fail_together() {
 }
 
 #[test]
-fn fault_of_a_host_hits_its_nodes_replica_and_host_daemon() {
+fn fault_of_a_host_hits_its_nodes_replica_host_daemon_and_relay() {
     let mut scenario = build_regional_scenario(&FaultAction::OUTAGES.map(|action| (action, FaultTarget::Host(0))));
     scenario.placement.host_names = vec!["middle".into()];
     // The hosts' regions replace this delay with that of the real network.
@@ -163,18 +163,20 @@ fn fault_of_a_host_hits_its_nodes_replica_and_host_daemon() {
         assert_command_fails(directory, &[command, "scenario", "--output-directory", "single"], 2, "pass --manifest");
     }
     let hosts = [("first", "region = 0"), ("last", "region = 2"), ("middle", "region = 1")];
-    let mut host_daemons = [HashSet::new(), HashSet::new()];
+    let paths = ["middle/network/host", "last/network/host", "middle/network/graph.bin", "last/network/graph.bin"];
+    // Only the first relay of a host has the graph file on its command line.
+    let mut daemons = paths.map(|_| HashSet::new());
     let records = std::thread::scope(|scope| {
-        let run = scope.spawn(|| run_on_hosts(directory, &hosts, &["--host-daemon"]));
+        let run = scope.spawn(|| run_on_hosts(directory, &hosts, &["--host-daemon", "--nodes-per-relay=2"]));
         while !run.is_finished() {
-            for (pids, name) in host_daemons.iter_mut().zip(["middle", "last"]) {
-                pids.extend(list_daemons(&directory.join(name).join("network/host")));
+            for (pids, path) in daemons.iter_mut().zip(paths) {
+                pids.extend(list_daemons(&directory.join(path)));
             }
             std::thread::sleep(Duration::from_millis(200));
         }
         run.join().unwrap()
     });
-    assert_eq!(host_daemons.map(|pids| pids.len()), [2, 1]);
+    assert_eq!(daemons.map(|pids| pids.len()), [2, 1, 2, 1]);
     assert!(find_min_settled_latency_ms(&records) < 5000);
     scenario.faults.iter().for_each(|fault| assert_outage(&scenario, &records, fault));
     for (path, text, expected_count) in [

@@ -97,7 +97,8 @@ fn run_for_each_host(host_indices: &[usize], run: impl Fn(usize) + Sync) {
 #[test]
 fn killed_launcher_resumes_the_run() {
     run_for_each_host(&[0, 1, 3], |host_index| {
-        let (name, options) = (HOSTS[host_index].0, if host_index == 1 { &[][..] } else { &["--host-daemon"] });
+        let (name, options) =
+            (HOSTS[host_index].0, if host_index == 1 { &[][..] } else { &["--host-daemon", "--nodes-per-relay=1"] });
         let mut deployment = Deployment::start(25, options);
         deployment.kill_launcher(host_index);
         deployment.launchers.push(start_launcher(deployment.get_path(), name, options));

@@ -40,6 +40,7 @@ use crate::progress::create_progress_bar;
 /// The longest time for a daemon to start, or to answer a query.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(180);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLLS_PER_WAIT: u32 = 20;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
 
 pub struct Daemon {
@@ -125,14 +126,15 @@ impl LocalNode {
         }
     }
 
-    /// Polls the API until it answers with a value for which `condition` holds.
+    /// Polls the API until it answers with a value for which `condition` holds. The interval grows with the wait,
+    /// so that the polls do not slow down a busy machine further.
     pub async fn wait_until(
         &self,
         condition: fn(&NodeInfo) -> bool,
         interval: Duration,
         deadline: Instant,
     ) -> Result<()> {
-        let mut last_state = "no response".to_owned();
+        let (mut last_state, start_time) = ("no response".to_owned(), Instant::now());
         while Instant::now() < deadline {
             match timeout_at(deadline, self.client.get_info()).await {
                 Ok(Ok(info)) if condition(&info) => return Ok(()),
@@ -143,7 +145,7 @@ impl LocalNode {
                 Ok(Err(error)) => last_state = error.to_string(),
                 Err(_) => break,
             }
-            sleep(interval).await;
+            sleep(interval.max(start_time.elapsed() / POLLS_PER_WAIT)).await;
         }
         bail!("{} did not become ready: {last_state}", self.daemon.process.name())
     }

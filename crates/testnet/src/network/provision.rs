@@ -217,7 +217,7 @@ impl Provisioner<'_> {
 
     fn build_node_config(&mut self, node: NodeIndex, size: &NodeSize) -> Result<NodeConfig> {
         let mut ledger = LedgerEndpoint::new(self.network_id, self.links.route_node(node)?);
-        ledger.relay_addresses = self.relays.assign_node(self.network_id, &ledger.addresses)?;
+        ledger.relay_addresses = self.relays.assign_node(node, self.network_id, &ledger.addresses)?;
         let location = &self.layout.nodes[node as usize];
         let alias = self.scenario.topology.get_alias(node).to_owned();
         let mut config = NodeConfig::new(alias, location.public.listen_address, ledger);

@@ -11,6 +11,7 @@ use std::{
 use anyhow::Result;
 use rustix::process::Signal;
 use sablewire_proto::NodeId;
+use sablewire_scenario::NodeIndex;
 use tokio::time::sleep;
 
 use super::{
@@ -28,6 +29,8 @@ const FAULT_DURATION: Duration = Duration::from_secs(2);
 
 pub struct Relays {
     pub processes: Vec<Process>,
+    /// By relay.
+    pub served_nodes: Vec<Vec<NodeIndex>>,
     /// Kills and pauses the relays in turn.
     pub fault_interval: Option<Duration>,
     /// 0 disables relays.
@@ -36,8 +39,8 @@ pub struct Relays {
     directory: PathBuf,
     /// The first relay keeps it current.
     graph_file: Option<PathBuf>,
-    /// By the addresses of the replicas, the newest relay's index and its node count.
-    open_relays: BTreeMap<Vec<String>, (usize, usize)>,
+    /// By the addresses of the replicas, the newest relay's index.
+    open_relays: BTreeMap<Vec<String>, usize>,
     loopback_block: LoopbackBlock,
 }
 
@@ -50,6 +53,7 @@ impl Relays {
     ) -> Result<Self> {
         Ok(Self {
             processes: Vec::new(),
+            served_nodes: Vec::new(),
             fault_interval: None,
             nodes_per_relay,
             supervisor,
@@ -61,15 +65,20 @@ impl Relays {
     }
 
     /// Returns the `ledger.relay_addresses` of a node that reaches the replicas at `ledger_addresses`.
-    pub fn assign_node(&mut self, network_id: NodeId, ledger_addresses: &[String]) -> Result<Vec<String>> {
+    pub fn assign_node(
+        &mut self,
+        node: NodeIndex,
+        network_id: NodeId,
+        ledger_addresses: &[String],
+    ) -> Result<Vec<String>> {
         if self.nodes_per_relay == 0 {
             return Ok(Vec::new());
         }
-        let (index, node_count) = match self.open_relays.get(ledger_addresses) {
-            Some(&(index, node_count)) if node_count < self.nodes_per_relay => (index, node_count),
-            _ => (self.add_relay(network_id, ledger_addresses)?, 0),
+        let index = match self.open_relays.get(ledger_addresses) {
+            Some(&index) if self.served_nodes[index].len() < self.nodes_per_relay => index,
+            _ => self.add_relay(network_id, ledger_addresses)?,
         };
-        self.open_relays.insert(ledger_addresses.to_vec(), (index, node_count + 1));
+        self.served_nodes[index].push(node);
         Ok(vec![self.loopback_block.get_address(index).to_string()])
     }
 
@@ -83,6 +92,8 @@ impl Relays {
         arguments.extend(self.graph_file.take().into_iter().flat_map(|path| ["--graph-file".into(), path.into()]));
         let log_path = self.directory.join(format!("relay-{index}.log"));
         self.processes.push(self.supervisor.define_process(format!("relay {index}"), arguments, log_path));
+        self.served_nodes.push(Vec::new());
+        self.open_relays.insert(ledger_addresses.to_vec(), index);
         Ok(index)
     }
 

@@ -18,6 +18,8 @@ pub enum Target {
     Replica(usize),
     /// The one on this host.
     HostDaemon,
+    /// One of this host's.
+    Relay(usize),
 }
 
 /// A host or a region.
@@ -54,8 +56,12 @@ impl Group {
         let mut targets: Vec<_> = nodes.iter().chain(&standbys).copied().map(Target::Node).collect();
         targets.extend(placement.list_replicas(target).map(Target::Replica));
         // A daemon that also serves nodes outside the group keeps running.
-        if local_node_count == network.list_local_nodes().count() {
-            targets.push(Target::HostDaemon);
+        let is_whole_host = local_node_count == network.list_local_nodes().count();
+        targets.extend(is_whole_host.then_some(Target::HostDaemon));
+        for (relay_index, nodes) in network.relays.served_nodes.iter().enumerate() {
+            let contains_node =
+                |&node: &NodeIndex| network.get_node(node).local.is_some() && placement.contains_node(target, node);
+            targets.extend((is_whole_host || nodes.iter().all(contains_node)).then_some(Target::Relay(relay_index)));
         }
         targets.sort_unstable();
         targets.dedup();

@@ -52,13 +52,14 @@ impl Target {
         match self {
             Self::Node(_) => self.find_local_node(network).map(|node| &node.daemon),
             Self::Replica(replica_index) => network.replicas[replica_index].as_ref(),
-            Self::HostDaemon => None,
+            Self::HostDaemon | Self::Relay(_) => None,
         }
     }
 
     fn find_process(self, network: &Network) -> Option<&Process> {
         match self {
             Self::HostDaemon => network.host_daemon.as_ref(),
+            Self::Relay(relay_index) => Some(&network.relays.processes[relay_index]),
             _ => self.find_daemon(network).map(|daemon| &daemon.process),
         }
     }

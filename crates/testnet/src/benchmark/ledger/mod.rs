@@ -129,7 +129,8 @@ pub async fn measure_ledger(options: LedgerOptions) -> Result<LedgerResult, Test
     let directory = directory.map_err(TestnetError::InvalidInput)?;
     let replicas = Replicas::start(&options, &roles, directory.path()).await?;
     let mut relays = Relays::new(replicas.supervisor.clone(), directory.path(), None, options.clients_per_relay)?;
-    let assign_client = |index| Ok((index, relays.assign_node(replicas.network_id, &replicas.addresses)?));
+    let assign_client =
+        |index| Ok((index, relays.assign_node(index as u32, replicas.network_id, &replicas.addresses)?));
     let mut clients = (0..roles.len() as u64).map(assign_client).collect::<Result<Vec<_>>>()?;
     for process in &relays.processes {
         process.start().await?;
