@@ -8,6 +8,7 @@ from faults import DISK_ACTIONS, PROCESS_ACTIONS
 from record import Record
 from restore_checks import get_restored_views
 from topology import HOST_DAEMON
+from trunk_relay import DAMAGE_ACTIONS, DELAY_ACTIONS
 
 
 def count_events(record: Record) -> dict[str, int]:
@@ -31,6 +32,11 @@ def count_events(record: Record) -> dict[str, int]:
         counts |= {f"{action} faults of the host daemon": actions.count(action) for action in ("kill", "pause")}
         intents = record.filter_by_interval("host_faults", record.intents)
         counts["payments settled in host_faults"] = sum(map(checkpoint.is_settled, intents))
+    if "trunk_faults" in record.checkpoints:
+        actions = record.entries["trunk_actions"][0]["actions"]
+        counts |= {f"trunks hit by {action}": actions.count(action) for action in DAMAGE_ACTIONS + DELAY_ACTIONS}
+        intents = record.filter_by_interval("trunk_faults", record.intents)
+        counts["payments settled in trunk_faults"] = sum(map(checkpoint.is_settled, intents))
     for name in ("repeated", "held", "near_expiry"):
         intents = [intent for intent in record.intents if intent["payment_class"] == name]
         counts[f"{name} payments settled"] = sum(map(checkpoint.is_settled, intents))

@@ -8,7 +8,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from client import Client
-from topology import HOST_DAEMON, HUBS, LEDGER, NODES
+from topology import HOST_DAEMON, HUBS, LEDGER, NODES, NODES_BY_HOST_DAEMON, TRUNKS
+from trunk_relay import DAMAGE_ACTIONS, DELAY_ACTIONS
 
 PROCESS_ACTIONS = ("kill", "pause", "isolate")
 DISK_ACTIONS = ("stale_disk", "empty_disk")
@@ -60,6 +61,20 @@ def plan_host_faults(generator: random.Random) -> list[list[Fault]]:
     return groups
 
 
+def plan_trunk_faults(generator: random.Random) -> list[list[Fault]]:
+    """Plan groups of overlapping faults. A trunk is silent after 1 s and ends after 5 s, so outages lie around both."""
+    groups = [[Fault(action, TRUNKS, 0, 0.3)] for action in DAMAGE_ACTIONS]
+    groups += [[Fault(action, TRUNKS, 0, seconds)] for action in DELAY_ACTIONS for seconds in (1.5, 6.0)]
+    for daemon, nodes in NODES_BY_HOST_DAEMON.items():
+        hub = next(node for node in nodes if node in HUBS)
+        groups.append([Fault("pause", daemon, 0, generator.choice((1.5, 6.0)))])
+        groups.append([Fault("stall", TRUNKS, 0, 1.5), Fault("kill", generator.choice((daemon, hub)), 0.5, 0.7)])
+        groups.append([Fault("pause", hub, 0, 1.5), Fault("reset", TRUNKS, 0.5, 0.8)])
+        groups.append([Fault("kill", daemon, 0, 0.2), *(Fault("kill", node, 0, 0.3) for node in nodes)])
+    generator.shuffle(groups)
+    return groups
+
+
 def plan_disk_faults(generator: random.Random, duration_seconds: float) -> list[Fault]:
     """Plan one fault every 2 s, and each combination of action and node at least once."""
     combinations = [(action, node) for action in DISK_ACTIONS for node in DISK_FAULT_NODES]
@@ -100,7 +115,9 @@ def start_fault(client: Client, fault: Fault) -> None:
     network = client.network
     network.require_running_daemons()
     client.recorder.write_entry("fault", action=fault.action, daemon=fault.daemon)
-    if fault.action == "pause":
+    if fault.daemon == TRUNKS:
+        network.trunk_conditions.action = fault.action
+    elif fault.action == "pause":
         network.processes[fault.daemon].send_signal(signal.SIGSTOP)
     elif fault.action == "isolate":
         set_isolation(client, fault.daemon, True)
@@ -120,7 +137,9 @@ def start_fault(client: Client, fault: Fault) -> None:
 
 
 def end_fault(client: Client, fault: Fault) -> None:
-    if fault.action == "pause":
+    if fault.daemon == TRUNKS:
+        client.network.trunk_conditions.action = None
+    elif fault.action == "pause":
         client.network.processes[fault.daemon].send_signal(signal.SIGCONT)
     elif fault.action == "isolate":
         set_isolation(client, fault.daemon, False)

@@ -12,7 +12,8 @@ from pathlib import Path
 import topology
 from links import Address, LinkTable
 from relay import Relay
-from topology import HOST_DAEMON, LEDGER, NODES, STANDBY_HOST_DAEMON
+from topology import HOST_DAEMON, LEDGER, NODES, NODES_BY_HOST_DAEMON, STANDBY_HOST_DAEMON
+from trunk_relay import TrunkConditions, TrunkRelay
 
 COMMAND_TIMEOUT_SECONDS = 30
 MAX_REPLICA_COUNT = 5
@@ -24,7 +25,10 @@ FIRST_RELAY_PORT = FIRST_REPLICATION_PORT + MAX_REPLICA_COUNT
 FIRST_PEER_PORT = FIRST_RELAY_PORT + MAX_REPLICA_COUNT
 FIRST_PEER_RELAY_PORT = FIRST_PEER_PORT + MAX_MACHINE_COUNT
 FIRST_API_PORT = FIRST_PEER_RELAY_PORT + MAX_MACHINE_COUNT
-PORT_COUNT = FIRST_API_PORT + MAX_MACHINE_COUNT - FIRST_LEDGER_PORT
+TRUNK_DAEMONS = (*NODES_BY_HOST_DAEMON, STANDBY_HOST_DAEMON)
+FIRST_TRUNK_PORT = FIRST_API_PORT + MAX_MACHINE_COUNT
+FIRST_TRUNK_RELAY_PORT = FIRST_TRUNK_PORT + len(TRUNK_DAEMONS)
+PORT_COUNT = FIRST_TRUNK_RELAY_PORT + len(TRUNK_DAEMONS) - FIRST_LEDGER_PORT
 # Each network of one process has its own ports, because a relay listens until the process exits.
 PORT_OFFSETS = itertools.count(0, PORT_COUNT)
 # The kernel kills each child when the thread that started it exits, also after a SIGKILL of this process.
@@ -54,12 +58,23 @@ class Machine:
 
 class Network:
     def __init__(
-        self, binary: Path, directory: Path, replica_count: int, has_peer_relays: bool, has_host_daemon: bool
+        self,
+        binary: Path,
+        directory: Path,
+        replica_count: int,
+        has_peer_relays: bool,
+        has_host_daemon: bool,
+        has_trunks: bool,
     ) -> None:
         self.binary = binary  # For the next command or start.
         self.directory = directory
         self.replicas = [f"{LEDGER}{index}" for index in range(replica_count)]
-        self.host_daemons = [HOST_DAEMON] if has_host_daemon else []
+        self._nodes_by_host_daemon: dict[str, tuple[str, ...]] = {}
+        if has_host_daemon:
+            self._nodes_by_host_daemon = NODES_BY_HOST_DAEMON if has_trunks else {HOST_DAEMON: NODES}
+        self.host_daemons = list(self._nodes_by_host_daemon)
+        self.has_trunks = has_trunks
+        self.trunk_conditions = TrunkConditions()
         self.node_ids: dict[str, str] = {}
         # By machine name, and by alias for the machine to which clients send a node's requests.
         self.machines: dict[str, Machine] = {}
@@ -81,6 +96,9 @@ class Network:
             self._start_relay(FIRST_RELAY_PORT + index, FIRST_LEDGER_PORT + index, LEDGER)
             for index in range(replica_count)
         ]
+        for index in range(len(TRUNK_DAEMONS) if has_trunks else 0):
+            relay_address = self._get_address(FIRST_TRUNK_RELAY_PORT + index)
+            TrunkRelay(relay_address, self._get_address(FIRST_TRUNK_PORT + index), self.trunk_conditions)
 
     def _start_relay(self, listen_port: int, target_port: int, target_name: str) -> Relay:
         return Relay(self._get_address(listen_port), self._get_address(target_port), target_name, self.links)
@@ -113,8 +131,8 @@ class Network:
             "listen_address": self._format_address(peer_port),
             "api.listen_address": self._format_address(FIRST_API_PORT + machine.index),
         }
-        if self.host_daemons:
-            settings["host_directory"] = str(self.directory / (STANDBY_HOST_DAEMON if machine.is_copy else HOST_DAEMON))
+        for daemon in (daemon for daemon, nodes in self._nodes_by_host_daemon.items() if node in nodes):
+            settings["host_directory"] = str(self.directory / (STANDBY_HOST_DAEMON if machine.is_copy else daemon))
         if self._has_peer_relays:
             self._start_relay(relay_port, peer_port, machine.name)
             settings["announced_address"] = self._format_address(relay_port)
@@ -196,6 +214,10 @@ class Network:
         arguments = ["node", "-c", f"{directory}/node.toml"] if machine else ["ledger", "-c", f"{name}.toml"]
         if name in self.host_daemons:
             arguments = ["host", str(directory)]
+            if self.has_trunks:
+                index = TRUNK_DAEMONS.index(name)
+                arguments += ["--trunk-listen-address", self._format_address(FIRST_TRUNK_PORT + index)]
+                arguments += ["--trunk-public-address", self._format_address(FIRST_TRUNK_RELAY_PORT + index)]
         if machine and machine.is_copy:
             arguments += ["--standby"] if machine.node in self.members else []
             environment["SABLEWIRE_WITNESS_DIRECTORY"] = str(directory / "witness")

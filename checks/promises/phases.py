@@ -20,12 +20,15 @@ from topology import (
     MAX_IN_FLIGHT_MSAT,
     NODES,
     SLOT_COUNT,
+    TRUNK_COUNT,
 )
 
 QUICK_JAMS_PER_SECOND = 40
 SLOW_JAM_COUNT = SLOT_COUNT + 17
 # The length of the baseline and of the attack. It is fixed because the slow jams expire after 20 s.
 MEASUREMENT_SECONDS = 5
+# Several payments. Heartbeats would need a minute for this.
+MIN_TRUNK_BYTES = 20_000
 
 
 def is_route_usable(client: Client, sender: str, receiver: str) -> bool:
@@ -114,6 +117,31 @@ def run_host_fault_phase(client: Client, generator: random.Random) -> None:
             faults.inject_faults(client, group)
 
 
+def wait_for_trunk_traffic(client: Client) -> None:
+    """Wait until a route works, and every trunk then carries payments."""
+    client.wait_until(partial(is_route_usable, client, "alice", "carol"), "a route from alice to carol")
+    byte_counts = client.network.trunk_conditions.byte_counts
+    first_counts = byte_counts.copy()
+
+    def count_busy_trunks() -> int:
+        return sum(count - first_counts.get(key, 0) >= MIN_TRUNK_BYTES for key, count in byte_counts.copy().items())
+
+    client.wait_until(lambda: count_busy_trunks() >= TRUNK_COUNT, f"payments on {TRUNK_COUNT} trunks")
+
+
+def run_trunk_fault_phase(client: Client, generator: random.Random) -> None:
+    with (
+        client.recorder.record_interval("trunk_faults"),
+        generate_load(client, generator.random(), HONEST_PAYMENTS_PER_SECOND, MIXED_CLASSES, HONEST_PAIRS),
+        generate_load(client, generator.random(), 8, ["quick_jam", "timeout"], ATTACK_PAIRS),
+    ):
+        for group in faults.plan_trunk_faults(generator):
+            wait_for_trunk_traffic(client)
+            faults.inject_faults(client, group)
+        wait_for_trunk_traffic(client)
+    client.recorder.write_entry("trunk_actions", actions=sorted(client.network.trunk_conditions.applied_actions))
+
+
 def run_disk_fault_phase(client: Client, generator: random.Random, duration_seconds: float) -> None:
     with (
         client.recorder.record_interval("disk_faults"),
@@ -139,6 +167,9 @@ def run_phases(client: Client, seed: int, duration_seconds: float) -> None:
     if client.network.host_daemons:
         run_host_fault_phase(client, generator)
         record_checkpoint(client, "host_faults")
+    if client.network.has_trunks:
+        run_trunk_fault_phase(client, generator)
+        record_checkpoint(client, "trunk_faults")
     run_disk_fault_phase(client, generator, 0.4 * duration_seconds)
     record_checkpoint(client, "disk_faults")
     if len(client.network.replicas) > 1:

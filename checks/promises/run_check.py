@@ -56,7 +56,9 @@ def main() -> int:
     parser.add_argument("--policy", default="headroom", help="the honest nodes' admission policy (default: headroom)")
     parser.add_argument("--ledger-replicas", type=int, choices=(1, 3, 5), default=1, help="(default: 1)")
     parser.add_argument("--host-daemon", action="store_true", help="run the nodes under a host daemon")
+    parser.add_argument("--trunks", action="store_true", help="as --host-daemon, with three daemons and their trunks")
     arguments = parser.parse_args()
+    arguments.host_daemon |= arguments.trunks
     if not 0 < arguments.duration <= 3600:
         parser.error(f"--duration {arguments.duration} is outside 0 to 3600")
     selectable_phases = SCENARIOS[arguments.scenario].selectable_phases if arguments.scenario else ()
@@ -80,6 +82,7 @@ def main() -> int:
             dispute_window_ticks=scenario.dispute_window_ticks,
             has_peer_relays=scenario.has_peer_relays,
             has_host_daemon=arguments.host_daemon,
+            has_trunks=arguments.trunks,
             node_settings=scenario.node_settings,
         )
         exit_status |= SUITES[name].check_record(Record(record_file))

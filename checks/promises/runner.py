@@ -64,13 +64,14 @@ def record_run(
     dispute_window_ticks: int = DISPUTE_WINDOW_TICKS,
     has_peer_relays: bool = False,
     has_host_daemon: bool = False,
+    has_trunks: bool = False,
     node_settings: dict[str, object] | None = None,
 ) -> Path:
     """Run `run_phases` on a new network in `output_directory / scenario`, and return the path of the record."""
     print(f"scenario {scenario}, seed {seed}", flush=True)
     directory = output_directory / scenario
     directory.mkdir(parents=True)
-    network = Network(binary, directory / "network", replica_count, has_peer_relays, has_host_daemon)
+    network = Network(binary, directory / "network", replica_count, has_peer_relays, has_host_daemon, has_trunks)
     try:
         network.write_configuration(policy, dispute_window_ticks, node_settings or {})
     except subprocess.CalledProcessError as error:

@@ -5,6 +5,14 @@ from dataclasses import dataclass
 LEDGER = "ledger"
 HOST_DAEMON = "host"
 STANDBY_HOST_DAEMON = "standby-host"
+TRUNKS = "trunks"
+# With --trunks. Each two daemons have a trunk, mallory and sink share a daemon with their peers, and bob has none.
+NODES_BY_HOST_DAEMON = {
+    HOST_DAEMON: ("alice", "hub2", "dave"),
+    "second-host": ("mallory", "hub1", "carol"),
+    "third-host": ("hub3", "sink"),
+}
+TRUNK_COUNT = 3
 BASE_FEE_MSAT = {"hub1": 1000, "hub2": 1300, "hub3": 1700}
 HUBS = tuple(BASE_FEE_MSAT)
 NODES = ("alice", "bob", "mallory", *HUBS, "carol", "dave", "sink")
