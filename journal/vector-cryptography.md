@@ -40,6 +40,8 @@ No Rust library that we know has a multi-buffer X25519, or verification with a t
   on keys and commitments with every torsion component, on encodings that are not canonical, and on each single wrong bit. The libraries still
   decide which keys are valid, and do the hashing and the scalar arithmetic.
 - **Timing.** No branch or address depends on a scalar. Selection masks pass through `black_box`, so that they cannot become masked loads.
-  This was checked by reading the code, and not by a statistical timing test.
+  A model tester read the release assembly: each conditional jump tests a loop counter, a length or the range of a scalar, each
+  mask register holds a constant, and there is no gather. `--example timing_leakage` is a dudect test. With 300,000 measurements for each of ten
+  cases on the EPYC, the largest |t| was 3.1, against 52 for a variable-time control. Repeat both after a change of compiler.
 
 `SABLEWIRE_CURVE_TEST_FACTOR=300 cargo test --release -p sablewire-curve` compares about 5 million X25519 results and 3 million signatures.
