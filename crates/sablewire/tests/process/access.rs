@@ -132,10 +132,20 @@ fn assert_matches_schema(value: &Value, schema: &Value, document: &Value, path: 
                 assert_matches_schema(field, &schema["properties"][name], document, &format!("{path}.{name}"));
             }
         }
+        Value::Object(_) => assert!(schema["type"] == "object", "{path}: {value} has the schema {schema}"),
         Value::Array(items) => {
             items.iter().for_each(|item| assert_matches_schema(item, &schema["items"], document, path))
         }
         _ => assert!(schema["enum"].as_array().is_none_or(|values| values.contains(value)), "{path}: {value}"),
+    }
+}
+
+/// The router and the OpenAPI document come from one list, so the rule of docs/api.md is stated here again.
+fn get_expected_scope(method: &str, path: &str) -> Scope {
+    match method {
+        "GET" if path != "/v1/backup" => Scope::ReadOnly,
+        "POST" if path.starts_with("/v1/invoices") || path == "/v1/pipeline" => Scope::Invoice,
+        _ => Scope::Admin,
     }
 }
 
@@ -146,11 +156,18 @@ fn each_documented_endpoint_exists_and_requires_its_scope() {
     network.start_held_payment(1000);
     let bob = &network.bob;
     let document: Value = serde_json::from_str(&bob.send_request("", "GET", "/openapi.json", "").1).unwrap();
+    let table_rows = include_str!("../../../../docs/api.md").lines().filter_map(|line| line.strip_prefix("| "));
+    for request in table_rows.flat_map(|row| row.split(" | ").next().unwrap().split('`')) {
+        if let Some((method @ ("GET" | "POST"), template)) = request.split_once(' ') {
+            assert!(document["paths"][template][method.to_lowercase()].is_object(), "{request} is missing");
+        }
+    }
     for (template, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
             let (method, path) = (method.to_uppercase(), template.replace(['{', '}'], ""));
             assert_eq!(bob.send_request("invalid", &method, &path, "").0, 401, "{method} {path}");
-            let required_scope = Scope::ALL.into_iter().find(|scope| operation["x-scope"] == scope.name()).unwrap();
+            let required_scope = get_expected_scope(&method, &path);
+            assert_eq!(operation["x-scope"], required_scope.name(), "{method} {path}");
             for scope in Scope::ALL.into_iter().filter(|scope| *scope < required_scope) {
                 assert_eq!(bob.send_request(&bob.read_token(scope), &method, &path, "").0, 403, "{method} {path}");
             }

@@ -227,7 +227,7 @@ fn error_does_not_repeat_a_long_value() {
 fn streams_of_a_narrower_token_leave_connections_for_the_wider_ones() {
     let (_testbed, [node]) = crate::testbed::Testbed::create_chain(["node"]);
     let mut streams = Vec::new();
-    for (scope, expected_count) in [(Scope::ReadOnly, 448), (Scope::Invoice, 480)] {
+    for (scope, expected_count) in [(Scope::ReadOnly, 448), (Scope::Invoice, 480), (Scope::Admin, 512)] {
         let token = node.read_token(scope);
         while streams.len() < expected_count {
             let (mut stream, mut status) = (TcpStream::connect(node.config.api.listen_address).unwrap(), [0; 12]);
@@ -241,9 +241,9 @@ fn streams_of_a_narrower_token_leave_connections_for_the_wider_ones() {
         assert!(status == 503 && body.contains(&format!("{expected_count} connections")), "{status}: {body}");
     }
     node.create_invoice();
-    streams.clear();
     let token = node.read_token(Scope::ReadOnly);
-    wait_until("the connections are free", || {
-        node.send_request(&token, "GET", "/v1/payments/a?wait=true", "").0 == 404
-    });
+    let wait_for_payment = || node.send_request(&token, "GET", "/v1/payments/a?wait=true", "").0;
+    assert_eq!(wait_for_payment(), 503);
+    streams.clear();
+    wait_until("the connections are free", || wait_for_payment() == 404);
 }
