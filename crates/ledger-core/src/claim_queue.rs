@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sablewire_proto::{
     LockHash, Msat, NodeId,
-    ledger::{LedgerParameters, Operation, Receipt, Transaction},
+    ledger::{Operation, Receipt, Transaction},
 };
 
-use crate::LedgerState;
+use crate::{LedgerState, MAX_RECONNECTION_WAIT_MS};
 
 /// Bounds the growth of the registry, since a fee can be a debt that is never repaid.
 const MAX_CLAIMS_PER_MS: u64 = 64;
@@ -18,8 +18,9 @@ const MAX_CLAIMS_PER_MS: u64 = 64;
 const MIN_BLOCK_CLAIM_LIMIT: u64 = 1 << 13;
 const MAX_BLOCK_CLAIM_LIMIT: u64 = 1 << 19;
 
-pub(crate) fn compute_claim_limit(parameters: &LedgerParameters) -> u64 {
-    (parameters.tick_ms * MAX_CLAIMS_PER_MS).clamp(MIN_BLOCK_CLAIM_LIMIT, MAX_BLOCK_CLAIM_LIMIT)
+/// Returns the limit of a block that has the claims of `duration_ms`.
+pub(crate) fn compute_claim_limit(duration_ms: u64) -> u64 {
+    (duration_ms * MAX_CLAIMS_PER_MS).clamp(MIN_BLOCK_CLAIM_LIMIT, MAX_BLOCK_CLAIM_LIMIT)
 }
 
 pub(crate) enum Admission {
@@ -45,6 +46,8 @@ pub(crate) struct ClaimQueue {
     authors: BTreeMap<NodeId, AuthorUsage>,
     /// The submitted form of each transaction that has lost a claim, for its receipt.
     originals: BTreeMap<(NodeId, u64), Transaction>,
+    /// The next block also takes the claims that have accumulated at the nodes.
+    pub follows_outage: bool,
 }
 
 impl ClaimQueue {
@@ -64,7 +67,8 @@ impl ClaimQueue {
         if let Err(reason) = state.check_credit_after(author, usage.fees, fee) {
             return Admission::Unpaid(Receipt::Rejected(reason));
         }
-        let limit = compute_claim_limit(&state.parameters);
+        let outage_ms = if self.follows_outage { MAX_RECONNECTION_WAIT_MS } else { 0 };
+        let limit = compute_claim_limit(state.parameters.tick_ms + outage_ms);
         if self.lock_hashes.len() as u64 + claim_count > limit
             && usage.claim_count > limit / (self.authors.len() as u64 + 1)
         {
@@ -91,6 +95,7 @@ impl ClaimQueue {
     pub fn take_transactions(&mut self) -> Vec<Transaction> {
         self.lock_hashes.clear();
         self.authors.clear();
+        self.follows_outage = false;
         std::mem::take(&mut self.transactions)
     }
 

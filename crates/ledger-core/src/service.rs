@@ -113,6 +113,7 @@ impl LedgerService {
     /// [`Self::is_awaiting_reconnections`].
     pub fn await_reconnections(&mut self) {
         self.reconnection_wait.start(&self.state);
+        self.claims.follows_outage = true;
     }
 
     /// True until every node with a channel has had the time to submit its claims, or for

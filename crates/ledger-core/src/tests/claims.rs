@@ -108,6 +108,17 @@ fn claims_beyond_the_limit_enter_later_blocks_and_leave_another_author_its_share
         assert_eq!(harness.service.state().registrations().len() as u64, limit / 4 + block_count * limit);
     }
     assert_eq!(harness.service.pending_transaction_count(), 0);
+
+    harness.service.await_reconnections();
+    for (first_index, expected_count) in [(4 * limit, 0), (6 * limit, limit as usize / 128)] {
+        submit_claims(&mut harness, B, first_index..first_index + 2 * limit);
+        harness.advance_ticks(1);
+        assert_eq!(
+            harness.service.pending_transaction_count(),
+            expected_count,
+            "only the first block follows the outage"
+        );
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn registration_enters_the_next_block_despite_a_full_mempool_and_1000_force_clos
     for scid in 1..=1000 {
         harness.submit_operation(A, create_force_close(create_initial_evidence(Scid(scid))));
     }
-    let claim_limit = claim_queue::compute_claim_limit(harness.service.state().parameters());
+    let claim_limit = claim_queue::compute_claim_limit(harness.service.state().parameters().tick_ms);
     for index in 1..=(claim_limit + mempool::MAX_QUEUE_WEIGHT) / 128 {
         harness.submit_operation(A, create_registration(index * 128..(index + 1) * 128, 1000));
     }
