@@ -1,6 +1,10 @@
 //! The batches of requests that wait for the sequencer's thread, or for the pool that makes and verifies signatures.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use sablewire_ledger_core::{ConnectionId, LedgerService, SignatureResult, SignatureTask};
 use sablewire_proto::{
@@ -11,18 +15,22 @@ use tokio::{sync::oneshot, task::JoinSet};
 
 use super::fair_queue::FairQueue;
 
-/// Claims that pay a fee get this much more of the thread than other requests. So does a funded identity than an unfunded
-/// one, which costs nothing to create.
+/// Paid claims, and other requests within the allowance, get this much more of the thread than the rest. So does that
+/// rest than the requests of an unfunded identity, which costs nothing to create.
 const PRIORITY_FACTOR: u64 = 64;
+/// A funded connection's allowance is 100 µs a second, and accumulates for this long. It covers a node's heartbeats and
+/// occasional queries, which its claims must not wait for.
+const ALLOWANCE_PERIOD: Duration = Duration::from_secs(10);
+const ALLOWANCE_TIME_PER_US: Duration = Duration::from_millis(10);
 /// Keeps the pool busy while the sequencer's thread applies a block.
 const RUNNING_BATCHES_PER_THREAD: usize = 4;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
-    Unfunded,
+struct Priority {
+    is_funded: bool,
     /// Most claims of the connection's last batch with claims have not entered a block.
-    UnpaidClaims,
-    Funded,
+    has_unpaid_claims: bool,
+    /// When the allowance is full again.
+    refill_time: Instant,
 }
 
 struct Batch {
@@ -61,8 +69,7 @@ fn count_claims(request: &LedgerRequest) -> Option<usize> {
     Some(claims.len().max(1))
 }
 
-/// Returns about the microseconds that `request` takes, multiplied by the factors of its priority.
-fn estimate_cost(request: &LedgerRequest, priority: Priority) -> u64 {
+fn estimate_duration_us(request: &LedgerRequest) -> u32 {
     let duration_us = match (request, find_operation(request)) {
         (_, Some(Operation::RegisterPreimages(claims))) => 4 + claims.len(),
         (_, Some(Operation::ForceClose { .. })) => 256,
@@ -72,12 +79,26 @@ fn estimate_cost(request: &LedgerRequest, priority: Priority) -> u64 {
         (LedgerRequest::Heartbeat { .. }, _) => 4,
         _ => 64,
     };
-    let factor = match priority {
-        Priority::Funded if count_claims(request).is_some() => 1,
-        Priority::Funded | Priority::UnpaidClaims => PRIORITY_FACTOR,
-        Priority::Unfunded => PRIORITY_FACTOR * PRIORITY_FACTOR,
-    };
-    duration_us as u64 * factor
+    duration_us as u32
+}
+
+impl Priority {
+    /// Returns the cost of `request` in the queues.
+    fn charge_request(&mut self, request: &LedgerRequest, now: Instant) -> u64 {
+        let duration_us = estimate_duration_us(request);
+        let refill_time = self.refill_time.max(now) + ALLOWANCE_TIME_PER_US * duration_us;
+        let factor = if !self.is_funded {
+            PRIORITY_FACTOR * PRIORITY_FACTOR
+        } else if count_claims(request).is_some() && !self.has_unpaid_claims {
+            1
+        } else if refill_time <= now + ALLOWANCE_PERIOD {
+            self.refill_time = refill_time;
+            1
+        } else {
+            PRIORITY_FACTOR
+        };
+        u64::from(duration_us) * factor
+    }
 }
 
 impl RequestQueue {
@@ -96,7 +117,8 @@ impl RequestQueue {
     }
 
     pub fn add_connection(&mut self, connection_id: ConnectionId, is_funded: bool) {
-        self.priorities.insert(connection_id, if is_funded { Priority::Funded } else { Priority::Unfunded });
+        self.priorities
+            .insert(connection_id, Priority { is_funded, has_unpaid_claims: false, refill_time: Instant::now() });
     }
 
     pub fn remove_connection(&mut self, connection_id: ConnectionId) {
@@ -109,8 +131,9 @@ impl RequestQueue {
         requests: Vec<LedgerRequest>,
         done_sender: oneshot::Sender<()>,
     ) {
-        let Some(&priority) = self.priorities.get(&connection_id) else { return };
-        let cost = requests.iter().map(|request| estimate_cost(request, priority)).sum();
+        let Some(priority) = self.priorities.get_mut(&connection_id) else { return };
+        let now = Instant::now();
+        let cost = requests.iter().map(|request| priority.charge_request(request, now)).sum();
         self.ready_batches.push(cost, Batch { connection_id, requests, done_sender, results: Vec::new(), cost });
     }
 
@@ -122,12 +145,8 @@ impl RequestQueue {
         for request in requests {
             service.handle_prepared_request(connection_id, request, results.next().unwrap_or_default());
         }
-        if claim_count > 0
-            && let Some(priority @ (Priority::Funded | Priority::UnpaidClaims)) =
-                self.priorities.get_mut(&connection_id)
-        {
-            let has_paid = 2 * (service.queued_claim_count() - queued_count) >= claim_count;
-            *priority = if has_paid { Priority::Funded } else { Priority::UnpaidClaims };
+        if let Some(priority) = self.priorities.get_mut(&connection_id).filter(|_| claim_count > 0) {
+            priority.has_unpaid_claims = 2 * (service.queued_claim_count() - queued_count) < claim_count;
         }
         Some((connection_id, done_sender))
     }
@@ -188,6 +207,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn free_requests_have_priority_only_within_the_allowance() {
+        let (now, request) = (Instant::now(), LedgerRequest::QueryRegistry { request_id: 0, locks: Vec::new() });
+        let mut priority = Priority { is_funded: true, has_unpaid_claims: false, refill_time: now };
+        for (elapsed_ms, expected_count) in [(0, 1000 / 16), (1600, 10)] {
+            let costs =
+                std::iter::repeat_with(|| priority.charge_request(&request, now + Duration::from_millis(elapsed_ms)));
+            assert_eq!(costs.take_while(|cost| *cost == 16).count(), expected_count);
+        }
+    }
+
+    #[test]
     fn large_batch_of_new_claims_passes_the_small_batches_of_duplicates_and_of_unfunded_identities() {
         const HONEST_INDEX: u8 = 0;
         let is_funded = |index: &u8| index.is_multiple_of(2);
@@ -217,6 +247,10 @@ mod tests {
             (1..20).for_each(|index| push_claims(&mut queue, index, 0..1));
             while queue.serve_batch(&mut service).is_some() {}
         }
+        queue
+            .priorities
+            .values_mut()
+            .for_each(|priority| priority.refill_time = Instant::now() + 100 * ALLOWANCE_PERIOD);
         (1..20).for_each(|index| push_claims(&mut queue, index, 0..1));
         push_claims(&mut queue, HONEST_INDEX, 1..129);
         assert_eq!(queue.serve_batch(&mut service).unwrap().0, ConnectionId(HONEST_INDEX.into()));
