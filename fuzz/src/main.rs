@@ -19,7 +19,7 @@ use sablewire_sim::fuzz;
 
 type Check = fn(&[u8]);
 
-const TARGETS: [(&str, Check); 23] = [
+const TARGETS: &[(&str, Check)] = &[
     ("api", network::check_api_requests),
     ("archive", files::check_archive),
     ("backup", files::check_backup),
@@ -49,7 +49,11 @@ const TARGETS: [(&str, Check); 23] = [
 static CHECK: LazyLock<Check> = LazyLock::new(|| {
     let name = env::var("SABLEWIRE_FUZZ_TARGET").unwrap_or_default();
     let target = TARGETS.iter().find(|target| target.0 == name);
-    target.unwrap_or_else(|| panic!("SABLEWIRE_FUZZ_TARGET must be one of {:?}", TARGETS.map(|target| target.0))).1
+    target
+        .unwrap_or_else(|| {
+            panic!("SABLEWIRE_FUZZ_TARGET must be one of {:?}", Vec::from_iter(TARGETS.iter().map(|target| target.0)))
+        })
+        .1
 });
 /// Where to store the input of a panic at a new location.
 static PANIC_INPUT_PATH: Mutex<Option<PathBuf>> = Mutex::new(None);
