@@ -83,6 +83,8 @@ pub struct HostSetup {
     /// The host daemon's options, if there is one.
     pub host_daemon: Option<String>,
     pub replica_count: usize,
+    #[serde(default)]
+    pub relay_count: usize,
     pub max_batch_interval_ms: u8,
     pub has_nice_values: bool,
     pub trace_interval: u32,

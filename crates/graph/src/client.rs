@@ -31,6 +31,8 @@ use crate::{
 
 /// How long a client that is far behind waits for a relay to replace the shared file.
 const SHARED_FILE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The relay may still be downloading the snapshot.
+const FIRST_SHARED_FILE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHARED_FILE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the replicas come first after the relays have failed.
 const RELAY_PENALTY: Duration = Duration::from_secs(30);
@@ -151,6 +153,10 @@ impl GraphClient {
         let position = self.get_position();
         // Later, a server can be ahead of an answer that is in transit.
         let is_ahead = self.target.replace(target).is_none() && position > target;
+        if is_ahead && position.reset_count == target.reset_count {
+            // Nothing in the shared file shows that its changes are the lost ones.
+            self.storage.shared_path = None;
+        }
         (is_ahead || position.reset_count != target.reset_count).then(|| {
             let origin = GraphOrigin { network_id: self.sources.transport.network_id, reset_count: target.reset_count };
             (self.base, self.tail, self.job) =
@@ -227,11 +233,11 @@ impl GraphClient {
             && (position.version == 0 || self.tail.len() as u64 + missing_count >= shared_tail_length as u64)
             && self.shared_file_target.replace(target) != Some(target)
         {
-            let is_awaited = missing_count >= shared_tail_length as u64
+            let is_awaited = (position.version == 0 || missing_count >= shared_tail_length as u64)
                 && !self.is_shared_file_stale
                 && !self.sources.relay_addresses.is_empty();
-            let awaited_version = if is_awaited { target.version - shared_tail_length as u64 } else { 0 };
-            return Some(self.start_shared_file_job(path, GraphPosition { version: awaited_version, ..target }));
+            let version = target.version.saturating_sub(shared_tail_length as u64);
+            return Some(self.start_shared_file_job(path, is_awaited.then_some(GraphPosition { version, ..target })));
         }
         if self.tail.len() >= own_tail_length && Instant::now() >= self.next_compaction_time {
             return Some(self.start_compaction());
@@ -240,21 +246,21 @@ impl GraphClient {
     }
 
     /// Maps the shared file once it has passed `awaited`, if it is newer than the base.
-    fn start_shared_file_job(&self, path: PathBuf, awaited: GraphPosition) -> Job {
+    fn start_shared_file_job(&self, path: PathBuf, awaited: Option<GraphPosition>) -> Job {
         let (base, network_id) = (get_position(&self.base), self.sources.transport.network_id);
         let is_usable = move |position: GraphPosition| position > base && position.reset_count == base.reset_count;
-        let deadline = Instant::now() + SHARED_FILE_TIMEOUT;
+        let deadline = Instant::now() + if base.version == 0 { FIRST_SHARED_FILE_TIMEOUT } else { SHARED_FILE_TIMEOUT };
         Job::new(|progress_sender| async move {
             let read_position = || read_position(&path).unwrap_or_default();
-            while awaited.version > 0 && read_position() <= awaited && Instant::now() < deadline {
+            while awaited.is_some_and(|awaited| read_position() <= awaited) && Instant::now() < deadline {
                 sleep(SHARED_FILE_POLL_INTERVAL).await;
             }
-            let mut is_current = (awaited.version > 0).then_some(false);
+            let mut is_current = awaited.map(|_| false);
             if is_usable(read_position()) {
                 match spawn_blocking(move || open_graph_file(&path, network_id)).await.expect("the task does not panic")
                 {
                     Ok(graph) if is_usable(get_position(&graph)) => {
-                        is_current = Some(get_position(&graph) > awaited);
+                        is_current = Some(Some(get_position(&graph)) > awaited);
                         _ = progress_sender.send(Progress::Base(Arc::new(graph))).await;
                     }
                     Ok(_) => {}

@@ -35,6 +35,8 @@ const LATE_SETTLE_PAGE_LENGTH: usize = 64;
 struct Connection {
     node_id: NodeId,
     subscription: Option<NodeId>,
+    /// The connection may acquire its node only while this is the stored incarnation.
+    bound_incarnation: Option<u64>,
 }
 
 /// The ledger as its clients see it.
@@ -180,9 +182,18 @@ impl LedgerService {
 
     /// Registers a connection whose remote end has authenticated as `node_id`.
     pub fn open_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
-        self.connections.insert(connection_id, Connection { node_id, subscription: None });
+        self.connections.insert(connection_id, Connection { node_id, subscription: None, bound_incarnation: None });
         if let Some(evicted_id) = self.ownership.add_connection(node_id, connection_id) {
             self.evict_connection(evicted_id);
+        }
+    }
+
+    /// Makes an acquisition close the connection if another grant has preceded it. A relay could otherwise hold back the
+    /// acquisition of a process, and release it against that process's successor. A running process just reconnects.
+    pub fn bind_to_current_grant(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&connection_id) {
+            let grant = self.state.get_grant(&connection.node_id);
+            connection.bound_incarnation = Some(grant.map_or(0, |grant| grant.body.incarnation));
         }
     }
 
@@ -240,6 +251,9 @@ impl LedgerService {
                 let network_id = self.keyring.node_id();
                 // Only a grant that the state lacks matters, so a plain restart costs no verification.
                 let stored_incarnation = self.state.get_grant(&remote_id).map_or(0, |grant| grant.body.incarnation);
+                if connection.bound_incarnation.take().is_some_and(|incarnation| incarnation != stored_incarnation) {
+                    return self.evict_connection(connection_id);
+                }
                 acquisition.newest_grant.take_if(|grant| {
                     grant.body.incarnation <= stored_incarnation
                         || grant.body.node_id != remote_id

@@ -9,8 +9,9 @@ mod route;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
+use rand::{RngCore, TryRngCore, rngs::OsRng};
 use sablewire_proto::{
-    NodeId,
+    NodeId, Timestamp,
     crypto::Keyring,
     extension::decode_message,
     ledger::{DEFAULT_LEASE_MS, Heartbeat, LedgerEvent, LedgerRequest, Ownership},
@@ -61,6 +62,8 @@ struct Session {
     /// When each acquisition, heartbeat and query that is not answered yet was sent.
     request_times: VecDeque<Instant>,
     response_deadline: Instant,
+    /// On a relayed session, the nonce that stands for the `sent_at` of each unanswered heartbeat.
+    heartbeat_nonces: VecDeque<(Timestamp, Timestamp)>,
 }
 
 /// A reconnecting client without a task of its own: it makes progress while [`Self::receive_event`] is polled.
@@ -97,9 +100,9 @@ impl LedgerClient {
         self.routes.is_relayed()
     }
 
-    /// Without a session, starts the direct attempts now instead of waiting for a relay. For a node with an unsent claim.
+    /// Starts the direct attempts now, if the client waits for a session or for an answer. For a node with an unsent claim.
     pub fn bypass_relays(&mut self) {
-        if matches!(self.state, ClientState::Connecting) {
+        if !matches!(&self.state, ClientState::Connected(session) if session.request_times.is_empty()) {
             self.routes.start_direct_search();
         }
     }
@@ -145,9 +148,14 @@ impl LedgerClient {
             session.request_times.push_back(Instant::now());
         }
         match *request {
-            // The relay serves the graph, so that an update costs the ledger nothing for each node.
             LedgerRequest::Heartbeat { sent_at, .. } if self.routes.is_relayed() => {
-                session.connection.writer.enqueue_value(&LedgerRequest::Heartbeat { sent_at, graph_version: u64::MAX });
+                let nonce = Timestamp(OsRng.unwrap_err().next_u64());
+                session.heartbeat_nonces.push_back((nonce, sent_at));
+                // The relay serves the graph, so that an update costs the ledger nothing for each node.
+                session
+                    .connection
+                    .writer
+                    .enqueue_value(&LedgerRequest::Heartbeat { sent_at: nonce, graph_version: u64::MAX });
             }
             _ => session.connection.writer.enqueue_value(request),
         }
@@ -190,7 +198,12 @@ impl LedgerClient {
                 },
             };
             connection.writer.enqueue_value(checkpoint);
-            let session = Session { connection, request_times: VecDeque::new(), response_deadline: Instant::now() };
+            let session = Session {
+                connection,
+                request_times: VecDeque::new(),
+                heartbeat_nonces: VecDeque::new(),
+                response_deadline: Instant::now(),
+            };
             *state = ClientState::Connected(Box::new(session));
             return Some(ClientEvent::Connected);
         };
@@ -210,7 +223,15 @@ impl LedgerClient {
                 Err(create_timeout_error())
             }
         };
-        match result.and_then(|(statement, event)| accept_statement(checkpoint, statement).map(|()| event)) {
+        let accept_message = |(statement, mut event)| {
+            if let Some(LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(requested_at), .. })) = &mut event
+                && routes.is_relayed()
+            {
+                *requested_at = session.redeem_nonce(*requested_at)?;
+            }
+            accept_statement(checkpoint, statement).map(|()| event)
+        };
+        match result.and_then(accept_message) {
             Ok(event) => {
                 let event = event?;
                 let mut lease_duration = Duration::ZERO;
@@ -246,6 +267,16 @@ impl LedgerClient {
                 Some(ClientEvent::Disconnected)
             }
         }
+    }
+}
+
+impl Session {
+    /// Returns the `sent_at` of the heartbeat with `nonce`. A process that returns to a memory snapshot has its old session
+    /// keys, so a relay could otherwise renew its lease with the recorded answers of the lost period.
+    fn redeem_nonce(&mut self, nonce: Timestamp) -> io::Result<Timestamp> {
+        let sent_at =
+            self.heartbeat_nonces.pop_front().filter(|(expected, _)| *expected == nonce).map(|(_, sent_at)| sent_at);
+        sent_at.ok_or_else(|| io::Error::other("a heartbeat answers a request that this process has not sent"))
     }
 }
 
@@ -313,6 +344,34 @@ mod tests {
             let checkpoint = sablewire_proto::ledger::Checkpoint { epoch_id: 1, height };
             let statement = Some(Signed::without_signature(CheckpointStatement { checkpoint, reset_count: 0 }));
             assert_eq!(accept_statement(&mut newest, statement).is_ok(), expected, "height {height}");
+        }
+    }
+
+    #[tokio::test]
+    async fn relayed_heartbeat_counts_only_with_the_nonce_of_its_request() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (keys, address) = (Arc::new(Keys::from_seed(&[1; 32])), listener.local_addr().unwrap());
+        let transport = Transport::new(keys.clone(), keys.node_id(), 1024);
+        let mut client =
+            LedgerClient::new(keys.clone(), keys.node_id(), Vec::new()).with_relays(vec![address.to_string()]);
+        let accept_session = async {
+            let mut connection = transport.accept(listener.accept().await.unwrap().0).await.unwrap();
+            connection.writer.send_value(&0_u64).await.map(|()| connection).unwrap()
+        };
+        let (mut connection, _) = tokio::join!(accept_session, client.receive_event());
+        (0..2).for_each(|_| client.send_request(&LedgerRequest::Heartbeat { sent_at: Timestamp(7), graph_version: 1 }));
+        connection.reader.receive_value::<SessionRequest>().await.unwrap();
+        connection.reader.receive_value::<ClientCheckpoint>().await.unwrap();
+        let Ok(LedgerRequest::Heartbeat { sent_at: nonce, .. }) = connection.reader.receive_value().await else {
+            panic!("expected a heartbeat");
+        };
+        let build_answer = |requested_at| {
+            let heartbeat = sablewire_proto::extension::decode_value(&[0; 256]).unwrap();
+            LedgerEvent::Heartbeat(Heartbeat { requested_at: Some(requested_at), ..heartbeat })
+        };
+        for expected in [ClientEvent::Event(build_answer(Timestamp(7))), ClientEvent::Disconnected] {
+            connection.writer.send_value(&EventMessage { statement: None, event: build_answer(nonce) }).await.unwrap();
+            assert_eq!(client.receive_event().await, expected);
         }
     }
 

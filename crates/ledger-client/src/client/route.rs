@@ -104,8 +104,13 @@ impl RouteSelector {
                 (connection, _) = poll_optional(direct.as_mut().map(LeaderSearch::wait_for_leader)) => {
                     if self.is_relayed() {
                         self.penalize_relay("it has withheld an answer");
-                    } else if std::mem::take(&mut self.is_awaiting_relay) && self.record_fault() {
-                        self.penalize_relay("it delays new sessions");
+                    } else if std::mem::take(&mut self.is_awaiting_relay) {
+                        if self.record_fault() {
+                            self.penalize_relay("it delays new sessions");
+                        } else {
+                            // The return must neither delay the node's first requests nor add to a storm.
+                            self.start_relay_attempt(apply_jitter(MIN_PENALTY));
+                        }
                     }
                     self.route = Route::Direct;
                     return connection;

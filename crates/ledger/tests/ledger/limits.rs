@@ -211,3 +211,19 @@ async fn checkpoint_with_an_invalid_signature_ends_only_its_own_session() {
     assert_closed(&mut session).await;
     request_heartbeat(&mut other_session).await;
 }
+
+#[tokio::test]
+async fn acquisition_that_was_held_back_until_after_a_grant_does_not_challenge_the_owner() {
+    let (directory, (_port, address)) = (TempDir::new().unwrap(), reserve_port());
+    let _server = start_server(create_config(directory.path(), address)).await;
+    let build_request = |id| {
+        LedgerRequest::AcquireNode(Box::new(Acquisition { instance_id: InstanceId(id), ..Acquisition::default() }))
+    };
+    let [mut delayed, mut owner] =
+        [open_node_session(NODE_SEED, address).await, open_node_session(NODE_SEED, address).await];
+    owner.writer.send_value(&build_request(2)).await.unwrap();
+    assert!(matches!(receive_session_event(&mut owner).await, LedgerEvent::Ownership(Ownership::Granted(_))));
+    delayed.writer.send_value(&build_request(1)).await.unwrap();
+    assert_closed(&mut delayed).await;
+    request_heartbeat(&mut owner).await;
+}

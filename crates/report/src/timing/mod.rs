@@ -112,6 +112,8 @@ fn describe_setup(hosts: &[HostProfile], has_standbys: bool) -> String {
         ),
     ];
     let batch_interval_ms = hosts.iter().map(|host| host.setup.max_batch_interval_ms).max().unwrap_or(0);
+    let relay_count = hosts.iter().map(|host| host.setup.relay_count).sum::<usize>();
+    parts.extend((relay_count > 0).then(|| format!("relays: {relay_count}")));
     parts.extend((batch_interval_ms > 0).then(|| format!("batch_interval_ms: {batch_interval_ms}")));
     parts.extend((count_hosts(|host| host.setup.has_nice_values) > 0).then(|| "priorities by traffic".into()));
     parts.extend(has_standbys.then(|| "a standby for each honest node".into()));

@@ -73,7 +73,7 @@ impl Switch {
 
     /// Returns whether a claim waits for a ledger session.
     pub fn has_unsent_claims(&self) -> bool {
-        self.registry.has_claims()
+        !self.ledger.is_ready() && (self.registry.has_claims() || self.submissions.has_claims())
     }
 
     pub(crate) fn publish_channel_rules(&mut self, published_rules: &ChannelRules) {

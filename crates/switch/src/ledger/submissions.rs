@@ -58,6 +58,10 @@ impl Submissions {
         self.nonces.contains_key(purpose)
     }
 
+    pub fn has_claims(&self) -> bool {
+        matches!(self.nonces.range(Purpose::Claims(Vec::new())..).next(), Some((Purpose::Claims(_), _)))
+    }
+
     /// Submits `operation` after this cycle's record, unless a transaction with `purpose` is pending.
     pub fn submit(&mut self, context: &mut Context, purpose: Purpose, operation: Operation) {
         if let Some(nonce) = self.insert(context, purpose, operation) {

@@ -197,6 +197,7 @@ impl Profiler {
             setup.has_nice_values |= node.daemon.process.nice_increment > 0;
             setup.trace_interval = config.testing.trace_interval.map_or(0, Into::into);
         }
+        setup.relay_count = network.relays.processes.len();
         Ok(HostProfile { setup, ..profile })
     }
 }

@@ -294,6 +294,7 @@ impl Leader {
                 let acceptance = Output::Message(connection_id, encode(&self.context.hints.replica_index));
                 self.outputs.hold_output(self.pipeline.get_next_step(), acceptance);
                 self.service.open_connection(connection_id, node_id);
+                self.service.bind_to_current_grant(connection_id);
                 let is_funded = self.service.state().is_funded(&node_id);
                 self.requests.add_connection(connection_id, is_funded);
                 let _ = is_funded_sender.send(is_funded);
