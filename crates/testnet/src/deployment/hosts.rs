@@ -21,7 +21,7 @@ use tokio::{
 use super::{
     Deployment,
     observer::{HostStage, MAX_REPORT_GAP_MS, Observations, Observer, Progress, ProgressReport, Verdict},
-    rpc::{RemoteLauncher, Request},
+    rpc::{RUNTIME, RemoteLauncher, Request},
     server::Server,
 };
 use crate::run::{
@@ -35,10 +35,9 @@ const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const PLAYING_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const FINAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
-const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// An observer outlasts the other hosts by this time, so that they get its last verdict.
-const OBSERVER_LINGER_TIME: Duration = Duration::from_millis(750);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// An observer outlasts the other hosts by this many reports, so that they get its last verdict.
+const LINGER_REPORT_COUNT: u32 = 3;
 
 /// The launchers of a run on several hosts.
 pub struct HostGroup {
@@ -53,7 +52,7 @@ pub struct HostGroup {
     _listener: JoinSet<()>,
 }
 
-/// The connections between the first host and every other, each with the remote host's index and name.
+/// The connections between the first host and every other, each with the remote host's name.
 #[derive(Default)]
 pub struct Barrier {
     is_first_host: bool,
@@ -65,6 +64,11 @@ fn create_transport(fingerprint: &blake3::Hash) -> Transport {
     let keys = Arc::new(Keys::from_seed(&blake3::derive_key("sablewire 2 launcher", fingerprint.as_bytes())));
     let launcher_id = keys.node_id();
     Transport::new(keys, launcher_id, MAX_MESSAGE_BYTES)
+}
+
+fn spawn_tasks(tasks: impl IntoIterator<Item = impl Future<Output = ()> + Send + 'static>) -> JoinSet<()> {
+    let _context = RUNTIME.enter();
+    tasks.into_iter().collect()
 }
 
 fn list_launchers(deployment: &Deployment, transport: &Transport) -> Result<Vec<RemoteLauncher>> {
@@ -97,7 +101,10 @@ impl HostGroup {
     ) -> Result<(Self, Barrier)> {
         let &Deployment { ref manifest, host_index, host_timeout } = deployment;
         let address = manifest.hosts[host_index].get_endpoint(0)?.listen_address;
-        let socket = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        let socket = RUNTIME
+            .spawn(async move { bind_listener(address) })
+            .await?
+            .with_context(|| format!("cannot listen on {address}"))?;
         let (transport, (joins, join_receiver)) = (create_transport(fingerprint), mpsc::channel(1));
         let observer = Mutex::new(Observer::new(manifest.hosts.len(), host_timeout.as_millis() as u64));
         let server = Arc::new(Server { transport, issuer, joins, run: OnceLock::new(), observer });
@@ -108,7 +115,7 @@ impl HostGroup {
             observer_indices: manifest.list_observers(),
             progress: watch::Sender::default(),
             verdicts: Mutex::default(),
-            _listener: JoinSet::from_iter([Arc::clone(&server).accept_connections(socket)]),
+            _listener: spawn_tasks([Arc::clone(&server).accept_connections(socket)]),
             server,
         };
         let connections = match host_index {
@@ -167,7 +174,14 @@ impl HostGroup {
         self.server.run.get_or_init(|| (run_id, clock));
         *self.lock_verdicts() = vec![(Verdict::default(), Instant::now()); self.observer_indices.len()];
         let process_id = rand::random();
-        (0..self.observer_indices.len()).map(|position| Arc::clone(self).send_reports(position, process_id)).collect()
+        spawn_tasks(
+            (0..self.observer_indices.len()).map(|position| Arc::clone(self).send_reports(position, process_id)),
+        )
+    }
+
+    /// Returns the interval of the reports after the last row. An observer gets at most 1,000 reports a second.
+    pub fn get_final_report_interval(&self) -> Duration {
+        MIN_REPORT_INTERVAL.max(Duration::from_millis(self.launchers.len() as u64))
     }
 
     async fn send_reports(self: Arc<Self>, observer_position: usize, process_id: u64) {
@@ -186,7 +200,8 @@ impl HostGroup {
             if let Some(verdict) = verdict {
                 self.lock_verdicts()[observer_position] = (verdict, Instant::now());
             }
-            let interval = if stage == HostStage::Playing { PLAYING_REPORT_INTERVAL } else { FINAL_REPORT_INTERVAL };
+            let interval =
+                if stage == HostStage::Playing { PLAYING_REPORT_INTERVAL } else { self.get_final_report_interval() };
             let _ = timeout(interval, progress.wait_for(|progress| progress.stage != stage)).await;
         }
     }
@@ -222,13 +237,13 @@ impl HostGroup {
     /// Enters `stage`, and waits until every host has entered it or is lost.
     pub async fn wait_for_stage(&self, stage: HostStage) {
         self.set_progress(Progress { stage, idle_ms: None });
-        // At the end, a silent observer has exited, and so has its last verdict been reached.
+        // An observer that falls silent at the end has exited.
         let silence_timeout = if stage == HostStage::Done { Duration::ZERO } else { self.host_timeout };
         while !self.is_agreed(silence_timeout, |verdict| verdict.min_stage >= stage) {
-            sleep(VERDICT_POLL_INTERVAL).await;
+            sleep(self.get_final_report_interval() / 4).await;
         }
         if stage == HostStage::Done && self.is_observer() {
-            sleep(OBSERVER_LINGER_TIME).await;
+            sleep(self.get_final_report_interval() * LINGER_REPORT_COUNT).await;
         }
     }
 

@@ -1,13 +1,18 @@
 //! Requests between launchers. A connection opens on demand, carries any number of requests at once, and closes when it is
 //! idle, so the number of sockets follows the traffic and not the number of hosts.
 
-use std::{convert::Infallible, sync::Mutex, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{LazyLock, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use sablewire_transport::{Connection, Transport};
 use tokio::{
+    runtime::{Builder, Runtime},
     sync::{mpsc, oneshot},
     task::JoinSet,
     time::timeout,
@@ -18,6 +23,12 @@ use super::observer::ProgressReport;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a partition, a new connection is faster than the next retransmission on the old one.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs all traffic between launchers. Behind a backlog of rows, a report would be late enough to look like a host's fault.
+pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("hosts").enable_all().build();
+    runtime.expect("the launcher can start a thread")
+});
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -67,7 +78,7 @@ impl RemoteLauncher {
         }
         let (sender, receiver) = mpsc::unbounded_channel();
         calls.insert(sender).send(call).expect("the receiver exists");
-        tokio::spawn(run_connection(self.transport.clone(), self.address.clone(), receiver));
+        RUNTIME.spawn(run_connection(self.transport.clone(), self.address.clone(), receiver));
     }
 }
 

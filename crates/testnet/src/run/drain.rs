@@ -65,7 +65,8 @@ pub async fn wait_until_drained(
             return Ok(busy_count);
         }
         previous_totals = totals;
-        sleep(if busy_count == 0 { MIN_POLL_INTERVAL } else { interval }).await;
+        let min_interval = hosts.map_or(MIN_POLL_INTERVAL, HostGroup::get_final_report_interval);
+        sleep(if busy_count == 0 { min_interval } else { interval.max(min_interval) }).await;
         interval = (interval * 3 / 2).min(MAX_POLL_INTERVAL);
     }
 }
@@ -97,5 +98,6 @@ async fn read_idle_totals(node: Arc<LocalNode>, lost_peers: Arc<HashSet<NodeId>>
         };
         is_idle = !lost_channels.is_empty() && other_channels.iter().all(is_quiet);
     }
-    Ok(is_idle.then_some(info.totals))
+    // An idle node can still write, and among thousands of them one always would.
+    Ok(is_idle.then_some(Totals { wal_record_count: 0, ..info.totals }))
 }
