@@ -7,7 +7,7 @@ delaying anything. In five regions a route crossed between regions needlessly, a
 
 ## What each source gains
 
-Simulated, `global` with 2,000 nodes and 5,000 payments a second for 30 s, without attacks. 100 ms cost one hop, except in the last row.
+Simulated, `global` with 2,000 nodes and 5,000 payments a second for 30 s, without attacks. 100 ms cost one hop, except in the last two rows.
 
 | Sources | p50, ms | p99, ms | Mean fee, msat |
 | --- | ---: | ---: | ---: |
@@ -17,7 +17,8 @@ Simulated, `global` with 2,000 nodes and 5,000 payments a second for 30 s, witho
 | The same, with half of the average for an unmeasured hop | 134 | 394 | 11,193 |
 | The same, with 0 for an unmeasured hop | 135 | 414 | 11,633 |
 | Own links, attempts, and every channel's true round trip | 134 | 265 | 9,891 |
-| Own links and attempts, with 250 ms for one hop (chosen) | 135 | 395 | 10,400 |
+| Own links and attempts, with 250 ms for one hop | 135 | 395 | 10,400 |
+| The same, and differences under 50 ms ignored (chosen) | 136 | 414 | 9,815 |
 
 We expected optimism about unmeasured hops to lower the fees. It raised them, because senders kept exploring.
 
@@ -29,6 +30,10 @@ With 960 nodes, of which every 24th by degree is paused for two thirds of each p
 | Own links | 414 | 548 | 808 |
 | And attempts with their queues | 369 | 407 | 542 |
 | The same, with 250 ms for one hop | 384 | 430 | 541 |
+| The same, and differences under 50 ms ignored | 394 | 443 | 550 |
+
+Without slow nodes, learning therefore gains little over the sender's own links. In one region it should change nothing, but on real processes (150 nodes on two busy cores) fees
+were 5 to 8% higher than without any time cost, and hops up to 1%. That remained with learning turned off, so the likely cause is noise in a link's first round trip. It is not fixed.
 
 ## Published round trips
 

@@ -10,6 +10,8 @@ use crate::knowledge::{Pair, limit_entry_count, remap_pair};
 
 /// A shorter time for each hop is noise. A sender that sees no longer one keeps no table.
 const MIN_SIGNIFICANT_MS: f32 = 20.0;
+/// A smaller difference from the typical hop or queue is not worth a higher fee.
+const TOLERANCE_MS: f32 = 50.0;
 /// The standard deviations of an unmeasured hop, of the best known hop, and of one measurement.
 const PRIOR_DEVIATION_MS: f32 = 80.0;
 const MIN_DEVIATION_MS: f32 = 20.0;
@@ -74,7 +76,9 @@ impl LatencyTable {
     /// Returns the time that a forward over `pair` is expected to take beyond its published round trip.
     #[inline]
     pub fn estimate_delay_ms(&self, now: Timestamp, pair: Pair) -> f32 {
-        self.paths.get(&pair).map_or(self.typical_excess_ms, |excess| excess.mean_ms) + self.get_queue_ms(now, pair.0)
+        let difference_ms = self.paths.get(&pair).map_or(0.0, |excess| excess.mean_ms - self.typical_excess_ms);
+        let significant_ms = difference_ms - difference_ms.clamp(-TOLERANCE_MS, TOLERANCE_MS);
+        self.typical_excess_ms + significant_ms + self.get_queue_ms(now, pair.0)
     }
 
     /// Learns from an attempt over `pairs` that was fulfilled after `round_trip_ms`.
@@ -155,7 +159,7 @@ impl LatencyTable {
     }
 
     fn record_queue(&mut self, now: Timestamp, pairs: &[Pair], queue_ms: f32, hop_index: Option<usize>) {
-        let usual_ms = 2.0 * self.typical_queue_ms + MIN_SIGNIFICANT_MS;
+        let usual_ms = 2.0 * self.typical_queue_ms + TOLERANCE_MS;
         self.typical_queue_ms += SAMPLE_WEIGHT * (queue_ms.min(usual_ms) - self.typical_queue_ms);
         // Each payee up to the reported hop can have written the report, so each is charged as much as the one that it names.
         let suspect_count = if queue_ms > usual_ms { hop_index.map_or(usize::MAX, |index| index + 1) } else { 0 };
