@@ -6,6 +6,7 @@ No test had compared them. The first version of the comparison failed at once: 6
 upfront fees, because the launchers' Borsh encoding skipped an invoice's lock kind. With that fixed, every column of every row but the latency is
 equal, and so are the invoices, each node's HTLCs and fees, and the ledger's transactions. Reading the exchange showed two more differences: the merged
 report took "with a host daemon" from the first host alone (fixed), and a remote invoice has a timeout of 5 s where a local one has none.
+A third was in the cost: invoice batches shrank with the number of hosts, which [launchers-at-scale.md](launchers-at-scale.md) ends.
 
 ## Where the delay goes
 
@@ -15,7 +16,7 @@ report took "with a host daemon" from the first host alone (fixed), and a remote
 | A TCP relay for each channel | Two descriptors for each of 160,000 channels, and nothing behind a host daemon |
 | The receiver's driver | Chosen. It is the same for every transport. It costs a second wake-up for each message, and handshakes have no delay |
 
-The ledger's links pass through relays in the launcher, which already existed for `isolate`. They delay handshakes, the leader search and consensus, with no
+The ledger's links pass through proxies in the launcher, which already existed for `isolate`. They delay handshakes, the leader search and consensus, with no
 code in the ledger or its client. That costs two descriptors for each node and distant replica, so one launcher holds about 2,500 nodes in five regions.
 
 On 200 nodes of `global`, the simulator gives a p50 of 390 ms and a p99 of 606 ms. Real processes on 4 shared cores gave 438 and 696 ms, at 400 ms ticks. At 25 ms
