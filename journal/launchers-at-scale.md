@@ -61,5 +61,5 @@ Measured on synthetic records of `global`: 4.6 million rows, 1,000 hosts, and 4,
 | Rows in memory, and one pass over them for each node with late failures | 108 s | 1,290 MB |
 | Rows in temporary files, exact histograms, and one such pass | 34 s | 340 MB |
 
-`report.json` had the same figures. Most of the remaining time decodes the temporary files, once for each of about 15 passes. Sharing passes would shorten it,
+`report.json` had the same figures. Much of the remaining time decodes the temporary files, once for each of about 15 passes. Sharing passes would shorten it,
 at the price of checks that are no longer separate. A run on one machine keeps its rows in memory, as it needs them to play.
