@@ -1,0 +1,29 @@
+# One node that sends or receives at a high rate
+
+## Problem
+
+One sender settled 4,000 payments a second over five hops, because its driver thread did all the work. The goal is 15,000 on 8 cores,
+without slowing its forwards, and 20,000 for one receiver.
+
+After the [vector code](vector-cryptography.md), a payment took 117 µs of the sender's thread at 8,000 a second
+(`experiment busy-sender --no-host-daemon --node-setting worker_threads=0`, sampled with `perf`). 52 µs were key agreements and
+about 11 the onion's hashing. The route search took under 1 µs with its cache. A receiver took 41 µs.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Peel an update's onions in one batch | Kept. With full batches a forwarder's key agreement takes 3 µs instead of 13 |
+| Plan on the driver, build the onion in a job, and offer the HTLC when it returns | Kept. The driver never waits, and a job fills all eight lanes: 31 µs for five hops instead of 51 |
+| Search on the workers too | Not built. It is small with the cache, and must see the attempts in flight |
+| Fork and join within a cycle | Not built. The driver would wait for a preempted worker, and so would its forwards |
+| A stock of precomputed key agreements for each onion key | Not built. The switch would not change, but a restored snapshot of the memory would repeat ephemeral keys |
+
+## Design
+
+Nothing about a job is stored, and its result is only a proposal. The switch repeats the checks that precede an attempt, and plans
+again on its own thread if the plan is over 250 ms old, if the payment has become the leg of a swap, or if the first channel refuses it.
+So a job can delay a payment, and cannot change what happens to it. With 512 attempts waiting, the switch builds further onions itself.
+
+The driver enables jobs above 200 payments in 100 ms. They run on tokio's blocking threads, which start on demand and exit when idle,
+so a lightly loaded node has no further thread and no further wake-up. One campaign seed in eight runs with jobs.
