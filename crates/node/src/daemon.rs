@@ -32,6 +32,7 @@ use tokio::{
 };
 
 use crate::{
+    affinity::{CORE_COUNT, CoreSubset, restore_cores},
     api::Api,
     clock::Clock,
     config::NodeConfig,
@@ -111,7 +112,9 @@ impl Daemon {
         let resume_time = ResumeTime::default();
         let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
         let driver_runtime = build_runtime(
-            runtime::Builder::new_current_thread().on_thread_park(move || resume_time.sleep_until_reached()),
+            runtime::Builder::new_current_thread()
+                .on_thread_start(restore_cores)
+                .on_thread_park(move || resume_time.sleep_until_reached()),
         )?;
         let hangups = driver_runtime.block_on(async { signal(SignalKind::hangup()) })?;
         crate::set_hangup_blocked(false);
@@ -224,6 +227,7 @@ impl Daemon {
             "node started"
         );
 
+        let _cores = (config.host_directory.is_some() && worker_count == 0).then(CoreSubset::choose);
         // As a spawned task, the driver is queued behind all connections that became readable together.
         let mut driver_task = driver_runtime.spawn(driver.run(inputs, calls, Arc::clone(&pair)));
         let result = driver_runtime.block_on(async {
@@ -295,8 +299,7 @@ fn recover_state(config: &NodeConfig, environment: Environment, time: Time) -> a
 }
 
 fn choose_worker_count(channel_count: usize) -> usize {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (channel_count / CHANNELS_PER_WORKER).min(MAX_DEFAULT_WORKER_COUNT).min(core_count - 1)
+    (channel_count / CHANNELS_PER_WORKER).min(MAX_DEFAULT_WORKER_COUNT).min(*CORE_COUNT - 1)
 }
 
 fn build_runtime(builder: &mut runtime::Builder) -> std::io::Result<runtime::Runtime> {

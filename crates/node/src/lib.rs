@@ -5,6 +5,7 @@
 //! moves all but the driver to worker threads. An HTLC passes `Network::receive_messages`, `Driver::handle_batch`,
 //! `Driver::commit_batch` and `Network::send_messages`.
 
+mod affinity;
 mod alerts;
 mod api;
 pub mod backup;

@@ -1,12 +1,11 @@
 //! Builds a busy sender's onions on blocking threads, which start on demand and exit when idle.
 
-use std::sync::LazyLock;
-
 use sablewire_proto::Timestamp;
 use sablewire_switch::Switch;
 use tokio::task;
 
 use super::{Driver, DriverHandle};
+use crate::affinity::CORE_COUNT;
 
 /// Four threads build about 100,000 onions a second, which is more than the driver can send.
 pub const MAX_ONION_WORKER_COUNT: usize = 4;
@@ -15,10 +14,6 @@ const MAX_ATTEMPTS_PER_JOB: usize = 24;
 const PERIOD_MS: u64 = 100;
 /// Below this many payments in a period, onions take under a tenth of the driver's time, and a job would only add latency.
 const MIN_PAYMENTS_PER_PERIOD: usize = 200;
-
-/// One core is left to the driver.
-static WORKER_LIMIT: LazyLock<usize> =
-    LazyLock::new(|| (std::thread::available_parallelism().map_or(1, usize::from) - 1).min(MAX_ONION_WORKER_COUNT));
 
 pub struct OnionWorkers {
     driver: DriverHandle,
@@ -45,7 +40,8 @@ impl OnionWorkers {
     }
 
     pub(super) fn start_jobs(&mut self, switch: &mut Switch) {
-        while (self.running_count == 0 || self.running_count < *WORKER_LIMIT)
+        // One core is left to the driver.
+        while self.running_count < (*CORE_COUNT - 1).clamp(1, MAX_ONION_WORKER_COUNT)
             && let Some(job) = switch.start_onion_job(MAX_ATTEMPTS_PER_JOB)
         {
             self.running_count += 1;
@@ -65,7 +61,7 @@ impl Driver {
     /// Call it for each new payment. It decides where the next onions are built.
     pub fn record_payment(&mut self) {
         let is_busy = self.onion_workers.record_payment(self.now);
-        self.switch.enable_onion_jobs(is_busy && *WORKER_LIMIT > 0);
+        self.switch.enable_onion_jobs(is_busy && *CORE_COUNT > 1);
     }
 }
 
