@@ -21,6 +21,8 @@ use crate::{
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// Makes `preadv2` use the current file position.
 const CURRENT_OFFSET: u64 = u64::MAX;
+/// The wake-ups that a quiet node may have ahead of the interval, for the steps of one payment, which no pause could batch.
+const EARLY_WAKE_COUNT: u64 = 3;
 
 pub struct Mailbox {
     pub region: Arc<Region>,
@@ -28,7 +30,8 @@ pub struct Mailbox {
     /// shares the descriptor's flags, and only a read accepts `RWF_NOWAIT`.
     wake_signal: OwnedFd,
     /// 0 lets the next wake-up come at once.
-    woken_at_ms: AtomicU64,
+    /// When the last wake-up would have been if none had come early.
+    paced_wake_ms: AtomicU64,
     has_backlog: AtomicBool,
     /// The backlog has what does not fit the ring.
     queue: Mutex<(FrameWriter, Backlog<Delivery>)>,
@@ -38,7 +41,7 @@ impl Mailbox {
     /// Fails on a kernel whose eventfd lacks `RWF_NOWAIT`.
     pub fn new(region: Arc<Region>, wake_signal: OwnedFd) -> io::Result<Arc<Self>> {
         let queue = Mutex::new((FrameWriter::new(Arc::clone(&region), Direction::ToNode), Backlog::new()));
-        let mailbox = Self { region, wake_signal, woken_at_ms: 0.into(), has_backlog: false.into(), queue };
+        let mailbox = Self { region, wake_signal, paced_wake_ms: 0.into(), has_backlog: false.into(), queue };
         mailbox.send_signal()?;
         Ok(Arc::new(mailbox))
     }
@@ -83,7 +86,7 @@ impl Mailbox {
 
     /// A pause would limit the throughput of a node that fills a ring.
     pub fn cancel_pause(&self) {
-        self.woken_at_ms.store(0, SeqCst);
+        self.paced_wake_ms.store(0, SeqCst);
     }
 
     /// Follows a delivery, from any thread.
@@ -93,7 +96,7 @@ impl Mailbox {
         self.wake_if_due(now_ms, if is_polled { interval_ms } else { 0 });
     }
 
-    /// Wakes a waiting node that has work, unless it was woken within `interval_ms`. Otherwise returns when it is due.
+    /// Wakes a waiting node that has work, on average once in `interval_ms` at most. Otherwise returns when it is due.
     pub fn wake_if_due(&self, now_ms: u64, interval_ms: u64) -> Option<u64> {
         let header = self.region.get_header();
         if header.is_node_waiting.load(SeqCst) == 0 {
@@ -102,12 +105,14 @@ impl Mailbox {
         let has_work = header.positions[Direction::ToNode as usize].has_unread_bytes()
             || header.durable_count.load(SeqCst) >= header.awaited_count.load(SeqCst);
         let due_ms = if has_work { 0 } else { header.wake_at_ms.load(SeqCst) };
-        let due_ms = due_ms.max(self.woken_at_ms.load(SeqCst).min(now_ms) + interval_ms);
+        let burst_ms = EARLY_WAKE_COUNT * interval_ms;
+        let paced_ms = self.paced_wake_ms.load(SeqCst).min(now_ms + burst_ms) + interval_ms;
+        let due_ms = due_ms.max(paced_ms.saturating_sub(burst_ms));
         if due_ms > now_ms {
             return Some(due_ms);
         }
         if header.is_node_waiting.swap(0, SeqCst) != 0 {
-            self.woken_at_ms.store(now_ms, SeqCst);
+            self.paced_wake_ms.store(paced_ms.max(now_ms), SeqCst);
             // It fails only if the node has emptied its own semaphore.
             _ = self.send_signal();
         }

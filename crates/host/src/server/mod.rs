@@ -32,7 +32,7 @@ const CORES_PER_THREAD: usize = 4;
 pub struct HostOptions {
     /// A directory keeps as many as it has ever had.
     pub thread_count: usize,
-    /// On a saturated machine, a node is woken at most once in this interval. On an idle one nothing waits.
+    /// On a saturated machine, a node is woken at most once in this interval on average. On an idle one nothing waits.
     pub max_batch_interval: Duration,
     /// Of the witness.
     pub counter_directory: Option<PathBuf>,
@@ -45,7 +45,7 @@ impl Default for HostOptions {
     fn default() -> Self {
         Self {
             thread_count: thread::available_parallelism().map_or(1, |count| count.get().div_ceil(CORES_PER_THREAD)),
-            max_batch_interval: Duration::from_millis(16),
+            max_batch_interval: Duration::from_millis(20),
             counter_directory: Some(sablewire_store::witness::get_counter_directory()),
             log: TailLogOptions::default(),
             trunks: None,

@@ -16,7 +16,7 @@ pub struct Arguments {
     /// One serves about 400 busy nodes. The default is a quarter of the cores.
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroU8>,
-    /// On a saturated machine, a node is woken at most once in this interval. The default is 16.
+    /// On a saturated machine, a node is woken at most once in this interval on average. The default is 20.
     #[arg(long, value_name = "MS")]
     max_batch_interval_ms: Option<u8>,
     /// Exchange the messages of peers on other machines with their host daemons, which connect to this address.
