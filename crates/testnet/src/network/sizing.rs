@@ -22,11 +22,12 @@ const CORE_LOAD_PER_BATCH_MS: f64 = 100.0;
 const DISK_LOAD_PER_BATCH_MS: f64 = 1500.0;
 /// A shorter interval saves little. A longer one would take a payment of six hops too close to 250 ms.
 const BATCH_INTERVALS_MS: RangeInclusive<f64> = 5.0..=15.0;
-/// The cores that a thread of the load generator needs on a saturated machine. It runs without a nice value.
-const LOAD_GENERATOR_CORE_DEMAND: f64 = 0.5;
+/// A node that needed this many cores would have the weight of the load generator, the ledger and the host daemon, which
+/// run without a nice value. It is four times what their threads need, because every payment waits for them.
+const UNIT_WEIGHT_CORE_DEMAND: f64 = 2.0;
 /// Each step of the nice value divides a thread's scheduling weight by this factor.
 const WEIGHT_PER_NICE_STEP: f64 = 1.25;
-const MAX_NICE_INCREMENT: f64 = 12.0;
+const MAX_NICE_INCREMENT: f64 = 18.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NodeSize {
@@ -111,7 +112,7 @@ pub fn compute_node_sizes(scenario: &Scenario, rows: &RowSummary, layout: &Layou
         let share = load / total_load;
         let core_demand = share * core_count as f64;
         let is_hub = core_count >= MIN_CORE_COUNT_FOR_WORKERS && core_demand >= HUB_CORE_DEMAND;
-        let nice_increment = (LOAD_GENERATOR_CORE_DEMAND / core_demand).log(WEIGHT_PER_NICE_STEP);
+        let nice_increment = (UNIT_WEIGHT_CORE_DEMAND / core_demand).log(WEIGHT_PER_NICE_STEP);
         NodeSize {
             batch_interval_ms,
             nice_increment: if batch_interval_ms > 0 {
