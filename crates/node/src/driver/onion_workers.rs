@@ -9,8 +9,8 @@ use crate::affinity::CORE_COUNT;
 
 /// Four threads build about 100,000 onions a second, which is more than the driver can send.
 pub const MAX_ONION_WORKER_COUNT: usize = 4;
-/// It takes about a millisecond.
-const MAX_ATTEMPTS_PER_JOB: usize = 24;
+/// Fewer attempts are not divided among threads. This many take about a millisecond.
+const MIN_SPLIT_ATTEMPT_COUNT: usize = 24;
 const PERIOD_MS: u64 = 100;
 /// Below this many payments in a period, onions take under a tenth of the driver's time, and a job would only add latency.
 const MIN_PAYMENTS_PER_PERIOD: usize = 200;
@@ -40,9 +40,15 @@ impl OnionWorkers {
     }
 
     pub(super) fn start_jobs(&mut self, switch: &mut Switch) {
+        if switch.count_queued_onions() == 0 {
+            return;
+        }
         // One core is left to the driver.
-        while self.running_count < (*CORE_COUNT - 1).clamp(1, MAX_ONION_WORKER_COUNT)
-            && let Some(job) = switch.start_onion_job(MAX_ATTEMPTS_PER_JOB)
+        let worker_count = (*CORE_COUNT - 1).clamp(1, MAX_ONION_WORKER_COUNT);
+        // A thread finishes at most one job in a cycle, so the jobs must grow with the cycles.
+        while let idle_count @ 1.. = worker_count - self.running_count
+            && let attempt_count = switch.count_queued_onions().div_ceil(idle_count).max(MIN_SPLIT_ATTEMPT_COUNT)
+            && let Some(job) = switch.start_onion_job(attempt_count)
         {
             self.running_count += 1;
             let calls = self.driver.calls.clone();

@@ -70,6 +70,11 @@ impl Switch {
         self.deferred_attempts.is_enabled = is_enabled;
     }
 
+    /// Returns the number of attempts that no job has taken yet.
+    pub fn count_queued_onions(&self) -> usize {
+        self.deferred_attempts.queue.len()
+    }
+
     /// Takes up to `max_attempt_count` of the attempts that await an onion. Call it after a commit.
     pub fn start_onion_job(&mut self, max_attempt_count: usize) -> Option<OnionJob> {
         let queue = Some(&mut self.deferred_attempts.queue).filter(|queue| !queue.is_empty())?;
