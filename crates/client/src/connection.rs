@@ -3,6 +3,7 @@
 use std::{
     io,
     path::Path,
+    pin::{Pin, pin},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -39,6 +40,9 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_IDLE_CONNECTION_COUNT: usize = 2;
 /// The largest response that is not streamed. A list of a million HTLCs takes a quarter of it.
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
+
+/// Reads and writes one socket.
+pub(crate) type ConnectionTask = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 pub(crate) struct ConnectionPool {
     pub address: String,
@@ -117,12 +121,50 @@ impl ConnectionPool {
         Ok(self.send_request(method, path, body).await?.1)
     }
 
+    /// As [`Self::request_stream`], on a new connection that the caller must poll beside the response's body.
+    pub async fn request_duplex(
+        &self,
+        path: &str,
+        body: OutgoingBody,
+    ) -> Result<(Incoming, ConnectionTask), ClientError> {
+        self.close_idle_connections();
+        let (mut connection, mut task) = self.limit_connect_time(self.open_connection()).await?;
+        let mut response = pin!(self.exchange_messages(&mut connection, Method::POST, path, body));
+        tokio::select! {
+            biased;
+            response = &mut response => Ok((response?.into_body(), task)),
+            () = &mut task => {
+                drop(task);
+                Ok((response.await?.into_body(), Box::pin(async {})))
+            }
+        }
+    }
+
+    async fn limit_connect_time<T>(&self, connect: impl Future<Output = io::Result<T>>) -> Result<T, ClientError> {
+        tokio::time::timeout(self.connect_timeout, connect)
+            .await
+            .map_err(|error| self.describe_connect_error(error))?
+            .map_err(|error| self.describe_connect_error(error))
+    }
+
     async fn send_request(
         &self,
         method: Method,
         path: &str,
         body: OutgoingBody,
     ) -> Result<(SendRequest<OutgoingBody>, Response<Incoming>), ClientError> {
+        let mut connection = self.limit_connect_time(self.acquire_connection()).await?;
+        let response = self.exchange_messages(&mut connection, method, path, body).await?;
+        Ok((connection, response))
+    }
+
+    async fn exchange_messages(
+        &self,
+        connection: &mut SendRequest<OutgoingBody>,
+        method: Method,
+        path: &str,
+        body: OutgoingBody,
+    ) -> Result<Response<Incoming>, ClientError> {
         let request = Request::builder()
             .method(method)
             .uri(path)
@@ -130,10 +172,6 @@ impl ConnectionPool {
             .header(header::AUTHORIZATION, &self.authorization)
             .header(header::TE, "trailers")
             .body(body)
-            .map_err(|error| self.describe_connect_error(error))?;
-        let mut connection = tokio::time::timeout(self.connect_timeout, self.acquire_connection())
-            .await
-            .map_err(|error| self.describe_connect_error(error))?
             .map_err(|error| self.describe_connect_error(error))?;
         let response = connection.send_request(request).await?;
         let get_header = |name| response.headers().get(name)?.to_str().ok();
@@ -143,7 +181,7 @@ impl ConnectionPool {
                 PartnerInfo { new_address: Some(address.into()), incarnation, answered_at: Some(Instant::now()) };
         }
         if response.status().is_success() {
-            return Ok((connection, response));
+            return Ok(response);
         }
         let bytes = collect_body(response.into_body(), MAX_RESPONSE_BYTES).await?;
         Err(ClientError::Api(serde_json::from_slice(&bytes)?))
@@ -156,6 +194,12 @@ impl ConnectionPool {
                 return Ok(connection);
             }
         }
+        let (connection, task) = self.open_connection().await?;
+        tokio::spawn(task);
+        Ok(connection)
+    }
+
+    async fn open_connection(&self) -> io::Result<(SendRequest<OutgoingBody>, ConnectionTask)> {
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
         let Some(tls) = &self.tls else { return start_http(stream).await };
@@ -191,10 +235,9 @@ async fn collect_body(
 
 async fn start_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-) -> io::Result<SendRequest<OutgoingBody>> {
+) -> io::Result<(SendRequest<OutgoingBody>, ConnectionTask)> {
     let (connection, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
-    tokio::spawn(driver);
-    Ok(connection)
+    Ok((connection, Box::pin(async { _ = driver.await })))
 }
 
 pub(crate) fn load_tls_connector(certificate_file: &Path) -> io::Result<TlsConnector> {

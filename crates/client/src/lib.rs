@@ -2,6 +2,7 @@
 
 mod client;
 mod connection;
+mod eager_future;
 mod error;
 mod failover;
 mod pinning;

@@ -1,16 +1,15 @@
 //! Many concurrent commands over one connection.
 
 use std::{
-    io,
+    convert::Infallible,
     sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hyper::Method;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{ClientError, connection::ConnectionPool, failover::MemberPools};
+use crate::{ClientError, connection::ConnectionPool, eager_future::poll_eagerly, failover::MemberPools};
 use sablewire_api::*;
 use sablewire_http::ndjson::{LineReader, MAX_BODY_BYTES, OutgoingBody, encode_line};
 
@@ -30,21 +29,28 @@ struct PendingCommands {
 #[derive(Clone)]
 pub struct Pipeline {
     pool: Arc<ConnectionPool>,
-    request_lines: mpsc::Sender<io::Result<Bytes>>,
+    request_lines: mpsc::Sender<Bytes>,
     pending: Arc<Mutex<PendingCommands>>,
 }
 
 impl Pipeline {
     pub(crate) async fn open(pool: Arc<ConnectionPool>, members: Arc<MemberPools>) -> Result<Self, ClientError> {
         let (request_lines, request_body) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
-        let body =
-            pool.request_stream(Method::POST, "/v1/pipeline", OutgoingBody::Streamed(request_body)).await?.into_body();
+        let (body, connection) = pool.request_duplex("/v1/pipeline", OutgoingBody::Lines(request_body)).await?;
         let pending = Arc::default();
         let (commands, member): (Arc<Mutex<PendingCommands>>, _) = (Arc::clone(&pending), Arc::clone(&pool));
         tokio::spawn(async move {
+            // hyper hands over one chunk at a time. Between two tasks, each would wait for all the runtime's other work.
+            let exchange_lines = poll_eagerly(async {
+                tokio::select! {
+                    biased;
+                    never = async { connection.await; std::future::pending::<Infallible>().await } => match never {},
+                    () = dispatch_responses(LineReader::new(body, MAX_RESPONSE_LINE_BYTES), &commands) => {}
+                }
+            });
             tokio::select! {
                 biased;
-                () = dispatch_responses(LineReader::new(body, MAX_RESPONSE_LINE_BYTES), &commands) => {}
+                () = exchange_lines => {}
                 _ = members.wait_for_takeover(&member) => {}
             }
             *commands.lock().unwrap() = PendingCommands { is_closed: true, ..PendingCommands::default() };
@@ -84,7 +90,7 @@ impl Pipeline {
             pending.result_senders.insert(id, result_sender);
             (permit, id)
         };
-        permit.send(Ok(encode_line(&PipelineRequest { id, command })));
+        permit.send(encode_line(&PipelineRequest { id, command }));
         result.await.map_err(|_| ClientError::Interrupted("the pipeline closed".to_owned()))
     }
 }

@@ -15,6 +15,9 @@ use tokio::sync::mpsc;
 /// The longest line, and the largest request body that is not streamed.
 pub const MAX_BODY_BYTES: usize = 1 << 20;
 
+/// No further line joins a chunk of this size.
+const MAX_JOINED_BYTES: usize = 64 << 10;
+
 /// The trailer field of a download that names a defect of the forward history.
 pub const WARNING_TRAILER: &str = "sablewire-warning";
 /// The header or trailer field of an export that names the forwards that retention has removed.
@@ -24,6 +27,8 @@ pub enum OutgoingBody {
     Complete(Option<Bytes>),
     /// Ends when every sender is dropped. An error aborts the connection, so that the peer sees the truncation.
     Streamed(mpsc::Receiver<io::Result<Bytes>>),
+    /// Ends when every sender is dropped. Lines that are ready together share a chunk, which the reader handles at once.
+    Lines(mpsc::Receiver<Bytes>),
     /// Like `Streamed`, and may end with trailers.
     Framed(mpsc::Receiver<io::Result<Frame<Bytes>>>),
 }
@@ -36,6 +41,7 @@ impl hyper::body::Body for OutgoingBody {
         match self.get_mut() {
             Self::Complete(bytes) => Poll::Ready(bytes.take().map(Ok)),
             Self::Streamed(chunks) => chunks.poll_recv(context),
+            Self::Lines(lines) => lines.poll_recv(context).map(|line| Some(Ok(join_ready_lines(line?, lines)))),
             Self::Framed(frames) => return frames.poll_recv(context),
         }
         .map_ok(Frame::data)
@@ -48,9 +54,22 @@ impl hyper::body::Body for OutgoingBody {
     fn size_hint(&self) -> SizeHint {
         match self {
             Self::Complete(bytes) => SizeHint::with_exact(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64)),
-            Self::Streamed(_) | Self::Framed(_) => SizeHint::default(),
+            Self::Streamed(_) | Self::Lines(_) | Self::Framed(_) => SizeHint::default(),
         }
     }
+}
+
+fn join_ready_lines(first_line: Bytes, lines: &mut mpsc::Receiver<Bytes>) -> Bytes {
+    if lines.is_empty() {
+        return first_line;
+    }
+    let mut chunk = Vec::from(first_line);
+    while chunk.len() < MAX_JOINED_BYTES
+        && let Ok(line) = lines.try_recv()
+    {
+        chunk.extend_from_slice(&line);
+    }
+    chunk.into()
 }
 
 pub fn encode_line(value: &impl Serialize) -> Bytes {
@@ -112,5 +131,23 @@ impl LineReader {
                 return Ok(Some(std::mem::take(line)));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn ready_lines_share_a_bounded_chunk() {
+        let (sender, receiver) = mpsc::channel(4);
+        let lines = [vec![1], vec![2; MAX_JOINED_BYTES], vec![3], vec![4]];
+        lines.iter().for_each(|line| sender.try_send(line.clone().into()).unwrap());
+        drop(sender);
+        let mut body = OutgoingBody::Lines(receiver);
+        for expected in lines.chunks(2) {
+            assert_eq!(body.frame().await.unwrap().unwrap().into_data().unwrap(), expected.concat());
+        }
+        assert!(body.frame().await.is_none());
     }
 }

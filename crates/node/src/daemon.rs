@@ -58,6 +58,8 @@ use crate::{
 /// By default a node gets one worker thread for each this many channels. See journal/daemon-threads.md.
 const CHANNELS_PER_WORKER: usize = 100;
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
+/// A driver that yields runs again after this many polls of other tasks. It lets a cycle's API results leave before the next.
+const TASK_POLLS_PER_EVENT_POLL: u32 = 512;
 /// For the history, result and graph files, for onions and for the host names of peers and the ledger. The threads start on demand and exit when idle.
 const MAX_BLOCKING_THREAD_COUNT: usize = 2 * MAX_DOWNLOAD_COUNT
     + MAX_HISTORY_QUERY_COUNT
@@ -113,6 +115,7 @@ impl Daemon {
         let pacer = Pacer::new(Duration::from_millis(config.batch_interval_ms.into()), resume_time.clone());
         let driver_runtime = build_runtime(
             runtime::Builder::new_current_thread()
+                .event_interval(TASK_POLLS_PER_EVENT_POLL)
                 .on_thread_start(restore_cores)
                 .on_thread_park(move || resume_time.sleep_until_reached()),
         )?;

@@ -1,6 +1,6 @@
 //! `POST /v1/pipeline`: starts each request line in order, and writes each result when it is ready.
 
-use std::{io, pin::Pin, sync::Arc};
+use std::{pin::Pin, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -68,14 +68,14 @@ impl Api {
             }
             drop(reader_guard);
         });
-        build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Streamed(response_body))
+        build_response(NDJSON_CONTENT_TYPE, OutgoingBody::Lines(response_body))
     }
 
     async fn serve_pipeline(
         self: Arc<Self>,
         first_line: Option<LineResult>,
         mut reader: LineReader,
-        responses: mpsc::Sender<io::Result<Bytes>>,
+        responses: mpsc::Sender<Bytes>,
         scope: Scope,
     ) {
         let mut lines = Vec::from_iter(first_line).into_iter();
@@ -88,7 +88,7 @@ impl Api {
                 Ok(Some(line)) => line,
                 Ok(None) => return,
                 Err(error) => {
-                    let _ = responses.send(Ok(encode_response(None, Err(reject_argument(&error))))).await;
+                    let _ = responses.send(encode_response(None, Err(reject_argument(&error)))).await;
                     match error {
                         LineError::TooLong(_) => continue,
                         LineError::Http(_) => return,
@@ -102,7 +102,7 @@ impl Api {
                         tokio::select! {
                             // A command that writes no record waits for no acknowledgement of the standby.
                             result = pair.confirm_result(result) => {
-                                drop(responses.send(Ok(encode_response(Some(id), result))).await)
+                                drop(responses.send(encode_response(Some(id), result)).await)
                             }
                             () = responses.closed() => {}
                         }
@@ -112,7 +112,7 @@ impl Api {
                 Err(error) => {
                     let id =
                         serde_json::from_slice::<serde_json::Value>(&line).ok().and_then(|value| value["id"].as_u64());
-                    let _ = responses.send(Ok(encode_response(id, Err(error)))).await;
+                    let _ = responses.send(encode_response(id, Err(error))).await;
                 }
             }
         }

@@ -78,7 +78,7 @@ async fn unread_pipeline_stops_at_its_limit_and_loses_no_result() {
         std::future::pending::<Result<response::Response, Infallible>>()
     });
     tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(server), service));
-    let OutgoingBody::Streamed(mut lines) = response_receiver.recv().await.unwrap().into_body() else {
+    let OutgoingBody::Lines(mut lines) = response_receiver.recv().await.unwrap().into_body() else {
         panic!("expected a streamed body")
     };
     let started_at = std::time::Instant::now();
@@ -87,7 +87,7 @@ async fn unread_pipeline_stops_at_its_limit_and_loses_no_result() {
     }
     assert_eq!((lines.len(), lines.capacity()), (MAX_UNSENT_RESULT_COUNT, 0));
     for id in ids {
-        let response: PipelineResponse = serde_json::from_slice(&lines.recv().await.unwrap().unwrap()).unwrap();
+        let response: PipelineResponse = serde_json::from_slice(&lines.recv().await.unwrap()).unwrap();
         assert_eq!(response.id, Some(id));
     }
 }
