@@ -187,6 +187,7 @@ impl Shard {
             let interval_ms = interval.as_millis() as u64;
             let jobs: Vec<_> = self.jobs.try_iter().collect();
             let completions: Vec<_> = jobs.into_iter().map(|job| job(&mut self)).collect();
+            self.prefetch_sessions();
             self.collect_frames();
             let is_busy = self.dispatcher.has_frames() || !self.writers.is_empty();
             self.dispatcher.deliver_frames(false);
@@ -209,6 +210,7 @@ impl Shard {
             completions.into_iter().for_each(|complete| complete());
 
             let is_waiting = !is_polling || !is_busy;
+            self.prefetch_sessions();
             let next_cycle_ms = self.wake_sessions(interval_ms, is_waiting);
             if let Some(compaction) = self.log.rotate_if_full()? {
                 self.start_compaction(compaction)?;
@@ -223,6 +225,12 @@ impl Shard {
         }
     }
 
+    /// The nodes evict a scan's cache lines while this thread waits. Their misses overlap only in a loop as short as this.
+    fn prefetch_sessions(&self) {
+        let read_flag = |session: &Session| session.sender.mailbox.region.get_header().is_node_waiting.load(Relaxed);
+        std::hint::black_box(self.sessions.iter().map(read_flag).fold(0, u32::wrapping_add));
+    }
+
     fn collect_frames(&mut self) {
         let Self { log, sessions, dispatcher, writers, buffer, compaction, appended_bytes, .. } = self;
         if compaction.as_ref().is_none_or(JoinHandle::is_finished) {
@@ -232,6 +240,9 @@ impl Shard {
         let (mut invalid_tail_ids, mut served_count) = (Vec::new(), 0);
         for Session { sender, entry_count, reader, .. } in sessions.iter_mut() {
             served_count += 1;
+            if !reader.has_unread_bytes() {
+                continue;
+            }
             let (tail_id, mut is_fenced) = (sender.tail_id, false);
             let user_bytes = sender.limited_user_id.map(|user_id| appended_bytes.entry(user_id).or_default());
             if user_bytes.as_deref() > Some(&MAX_USER_BYTES_PER_COMPACTION) {
