@@ -64,5 +64,4 @@ eventfd, which its manual does not promise; a test covers it.
 
 ## Not built
 
-One connection for each pair of hosts, and a standby host that receives the daemon's batches. Nodes use their own TCP connections and their
-own standbys for both.
+A standby host that receives the daemon's batches. Nodes use their own standbys. [Trunks](trunks.md) came later.
