@@ -103,12 +103,29 @@ async fn connect_with_retries(
 }
 
 async fn connect_socket(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpStream> {
+    if address.is_ipv4() && address.ip().is_loopback() {
+        bind_random_loopback_source(&socket)?;
+    }
     let stream = socket.connect(address).await?;
     // If nothing listens on a local port, the kernel can pick it as the source port and connect the socket to itself.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
     Ok(stream)
+}
+
+/// All connections from 127.0.0.1 to one server would share one range of ports. Once half of it is in use, each `connect`
+/// searches that half, and takes 30 times as long. See journal/relays.md.
+#[allow(unsafe_code)]
+fn bind_random_loopback_source(socket: &TcpSocket) -> io::Result<()> {
+    let is_enabled: libc::c_int = 1;
+    let (value, length) = ((&raw const is_enabled).cast(), size_of_val(&is_enabled) as libc::socklen_t);
+    // SAFETY: `value` points to `length` bytes, which outlive the call.
+    if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, value, length) } != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    socket.bind(([127, 0, 0, rand::random_range(1..=254)], 0).into())
 }
 
 /// Outgoing sockets set `SO_REUSEADDR` too: otherwise one whose ephemeral port equals the listening port of a stopped

@@ -22,7 +22,10 @@ pub(super) const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest wait for a session through a silent relay, and through one that reports a busy or absent ledger. Shorter
 /// waits multiply the handshakes after a failover, and a node with a claim does not wait. See journal/relays.md.
 const MAX_SILENT_WAIT: Duration = Duration::from_secs(2);
-const MAX_BUSY_WAIT: Duration = Duration::from_secs(8);
+const MAX_BUSY_WAIT: Duration = Duration::from_secs(16);
+/// A timer that is later than this shows that the node's own machine is overloaded, which further attempts would worsen.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
+const MAX_POSTPONEMENT_COUNT: u32 = 3;
 const RELAY_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -50,6 +53,8 @@ pub(super) struct RouteSelector {
     pub direct: Option<LeaderSearch>,
     /// When `direct` starts.
     fallback_time: Option<Instant>,
+    /// How often `fallback_time` has moved since the relay's last answer.
+    postponement_count: u32,
     relay_attempt: Option<RelayAttempt>,
     /// The node has had no session since it began to wait for a relay.
     is_awaiting_relay: bool,
@@ -70,6 +75,7 @@ impl RouteSelector {
             route: Route::Direct,
             direct: None,
             fallback_time: None,
+            postponement_count: 0,
             relay_attempt: None,
             is_awaiting_relay: false,
             failure_count: 0,
@@ -115,7 +121,7 @@ impl RouteSelector {
                     self.route = Route::Direct;
                     return connection;
                 }
-                () = poll_optional(fallback_time.map(sleep_until)) => self.start_direct_search(),
+                () = poll_optional(fallback_time.map(sleep_until)) => self.start_fallback(),
             }
         }
     }
@@ -125,7 +131,7 @@ impl RouteSelector {
         if self.is_relayed() {
             self.fallback_time = time.map(|time| time + RELAY_RESPONSE_TIMEOUT);
             if self.fallback_time.is_none_or(|time| time > Instant::now()) {
-                self.direct = None;
+                (self.direct, self.postponement_count) = (None, 0);
             }
         }
     }
@@ -165,9 +171,19 @@ impl RouteSelector {
         self.fallback_time = None;
     }
 
+    fn start_fallback(&mut self) {
+        let is_late = self.fallback_time.is_some_and(|time| time.elapsed() > MAX_TIMER_DELAY);
+        if is_late && self.postponement_count < MAX_POSTPONEMENT_COUNT {
+            self.postponement_count += 1;
+            self.fallback_time = Some(Instant::now() + apply_jitter(MAX_SILENT_WAIT));
+        } else {
+            self.start_direct_search();
+        }
+    }
+
     fn start_search(&mut self, relay_delay: Duration) {
         let now = Instant::now();
-        self.route = Route::None { since: now };
+        (self.route, self.postponement_count) = (Route::None { since: now }, 0);
         if self.relay_addresses.is_empty() {
             return self.start_direct_search();
         }
@@ -180,7 +196,9 @@ impl RouteSelector {
         if let TransportError::Busy(return_delay) = *error {
             self.retry_interval.reset_delay();
             delay = return_delay.max(self.retry_interval.take_delay());
-            if let (Route::None { since }, Some(_)) = (self.route, self.fallback_time) {
+            if let (Route::None { since }, Some(time)) = (self.route, self.fallback_time)
+                && time < since + MAX_BUSY_WAIT / 2
+            {
                 self.fallback_time = Some(since + apply_jitter(MAX_BUSY_WAIT));
             }
         } else {

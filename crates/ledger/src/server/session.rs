@@ -13,7 +13,9 @@ use anyhow::{Context, bail, ensure};
 use sablewire_ledger_client::protocol::{AdminRequest, CLAIM_SESSION_DURATION, ClientCheckpoint, SessionRequest};
 use sablewire_ledger_core::ConnectionId;
 use sablewire_proto::{NodeId, encode, ledger::LedgerRequest};
-use sablewire_transport::{Connection, ConnectionRequest, ConnectionSlot, ConnectionTable, MessageReader, Transport};
+use sablewire_transport::{
+    Connection, ConnectionRequest, ConnectionSlot, ConnectionTable, MessageReader, Transport, TransportError,
+};
 use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot},
@@ -123,7 +125,11 @@ impl Frontend {
             return self.graph_sender.send((stream.into_std()?, slot)).ok().context("the graph service has stopped");
         }
         let handshake = self.transport.admit_client(stream.into(), request, &self.hints.admission);
-        let connection = slot.run_until_evicted(handshake).await?;
+        let connection = match slot.run_until_evicted(handshake).await {
+            // A refusal must stay cheap, and an `anyhow::Error` can capture a backtrace.
+            Err(TransportError::Busy(_) | TransportError::Closed) => return Ok(()),
+            result => result?,
+        };
         let (connection, request) = slot.run_until_evicted(self.accept_session(connection, &slot)).await?;
         match request {
             SessionRequest::Admin(request) => {

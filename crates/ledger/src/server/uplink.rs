@@ -86,13 +86,11 @@ impl Frontend {
             Stream::from(stream).refuse_handshake(uplink.admission.schedule_return());
             return Ok(());
         };
-        let accept_session = async {
-            let mut connection = self.transport.admit_client(stream.into(), request, &uplink.admission).await?;
-            let request = self.receive_session_request(&mut connection).await?;
-            ensure!(matches!(request, SessionRequest::Node), "a relay's stream must be a node's session");
-            Ok(connection)
-        };
-        let connection = slot.run_until_evicted(accept_session).await?;
+        let handshake = self.transport.admit_client(stream.into(), request, &uplink.admission);
+        // A refusal must stay cheap, and an `anyhow::Error` can capture a backtrace.
+        let Ok(mut connection) = slot.run_until_evicted(handshake).await else { return Ok(()) };
+        let request = slot.run_until_evicted(self.receive_session_request(&mut connection)).await?;
+        ensure!(matches!(request, SessionRequest::Node), "a relay's stream must be a node's session");
         drop(handshake_permit);
         self.serve_session(connection, arrival, slot, Some(&uplink)).await
     }

@@ -36,6 +36,9 @@ pub(crate) const HOST_DIRECTORY_NAME: &str = "host";
 const MAX_NODES_PER_HOST_THREAD: usize = 500;
 /// A MiB holds over 2,048 invoices, and a fault can cause a second invoice for a row.
 const ROWS_PER_MIB: usize = 1024;
+/// After a failover, this many nodes of one host would starve its ledger and relays, and cause the next failover.
+const MIN_CROWDED_NODE_COUNT: usize = 8000;
+const CROWDED_NICE_INCREMENT: i32 = 19;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
@@ -145,6 +148,9 @@ pub fn provision_host(
             let mut local_node = provisioner.write_node(node, &config)?;
             local_node.daemon.process.nice_increment =
                 if has_host_daemon || config.batch_interval_ms > 0 { size.nice_increment } else { 0 };
+            if local_node_count >= MIN_CROWDED_NODE_COUNT {
+                local_node.daemon.process.nice_increment = CROWDED_NICE_INCREMENT;
+            }
             let limit_mib = config.switch.max_paid_results_mib.min(config.switch.max_unpaid_results_mib);
             local_node.drops_invoices = size.row_count > ROWS_PER_MIB * limit_mib as usize;
             if let Some((location, relay)) = standby {

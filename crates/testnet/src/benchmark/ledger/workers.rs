@@ -51,7 +51,9 @@ impl Worker {
         std::fs::write(&path, serde_json::to_vec(assignment)?)?;
         let (name, log_path) = (format!("the clients of {}", path.display()), path.with_extension("log"));
         let arguments = vec!["benchmark".into(), "ledger".into(), "--assignment".into(), path.into()];
-        let process = supervisor.define_process(name, arguments, log_path.clone());
+        let mut process = supervisor.define_process(name, arguments, log_path.clone());
+        // The clients stand for other machines, so the ledger and the relays come first.
+        process.nice_increment = 10;
         process.start().await?;
         Ok(Self { process, output: BufReader::new(File::open(log_path)?) })
     }
