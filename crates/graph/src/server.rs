@@ -36,6 +36,8 @@ pub async fn serve_graph(
         });
         _ = timeout(MAX_WAIT, wait_for_response).await;
         timeout(WRITE_TIMEOUT, write_response(&mut stream, &response)).await??;
+        // A relay's sessions share its threads, and run between any two responses.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -7,7 +7,6 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::failure::{CommandResult, Failure};
 
-/// One carries the sessions while the other verifies and serves the graph.
 const THREAD_COUNT: usize = 2;
 
 /// Carries the ledger sessions of many nodes over one connection, and serves the graph. It needs no key and no trust.
