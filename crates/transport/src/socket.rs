@@ -86,7 +86,13 @@ async fn connect_with_retries(
     retry_interval: Duration,
     budget: &SocketBudget,
 ) -> io::Result<TcpStream> {
-    let connect = || async move { connect_socket(budget.admit_socket(create_socket(address)?)?, address).await };
+    let connect = || async move {
+        let socket = budget.admit_socket(create_socket(address)?)?;
+        if address.is_ipv4() && address.ip().is_loopback() {
+            bind_random_loopback_source(&socket)?;
+        }
+        connect_socket(socket, address).await
+    };
     let retries = async {
         sleep(retry_interval).await;
         loop {
@@ -103,9 +109,6 @@ async fn connect_with_retries(
 }
 
 async fn connect_socket(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpStream> {
-    if address.is_ipv4() && address.ip().is_loopback() {
-        bind_random_loopback_source(&socket)?;
-    }
     let stream = socket.connect(address).await?;
     // If nothing listens on a local port, the kernel can pick it as the source port and connect the socket to itself.
     if stream.local_addr()? == stream.peer_addr()? {

@@ -55,7 +55,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         Benchmark::Roofline { directory, json } => print_roofline(&measure_unit_costs(&directory)?, json),
         Benchmark::Hub(options) => print!("{}", run_launcher(measure_hub(*options))?),
         Benchmark::Ledger(options) => print!("{}", run_launcher(measure_ledger(options))?),
-        Benchmark::Startup(options) => print!("{}", run_launcher(measure_startup(*options))?),
+        Benchmark::Startup(options) => run_launcher(measure_startup(*options, |line| println!("{line}")))?,
         Benchmark::Pathfinding { scenario_directory, fee_limit_msat } => {
             let scenario = Scenario::read(&scenario_directory).map_err(Failure::invalid_input)?;
             let (durations, route_count) = measure_pathfinding(&scenario, fee_limit_msat.map(Msat));

@@ -13,4 +13,4 @@ pub use ledger::{LedgerOptions, LedgerResult, measure_ledger};
 pub use pathfinding::measure_pathfinding;
 pub(crate) use roofline::estimate_unit_costs;
 pub use roofline::{UnitCost, measure_unit_costs};
-pub use startup::{StartupOptions, StartupResult, measure_startup};
+pub use startup::{StartupOptions, measure_startup};

@@ -1,6 +1,6 @@
 //! How soon an idle network of real processes is usable, after its launch and after the loss of the ledger's leader.
 
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use sablewire_scenario::generate::{Preset, generate_scenario};
@@ -30,14 +30,8 @@ pub struct StartupOptions {
     network: NetworkOptions,
 }
 
-pub struct StartupResult {
-    relay_count: usize,
-    launch_duration: Duration,
-    /// From each kill until a new leader answers, until it has every session, and until every node has been found usable.
-    failover_durations: Vec<[Duration; 3]>,
-}
-
-pub async fn measure_startup(mut options: StartupOptions) -> Result<StartupResult, TestnetError> {
+/// Passes each line of the result to `report` as soon as it is measured.
+pub async fn measure_startup(mut options: StartupOptions, report: impl Fn(String)) -> Result<(), TestnetError> {
     let directory = tempfile::tempdir_in(&options.directory).context("invalid --directory");
     let directory = directory.map_err(TestnetError::InvalidInput)?;
     let mut provision = || {
@@ -53,19 +47,24 @@ pub async fn measure_startup(mut options: StartupOptions) -> Result<StartupResul
     };
     let network = provision().map_err(TestnetError::InvalidInput)?;
     let measure = async {
+        report(format!("relays: {}", network.relays.processes.len()));
         let launch_time = Instant::now();
         network.start().await?;
-        let (launch_duration, mut failover_durations) = (launch_time.elapsed(), Vec::new());
+        report(format!("launch: all nodes usable after {:.1?}", launch_time.elapsed()));
         network.ledger.start_clock().await?;
         for _ in 0..options.failovers {
             sleep(SETTLING_TIME).await;
-            failover_durations.push(measure_failover(&network).await?);
+            let [election, sessions, usable] = measure_failover(&network).await?;
+            report(format!(
+                "failover: new leader after {election:.1?}, all sessions after {sessions:.1?}, all nodes usable after {usable:.1?}"
+            ));
         }
-        Ok(StartupResult { relay_count: network.relays.processes.len(), launch_duration, failover_durations })
+        Ok(())
     };
     Ok(network.supervise(measure).await?)
 }
 
+/// Returns the times from the kill until a new leader answers, until it has every session, and until every node was usable.
 async fn measure_failover(network: &Network) -> Result<[Duration; 3]> {
     let leader_index = network.ledger.get_status().await?.leader_index as usize;
     let leader = &network.replicas[leader_index].as_ref().expect("every replica is local").process;
@@ -85,17 +84,4 @@ async fn measure_failover(network: &Network) -> Result<[Duration; 3]> {
     let usable_duration = kill_time.elapsed();
     leader.start().await?;
     Ok([election_duration, session_duration, usable_duration])
-}
-
-impl fmt::Display for StartupResult {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "relays: {}", self.relay_count)?;
-        writeln!(formatter, "launch: all nodes usable after {:.1?}", self.launch_duration)?;
-        self.failover_durations.iter().try_for_each(|[election, sessions, usable]| {
-            writeln!(
-                formatter,
-                "failover: new leader after {election:.1?}, all sessions after {sessions:.1?}, all nodes usable after {usable:.1?}"
-            )
-        })
-    }
 }

@@ -39,6 +39,8 @@ const ROWS_PER_MIB: usize = 1024;
 /// After a failover, this many nodes of one host would starve its ledger and relays, and cause the next failover.
 const MIN_CROWDED_NODE_COUNT: usize = 8000;
 const CROWDED_NICE_INCREMENT: i32 = 19;
+/// The replicas share their disk with those nodes.
+const CROWDED_ELECTION_TIMEOUT_MS: u32 = 2000;
 const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 struct Provisioner<'a> {
@@ -214,7 +216,11 @@ impl Provisioner<'_> {
         if locations.len() > 1 {
             let addresses = self.links.route_replica(replica_index)?;
             let listen_address = locations[replica_index].internal.listen_address;
-            config.replication = Some(ReplicationConfig::new(listen_address, addresses, replica_index));
+            let mut replication = ReplicationConfig::new(listen_address, addresses, replica_index);
+            if self.layout.count_max_nodes_per_host() >= MIN_CROWDED_NODE_COUNT {
+                replication.election_timeout_ms = CROWDED_ELECTION_TIMEOUT_MS;
+            }
+            config.replication = Some(replication);
         }
         let config = apply_settings(config, &self.options.ledger_settings)?;
         config.parameters.validate()?;
