@@ -60,6 +60,10 @@ pub enum ForwardError {
          hold {held_msat} msat; the oldest is {age_ms} ms old, and peer {peer} sent the largest part"
     )]
     BalanceHeld { balance_msat: Msat, required_msat: Msat, held_msat: Msat, age_ms: u64, peer: NodeId } = 18,
+    #[error(
+        "claim deadline {claim_deadline} is within the claim margin of tick {tick}, or after the outgoing expiry {expiry}"
+    )]
+    DeadlineOutOfRange { claim_deadline: Tick, tick: Tick, expiry: Tick } = 19,
 }
 
 impl ForwardError {
@@ -74,6 +78,7 @@ impl ForwardError {
             Self::AmountOutOfRange { .. } => FailureCode::AmountOutOfRange,
             Self::FeeInsufficient { .. } | Self::UpfrontFeeInsufficient { .. } => FailureCode::FeeInsufficient,
             Self::ExpiryOutOfRange { .. } => FailureCode::ExpiryOutOfRange,
+            Self::DeadlineOutOfRange { .. } => FailureCode::DeadlineTooSoon,
             Self::InsufficientBalance { .. } | Self::BalanceHeld { .. } => FailureCode::InsufficientBalance,
             Self::SlotsFull { .. }
             | Self::InFlightCapReached { .. }

@@ -38,6 +38,10 @@ pub struct InvoiceRequest {
     /// For a swap: a hash whose preimage the receiver supplies when it settles the invoice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payment_hash: Option<PaymentHash>,
+    /// The time that a claim deadline must leave this node to register, beyond the claim margin. The default is one second for
+    /// each full 100,000,000 msat. An invoice that waits for its application allows no deadline.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_claim_window_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]

@@ -72,6 +72,8 @@ pub struct HtlcView {
     pub payment_hash: PaymentHash,
     pub lock_hash: LockHash,
     pub expiry_tick: Tick,
+    /// If the lock has a claim deadline, the registry decides the HTLC at this tick.
+    pub claim_deadline_tick: Option<Tick>,
     /// The time since this node received or added the HTLC.
     #[serde(default)]
     pub age_ms: u64,

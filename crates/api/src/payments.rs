@@ -34,6 +34,10 @@ pub struct PaymentOptions {
     /// The default is 8.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_attempt_count: Option<u32>,
+    /// No attempt starts later than this long after the request, and each has a claim deadline if its invoice allows one.
+    /// From 1 to 86,400.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_seconds: Option<u32>,
     /// Replaces the first hop's congestion signal, to test that forwarders do not trust it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub headroom: Option<Headroom>,
@@ -65,7 +69,7 @@ pub struct PaymentView {
     /// Of all attempts, and of their reservations if the lock is plain.
     pub upfront_fee_msat: Msat,
     pub preimage: Option<Preimage>,
-    /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired` or
+    /// A `FailureCode` in snake case, or `no_route`, `fee_limit_exceeded`, `invoice_expired`, `timeout` or
     /// `unreadable_failure`. `outcome_unknown` if a data loss hides the outcome: the status then stays `pending`, and
     /// `resolved_at_ms` is set.
     pub failure_reason: Option<String>,

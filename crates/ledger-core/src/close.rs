@@ -128,7 +128,7 @@ impl LedgerState {
             .filter(|htlc| !self.is_registered_in_time(&htlc.lock));
         // The bound stops a payer from locking the channel's funds with a self-signed HTLC that never expires.
         let resolution_tick = unresolved_htlcs
-            .fold(Tick(0), |latest, htlc| latest.max(htlc.lock.expiry))
+            .fold(Tick(0), |latest, htlc| latest.max(htlc.lock.deadline()))
             .min(dispute_end.saturating_add(MAX_EXPIRY_TICKS));
         if resolution_tick > self.tick {
             self.payout_schedule.insert((resolution_tick.min(self.tick.saturating_add(PAYOUT_RECHECK_TICKS)), scid));

@@ -230,7 +230,7 @@ impl LedgerState {
                 }
                 validate_amount("amount", carrier.amount)?;
                 let is_closed = matches!(self.channels[&scid].status, ChannelStatus::Closed { .. });
-                if is_closed || tick >= carrier.lock.expiry || self.registry.contains_key(&carrier.lock.hash) {
+                if is_closed || tick >= carrier.lock.deadline() || self.registry.contains_key(&carrier.lock.hash) {
                     return Err(format!("carrier {} of channel {scid} is expired, registered or paid out", carrier.id));
                 }
                 Ok(Some(base_fee))
@@ -337,6 +337,7 @@ impl LedgerState {
         let timely_claims = claims.iter().filter(|claim| tick < claim.deadline);
         timely_claims
             .map(|claim| (claim.opening.compute_lock_hash(), *claim))
+            .filter(|(lock_hash, _)| lock_hash.claim_deadline().is_none_or(|deadline| tick < deadline.to_tick()))
             .filter(|(lock_hash, _)| !self.registry.contains_key(lock_hash))
             .collect()
     }

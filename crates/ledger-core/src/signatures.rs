@@ -68,7 +68,7 @@ impl LedgerState {
     pub(crate) fn build_expiry_statement(&self, locks: &[HashLock]) -> Option<ExpiryStatement> {
         let locks = locks.iter().take(MAX_STATEMENT_LOCK_COUNT).copied();
         let locks: Vec<_> =
-            locks.filter(|lock| lock.expiry <= self.tick && !self.is_registered_in_time(lock)).collect();
+            locks.filter(|lock| lock.deadline() <= self.tick && !self.is_registered_in_time(lock)).collect();
         (!locks.is_empty()).then_some(ExpiryStatement { locks })
     }
 }

@@ -246,7 +246,7 @@ impl LedgerState {
     }
 
     pub fn is_registered_in_time(&self, lock: &HashLock) -> bool {
-        self.registry.get(&lock.hash).is_some_and(|registration| registration.tick < lock.expiry)
+        self.registry.get(&lock.hash).is_some_and(|registration| registration.tick < lock.deadline())
     }
 
     pub fn build_graph_snapshot(&self) -> GraphSnapshot {

@@ -98,7 +98,7 @@ impl State {
     }
 
     fn resolve_carrier(&self, index: usize, view: View) -> Decision {
-        let circuit = Circuit { view, expiry: EXPIRIES[index], sync_state: SyncState::Verified, is_endpoint: false };
+        let circuit = Circuit { view, deadline: EXPIRIES[index], sync_state: SyncState::Verified, is_endpoint: false };
         resolve(circuit, Some(self.query_registry(index)))
     }
 

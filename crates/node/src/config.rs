@@ -268,6 +268,7 @@ impl NodeConfig {
         for (key, value, range) in [
             ("worker_threads", self.worker_threads.unwrap_or(0) as u64, 0..=256),
             ("switch.settle_delay_ms", switch.settle_delay_ms, 0..=MAX_DURATION_MS),
+            ("switch.claim_deadline_ms", switch.claim_deadline_ms, 1000..=MAX_DURATION_MS),
             ("switch.peer_timeout_ms", switch.peer_timeout_ms, 1..=MAX_DURATION_MS),
             ("switch.registration_timeout_ms", switch.registration_timeout_ms.unwrap_or(0), 0..=MAX_DURATION_MS),
             ("switch.heartbeat_interval_ms", switch.heartbeat_interval_ms, 1..=MAX_DURATION_MS),

@@ -24,6 +24,7 @@ pub fn get_rule_name(error: &ForwardError) -> &'static str {
         ForwardError::FeeInsufficient { .. } => "fee_insufficient",
         ForwardError::UpfrontFeeInsufficient { .. } => "upfront_fee_insufficient",
         ForwardError::ExpiryOutOfRange { .. } => "expiry_out_of_range",
+        ForwardError::DeadlineOutOfRange { .. } => "deadline_out_of_range",
         ForwardError::InsufficientBalance { .. } => "insufficient_balance",
         ForwardError::BalanceHeld { .. } => "balance_held",
         ForwardError::SlotsFull { .. } => "slots_full",
@@ -40,6 +41,9 @@ fn describe_remedy(error: &ForwardError) -> String {
         ForwardError::InvalidOnion => "an onion encrypted to this node's key for this payment hash".into(),
         ForwardError::AddNotReceived => "a connection to the incoming peer before its channel closed".into(),
         ForwardError::OnionReplayed => "a new onion".into(),
+        ForwardError::DeadlineOutOfRange { expiry, .. } => {
+            format!("a claim deadline over 2 ticks and 500 ms after its arrival, and no later than tick {expiry}")
+        }
         ForwardError::Draining => "ending the drain with `sablewire drain --resume`".into(),
         ForwardError::Overloaded => "less load or more worker_threads; endorsed HTLCs are refused last".into(),
         ForwardError::LedgerUnreachable => "a connection to one of ledger.addresses".into(),

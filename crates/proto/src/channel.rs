@@ -158,7 +158,9 @@ impl Channel {
                 RemovalKind::Released => is_released(),
                 RemovalKind::Expired => is_expired(),
                 RemovalKind::Detached => is_released() || is_expired(),
-                RemovalKind::SettledPlain(_) | RemovalKind::SettledAttempt(..) => {
+                RemovalKind::SettledPlain(_)
+                | RemovalKind::SettledAttempt(..)
+                | RemovalKind::SettledWithDeadline(..) => {
                     removal.kind.opening().is_some_and(|opening| opening.compute_lock_hash() == lock.hash)
                 }
             };

@@ -1,5 +1,7 @@
 //! Payment requests and their text form.
 
+use std::io;
+
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -15,8 +17,7 @@ use crate::{
 pub const MAX_DESCRIPTION_BYTES: usize = 400;
 const PREFIX: Hrp = Hrp::parse_unchecked("sw");
 /// The first byte of the encoded data is the format version, which selects the lock.
-const PLAIN_LOCK_VERSION: u8 = 1;
-const ATTEMPT_LOCK_VERSION: u8 = 2;
+const LAST_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[derive(schemars::JsonSchema)]
@@ -32,9 +33,25 @@ pub struct Invoice {
     pub hold_ms: u64,
     pub description: String,
     pub lock_kind: LockKind,
+    /// If it is set, an attempt lock may have a claim deadline, which must leave the receiver this much more time to register.
+    pub min_claim_window_ms: Option<u32>,
 }
 
-/// An [`Invoice`] without its lock kind, for the text and the stored records, which hold that elsewhere. It cannot be paid.
+/// The lock that an invoice requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LockRequest {
+    pub kind: LockKind,
+    /// Ignored for a plain lock.
+    pub min_claim_window_ms: Option<u32>,
+}
+
+impl From<LockKind> for LockRequest {
+    fn from(kind: LockKind) -> Self {
+        Self { kind, min_claim_window_ms: None }
+    }
+}
+
+/// An [`Invoice`] without its [`LockRequest`], for the text and the stored records, which hold that elsewhere. It cannot be paid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct InvoiceTerms {
     pub receiver: NodeId,
@@ -47,27 +64,42 @@ pub struct InvoiceTerms {
     pub description: String,
 }
 
-/// What the receiver signs. The text has `lock_kind` in its format version, and the signature in its domain.
-#[derive(BorshSerialize)]
-struct SignedTerms<'a> {
-    terms: &'a InvoiceTerms,
-    #[borsh(skip)]
-    lock_kind: LockKind,
+/// The format version of the text, with the fields that it adds.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+enum Version {
+    PlainLock = 1,
+    AttemptLock = 2,
+    Deadline { min_claim_window_ms: u32 } = 3,
+}
+
+/// What the receiver signs. The signature has the version in its domain.
+struct SignedTerms<'a>(Version, &'a InvoiceTerms);
+
+impl BorshSerialize for SignedTerms<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Version::Deadline { min_claim_window_ms } = self.0 {
+            BorshSerialize::serialize(&min_claim_window_ms, writer)?;
+        }
+        BorshSerialize::serialize(self.1, writer)
+    }
 }
 
 impl Signable for SignedTerms<'_> {
     const DOMAIN: &'static str = "invoice";
 
     fn domain(&self) -> &'static str {
-        match self.lock_kind {
-            LockKind::Plain => Self::DOMAIN,
-            LockKind::Attempt => "invoice with attempt lock",
+        match self.0 {
+            Version::PlainLock => Self::DOMAIN,
+            Version::AttemptLock => "invoice with attempt lock",
+            Version::Deadline { .. } => "invoice with claim deadline",
         }
     }
 }
 
 impl InvoiceTerms {
-    pub fn into_invoice(self, lock_kind: LockKind) -> Invoice {
+    pub fn into_invoice(self, LockRequest { kind: lock_kind, min_claim_window_ms }: LockRequest) -> Invoice {
         let Self {
             receiver,
             payment_hash,
@@ -88,6 +120,7 @@ impl InvoiceTerms {
             hold_ms,
             description,
             lock_kind,
+            min_claim_window_ms,
         }
     }
 }
@@ -96,7 +129,7 @@ impl InvoiceTerms {
 pub enum InvoiceError {
     #[error("invoice is malformed: {0}")]
     Malformed(String),
-    #[error("invoice has format version {0}, and this release reads versions up to {ATTEMPT_LOCK_VERSION}")]
+    #[error("invoice has format version {0}, and this release reads versions up to {LAST_VERSION}")]
     UnsupportedVersion(u8),
     #[error("invoice signature is invalid, or the invoice belongs to another network")]
     InvalidSignature,
@@ -106,7 +139,7 @@ pub enum InvoiceError {
 
 impl Invoice {
     /// It names every field, so that a new one does not compile until the text and the stored records hold it.
-    pub fn into_parts(self) -> (InvoiceTerms, LockKind) {
+    pub fn into_parts(self) -> (InvoiceTerms, LockRequest) {
         let Self {
             receiver,
             payment_hash,
@@ -117,6 +150,7 @@ impl Invoice {
             hold_ms,
             description,
             lock_kind,
+            min_claim_window_ms,
         } = self;
         (
             InvoiceTerms {
@@ -129,18 +163,19 @@ impl Invoice {
                 hold_ms,
                 description,
             },
-            lock_kind,
+            LockRequest { kind: lock_kind, min_claim_window_ms },
         )
     }
 
     /// Returns the signed Bech32m text. `keyring` must be the receiver's.
     pub fn encode(&self, keyring: &dyn Keyring, network_id: &NodeId) -> Result<String, InvoiceError> {
-        let (terms, lock_kind) = self.clone().into_parts();
-        let version = match lock_kind {
-            LockKind::Plain => PLAIN_LOCK_VERSION,
-            LockKind::Attempt => ATTEMPT_LOCK_VERSION,
+        let (terms, request) = self.clone().into_parts();
+        let version = match (request.kind, request.min_claim_window_ms) {
+            (LockKind::Plain, _) => Version::PlainLock,
+            (LockKind::Attempt, None) => Version::AttemptLock,
+            (LockKind::Attempt, Some(min_claim_window_ms)) => Version::Deadline { min_claim_window_ms },
         };
-        let signature = SignedTerms { terms: &terms, lock_kind }.compute_signature(keyring, network_id);
+        let signature = SignedTerms(version, &terms).compute_signature(keyring, network_id);
         bech32::encode::<Bech32m>(PREFIX, &encode(&(version, terms, signature)))
             .map_err(|_| InvoiceError::DescriptionTooLong(self.description.len()))
     }
@@ -152,19 +187,24 @@ impl Invoice {
         if checked.hrp() != PREFIX {
             return Err(InvoiceError::Malformed(format!("prefix is {}, expected {PREFIX}", checked.hrp())));
         }
-        let mut bytes = checked.byte_iter();
-        let lock_kind = match bytes.next() {
+        let bytes: Vec<_> = checked.byte_iter().collect();
+        match bytes.first() {
             None => return Err(InvoiceError::Malformed("the text has no data".into())),
-            Some(PLAIN_LOCK_VERSION) => LockKind::Plain,
-            Some(ATTEMPT_LOCK_VERSION) => LockKind::Attempt,
-            Some(version) => return Err(InvoiceError::UnsupportedVersion(version)),
-        };
-        let (terms, signature): (InvoiceTerms, Signature) = borsh::from_slice(&bytes.collect::<Vec<_>>())
-            .map_err(|error| InvoiceError::Malformed(error.to_string()))?;
-        if !(SignedTerms { terms: &terms, lock_kind }).is_signed_by(&terms.receiver, &signature, keyring, network_id) {
+            Some(1..=LAST_VERSION) => {}
+            Some(&version) => return Err(InvoiceError::UnsupportedVersion(version)),
+        }
+        let (version, terms, signature): (Version, InvoiceTerms, Signature) =
+            borsh::from_slice(&bytes).map_err(|error| InvoiceError::Malformed(error.to_string()))?;
+        if !SignedTerms(version, &terms).is_signed_by(&terms.receiver, &signature, keyring, network_id) {
             return Err(InvoiceError::InvalidSignature);
         }
-        Ok(terms.into_invoice(lock_kind))
+        Ok(terms.into_invoice(match version {
+            Version::PlainLock => LockKind::Plain.into(),
+            Version::AttemptLock => LockKind::Attempt.into(),
+            Version::Deadline { min_claim_window_ms } => {
+                LockRequest { kind: LockKind::Attempt, min_claim_window_ms: Some(min_claim_window_ms) }
+            }
+        }))
     }
 }
 
@@ -176,7 +216,9 @@ mod tests {
     #[test]
     fn every_encoding_keeps_every_field() {
         let keys = Keys::from_seed(&[0; 32]);
-        for lock_kind in [LockKind::Plain, LockKind::Attempt] {
+        for (lock_kind, min_claim_window_ms) in
+            [(LockKind::Plain, None), (LockKind::Attempt, None), (LockKind::Attempt, Some(8))]
+        {
             let invoice = Invoice {
                 receiver: keys.node_id(),
                 payment_hash: PaymentHash([1; 32]),
@@ -187,6 +229,7 @@ mod tests {
                 hold_ms: 6,
                 description: "7".into(),
                 lock_kind,
+                min_claim_window_ms,
             };
             let text = invoice.encode(&keys, &keys.node_id()).unwrap();
             assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()).unwrap(), invoice);
@@ -197,7 +240,7 @@ mod tests {
 
     #[test]
     fn decode_reports_an_unsupported_version() {
-        let (keys, text) = (Keys::from_seed(&[0; 32]), bech32::encode::<Bech32m>(PREFIX, &[3]).unwrap());
-        assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()), Err(InvoiceError::UnsupportedVersion(3)));
+        let (keys, text) = (Keys::from_seed(&[0; 32]), bech32::encode::<Bech32m>(PREFIX, &[4]).unwrap());
+        assert_eq!(Invoice::decode(&text, &keys, &keys.node_id()), Err(InvoiceError::UnsupportedVersion(4)));
     }
 }

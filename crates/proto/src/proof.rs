@@ -30,11 +30,18 @@ impl<T: Signable> Signed<T> {
     }
 }
 
-/// The condition of an HTLC: the opening of `hash` is registered at a tick strictly before `expiry`.
+/// The condition of an HTLC: the opening of `hash` is registered at a tick strictly before [`Self::deadline`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct HashLock {
     pub hash: LockHash,
     pub expiry: Tick,
+}
+
+impl HashLock {
+    /// Returns the earlier of the expiry and the claim deadline, if the lock has one.
+    pub fn deadline(&self) -> Tick {
+        self.hash.claim_deadline().map_or(self.expiry, |deadline| deadline.to_tick().min(self.expiry))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -100,7 +107,7 @@ pub type ChannelEvidence = [DirectionEvidence; 2];
 /// The most locks in one [`ExpiryStatement`] or registry query.
 pub const MAX_STATEMENT_LOCK_COUNT: usize = 128;
 
-/// The ledger's statement that each lock reached its expiry tick with no earlier registration. It holds forever.
+/// The ledger's statement that each lock reached its deadline with no earlier registration. It holds forever.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ExpiryStatement {
     pub locks: Vec<HashLock>,

@@ -8,7 +8,7 @@ use crate::{
     AttemptSecret, CircuitTag, HtlcId, Msat, Preimage, Scid, Timestamp,
     extension::decode_message,
     ledger::NodeGrant,
-    lock::Opening,
+    lock::{ClaimDeadline, Opening},
     onion::{FailurePacket, OnionPacket},
     proof::{
         CarrierReceipt, ChannelEvidence, CloseAgreement, ExpiryStatement, Htlc, ProofHeader, Release, SettledHtlc,
@@ -58,18 +58,27 @@ pub enum RemovalKind {
     SettledAttempt(Preimage, AttemptSecret) = 3,
     /// Released or expired, but the payer may still be paid for it, and would then pay through the ledger.
     Detached = 4,
+    /// As `SettledAttempt`, for a lock with a claim deadline.
+    SettledWithDeadline(Preimage, AttemptSecret, ClaimDeadline) = 5,
 }
 
 impl RemovalKind {
-    pub fn settled(Opening { preimage, attempt_secret }: Opening) -> Self {
-        attempt_secret.map_or(Self::SettledPlain(preimage), |secret| Self::SettledAttempt(preimage, secret))
+    pub fn settled(Opening { preimage, attempt_secret, claim_deadline }: Opening) -> Self {
+        match (attempt_secret, claim_deadline) {
+            (None, _) => Self::SettledPlain(preimage),
+            (Some(secret), None) => Self::SettledAttempt(preimage, secret),
+            (Some(secret), Some(deadline)) => Self::SettledWithDeadline(preimage, secret, deadline),
+        }
     }
 
     /// Returns `None` unless the removal pays the HTLC.
     pub fn opening(self) -> Option<Opening> {
         match self {
             Self::SettledPlain(preimage) => Some(Opening::plain(preimage)),
-            Self::SettledAttempt(preimage, secret) => Some(Opening { preimage, attempt_secret: Some(secret) }),
+            Self::SettledAttempt(preimage, secret) => Some(Opening::attempt(preimage, secret, None)),
+            Self::SettledWithDeadline(preimage, secret, deadline) => {
+                Some(Opening::attempt(preimage, secret, Some(deadline)))
+            }
             Self::Released | Self::Expired | Self::Detached => None,
         }
     }

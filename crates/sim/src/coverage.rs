@@ -28,6 +28,8 @@ define_situations! {
     Registration => "registrations",
     Close => "closes",
     SecondPayer => "refused second payers",
+    MissedDeadline => "attempts that missed a claim deadline",
+    AcceptedRetry => "retries that replaced an accepted HTLC",
     SwapLeg => "swaps whose second leg was requested",
     CompletedSwap => "swaps with both legs paid",
     ForwardedSwap => "of those, with a forwarded second leg",

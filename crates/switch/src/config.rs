@@ -35,6 +35,9 @@ pub struct SwitchConfig {
     pub final_expiry_ticks: u64,
     /// Raises `final_expiry_ticks` on a ledger with short ticks, so that a receiver has seconds in which to register.
     pub min_final_expiry_ms: u64,
+    /// The time from sending an attempt to its claim deadline, besides 4 ticks and what the invoice adds. An attempt whose last
+    /// hop expires no later has no deadline. A shorter time needs more registrations; see journal/claim-deadlines.md.
+    pub claim_deadline_ms: u64,
     /// How long after its expiry an HTLC may await its settle. It replaces two defaults: the timeout for detaching the
     /// HTLC, and that for force-closing its channel if it is owed.
     pub max_stall_ticks: Option<u64>,
@@ -77,6 +80,7 @@ impl Default for SwitchConfig {
             settle_delay_ms: 100,
             final_expiry_ticks: 120,
             min_final_expiry_ms: 6000,
+            claim_deadline_ms: 4000,
             max_stall_ticks: None,
             peer_timeout_ms: 2000,
             registration_timeout_ms: None,
@@ -98,6 +102,11 @@ impl Default for SwitchConfig {
 }
 
 impl SwitchConfig {
+    /// Returns the default ticks from sending a payment to the expiry of its last hop, not counting the invoice's hold.
+    pub fn compute_final_expiry_ticks(&self, tick_ms: u64) -> u64 {
+        self.final_expiry_ticks.max(self.min_final_expiry_ms.div_ceil(tick_ms))
+    }
+
     /// Returns how long after its expiry an undecided HTLC locks funds in its channel.
     pub fn get_detach_ticks(&self) -> u64 {
         self.max_stall_ticks.unwrap_or(DEFAULT_DETACH_TICKS)

@@ -105,6 +105,7 @@ impl Switch {
         state.ownership.start_instance(InstanceId(context.rng.random()), has_predecessor_ended, ended_instance_id);
         state.invoices.resume_holds(&mut context);
         state.payments.resume_payments();
+        state.payments.resume_timeouts(&context);
         context.waits.wake(Task::Keepalive);
         for link in state.links.iter().filter(|link| link.info().phase != LinkPhase::PaidOut) {
             state.recovery.add_channel(link.scid());

@@ -275,6 +275,7 @@ impl Switch {
             payment_hash: payment_hash.unwrap_or(PaymentHash(htlc.lock.hash.0)),
             lock_hash: htlc.lock.hash,
             expiry_tick: htlc.lock.expiry,
+            claim_deadline_tick: htlc.lock.hash.claim_deadline().map(|deadline| deadline.to_tick()),
             age_ms: 0,
             linked_scid,
             is_confirmed: self.is_balance_confirmed(self.state.links.get(scid)),

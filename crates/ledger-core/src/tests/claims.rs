@@ -173,3 +173,26 @@ fn clock_awaits_the_owners_of_nodes_with_channels_for_a_bounded_time() {
         }
     }
 }
+
+#[test]
+fn no_operation_registers_a_lock_from_its_claim_deadline_on() {
+    use sablewire_proto::{ledger::LateSettle, lock::ClaimDeadline, proof::CarrierReceipt};
+    for (is_carrier, deadline, expected) in [(false, 2, true), (false, 1, false), (true, 2, true), (true, 1, false)] {
+        let mut harness = Harness::new(1);
+        let opening = Opening { claim_deadline: ClaimDeadline::new(Tick(deadline)), ..create_opening(1) };
+        let lock = HashLock { hash: opening.compute_lock_hash(), expiry: Tick(999) };
+        let operation = if is_carrier {
+            let receipt = harness.sign(B, CarrierReceipt { scid: SCID, htlc: Htlc { lock, ..create_htlc(1, 100, 0) } });
+            let settle = LateSettle { scid: SCID, htlc: create_settled_htlc(0, 100) };
+            Operation::SettleLateInChannel { settle, receipt: Box::new(receipt), opening }
+        } else {
+            Operation::RegisterPreimages(vec![Claim { opening, deadline: lock.expiry }])
+        };
+        assert_eq!(harness.service.state().build_expiry_statement(&[lock]), None);
+        harness.execute_operation(A, operation);
+        harness.advance_ticks(1);
+        let state = harness.service.state();
+        assert_eq!(state.get_registration(&lock.hash).is_some(), expected, "{is_carrier} {deadline}");
+        assert_eq!(state.build_expiry_statement(&[lock]).is_none(), expected, "{is_carrier} {deadline}");
+    }
+}

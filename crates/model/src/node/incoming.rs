@@ -28,7 +28,7 @@ impl Node<'_> {
         };
         let circuit = Circuit {
             view: View::Incoming(downstream),
-            expiry: self.get_deadline(hop),
+            deadline: self.get_deadline(hop),
             sync_state: get_sync_state(&link),
             is_endpoint: incoming.successor == Successor::Invoice,
         };

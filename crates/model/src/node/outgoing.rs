@@ -66,7 +66,7 @@ impl Node<'_> {
         }
         let circuit = Circuit {
             view: View::Outgoing { upstream: self.describe_upstream(hop, has_stalled), is_released },
-            expiry: self.get_deadline(hop),
+            deadline: self.get_deadline(hop),
             sync_state: match get_sync_state(&link) {
                 SyncState::Verified if link.is_frozen() => SyncState::Unverified,
                 sync_state => sync_state,

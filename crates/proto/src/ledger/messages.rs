@@ -345,7 +345,7 @@ pub struct RegistryAnswer {
     pub tick: Tick,
     /// The registration of each queried hash that has one, timely or not.
     pub registrations: Vec<Registration>,
-    /// The queried locks with `expiry <= tick` and no registration before `expiry`, if there are any.
+    /// The queried locks with `deadline() <= tick` and no earlier registration, if there are any.
     pub statement: Option<Signed<ExpiryStatement>>,
     /// A registration of the querying node from another connection is still queued. A restored node may have
     /// forgotten it.

@@ -54,6 +54,10 @@ pub enum FailureCode {
     ExpiredUnacknowledged = 18,
     /// The admission policy refused the HTLC for the outgoing channel, and may admit it from another incoming peer.
     PairCongested = 19,
+    /// The HTLC has arrived too close to its claim deadline, or that follows its expiry.
+    DeadlineTooSoon = 20,
+    /// The receiver takes no claim deadline now, and would take the same HTLC without one.
+    DeadlineRefused = 21,
 }
 
 impl FailureCode {
@@ -68,6 +72,8 @@ impl FailureCode {
             Self::AmountOutOfRange => "amount_out_of_range",
             Self::FeeInsufficient => "fee_insufficient",
             Self::ExpiryOutOfRange => "expiry_out_of_range",
+            Self::DeadlineTooSoon => "deadline_too_soon",
+            Self::DeadlineRefused => "deadline_refused",
             Self::OnionReplayed => "onion_replayed",
             Self::Expired | Self::ExpiredUnacknowledged => "expired",
             Self::PaymentRejected | Self::InvoiceReserved => "payment_rejected",

@@ -1,7 +1,7 @@
 //! The forward packet. It has Sphinx's layout, but each layer carries the next hop's own ephemeral key instead of
 //! blinding one key, so that peeling takes one scalar multiplication instead of two.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,13 +9,14 @@ use super::{HopSecret, MAX_HOP_COUNT, Purpose, apply_key_stream, is_mac_equal};
 use crate::{
     AttemptSecret, LockHash, Msat, OnionKey, PaymentHash, PaymentSecret, Scid, Tick,
     crypto::{Keyring, SharedSecret},
-    lock::Reservation,
+    lock::{PaymentId, Reservation},
 };
 
 const KEY_BYTES: usize = 32;
 const MAC_BYTES: usize = 16;
 const HEADER_BYTES: usize = KEY_BYTES + MAC_BYTES;
 const PAYLOAD_BYTES: usize = 33;
+const SHORT_AMOUNT_BYTES: usize = 7;
 /// A forwarder's payload and the next hop's header, or the receiver's payload.
 const LAYER_BYTES: usize = PAYLOAD_BYTES + HEADER_BYTES;
 const BODY_BYTES: usize = LAYER_BYTES * MAX_HOP_COUNT;
@@ -39,6 +40,40 @@ pub enum HopPayload {
     } = 1,
     /// Requests `reservation`. The HTLC has an attempt lock whose secret nobody receives, so it always fails.
     Reserve { payment_secret: PaymentSecret, payment_hash: PaymentHash, reservation: Reservation } = 2,
+    /// Replaces `Receive` for a lock with a claim deadline, which no expiry may precede.
+    ReceiveByDeadline {
+        payment_secret: PaymentSecret,
+        payment_hash: PaymentHash,
+        attempt_secret: AttemptSecret,
+        /// At most `MAX_AMOUNT`.
+        #[borsh(serialize_with = "write_short_amount", deserialize_with = "read_short_amount")]
+        amount: Msat,
+        payment_id: PaymentId,
+        /// Sent as 0, and ignored.
+        flags: u8,
+    } = 3,
+}
+
+impl HopPayload {
+    /// Returns the hash and the secret of the invoice that a last hop names.
+    pub fn find_invoice(&self) -> Option<(PaymentHash, PaymentSecret)> {
+        match *self {
+            Self::Forward { .. } => None,
+            Self::Receive { payment_hash, payment_secret, .. }
+            | Self::Reserve { payment_hash, payment_secret, .. }
+            | Self::ReceiveByDeadline { payment_hash, payment_secret, .. } => Some((payment_hash, payment_secret)),
+        }
+    }
+}
+
+fn write_short_amount(amount: &Msat, writer: &mut impl io::Write) -> io::Result<()> {
+    writer.write_all(&amount.0.to_le_bytes()[..SHORT_AMOUNT_BYTES])
+}
+
+fn read_short_amount(reader: &mut impl io::Read) -> io::Result<Msat> {
+    let mut bytes = [0; 8];
+    reader.read_exact(&mut bytes[..SHORT_AMOUNT_BYTES])?;
+    Ok(Msat(u64::from_le_bytes(bytes)))
 }
 
 /// An ephemeral key, a MAC of the body, and the encrypted body.

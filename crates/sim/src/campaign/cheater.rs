@@ -214,9 +214,9 @@ impl Cheater {
                 return !update.delta.removals.iter().any(|removal| removal.kind.opening().is_some());
             }
             (Cheat::RegisterAtLastTick, &mut PeerMessage::Fulfill { id, opening, .. }) => {
-                let expiry = channel.incoming.proof.find_htlc(id).map_or(Tick(0), |htlc| htlc.lock.expiry);
+                let deadline = channel.incoming.proof.find_htlc(id).map_or(Tick(0), |htlc| htlc.lock.deadline());
                 let tick_count =
-                    expiry.ticks_since(world.get_ledger_state().tick()).saturating_sub(world.rng.random_range(1..=3));
+                    deadline.ticks_since(world.get_ledger_state().tick()).saturating_sub(world.rng.random_range(1..=3));
                 world.schedule_action(tick_count * world.config.ledger.tick_ms, move |world| {
                     register_openings(world, node, [opening])
                 });
@@ -292,7 +292,7 @@ impl Cheater {
         for (add, routing) in update.delta.adds.iter().zip(&mut update.routing) {
             let (node, htlc) = (self.node, add.htlc);
             let recorded_onion = self.recorded_onions.entry((peer, htlc.lock.hash)).or_insert_with(|| {
-                let delay_ms = world.rng.random_range(0..1500);
+                let delay_ms = super::faults::sample_delay_ms(world, &[50, 300, 1500]);
                 world.schedule_action(delay_ms, move |world| send_payment_for_replay(world, node, peer, htlc));
                 routing.onion.clone()
             });

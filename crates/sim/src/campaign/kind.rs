@@ -53,7 +53,9 @@ impl ScheduleKind {
         };
         Self {
             disk_fault,
-            cheat: has_cheater.then(|| choose_value(rng, &Cheat::ALL)),
+            // A replay needs a forwarded plain lock and a reservation, and so gets a larger share.
+            cheat: has_cheater
+                .then(|| if rng.random_bool(0.1) { Cheat::ReplayOnion } else { choose_value(rng, &Cheat::ALL) }),
             has_closes: rng.random_bool(close_probability),
             has_long_outages: rng.random_bool(outage_probability),
         }

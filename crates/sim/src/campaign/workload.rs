@@ -10,6 +10,7 @@ use super::{
     DiskFault, LOAD_DURATION_MS, ScheduleKind,
     cheater::Cheat,
     choose_value,
+    deadlines::start_interrupted_payment,
     disk_faults::{schedule_fork, schedule_hidden_data_loss},
     faults::schedule_late_settle,
     swap::start_swap,
@@ -43,6 +44,8 @@ pub(super) fn schedule_payments(world: &mut World, kind: ScheduleKind) -> Vec<u6
             let (sender, receiver) = (path[0], path[path.len() - 1]);
             if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.08 }) {
                 start_swap(world, path.clone(), preimage);
+            } else if sender != receiver && !is_late && world.rng.random_bool(if has_data_loss { 0.3 } else { 0.04 }) {
+                start_interrupted_payment(world, [sender, receiver], has_data_loss);
             } else {
                 start_payment(world, kind, &path, preimage, has_data_loss, is_late);
             }
@@ -86,7 +89,7 @@ fn generate_path(world: &mut World) -> Vec<NodeIndex> {
 }
 
 /// Lets up to two other nodes pay `invoice` too.
-fn share_invoice(world: &mut World, invoice: &Invoice) {
+pub(super) fn share_invoice(world: &mut World, invoice: &Invoice) {
     for _ in 0..world.rng.random_range(1..=2) {
         let (payer, invoice) = (world.rng.random_range(world.list_nodes()), invoice.clone());
         let options = PaymentOptions { fee_limit_msat: Some(MAX_AMOUNT), ..PaymentOptions::default() };
@@ -122,6 +125,7 @@ fn start_payment(
         payment_hash: is_swap.then(|| swap_preimage.compute_hash()),
         // One invoice in five expires within the schedule.
         expiry_ms: Some(u64::from(swap_preimage.0[0])).filter(|index| index % 5 == 1).map(|index| index * 100),
+        min_claim_window_ms: (action == HoldAction::Settle).then(|| choose_value(rng, &[0, 0, 0, 300])),
         ..InvoiceRequest::default()
     };
     let route = path[1..].iter().map(|node| world.plan.node_ids[*node as usize]).collect();
@@ -129,6 +133,7 @@ fn start_payment(
         idempotency_key: Some(swap_preimage.0[0].to_string()),
         fee_limit_msat: Some(MAX_AMOUNT),
         route: (sender == receiver || rng.random_bool(if has_data_loss { 0.2 } else { 0.6 })).then_some(route),
+        timeout_seconds: choose_value(rng, &[None, None, Some(1), Some(5), Some(20)]),
         ..PaymentOptions::default()
     };
     let Some(Ok(mut view)) = send_command(world, receiver, |switch| switch.create_invoice(request)) else { return };

@@ -1,6 +1,8 @@
 //! Counts the situations that only the final state of a run shows.
 
-use sablewire_api::{ForwardError, PaymentStatus};
+use std::collections::BTreeMap;
+
+use sablewire_api::{ForwardError, InvoiceStatus, InvoiceView, PaymentStatus};
 use sablewire_proto::{ledger::ChannelStatus, lock::LockKind};
 
 use crate::{Coverage, Situation, World};
@@ -36,7 +38,27 @@ impl World {
         coverage.add(Situation::ExpiredHtlc, switches.map(|switch| switch.totals().expired_htlc_count).sum());
         let swaps = checker.list_swaps().filter_map(|(_, incoming, outgoing)| outgoing.filter(|_| incoming.1.is_paid));
         let paid_legs: Vec<_> = swaps.map(|(_, record)| record).collect();
+        let missed_attempts = checker.list_htlcs().filter(|(_, record)| {
+            record.htlc.lock.hash.claim_deadline().is_some()
+                && checker.payments_by_onion.contains_key(&record.onion_id)
+                && !(record.is_paid || record.is_released)
+        });
+        let count_accepted_retries = |updates: &[InvoiceView]| {
+            let mut previous_views = BTreeMap::new();
+            let is_retry = |view: &&InvoiceView| {
+                let current = (view.status, view.htlc_expiry_tick);
+                let previous = previous_views.insert(view.invoice.payment_hash, current);
+                view.status == InvoiceStatus::Accepted
+                    && previous.is_some_and(|previous| previous.0 == current.0 && previous.1 < current.1)
+            };
+            updates.iter().filter(is_retry).count()
+        };
         for (situation, count) in [
+            (Situation::MissedDeadline, missed_attempts.count()),
+            (
+                Situation::AcceptedRetry,
+                checker.nodes.iter().map(|node| count_accepted_retries(&node.invoice_updates)).sum(),
+            ),
             (Situation::CompletedSwap, paid_legs.len()),
             (Situation::ForwardedSwap, paid_legs.iter().filter(|record| record.next_onion_id.is_some()).count()),
             (Situation::SettledPayment, count_payments(PaymentStatus::Settled)),

@@ -46,7 +46,9 @@ pub fn peel_payment_hash(
 ) -> Option<(PaymentHash, bool)> {
     let peeled = packet.peel(&world.get_keyring(payee), &htlc.lock.hash)?;
     match peeled.payload {
-        HopPayload::Receive { payment_hash, .. } => Some((payment_hash, false)),
+        HopPayload::Receive { payment_hash, .. } | HopPayload::ReceiveByDeadline { payment_hash, .. } => {
+            Some((payment_hash, false))
+        }
         HopPayload::Reserve { payment_hash, .. } => Some((payment_hash, true)),
         HopPayload::Forward { scid, .. } => {
             let ends = world.get_ledger_state().get_channel(scid)?.nodes;
@@ -354,7 +356,7 @@ impl Direction {
         let ledger = world.get_ledger_state();
         let unresolved = self.pending_indices.iter().map(|index| &self.htlcs[*index]).filter(|record| {
             let is_answered = record.is_fulfilled || record.is_released;
-            !is_answered && ledger.tick() < record.htlc.lock.expiry && !record.is_registered_in_time(world)
+            !is_answered && ledger.tick() < record.htlc.lock.deadline() && !record.is_registered_in_time(world)
         });
         let (count, amount) =
             unresolved.fold((0, Msat::ZERO), |(count, sum), record| (count + 1, sum + record.htlc.amount));
@@ -372,12 +374,13 @@ impl Direction {
 impl HtlcRecord {
     pub fn is_registered_in_time(&self, world: &World) -> bool {
         let registration = world.get_ledger_state().get_registration(&self.htlc.lock.hash);
-        registration.is_some_and(|registration| registration.tick < self.htlc.lock.expiry)
+        registration.is_some_and(|registration| registration.tick < self.htlc.lock.deadline())
     }
 
     /// Returns whether the payer has paid this HTLC or can still be made to.
     pub fn is_payable(&self, world: &World) -> bool {
-        let can_be_owed = world.get_ledger_state().tick() < self.htlc.lock.expiry || self.is_registered_in_time(world);
+        let can_be_owed =
+            world.get_ledger_state().tick() < self.htlc.lock.deadline() || self.is_registered_in_time(world);
         self.is_paid || (self.removal_sequence.is_none() && !self.is_released && can_be_owed)
     }
 }

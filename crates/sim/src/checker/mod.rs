@@ -13,6 +13,7 @@ macro_rules! ensure {
     };
 }
 
+mod claim_deadlines;
 mod coverage;
 mod direction;
 mod driver;
@@ -127,6 +128,8 @@ pub(crate) struct Checker {
     sent_last_hops: foldhash::HashMap<(NodeIndex, PaymentHash), Vec<(Scid, sablewire_proto::proof::Htlc)>>,
     /// The HTLCs that ask their payee to forward, by expiry.
     deadlines: BTreeSet<(Tick, DirectionId, HtlcId)>,
+    /// The HTLCs with a claim deadline, by the tick at which their payer must have decided them.
+    decision_ticks: BTreeSet<(Tick, DirectionId, HtlcId)>,
     requested_closes: BTreeSet<Scid>,
     /// The channels whose ends have both lost their data, or that were paid out by stale evidence alone.
     lost_scids: BTreeSet<Scid>,

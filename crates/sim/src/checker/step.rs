@@ -13,6 +13,7 @@ use sablewire_switch::Alert;
 
 use super::{
     CheckResult, Checker, DirectionId, NodeRecord, PaymentId, RECONNECT_MARGIN_MS,
+    claim_deadlines::compute_decision_tick,
     direction::{ERASED_ONION_ID, OnionId, get_onion_id, peel_next_onion_id, peel_payment_hash},
 };
 use crate::{Envelope, HostId, LEDGER, Payload, World};
@@ -119,6 +120,9 @@ impl Checker {
                 htlc_keys.push((direction_id, id));
                 if record.next_onion_id.is_some() {
                     self.deadlines.insert((record.htlc.lock.expiry, direction_id, id));
+                }
+                if let Some(tick) = compute_decision_tick(world, record.htlc.lock) {
+                    self.decision_ticks.insert((tick, direction_id, id));
                 }
                 if !self.inner_onions.contains(&record.onion_id)
                     && let Some(view) = record.payment_hash.and_then(|hash| switch.find_payment_by_hash(&hash))
@@ -466,6 +470,7 @@ impl Checker {
     /// Checks that a forwarder that suffered no fault has answered each HTLC that expires now.
     pub fn check_deadlines(&mut self, world: &World) -> CheckResult {
         self.record_missed_grants(world);
+        self.check_claim_deadlines(world)?;
         while let Some(&(expiry, direction_id, id)) = self.deadlines.first()
             && expiry <= world.get_ledger_state().tick()
         {
@@ -484,8 +489,10 @@ impl Checker {
                 || self.requested_closes.contains(&scid)
                 || world.now_ms() < record.added_at_ms + RECONNECT_MARGIN_MS
                 || [direction.payer, LEDGER].iter().any(|host| !world.is_stable_since(payee, *host, start_ms));
+            // The payer of a lock with a claim deadline can fail it first, with the ledger's statement.
+            let is_removed_early = record.htlc.lock.deadline() < expiry && record.removal_sequence.is_some();
             ensure!(
-                is_exempt || record.is_fulfilled || record.is_released || record.is_paid,
+                is_exempt || is_removed_early || record.is_fulfilled || record.is_released || record.is_paid,
                 "timely resolution",
                 "node {payee} has not answered {:?} on channel {scid}",
                 record.htlc

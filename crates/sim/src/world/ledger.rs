@@ -86,6 +86,10 @@ impl World {
             self.checker.iter_mut().for_each(|checker| checker.record_block(&block, &self.node_indices));
         }
         ledger.wal = Some(wal);
+        if ledger.service.state().tick().0 > 0 {
+            ledger.service.set_time(self.now_us / US_PER_MS);
+            ledger.service.await_reconnections();
+        }
         if self.list_nodes().any(|node| self.find_secondary(node).is_some()) {
             self.coverage.increment(Situation::ContestedLedgerRestart);
         }
@@ -131,6 +135,11 @@ impl World {
             *has_missed_tick = true;
             return;
         };
+        service.set_time(self.now_us / US_PER_MS);
+        if service.is_awaiting_reconnections() {
+            *has_missed_tick = true;
+            return;
+        }
         let Some(block) = service.propose_block() else { return };
         let result = wal.append(&encode(&block)).and_then(|()| {
             service.apply_block(&block);

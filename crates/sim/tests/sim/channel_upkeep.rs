@@ -130,8 +130,10 @@ fn long_dispute_window_does_not_extend_a_heartbeat() {
 
 #[test]
 fn slow_honest_payer_causes_no_registration() {
-    for (round_trip_ms, kbit_per_second) in [(0, Some(64)), (4000, None)] {
-        let mut world = start_default_network(&[[A, B], [B, C]]);
+    for (round_trip_ms, kbit_per_second, has_deadlines) in
+        [(0, Some(64), false), (4000, None, false), (4000, None, true)]
+    {
+        let mut world = start_network_with_deadlines(&[[A, B], [B, C]], has_deadlines);
         replace_link(&mut world, [A, B], round_trip_ms, kbit_per_second);
         for _ in 0..150 {
             start_payment(&mut world, [A, C]);
@@ -143,10 +145,25 @@ fn slow_honest_payer_causes_no_registration() {
     }
 }
 
+/// The first settles wait behind 20 s of adds, and nothing could show that to their sender when it chose their deadlines.
+#[test]
+fn burst_on_a_slow_link_costs_a_tenth_of_the_fees_in_registrations_at_most() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    replace_link(&mut world, [A, B], 0, Some(64));
+    for _ in 0..150 {
+        start_payment(&mut world, [A, C]);
+        world.run_for(7);
+    }
+    assert_all_settle(&mut world, 150);
+    assert_promises(&mut world);
+    let ledger_fees = get_ledger_fees(&world, B) + get_ledger_fees(&world, C);
+    assert!(ledger_fees.0 * 10 <= get_income(&world, B).0, "ledger_fees {ledger_fees}");
+}
+
 #[test]
 fn payer_that_delays_every_settle_does_not_drain_the_forwarder() {
-    for batch_size in [1, 2] {
-        let mut world = start_default_network(&[[A, B], [B, C]]);
+    for (batch_size, has_deadlines) in combine_cases([1, 2], [false, true]) {
+        let mut world = start_network_with_deadlines(&[[A, B], [B, C]], has_deadlines);
         for _ in 0..10 {
             (0..batch_size).for_each(|_| start_payment(&mut world, [A, C]));
             drop_messages(&mut world, A, B);
@@ -158,8 +175,14 @@ fn payer_that_delays_every_settle_does_not_drain_the_forwarder() {
         assert_promises(&mut world);
         let (ledger_fees, income) = (get_ledger_fees(&world, B), get_income(&world, B));
         assert!(ledger_fees <= income, "ledger_fees {ledger_fees}, income {income}");
-        // Two forwards pay for a shared registration, which spares the receiver its own.
-        assert_eq!(get_ledger_fees(&world, C) == Msat::ZERO, batch_size == 2);
+        if has_deadlines {
+            // The nodes claim within one tick, and only the first claim of a lock has a fee.
+            let fees = get_ledger_fees(&world, A) + ledger_fees + get_ledger_fees(&world, C);
+            assert_eq!(fees, Msat(10 * (1000 + 100 * batch_size as u64)));
+        } else {
+            // Two forwards pay for a shared registration, which spares the receiver its own.
+            assert_eq!(get_ledger_fees(&world, C) == Msat::ZERO, batch_size == 2);
+        }
     }
 }
 

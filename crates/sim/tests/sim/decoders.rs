@@ -9,7 +9,7 @@ use sablewire_proto::{
     crypto::{Keyring, Keys},
     invoice::{Invoice, InvoiceError, MAX_DESCRIPTION_BYTES},
     ledger::{Claim, LedgerEvent, LedgerRequest, Operation, Receipt, Transaction},
-    lock::{LockKind, Opening},
+    lock::{ClaimDeadline, LockKind, Opening},
     onion::{Failure, FailureCode, FailurePacket, HopPayload, HopSecret, MAX_HOP_COUNT, OnionPacket},
     proof::{CloseAgreement, ExpiryStatement, HashLock, Htlc, Release, SettledHtlc, Signed},
     wire::{Add, AddRouting, DecodeError, MAX_MESSAGE_BYTES, PeerMessage, Reestablish, Update},
@@ -58,7 +58,16 @@ fn build_route(rng: &mut ChaCha8Rng, hop_count: usize) -> Route {
     let keys: Vec<_> = (0..hop_count).map(|_| Keys::from_seed(&rng.random())).collect();
     let build_payload = |hop_number| {
         let (amount, expiry) = (Msat(rng.random()), Tick(rng.random()));
-        if hop_number == hop_count {
+        if hop_number == hop_count && hop_count.is_multiple_of(2) {
+            HopPayload::ReceiveByDeadline {
+                payment_secret: keys[keys.len() - 1].derive_payment_secret(&PAYMENT_HASH),
+                payment_hash: PAYMENT_HASH,
+                attempt_secret: AttemptSecret(rng.random()),
+                amount: Msat(amount.0 >> 8),
+                payment_id: sablewire_proto::lock::PaymentId(rng.random()),
+                flags: 0,
+            }
+        } else if hop_number == hop_count {
             HopPayload::Receive {
                 amount,
                 expiry,
@@ -87,13 +96,14 @@ fn build_invoice(receiver: NodeId, description_length: usize, lock_kind: LockKin
         hold_ms: 6,
         description: "d".repeat(description_length),
         lock_kind,
+        min_claim_window_ms: (lock_kind == LockKind::Attempt).then_some(u32::MAX),
     }
 }
 
 #[test]
 fn wire_messages_round_trip_and_survive_mutation() {
     let (scid, opening) =
-        (Scid(1), Opening { preimage: Preimage([1; 32]), attempt_secret: Some(AttemptSecret([2; 16])) });
+        (Scid(1), Opening::attempt(Preimage([1; 32]), AttemptSecret([2; 16]), ClaimDeadline::new(Tick(8))));
     let lock = HashLock { hash: LOCK_HASH, expiry: Tick(9) };
     let channel = Channel::new(scid, Side::First, [Msat(1000); 2]);
     let add = Add { htlc: Htlc { id: HtlcId(0), amount: Msat(5), lock }, upfront_fee: Msat(1) };

@@ -7,6 +7,8 @@ mod checker;
 mod clocks;
 mod data_loss;
 mod data_loss_claims;
+mod deadline_retries;
+mod deadlines;
 mod decoders;
 mod disk_tokens;
 mod duplicate_claims;

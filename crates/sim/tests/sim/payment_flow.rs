@@ -15,8 +15,16 @@ const SMALL_AMOUNT: Msat = Msat(100_000);
 
 /// Starts a network with ticks of 1 s and the default admission policy.
 pub fn start_default_network(channel_ends: &[[NodeIndex; 2]]) -> World {
+    start_network_with_deadlines(channel_ends, true)
+}
+
+/// As [`start_default_network`]. Unless `has_deadlines`, no attempt has a claim deadline.
+pub fn start_network_with_deadlines(channel_ends: &[[NodeIndex; 2]], has_deadlines: bool) -> World {
     start_network(channel_ends, |config| {
-        (config.ledger.tick_ms, config.switch.admission) = (1000, AdmissionConfig::default())
+        (config.ledger.tick_ms, config.switch.admission) = (1000, AdmissionConfig::default());
+        if !has_deadlines {
+            config.switch.claim_deadline_ms = NO_DEADLINE_MS;
+        }
     })
 }
 
@@ -216,18 +224,20 @@ fn idle_peer_that_hangs_is_avoided_until_it_answers() {
 
 #[test]
 fn attempt_that_arrives_nearly_expired_is_retried() {
-    let mut world = start_line();
-    let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
-    let payloads = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, C));
-    pay_with_retries(&mut world, A, &invoice).unwrap();
-    world.run_for(20);
-    let expiry = get_lock(&world, B, BC).expiry;
-    wait_for_tick(&mut world, sablewire_proto::Tick(expiry.0 - 1));
-    world.set_interceptor(|_, _| true);
-    payloads.take().into_iter().for_each(|payload| world.inject_payload(B, C, payload));
-    assert_promises(&mut world);
-    let (_, _, view) = &world.resolved_payments[0];
-    assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 2));
+    for claim_deadline_ms in [4000, NO_DEADLINE_MS] {
+        let mut world = start_network(&[[A, B], [B, C]], |config| config.switch.claim_deadline_ms = claim_deadline_ms);
+        let invoice = create_invoice(&mut world, C, build_request(HoldAction::Settle, 0));
+        let payloads = capture_messages(&mut world, |envelope| (envelope.source, envelope.target) == (B, C));
+        pay_with_retries(&mut world, A, &invoice).unwrap();
+        world.run_for(20);
+        let deadline = get_lock(&world, B, BC).deadline();
+        wait_for_tick(&mut world, sablewire_proto::Tick(deadline.0 - 1));
+        world.set_interceptor(|_, _| true);
+        payloads.take().into_iter().for_each(|payload| world.inject_payload(B, C, payload));
+        assert_promises(&mut world);
+        let (_, _, view) = &world.resolved_payments[0];
+        assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 2));
+    }
 }
 
 #[test]

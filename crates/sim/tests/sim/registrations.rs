@@ -16,7 +16,7 @@ fn second_payer_of_a_registered_invoice_awaits_a_delayed_release() {
     world.partition_hosts(D, C, 8000);
     settle_swap_invoice(&mut world, C);
     world.run_for(10_000);
-    assert!(world.get_ledger_state().get_registration(&LockHash::new(invoice.payment_hash, None)).is_some());
+    assert!(world.get_ledger_state().get_registration(&LockHash::plain(invoice.payment_hash)).is_some());
 
     drop_messages(&mut world, B, A);
     pay_invoice(&mut world, &[A, B, C], &invoice, None);

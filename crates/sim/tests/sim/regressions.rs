@@ -327,7 +327,8 @@ fn storage_levels_off_under_steady_load() {
     for _ in 0..512 {
         send_payment(&mut world, &[B, C], Settle, 0);
     }
-    let sizes = [(); 5].map(|()| {
+    // In the first round the WAL's files grow to their final lengths.
+    let [_, sizes @ ..] = [(); 6].map(|()| {
         let mut peak_snapshot_size = 0;
         for (path, action) in
             [(&[A, B, C][..], Settle), (&[C, B, A], Fail), (&[C, B], Settle), (&[B, A], Fail)].repeat(100)

@@ -38,6 +38,8 @@ pub const D: NodeIndex = 3;
 pub const E: NodeIndex = 4;
 /// Later than every fault in these tests.
 pub const EXPIRY: Tick = Tick(1000);
+/// A `claim_deadline_ms` beyond every default expiry.
+pub const NO_DEADLINE_MS: u64 = 3_600_000;
 pub const AB: Scid = Scid(1);
 pub const BC: Scid = Scid(2);
 /// The preimage of [`create_swap_invoice`].
@@ -93,7 +95,7 @@ pub fn start_line_with_registrant(configure: impl FnOnce(&mut WorldConfig)) -> W
 /// Makes E register [`SWAP_PREIMAGE`], as any other payment with that hash could.
 pub fn register_swap_preimage(world: &mut World) {
     register_preimages(world, E, [SWAP_PREIMAGE]);
-    let lock_hash = LockHash::new(SWAP_PREIMAGE.compute_hash(), None);
+    let lock_hash = LockHash::plain(SWAP_PREIMAGE.compute_hash());
     wait_until(world, |world| world.get_ledger_state().get_registration(&lock_hash).is_some());
 }
 
@@ -136,7 +138,7 @@ pub fn pay_invoice(world: &mut World, path: &[NodeIndex], invoice: &Invoice, exp
 /// Pays `invoice`, and runs until the sender has its reservation and has staged the HTLC with the plain lock.
 pub fn stage_plain_lock(world: &mut World, path: &[NodeIndex], invoice: &Invoice, expiry_tick: Option<Tick>) {
     pay_invoice(world, path, invoice, expiry_tick);
-    let lock_hash = LockHash::new(invoice.payment_hash, None);
+    let lock_hash = LockHash::plain(invoice.payment_hash);
     wait_until(world, |world| {
         world.find_switch(path[0]).unwrap().list_htlcs().any(|view| !view.is_incoming && view.lock_hash == lock_hash)
     });

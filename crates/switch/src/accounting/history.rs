@@ -418,7 +418,7 @@ mod tests {
                 hold_ms: 0,
                 description: String::new(),
             },
-            lock_terms: LockKind::Plain.into(),
+            lock_terms: sablewire_proto::invoice::LockRequest::from(LockKind::Plain).into(),
             preimage: None,
             hold_action: HoldAction::Wait,
             state,

@@ -37,10 +37,10 @@ impl Switch {
         let unanswered = self.state.circuits.list_outgoing(scid).filter(|(key, outgoing)| {
             key.id >= plan.next_outgoing_id && outgoing.is_undecided() && outgoing.registry.to_answer().is_none()
         });
-        if let Some(expiry) = unanswered.map(|(_, outgoing)| outgoing.htlc.lock.expiry).max()
+        if let Some(deadline) = unanswered.map(|(_, outgoing)| outgoing.htlc.lock.deadline()).max()
             && has_missed_dispute(link, is_stale)
         {
-            let tick = expiry.max(self.context.tick()).saturating_add(1);
+            let tick = deadline.max(self.context.tick()).saturating_add(1);
             return self.context.waits.schedule(Task::Link(scid), Deadline::Tick(tick));
         }
         if is_stale {

@@ -15,6 +15,7 @@ use crate::{
     accounting::Counter,
     forwarding::{HtlcKey, HtlcRef, IncomingHtlc, OWN_PAYMENT, Offer, OutgoingHtlc, Source, Successor},
     policy::{AdmissionEvent, AdmissionInput, check_expiry},
+    resolution::compute_first_action_tick,
     runtime::{Deadline, Output, ReservationEvent, Task},
 };
 
@@ -120,7 +121,8 @@ impl Switch {
         );
         state.links.get_mut(scid).record_usage(state.circuits.get_counters(scid).outgoing);
         state.accounting.increment(Counter::OutgoingAdd);
-        context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(htlc.lock.expiry));
+        let action_tick = compute_first_action_tick(context, htlc.lock);
+        context.waits.schedule(Task::Htlc(HtlcRef::Outgoing(key)), Deadline::Tick(action_tick));
         key
     }
 

@@ -52,9 +52,10 @@ impl Switch {
             IncomingState::Pending => self.describe_downstream(key, incoming),
         };
         let invoice_index = if let Successor::Invoice { index, .. } = incoming.successor { Some(index) } else { None };
+        let expiry = incoming.htlc.lock.expiry;
         let circuit = Circuit {
             view: View::Incoming(downstream),
-            expiry: incoming.htlc.lock.expiry,
+            deadline: incoming.htlc.lock.deadline(),
             sync_state: self.state.recovery.get_sync_state(key.scid),
             is_endpoint: invoice_index.is_some(),
         };
@@ -68,7 +69,7 @@ impl Switch {
                         self.state.invoices.mark_provisional(index);
                     }
                 }
-                self.close_if_stalled(key, circuit.expiry);
+                self.close_if_stalled(key, expiry);
             }
             (Decision::Fail, _) => self.expire_incoming(key),
             (Decision::Ask(tick), _) if !self.delay_claim(key) => self.ask_registry(HtlcRef::Incoming(key), tick),
@@ -227,7 +228,7 @@ impl Switch {
             Successor::Prepaid { .. } => Downstream::HiddenUntil(Tick(0)),
             // A connected payer gets time to remove the expired HTLC itself.
             Successor::Invoice { .. } | Successor::Carrier => {
-                Downstream::HiddenUntil(incoming.htlc.lock.expiry.saturating_add(MIN_EXPIRY_TICKS))
+                Downstream::HiddenUntil(incoming.htlc.lock.deadline().saturating_add(MIN_EXPIRY_TICKS))
             }
             Successor::Unknown { offer } => {
                 let claim_tick = self.find_last_claim_tick(&incoming.htlc, offer.as_deref());

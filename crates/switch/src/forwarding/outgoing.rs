@@ -1,6 +1,7 @@
 //! The transitions of an outgoing HTLC.
 
 use sablewire_proto::{
+    Tick,
     lock::{LockKind, Opening},
     onion::{FailureCode, FailurePacket},
     wire::RemovalKind,
@@ -11,12 +12,12 @@ use crate::{
     accounting::Counter,
     channel::StagedRemoval,
     forwarding::{HtlcKey, HtlcRef, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, Source, Successor},
-    resolution::{Answer, Circuit, Decision, SyncState, Upstream, View, resolve},
+    resolution::{Answer, Circuit, Decision, SyncState, Upstream, View, is_deadline_out_of_range, resolve},
     runtime::{Deadline, Task},
     sending,
 };
 
-/// A removal waits at most this fraction of the time to the HTLC's expiry, so that the settles of a whole route arrive
+/// A removal waits at most this fraction of the time to the HTLC's deadline, so that the settles of a whole route arrive
 /// before the receiver has to register.
 const REMOVAL_DELAY_DIVISOR: u64 = 20;
 
@@ -34,7 +35,7 @@ impl Switch {
         }
         let circuit = Circuit {
             view: View::Outgoing { upstream: self.describe_upstream(key, outgoing), is_released },
-            expiry,
+            deadline: outgoing.htlc.lock.deadline(),
             // The ledger may have a newer release than a frozen link.
             sync_state: match self.state.recovery.get_sync_state(key.scid) {
                 SyncState::Verified if link.is_frozen() => SyncState::Unverified,
@@ -53,7 +54,11 @@ impl Switch {
                 self.remove_outgoing(key, if is_released { RemovalKind::Released } else { RemovalKind::Expired })
             }
             (Decision::Detach, _) => self.remove_outgoing(key, RemovalKind::Detached),
-            (Decision::Ask(tick), _) => self.ask_registry(HtlcRef::Outgoing(key), tick),
+            (Decision::Ask(tick), _) => {
+                if !self.delay_query(key) {
+                    self.ask_registry(HtlcRef::Outgoing(key), tick)
+                }
+            }
             (Decision::Wait, _) => {
                 if !self.has_stalled(outgoing) {
                     let stall_end = Deadline::Tick(self.context.compute_stall_end(expiry));
@@ -69,14 +74,18 @@ impl Switch {
         let Some(outgoing) = self.state.circuits.get_outgoing(key).filter(|outgoing| outgoing.is_undecided()) else {
             return;
         };
-        let (source, expiry, now) = (outgoing.source, outgoing.htlc.lock.expiry, self.context.now());
+        let (source, lock, now) = (outgoing.source, outgoing.htlc.lock, self.context.now());
+        // Nobody could register a relayed opening in time, so a silent sender would lock the funds until the stall timeout.
+        if matches!(source, Source::Forward(_)) && is_deadline_out_of_range(&self.context, lock, 0) {
+            return self.ask_registry(HtlcRef::Outgoing(key), Tick(0));
+        }
         if outgoing.fulfilled_at.is_none() {
             self.free_slot(key, true);
             self.state.circuits.update_outgoing(key, |outgoing| outgoing.fulfilled_at = Some(now));
         }
         match source {
             Source::Forward(incoming_key) => self.fulfill_incoming(incoming_key, opening),
-            Source::Payment { index } => sending::handle_attempt_fulfill(self, index, key, expiry, opening),
+            Source::Payment { index } => sending::handle_attempt_fulfill(self, index, key, lock, opening),
             Source::Unknown => self.claim_restored_htlc(key, opening),
             Source::None => {}
         }
@@ -180,8 +189,8 @@ impl Switch {
         match (outgoing.placement, kind.opening()) {
             (Placement::InChannel, _) if link.is_active() => {
                 let config = &context.config;
-                let max_delay_ms =
-                    context.ticks.to_ms(outgoing.htlc.lock.expiry.ticks_since(context.tick())) / REMOVAL_DELAY_DIVISOR;
+                let max_delay_ms = context.ticks.to_ms(outgoing.htlc.lock.deadline().ticks_since(context.tick()))
+                    / REMOVAL_DELAY_DIVISOR;
                 let is_late = outgoing.fulfilled_at.is_some_and(|time| {
                     context.now().ms_since(time) >= config.compute_registration_timeout_ms(context.ticks.tick_ms) / 2
                 });

@@ -25,7 +25,7 @@ impl Switch {
         self.ledger.handle_disconnected(&mut self.context);
         self.state.ownership.disk_tokens.handle_disconnected();
         // A return to a memory snapshot resets the ledger connection, even if the wall clock does not step.
-        self.state.circuits.mark_fulfills_unknown();
+        self.suspect_rollback();
         self.submissions.set_connected(&mut self.context, false);
         self.registry.requeue_queries();
     }

@@ -16,6 +16,7 @@ use crate::{
     channel::{Link, LinkTable},
     forwarding::{CircuitMap, Counters, IncomingHtlc, MIN_EXPIRY_TICKS, Offer, Usage},
     policy::{HoldCache, ReplayFilter, ReplayTag},
+    resolution::is_deadline_out_of_range,
     runtime::{Context, clear_buffer},
 };
 
@@ -286,6 +287,12 @@ fn check_fees_and_expiry(
             .saturating_add(context.config.max_forward_expiry_ticks),
     );
     check_expiry(context, offer.lock.expiry, max_expiry)?;
+    if let Some(deadline) = offer.lock.hash.claim_deadline()
+        && is_deadline_out_of_range(context, offer.lock, 0)
+    {
+        let (claim_deadline, tick, expiry) = (deadline.to_tick(), context.tick(), offer.lock.expiry);
+        return Err(ForwardError::DeadlineOutOfRange { claim_deadline, tick, expiry });
+    }
     let required_msat = offer.amount.saturating_add(policy.compute_success_fee(offer.amount));
     if incoming.htlc.amount < required_msat {
         return Err(ForwardError::FeeInsufficient { offered_msat: incoming.htlc.amount, required_msat });

@@ -32,10 +32,11 @@ impl Switch {
             (Some(deadline), answer) if answer != Some(Answer::Owed) && answer_tick < Some(deadline) => deadline,
             (Some(deadline), _) => self.context.compute_stall_end(deadline),
             (None, Some(Answer::Expired)) => {
-                return self.state.invoices.set_state(&mut self.context, index, InvoiceState::Cancelled);
+                let state = self.select_state_after_failure(index, incoming);
+                return self.state.invoices.set_state(&mut self.context, index, state);
             }
             (None, Some(_)) => return,
-            (None, None) => incoming.htlc.lock.expiry,
+            (None, None) => incoming.htlc.lock.deadline(),
         };
         self.ask_registry(HtlcRef::Incoming(key), query_tick);
     }

@@ -5,13 +5,13 @@ use sablewire_proto::{
     LockHash, Preimage, Tick,
     lock::{LockKind, Opening},
     onion::{FailureCode, HopPayload},
-    proof::Htlc,
+    proof::{HashLock, Htlc},
 };
 
 use crate::{
     Switch,
     forwarding::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, MIN_EXPIRY_TICKS, Placement, Successor},
-    receiving::InvoiceState,
+    receiving::{InvoiceState, invoices::check_acceptance},
     recovery::LostPeriod,
     runtime::{Deadline, Task},
 };
@@ -21,18 +21,14 @@ const RETRY_INTERVAL_MS: u64 = 100;
 impl Switch {
     /// Matches the last hop's HTLC to an invoice.
     pub(crate) fn receive_htlc(&mut self, key: HtlcKey, htlc: Htlc, payload: HopPayload) {
-        let (HopPayload::Receive { payment_secret, payment_hash, .. }
-        | HopPayload::Reserve { payment_secret, payment_hash, .. }) = payload
-        else {
-            return;
-        };
+        let Some((payment_hash, payment_secret)) = payload.find_invoice() else { return };
         let limit_check = self.state.admission_control.check_incoming_limits(self.build_admission_input(), key.scid);
         let limit_check = limit_check.map_err(|error| error.failure_code());
         let Self { context, state, .. } = self;
         // The lost period may have claimed a retransmitted add, for an invoice that is now missing or unknown.
         let is_retransmitted = !state.recovery.is_verified(key.scid);
         let record = state.invoices.match_htlc(&htlc, &payment_hash, payment_secret);
-        let Some(record) = record.filter(|record| is_intact(&htlc, payload, record.lock_terms.get_requested_kind()))
+        let Some(record) = record.filter(|record| is_intact(&htlc, payload, record.lock_terms.get_request().kind))
         else {
             let is_missing = state.invoices.history().find_by_hash(&payment_hash).is_none();
             let may_be_lost = is_missing
@@ -41,22 +37,35 @@ impl Switch {
             let code = if may_be_lost { FailureCode::InvoiceOutcomeUnknown } else { FailureCode::PaymentRejected };
             return self.reject_incoming(key, code, is_retransmitted && is_missing);
         };
-        let attempt_secret = match payload {
+        let (attempt_secret, payment_id) = match payload {
             HopPayload::Reserve { reservation, .. } => {
                 let result =
                     limit_check.and_then(|()| state.invoices.reserve_invoice(context, &record, &htlc, reservation));
                 return self.fail_incoming_with_code(key, result.err().unwrap_or(FailureCode::InvoiceReserved));
             }
             HopPayload::Receive { attempt_secret, .. } if htlc.lock.hash.kind() == LockKind::Attempt => {
-                Some(attempt_secret)
+                (Some(attempt_secret), None)
             }
-            _ => None,
+            HopPayload::ReceiveByDeadline { attempt_secret, payment_id, .. } => {
+                (Some(attempt_secret), Some(payment_id))
+            }
+            _ => (None, None),
         };
         let index = record.index;
+        // It may also have replaced or lost the accepted HTLC. The registration of a plain lock can be that HTLC's own.
+        let may_be_replaced = matches!(record.state, InvoiceState::Accepted(_))
+            && (attempt_secret.is_some() || record.lock_terms.get_payment_id().is_some());
         let may_be_claimed = is_retransmitted
             && (matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown)
+                || may_be_replaced
                 || state.invoices.is_provisionally_cancelled(index));
-        let result = limit_check.and_then(|()| state.invoices.accept_htlc(context, &record, key, &htlc));
+        let result = limit_check
+            .and_then(|()| check_acceptance(&self.context, &record, &htlc, self.is_retry(&record, &htlc, payment_id)))
+            .and_then(|()| self.check_deadline(&record, key.scid, &htlc));
+        let Self { context, state, .. } = self;
+        if result.is_ok() {
+            state.invoices.accept_htlc(context, &record, key, &htlc, payment_id);
+        }
         if result.is_ok() || may_be_claimed {
             state
                 .circuits
@@ -64,7 +73,7 @@ impl Switch {
         }
         match result {
             Ok(()) if record.is_reservation_cancelled() => self.reject_hold(key),
-            Ok(()) => context.waits.schedule(Task::Htlc(HtlcRef::Incoming(key)), Deadline::Tick(htlc.lock.expiry)),
+            Ok(()) => context.waits.schedule(Task::Htlc(HtlcRef::Incoming(key)), Deadline::Tick(htlc.lock.deadline())),
             Err(code) => self.reject_incoming(key, code, may_be_claimed),
         }
     }
@@ -132,7 +141,10 @@ impl Switch {
                 key.scid
             )));
         }
-        let expiry = incoming.htlc.lock.expiry;
+        let HashLock { hash, expiry } = incoming.htlc.lock;
+        if let (Some(_), &Successor::Invoice { index, .. }) = (hash.claim_deadline(), &incoming.successor) {
+            self.check_claim_window(index, incoming.htlc.lock)?;
+        }
         let is_too_late = |tick| expiry.ticks_since(tick) < MIN_EXPIRY_TICKS - 1 && !is_paid_swap();
         if is_too_late(self.context.tick()) {
             // Another node may have paid the other leg of a swap, whose registration then settles the invoice.
@@ -158,11 +170,14 @@ impl Switch {
                 "the ledger has not reported its tick, and may have reached the HTLC's expiry at tick {expiry}"
             )));
         }
-        self.fulfill_incoming(key, Opening { preimage, attempt_secret });
+        self.fulfill_incoming(key, Opening { preimage, attempt_secret, claim_deadline: hash.claim_deadline() });
         Ok(())
     }
 
     pub(super) fn reject_hold(&mut self, key: HtlcKey) {
+        if let Some((index, _)) = self.find_hold(key) {
+            self.state.invoices.forget_payment_id(index);
+        }
         if let Some((index, incoming @ IncomingHtlc { state: IncomingState::Pending, .. })) = self.find_hold(key) {
             // A release would void the registration by which the outgoing leg of a swap can still be paid.
             if self.find_outgoing_leg_expiry(key, incoming).is_some() {
@@ -193,10 +208,22 @@ impl Switch {
 
 /// Returns whether `htlc` has the terms that its sender has put in `payload`, and a plain lock or one of `requested_kind`.
 pub(crate) fn is_intact(htlc: &Htlc, payload: HopPayload, requested_kind: LockKind) -> bool {
-    let HopPayload::Receive { amount, expiry, payment_hash, attempt_secret, .. } = payload else { return true };
-    let kind = htlc.lock.hash.kind();
+    let (hash, kind) = (htlc.lock.hash, htlc.lock.hash.kind());
+    let (amount, min_expiry, expected_hash) = match payload {
+        HopPayload::Receive { amount, expiry, payment_hash, .. } if kind == LockKind::Plain => {
+            (amount, expiry, LockHash::plain(payment_hash))
+        }
+        HopPayload::Receive { amount, expiry, payment_hash, attempt_secret, .. } => {
+            (amount, expiry, LockHash::derive_for_attempt(payment_hash, attempt_secret, None))
+        }
+        HopPayload::ReceiveByDeadline { amount, payment_hash, attempt_secret, .. } => {
+            let Some(deadline) = hash.claim_deadline() else { return false };
+            (amount, deadline.to_tick(), LockHash::derive_for_attempt(payment_hash, attempt_secret, Some(deadline)))
+        }
+        HopPayload::Forward { .. } | HopPayload::Reserve { .. } => return true,
+    };
     htlc.amount >= amount
-        && htlc.lock.expiry >= expiry
-        && htlc.lock.hash == LockHash::new(payment_hash, (kind == LockKind::Attempt).then_some(attempt_secret))
+        && htlc.lock.expiry >= min_expiry
+        && hash == expected_hash
         && [LockKind::Plain, requested_kind].contains(&kind)
 }

@@ -2,6 +2,7 @@
 
 mod cancellations;
 mod commands;
+mod deadlines;
 mod invoices;
 mod last_hop;
 mod outcomes;

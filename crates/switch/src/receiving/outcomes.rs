@@ -26,8 +26,23 @@ pub(crate) fn handle_htlc_settle(switch: &mut Switch, index: u64, scid: Scid, am
 /// Reopens or cancels the invoice `index` if it had accepted the unpaid HTLC `key`, whose last record is `incoming`.
 pub(crate) fn handle_htlc_removal(switch: &mut Switch, index: u64, key: HtlcKey, incoming: &IncomingHtlc) {
     if switch.state.invoices.is_accepted_for(index, key) {
-        // A receiver that has revealed its preimage still wants to be paid.
-        let state = if incoming.opening().is_some() { InvoiceState::Open } else { InvoiceState::Cancelled };
+        let state = switch.select_state_after_failure(index, incoming);
         switch.state.invoices.set_state(&mut switch.context, index, state);
+    }
+}
+
+impl Switch {
+    /// Returns the state of the invoice `index` once its accepted HTLC `incoming` can no longer be paid.
+    pub(super) fn select_state_after_failure(&self, index: u64, incoming: &IncomingHtlc) -> InvoiceState {
+        let record = self.state.invoices.history().get(index).expect("an accepted invoice is in memory");
+        if incoming.htlc.lock.hash.claim_deadline().is_some() && self.is_invoice_restored(index) {
+            // The lost period may have accepted a retry while this HTLC was still in its channel.
+            InvoiceState::OutcomeUnknown
+        } else if incoming.opening().is_some() || record.lock_terms.get_payment_id().is_some() {
+            // A receiver that has revealed its preimage, or has only missed a deadline, still wants to be paid.
+            InvoiceState::Open
+        } else {
+            InvoiceState::Cancelled
+        }
     }
 }

@@ -139,6 +139,7 @@ impl Switch {
     }
 
     /// Returns the tick from which no outgoing HTLC that belongs to the orphan `incoming` can be claimed.
+    /// All hops have one claim deadline, so only the expiries order them.
     pub(crate) fn find_last_claim_tick(&self, incoming: &Htlc, offer: Option<&Offer>) -> Tick {
         let (circuits, latest_tick) = (&self.state.circuits, Tick(incoming.lock.expiry.0.saturating_sub(1)));
         // The successor can have used a channel that neither the disk nor the ledger has, or whose payout lacks it.

@@ -77,7 +77,7 @@ pub(crate) fn plan_payout(
         .collect();
     let find_owed = |htlc: &Htlc| {
         let registration =
-            registrations.get(&htlc.lock.hash).filter(|registration| registration.tick < htlc.lock.expiry)?;
+            registrations.get(&htlc.lock.hash).filter(|registration| registration.tick < htlc.lock.deadline())?;
         Some(SettledHtlc::new(htlc, registration.opening))
     };
     let list_owed = |htlcs: &[Htlc], is_counted: &dyn Fn(HtlcId) -> bool| -> Vec<_> {

@@ -37,7 +37,7 @@ pub(crate) fn plan_refund(link: &Link, request: &RefundRequest, answer: &PayoutA
     let registrations: foldhash::HashMap<_, _> =
         answer.registrations.iter().map(|entry| (entry.opening.compute_lock_hash(), entry)).collect();
     let omitted = outgoing.proof.htlcs.iter().filter_map(|htlc| {
-        let registration = registrations.get(&htlc.lock.hash).filter(|entry| entry.tick < htlc.lock.expiry)?;
+        let registration = registrations.get(&htlc.lock.hash).filter(|entry| entry.tick < htlc.lock.deadline())?;
         (htlc.id >= paid_outgoing.header.next_htlc_id && !outgoing.release.body.contains(htlc.id))
             .then(|| SettledHtlc::new(htlc, registration.opening))
     });

@@ -37,6 +37,12 @@ impl Switch {
         }
     }
 
+    /// Handles a clock step or a ledger disconnection, either of which can follow a return to a memory snapshot.
+    pub(crate) fn suspect_rollback(&mut self) {
+        self.state.circuits.mark_fulfills_unknown();
+        self.state.payments.renew_payment_ids();
+    }
+
     pub(crate) fn report_stale_disk(&mut self, evidence: String) {
         self.context.raise_alert(Alert::StaleDisk { evidence });
         self.mark_stale(false);

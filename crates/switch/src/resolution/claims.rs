@@ -54,7 +54,7 @@ impl Switch {
         };
         let (_, outgoing) = self.state.circuits.find_successor(key, incoming)?;
         let margin = incoming.htlc.amount.checked_sub(outgoing.htlc.amount + self.ledger.registration_fee())?;
-        (self.context.tick() < incoming.htlc.lock.expiry).then_some((opening, margin))
+        (self.context.tick() < incoming.htlc.lock.deadline()).then_some((opening, margin))
     }
 
     /// Registers the opening of a fulfilled HTLC once its settle is overdue. Returns whether it waits for that time.
@@ -72,8 +72,12 @@ impl Switch {
             return false;
         }
         let (now, htlc) = (self.context.now(), HtlcRef::Incoming(key));
-        let delay_ms =
-            compute_claim_delay_ms(&self.context, incoming.htlc.lock.expiry, self.ledger.has_recent_heartbeat(now));
+        let delay_ms = compute_claim_delay_ms(
+            &self.context,
+            opening,
+            incoming.htlc.lock.expiry,
+            self.ledger.has_recent_heartbeat(now),
+        );
         let is_frozen = self.state.links.get(key.scid).is_frozen();
         let is_optional = !is_frozen && self.state.circuits.find_successor(key, incoming).is_some();
         let claim_time = now.add_ms(if is_frozen { 0 } else { delay_ms });
@@ -115,7 +119,7 @@ impl Switch {
             return false;
         };
         *progress = RegistryProgress::Claimed;
-        self.registry.queue_claim(htlc, Claim { opening, deadline: lock.expiry.min(deadline) });
+        self.registry.queue_claim(htlc, Claim { opening, deadline: lock.deadline().min(deadline) });
         true
     }
 }

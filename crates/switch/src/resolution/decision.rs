@@ -15,9 +15,9 @@ pub enum SyncState {
 /// The registry's answer for one HTLC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {
-    /// The lock was unregistered at this tick, which precedes the expiry.
+    /// The lock was unregistered at this tick, which precedes the deadline.
     Open(Tick),
-    /// The lock was registered before the expiry.
+    /// The lock was registered before the deadline.
     Owed,
     Expired,
 }
@@ -64,7 +64,8 @@ pub enum View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Circuit {
     pub view: View,
-    pub expiry: Tick,
+    /// The earlier of the HTLC's expiry and its claim deadline.
+    pub deadline: Tick,
     /// Of the HTLC's channel.
     pub sync_state: SyncState,
     /// The HTLC belongs to this node's own payment or invoice.
@@ -99,14 +100,14 @@ pub fn resolve(circuit: Circuit, answer: Option<Answer>) -> Decision {
             (Some(Answer::Expired), _) | (_, Downstream::Failed) => Decision::Fail,
             (Some(Answer::Open(tick)), Downstream::HiddenUntil(last_tick)) if tick >= last_tick => Decision::Fail,
             (_, Downstream::HiddenUntil(last_tick)) => Decision::Ask(last_tick),
-            (_, Downstream::Fulfilled) => Decision::Ask(circuit.expiry),
+            (_, Downstream::Fulfilled) => Decision::Ask(circuit.deadline),
             (_, Downstream::Pending) => Decision::Wait,
         },
         View::Outgoing { upstream, is_released } => {
             let is_claimable = !is_released && answer != Some(Answer::Expired);
             match (upstream, is_claimable) {
                 (Upstream::Paid, _) => Decision::Settle,
-                (_, true) if answer != Some(Answer::Owed) => Decision::Ask(circuit.expiry),
+                (_, true) if answer != Some(Answer::Owed) => Decision::Ask(circuit.deadline),
                 (Upstream::SharedLock, true) | (Upstream::Undecided, false) => Decision::Wait,
                 (_, true) => owed_decision,
                 (Upstream::Absent, false) => Decision::Detach,

@@ -8,10 +8,11 @@ use std::{
 use sablewire_proto::{
     Tick,
     ledger::{Claim, LedgerRequest},
+    lock::Opening,
     proof::{HashLock, MAX_STATEMENT_LOCK_COUNT},
 };
 
-use super::decision::Answer;
+use super::{deadlines::compute_max_claim_delay_ms, decision::Answer};
 use crate::{
     forwarding::{HtlcKey, HtlcRef, RegistryProgress},
     runtime::{Context, NodeTime, Output},
@@ -42,13 +43,16 @@ pub(crate) struct RegistryQueries {
     has_new_overdue_forward: bool,
 }
 
-/// Returns how long a node that fulfills an HTLC with `expiry` now waits for the settle before it registers.
-pub(crate) fn compute_claim_delay_ms(context: &Context, expiry: Tick, is_tick_known: bool) -> u64 {
+/// Returns how long a node that fulfills an HTLC with `expiry` now waits for the settle before it registers `opening`.
+pub(crate) fn compute_claim_delay_ms(context: &Context, opening: Opening, expiry: Tick, is_tick_known: bool) -> u64 {
     let remaining_ticks = expiry.ticks_since(context.tick());
     let stagger_ticks = 2 * REGISTRATION_STAGGER_TICKS - remaining_ticks.min(REGISTRATION_STAGGER_TICKS);
     let timeout_ms = context.config.compute_registration_timeout_ms(context.ticks.tick_ms);
     let delay_ms = timeout_ms * stagger_ticks / REGISTRATION_STAGGER_TICKS;
     let max_delay_ms = context.ticks.to_ms(remaining_ticks.saturating_sub(REGISTRATION_MARGIN_TICKS)) / 4 * 3;
+    let max_delay_ms = opening.claim_deadline.map_or(max_delay_ms, |deadline| {
+        max_delay_ms.min(compute_max_claim_delay_ms(context, deadline.to_tick(), expiry))
+    });
     if is_tick_known { delay_ms.min(max_delay_ms) } else { delay_ms }
 }
 

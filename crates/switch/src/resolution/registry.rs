@@ -115,7 +115,7 @@ impl Switch {
         };
         for htlc in related.into_iter().chain([htlc]) {
             if let Some((_, progress)) =
-                circuits.get_progress_mut(htlc).filter(|(lock, _)| registration.tick < lock.expiry)
+                circuits.get_progress_mut(htlc).filter(|(lock, _)| registration.tick < lock.deadline())
             {
                 *progress = RegistryProgress::Owed(registration);
                 self.context.waits.wake(Task::Htlc(htlc));

@@ -37,7 +37,7 @@ impl Switch {
             self.extend_lost_period();
         }
         if self.ledger.handle_clock_step(&mut self.context, step_ms) {
-            self.state.circuits.mark_fulfills_unknown();
+            self.suspect_rollback();
             for scid in self.state.links.list_scids() {
                 self.state.links.get_mut(scid).record_clock_step();
             }

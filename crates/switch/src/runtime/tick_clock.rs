@@ -112,6 +112,15 @@ impl TickClock {
         (self.is_running || remaining_ms == 0).then(|| self.reference_time.add_ms(remaining_ms))
     }
 
+    /// Returns the time from `now` until `offset_ms` after the start of `tick`, or 0 if that has passed.
+    pub fn measure_ms_until(&self, now: NodeTime, tick: Tick, offset_ms: u64) -> u64 {
+        self.to_ms(tick.0).saturating_add(offset_ms).saturating_sub(self.estimate_ledger_ms(now))
+    }
+
+    pub fn is_disconnected(&self) -> bool {
+        self.disconnected_at.is_some()
+    }
+
     pub fn to_ms(&self, tick_count: u64) -> u64 {
         tick_count.saturating_mul(self.tick_ms)
     }

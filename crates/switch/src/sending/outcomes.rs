@@ -1,7 +1,7 @@
 //! What the end of an attempt's HTLC means for its payment.
 
 use sablewire_proto::{
-    Tick, Timestamp,
+    Timestamp,
     lock::{LockKind, Opening},
     onion::FailurePacket,
     proof::HashLock,
@@ -15,11 +15,15 @@ use crate::{
 };
 
 /// Handles the payee's `opening` for the HTLC `key` of the payment `index`.
-pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcKey, expiry: Tick, opening: Opening) {
+pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcKey, lock: HashLock, opening: Opening) {
     switch.record_round_trip(index, key);
-    if switch.register_swap(index, key, expiry, opening) {
+    // From the deadline on, a forgotten retry may have replaced the attempt.
+    let may_be_replaced = lock.hash.claim_deadline().is_some()
+        && switch.context.estimate_latest_tick() >= lock.deadline()
+        && switch.state.circuits.get_outgoing(key).is_some_and(OutgoingHtlc::may_predate_rollback);
+    if switch.register_swap(index, key, lock.deadline(), opening) {
         switch.advance_outgoing(key)
-    } else if index >= switch.state.recovery.lost_period().first_new_payment_index {
+    } else if index >= switch.state.recovery.lost_period().first_new_payment_index && !may_be_replaced {
         switch.settle_outgoing(key, opening)
     } else {
         switch.claim_restored_htlc(key, opening)
@@ -74,6 +78,7 @@ impl Switch {
         {
             let timing = AttemptTiming { first_hop_ms: state.links.get(key.scid).get_round_trip_ms(), queue };
             router.record_fulfill(Timestamp(context.now().0), index, timing);
+            state.payments.route_delays.record_queue(context.now(), key.scid, queue);
         }
     }
 

@@ -57,10 +57,11 @@ impl Switch {
         if state.circuits.get_outgoing(key).is_none() && (is_on_ledger || !link.has_unacknowledged_removal(key.id)) {
             return self.confirm_own_settle(key);
         }
-        let Some(deadline) = settle.final_expiry else { return };
+        let Some(expiry) = settle.final_expiry else { return };
+        let deadline = settle.opening.claim_deadline.map_or(expiry, |deadline| deadline.to_tick());
         // After the deadline, the claim only asks for an earlier registration, and is not urgent.
         let is_urgent = self.ledger.has_recent_heartbeat(context.now()) && context.tick() < deadline;
-        let claim_time = context.now().add_ms(compute_claim_delay_ms(context, deadline, is_urgent));
+        let claim_time = context.now().add_ms(compute_claim_delay_ms(context, settle.opening, expiry, is_urgent));
         let claim_time = claim_time.max(context.now().add_ms(context.config.peer_timeout_ms / 4));
         let claim_time = match settle.registry {
             RegistryProgress::Idle => claim_time,

@@ -18,7 +18,7 @@ use crate::{
     receiving::InvoiceRecord,
     recovery::RecoveryRecord,
     runtime::NodeTime,
-    sending::{OwnSettle, PaidInvoice, PaymentRecord},
+    sending::{DeadlineTerms, OwnSettle, PaidInvoice, PaymentRecord},
 };
 
 /// The format that this release writes. It reads every earlier one.
@@ -114,4 +114,6 @@ pub(crate) enum Entry<'a> {
     ProgressDelta(NodeTime, TotalsDelta) = 36,
     IncomingDelta(HtlcKey, IncomingDelta) = 37,
     OutgoingDelta(HtlcKey, OutgoingDelta) = 38,
+    /// Follows each active `Payment`.
+    DeadlineTerms(u64, DeadlineTerms) = 39,
 }

@@ -383,6 +383,7 @@ impl State {
             Entry::GrantedReservation { payment_index, expiry } => {
                 self.payments.restore_reservation(payment_index, expiry)
             }
+            Entry::DeadlineTerms(payment_index, terms) => self.payments.restore_deadline_terms(payment_index, terms),
             Entry::OwnSettle(key, Some(settle)) => self.own_settles.insert(key, settle.into_owned()),
             Entry::OwnSettle(key, None) => _ = self.own_settles.remove(key),
             Entry::ArchivedInvoices(manifest) => self.invoices.history_mut().load_manifest(*manifest),
@@ -450,7 +451,8 @@ fn list_payment_entries(record: &PaymentRecord) -> impl Iterator<Item = Entry<'_
     });
     let expiry = record.active().and_then(|active| active.reservation_expiry);
     let reservation = expiry.map(|expiry| Entry::GrantedReservation { payment_index: record.index, expiry });
-    std::iter::once(Entry::Payment(Borrowed(record))).chain(details).chain(reservation)
+    let terms = record.active().map(|active| Entry::DeadlineTerms(record.index, active.deadline_terms));
+    std::iter::once(Entry::Payment(Borrowed(record))).chain(details).chain(reservation).chain(terms)
 }
 
 fn build_htlc_entry(circuits: &CircuitMap, htlc: HtlcRef) -> Entry<'_> {

@@ -162,10 +162,9 @@ impl Switch {
         if state.recovery.lost_period() == LostPeriod::default() {
             return None;
         }
-        let orphan =
-            state.circuits.find_swap_legs(LockHash::new(active.invoice.payment_hash, None)).find(|(_, key)| {
-                state.circuits.get_incoming(*key).is_some_and(|incoming| self.may_be_swap_leg(*key, incoming))
-            });
+        let orphan = state.circuits.find_swap_legs(LockHash::plain(active.invoice.payment_hash)).find(|(_, key)| {
+            state.circuits.get_incoming(*key).is_some_and(|incoming| self.may_be_swap_leg(*key, incoming))
+        });
         match orphan {
             Some((expiry, key)) => Some(IncomingLeg::Held { key, expiry }),
             None => {

@@ -13,7 +13,7 @@ use crate::{
 impl Switch {
     /// Wakes the possible incoming legs of a swap with `payment_hash`.
     pub(crate) fn wake_swap_legs(&mut self, payment_hash: PaymentHash) {
-        for (_, key) in self.state.circuits.find_swap_legs(LockHash::new(payment_hash, None)) {
+        for (_, key) in self.state.circuits.find_swap_legs(LockHash::plain(payment_hash)) {
             self.context.waits.wake(Task::Htlc(HtlcRef::Incoming(key)));
         }
     }
@@ -21,7 +21,7 @@ impl Switch {
     /// Returns the HTLCs that a lost period may have accepted for `invoice`, and makes them pending. That is one whose onion
     /// names `invoice`, or else each that may. Those can be forwards, and so are not assigned to `invoice`.
     pub(crate) fn adopt_swap_legs(&mut self, invoice: &InvoiceView) -> Vec<HtlcKey> {
-        let hash = LockHash::new(invoice.invoice.payment_hash, None);
+        let hash = LockHash::plain(invoice.invoice.payment_hash);
         let htlcs = self.state.links.iter().flat_map(|link| self.state.circuits.list_incoming(link.scid()));
         let (last_hops, others): (Vec<_>, Vec<_>) = htlcs
             .filter(|(key, incoming)| {

@@ -98,10 +98,7 @@ pub async fn run_peer(
 
 /// The peers have no invoices, so the last onion layer carries `seed` in place of a channel id.
 fn derive_opening(seed: u64) -> Opening {
-    Opening {
-        preimage: Preimage(blake3::hash(&seed.to_le_bytes()).into()),
-        attempt_secret: Some(AttemptSecret([0; 16])),
-    }
+    Opening::attempt(Preimage(blake3::hash(&seed.to_le_bytes()).into()), AttemptSecret([0; 16]), None)
 }
 
 impl Peer<'_> {

@@ -1,6 +1,7 @@
 //! Repeatable measurements on real processes. Each builds its scenario, runs it, and derives figures from the records.
 
 mod busy_nodes;
+mod forwarder_failure;
 mod hub_failure;
 mod idle;
 mod link_latency;
@@ -42,6 +43,8 @@ pub enum ExperimentKind {
     Idle,
     /// The node that forwards the most payments is killed during the attack.
     HubFailure,
+    /// At 1 s ticks, the first, middle or last of COUNT (3) forwarders is killed, paused or cut off.
+    ForwarderFailure,
     /// Round trips per hop with a round trip of 50 ms per link.
     LinkLatency,
     /// Raises the rate until the network saturates, then offers twice the peak goodput.
@@ -119,6 +122,7 @@ impl Experiment {
             ExperimentKind::SteadyLoad => self.measure_steady_load().await,
             ExperimentKind::Idle => self.measure_idle().await,
             ExperimentKind::HubFailure => self.measure_hub_failure().await,
+            ExperimentKind::ForwarderFailure => self.measure_forwarder_failure().await,
             ExperimentKind::LinkLatency => self.measure_link_latency().await,
             ExperimentKind::Overload => self.measure_overload().await,
             ExperimentKind::RealisticLinks => self.measure_realistic_links().await,

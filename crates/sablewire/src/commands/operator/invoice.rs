@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Use this hash, whose preimage `settleinvoice` must supply.
     #[arg(long)]
     payment_hash: Option<PaymentHash>,
+    /// The extra time that a claim deadline must leave this node [default: 1000 for each full 100000000 msat].
+    #[arg(long, conflicts_with_all = ["hold_ms", "payment_hash"])]
+    min_claim_window_ms: Option<u32>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -30,9 +33,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { amount_msat, description, expiry_ms, payment_hash, .. } = arguments;
+    let Arguments { amount_msat, description, expiry_ms, payment_hash, min_claim_window_ms, .. } = arguments;
     let hold = arguments.hold_ms.map(|duration_ms| Hold { duration_ms, action: HoldAction::Wait });
-    let request = InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash };
+    let request = InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash, min_claim_window_ms };
     let invoice = arguments.node.call_api(async |client| client.create_invoice(&request).await)?;
     if arguments.format.json { print_json(&invoice) } else { Ok(write_stdout((invoice.text + "\n").as_bytes())?) }
 }

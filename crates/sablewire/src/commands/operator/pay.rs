@@ -20,6 +20,9 @@ pub struct Arguments {
     /// The comma-separated node ids after this node. The route is attempted once.
     #[arg(long, value_delimiter = ',')]
     route: Option<Vec<NodeId>>,
+    /// Start no attempt later than this. The result follows within one claim deadline, if the invoice allows one.
+    #[arg(long)]
+    timeout_seconds: Option<u32>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -27,8 +30,15 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { invoice, idempotency_key, fee_limit_msat, endorsed, route, .. } = arguments;
-    let options = PaymentOptions { idempotency_key, fee_limit_msat, endorsed, route, ..PaymentOptions::default() };
+    let Arguments { invoice, idempotency_key, fee_limit_msat, endorsed, route, timeout_seconds, .. } = arguments;
+    let options = PaymentOptions {
+        idempotency_key,
+        fee_limit_msat,
+        endorsed,
+        route,
+        timeout_seconds,
+        ..PaymentOptions::default()
+    };
     let request = PaymentRequest { invoice: InvoiceSource::Text(invoice), options };
     let payment = arguments.node.query_history(async |client| client.pay(&request).await)?;
     arguments.format.print_fields(&payment)?;

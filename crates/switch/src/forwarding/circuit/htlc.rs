@@ -301,7 +301,12 @@ impl OutgoingHtlc {
 
     /// The opening may have travelled upstream. A fulfill is relayed without a write, so a restart can forget one.
     pub fn may_be_relayed(&self) -> bool {
-        self.fulfilled_at.is_some() || !self.is_added_since_start || self.may_have_lost_fulfill
+        self.fulfilled_at.is_some() || self.may_predate_rollback()
+    }
+
+    /// A rollback that nothing has revealed may hide what this node did after the add.
+    pub fn may_predate_rollback(&self) -> bool {
+        !self.is_added_since_start || self.may_have_lost_fulfill
     }
 
     /// The source of this failed forward can still be paid. Anybody who knows the preimage can register a plain lock, which

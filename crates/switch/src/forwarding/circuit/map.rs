@@ -7,8 +7,8 @@ use sablewire_admission::{UnsettledCounts, UnsettledHtlcs};
 use sablewire_proto::{CircuitTag, HtlcId, LockHash, Msat, Scid, Tick, proof::HashLock};
 
 use super::htlc::{
-    HtlcKey, HtlcRef, IncomingHtlc, OutgoingHtlc, OutgoingState, Placement, RegistryProgress, ReleaseDelay, Source,
-    Successor,
+    HtlcKey, HtlcRef, IncomingHtlc, IncomingState, OutgoingHtlc, OutgoingState, Placement, RegistryProgress,
+    ReleaseDelay, Source, Successor,
 };
 use crate::runtime::clear_buffer;
 
@@ -28,6 +28,8 @@ pub(crate) struct Counters {
     pub unsettled: Usage,
     /// Detached outgoing HTLCs that await their late settle.
     pub late: Usage,
+    /// Unpaid incoming HTLCs of this node's invoices that have a claim deadline, and have not failed or lapsed.
+    pub urgent_receipts: Usage,
     /// The HTLCs of both directions that are not detached.
     pub pending_count: usize,
     pub detached_incoming_count: usize,
@@ -120,6 +122,12 @@ impl Change {
             self.apply_to_index(&mut indices.swap_legs, (incoming.htlc.lock, key));
         }
         self.apply_to_count(&mut counters.pending_count);
+        if let (Successor::Invoice { .. }, IncomingState::Pending | IncomingState::Fulfilled(_)) =
+            (&incoming.successor, &incoming.state)
+            && incoming.htlc.lock.hash.claim_deadline().is_some()
+        {
+            self.apply_to_usage(&mut counters.urgent_receipts, incoming.htlc.amount);
+        }
         if incoming.is_unanswered() {
             self.apply_to_usage(&mut counters.incoming, incoming.htlc.amount);
         }

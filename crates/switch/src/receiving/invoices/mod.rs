@@ -10,8 +10,8 @@ use sablewire_api::{CommandError, Hold, HoldAction, InvoiceRequest, InvoiceView}
 use sablewire_archive::Directory;
 use sablewire_proto::{
     LockHash, MAX_AMOUNT, MAX_EXPIRY_TICKS, MAX_HOLD_TICKS, Msat, PayerId, PaymentHash, PaymentSecret, Preimage, Tick,
-    invoice::{InvoiceError, InvoiceTerms, MAX_DESCRIPTION_BYTES},
-    lock::{LockKind, Reservation},
+    invoice::{InvoiceError, InvoiceTerms, LockRequest, MAX_DESCRIPTION_BYTES},
+    lock::{LockKind, PaymentId, Reservation},
     onion::FailureCode,
     proof::Htlc,
 };
@@ -20,12 +20,15 @@ use crate::{
     accounting::{History, ResultClass},
     forwarding::{HtlcKey, MIN_EXPIRY_TICKS},
     recovery::LostPeriod,
+    resolution::measure_ms_until_margin,
     runtime::{Context, Output, Task},
 };
 
 pub(crate) use record::{InvoiceRecord, InvoiceState};
 
 const DEFAULT_EXPIRY_MS: u64 = 3_600_000;
+/// Sets the default of `min_claim_window_ms`.
+const MSAT_PER_CLAIM_WINDOW_SECOND: u64 = 100_000_000;
 /// A later expiry is awaited in several steps.
 const MAX_EXPIRY_DELAY_MS: u64 = 30 * 86_400_000;
 
@@ -122,7 +125,7 @@ impl InvoiceRegistry {
             reservation.expiry = reservation.expiry.max(previous.expiry);
         }
         self.history.get_mut(record.index).expect("an open invoice is in memory").lock_terms = LockTerms::Reserved {
-            requested_kind: record.lock_terms.get_requested_kind(),
+            requested: record.lock_terms.get_requested_lock(),
             reservation,
             state: ReservationState::Unused,
         };
@@ -137,28 +140,25 @@ impl InvoiceRegistry {
                 LockTerms::Reserved { reservation, .. } => reservation,
                 _ => Reservation { payer_id: PayerId([0; _]), expiry: Tick(0) },
             };
-            let requested_kind = record.lock_terms.get_requested_kind();
+            let requested = record.lock_terms.get_requested_lock();
             self.history.get_mut(index).expect("an open invoice is in memory").lock_terms =
-                LockTerms::Reserved { requested_kind, reservation, state: ReservationState::Cancelled };
+                LockTerms::Reserved { requested, reservation, state: ReservationState::Cancelled };
             self.expire_invoice(context, index);
         } else {
             self.set_state(context, index, InvoiceState::Cancelled);
         }
     }
 
-    /// Starts the hold of the invoice `record` for the matching HTLC `key`. The caller rejects the hold of a cancelled
-    /// reservation, whose invoice then ends with the HTLC.
+    /// Starts the hold of the invoice `record` for the HTLC `key`, which has passed `check_acceptance`. The caller rejects the
+    /// hold of a cancelled reservation, whose invoice then ends with the HTLC.
     pub fn accept_htlc(
         &mut self,
         context: &mut Context,
         record: &InvoiceRecord,
         key: HtlcKey,
         htlc: &Htlc,
-    ) -> Result<(), FailureCode> {
-        let is_awaited = record.is_reservation_cancelled()
-            && record.state == InvoiceState::Open
-            && htlc.lock.hash.kind() == LockKind::Plain;
-        if is_awaited { check_htlc_expiry(context, htlc) } else { check_payable(context, record, htlc) }?;
+        payment_id: Option<PaymentId>,
+    ) {
         let (now, index) = (context.clock.wall_time(), record.index);
         let record = self.history.get_mut(index).expect("an open invoice is in memory");
         record.accepted_at = Some(now);
@@ -166,10 +166,20 @@ impl InvoiceRegistry {
             *state = ReservationState::Used;
         }
         let hold_ticks = htlc.lock.expiry.ticks_since(context.estimate_latest_tick()).saturating_sub(MIN_EXPIRY_TICKS);
-        record.deadline = Some((htlc.lock.expiry, now.add_ms(context.ticks.to_ms(hold_ticks))));
+        let max_hold_ms = htlc.lock.hash.claim_deadline().map_or(context.ticks.to_ms(hold_ticks), |deadline| {
+            measure_ms_until_margin(context, deadline.to_tick()).saturating_sub(record.get_min_claim_window_ms())
+        });
+        record.deadline = Some((htlc.lock.expiry, now.add_ms(max_hold_ms)));
+        record.lock_terms.set_payment_id(payment_id);
         context.schedule_after(Task::Invoice { index }, record.invoice.hold_ms);
         self.set_state(context, index, InvoiceState::Accepted(key));
-        Ok(())
+    }
+
+    /// Makes the accepted invoice `index` refuse retries, and end with its HTLC.
+    pub fn forget_payment_id(&mut self, index: u64) {
+        if self.history.get(index).is_some_and(|record| record.lock_terms.get_payment_id().is_some()) {
+            self.history.get_mut(index).expect("an accepted invoice is in memory").lock_terms.set_payment_id(None);
+        }
     }
 
     /// Records a payment of the invoice `index`. Returns false if the invoice cannot take it.
@@ -321,13 +331,17 @@ impl InvoiceRegistry {
     }
 
     fn insert_invoice(&mut self, context: &mut Context, request: InvoiceRequest) -> InvoiceView {
-        let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash } = request;
+        let InvoiceRequest { amount_msat, description, expiry_ms, hold, payment_hash, min_claim_window_ms } = request;
         let own_preimage = Preimage(context.rng.random());
         let (payment_hash, preimage, lock_kind, default_action) = match payment_hash {
             Some(payment_hash) => (payment_hash, None, LockKind::Plain, HoldAction::Wait),
             None => (own_preimage.compute_hash(), Some(own_preimage), LockKind::Attempt, HoldAction::Settle),
         };
         let (hold, now) = (hold.unwrap_or(Hold { duration_ms: 0, action: default_action }), context.clock.wall_time());
+        let default_window_ms = (amount_msat.0 / MSAT_PER_CLAIM_WINDOW_SECOND * 1000).try_into().unwrap_or(u32::MAX);
+        // An application that decides the hold has until the expiry.
+        let min_claim_window_ms =
+            (hold.action != HoldAction::Wait).then(|| min_claim_window_ms.unwrap_or(default_window_ms));
         let record = InvoiceRecord {
             index: self.history.next_index(),
             invoice: InvoiceTerms {
@@ -340,7 +354,7 @@ impl InvoiceRegistry {
                 hold_ms: hold.duration_ms,
                 description,
             },
-            lock_terms: lock_kind.into(),
+            lock_terms: LockRequest { kind: lock_kind, min_claim_window_ms }.into(),
             preimage,
             hold_action: hold.action,
             state: InvoiceState::Open,
@@ -354,6 +368,23 @@ impl InvoiceRegistry {
         self.open_count += 1;
         self.history.insert(record);
         view
+    }
+}
+
+/// Checks that the invoice `record` can accept the matching `htlc`. If `is_retry`, that may replace the accepted one.
+pub(super) fn check_acceptance(
+    context: &Context,
+    record: &InvoiceRecord,
+    htlc: &Htlc,
+    is_retry: bool,
+) -> Result<(), FailureCode> {
+    let is_awaited = record.is_reservation_cancelled()
+        && record.state == InvoiceState::Open
+        && htlc.lock.hash.kind() == LockKind::Plain;
+    if is_awaited || (is_retry && !record.is_cancellation_due(context.clock.wall_time())) {
+        check_htlc_expiry(context, htlc)
+    } else {
+        check_payable(context, record, htlc)
     }
 }
 
@@ -396,6 +427,12 @@ fn validate_request(request: &InvoiceRequest, tick_ms: Option<u64>) -> Result<()
     {
         return Err(format!(
             "hold.duration_ms {duration_ms} exceeds {limit_ms}, the longest hold that an HTLC's expiry can cover"
+        ));
+    }
+    let awaits_application = hold.map_or(payment_hash.is_some(), |hold| hold.action == HoldAction::Wait);
+    if let Some(window_ms) = request.min_claim_window_ms.filter(|_| awaits_application || payment_hash.is_some()) {
+        return Err(format!(
+            "min_claim_window_ms {window_ms} needs an invoice without payment_hash and hold.action wait"
         ));
     }
     match payment_hash {

@@ -5,8 +5,8 @@ use sablewire_api::{HoldAction, InvoiceStatus, InvoiceView};
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     PaymentHash, Preimage, Tick, Timestamp,
-    invoice::InvoiceTerms,
-    lock::{LockKind, Reservation},
+    invoice::{InvoiceTerms, LockRequest},
+    lock::{LockKind, PaymentId, Reservation},
 };
 
 use crate::{
@@ -38,7 +38,26 @@ impl InvoiceState {
 pub(crate) enum LockTerms {
     Plain = 0,
     Attempt = 1,
-    Reserved { requested_kind: LockKind, reservation: Reservation, state: ReservationState } = 2,
+    Reserved { requested: RequestedLock, reservation: Reservation, state: ReservationState } = 2,
+    Deadline(DeadlineTerms) = 3,
+}
+
+/// [`LockTerms`] without a reservation. The first two variants have the encoding of the `LockKind` of storage format 4.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub(crate) enum RequestedLock {
+    Plain = 0,
+    Attempt = 1,
+    Deadline(DeadlineTerms) = 3,
+}
+
+/// Of an invoice that allows claim deadlines.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DeadlineTerms {
+    pub min_claim_window_ms: u32,
+    /// Of the last accepted HTLC, if that has a claim deadline and its hold was not rejected.
+    pub payment_id: Option<PaymentId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,20 +77,44 @@ impl LockTerms {
         if let Self::Reserved { reservation, .. } = self { reservation.expiry } else { Tick(0) }
     }
 
-    pub fn get_requested_kind(self) -> LockKind {
+    pub fn get_requested_lock(self) -> RequestedLock {
         match self {
-            Self::Plain => LockKind::Plain,
-            Self::Attempt => LockKind::Attempt,
-            Self::Reserved { requested_kind, .. } => requested_kind,
+            Self::Plain => RequestedLock::Plain,
+            Self::Attempt => RequestedLock::Attempt,
+            Self::Deadline(terms) => RequestedLock::Deadline(terms),
+            Self::Reserved { requested, .. } => requested,
+        }
+    }
+
+    pub fn get_request(self) -> LockRequest {
+        match self.get_requested_lock() {
+            RequestedLock::Plain => LockKind::Plain.into(),
+            RequestedLock::Attempt => LockKind::Attempt.into(),
+            RequestedLock::Deadline(DeadlineTerms { min_claim_window_ms, .. }) => {
+                LockRequest { kind: LockKind::Attempt, min_claim_window_ms: Some(min_claim_window_ms) }
+            }
+        }
+    }
+
+    pub fn get_payment_id(self) -> Option<PaymentId> {
+        if let RequestedLock::Deadline(terms) = self.get_requested_lock() { terms.payment_id } else { None }
+    }
+
+    pub fn set_payment_id(&mut self, payment_id: Option<PaymentId>) {
+        if let Self::Deadline(terms) | Self::Reserved { requested: RequestedLock::Deadline(terms), .. } = self {
+            terms.payment_id = payment_id;
         }
     }
 }
 
-impl From<LockKind> for LockTerms {
-    fn from(kind: LockKind) -> Self {
-        match kind {
-            LockKind::Plain => Self::Plain,
-            LockKind::Attempt => Self::Attempt,
+impl From<LockRequest> for LockTerms {
+    fn from(request: LockRequest) -> Self {
+        match (request.kind, request.min_claim_window_ms) {
+            (LockKind::Plain, _) => Self::Plain,
+            (LockKind::Attempt, None) => Self::Attempt,
+            (LockKind::Attempt, Some(min_claim_window_ms)) => {
+                Self::Deadline(DeadlineTerms { min_claim_window_ms, payment_id: None })
+            }
         }
     }
 }
@@ -102,6 +145,11 @@ impl InvoiceRecord {
                 if state != ReservationState::Used && tick < reservation.expiry)
     }
 
+    /// Returns 0 for an invoice that allows no claim deadline.
+    pub fn get_min_claim_window_ms(&self) -> u64 {
+        self.lock_terms.get_request().min_claim_window_ms.map_or(0, u64::from)
+    }
+
     pub fn is_reservation_cancelled(&self) -> bool {
         matches!(self.lock_terms, LockTerms::Reserved { state: ReservationState::Cancelled, .. })
     }
@@ -114,7 +162,7 @@ impl InvoiceRecord {
     pub fn to_view(&self) -> InvoiceView {
         InvoiceView {
             index: self.index,
-            invoice: self.invoice.clone().into_invoice(self.lock_terms.get_requested_kind()),
+            invoice: self.invoice.clone().into_invoice(self.lock_terms.get_request()),
             status: match self.state {
                 InvoiceState::Open => InvoiceStatus::Open,
                 // An application pays the other leg of a swap when it sees `Accepted`.

@@ -3,9 +3,9 @@
 use rand::Rng;
 use sablewire_api::ForwardError;
 use sablewire_proto::{
-    AttemptSecret, LockHash, Msat, NodeId, Scid, Tick,
+    AttemptSecret, LockHash, Msat, NodeId, Scid,
     invoice::InvoiceTerms,
-    lock::{LockKind, Reservation},
+    lock::{ClaimDeadline, LockKind, PaymentId, Reservation},
     onion::{BuildResult, Failure, FailureCode, HopPayload, OnionRequest},
     proof::HashLock,
     wire::AddRouting,
@@ -32,6 +32,10 @@ pub(super) enum Step {
     },
     /// The only route has an unavailable node. No event ends this wait early.
     RetryLater,
+    /// A deadline was missed, and no route is left. No event ends this wait early.
+    Backoff {
+        delay_ms: u64,
+    },
     /// With this reason, unless the payment has a `last_failure`.
     Fail(&'static str),
     /// As `Fail`, because no route meets this limit.
@@ -124,27 +128,42 @@ impl ActivePayment {
         context: &mut Context,
         mut route: PricedRoute,
         reservation: Option<Reservation>,
+        deadline: Option<(ClaimDeadline, PaymentId)>,
     ) -> PlannedAttempt {
-        let InvoiceTerms { payment_hash, payment_secret, .. } = self.invoice;
-        if let Some(reservation) = reservation {
-            route.payloads[route.hops.len() - 1].1 = HopPayload::Reserve { payment_secret, payment_hash, reservation };
-        }
-        let attempt_secret = route.attempt_secret;
-        let lock_hash = match reservation {
-            Some(_) => LockHash::derive_for_reservation(payment_hash, attempt_secret),
-            None => LockHash::new(payment_hash, (self.lock_kind == LockKind::Attempt).then_some(attempt_secret)),
+        let InvoiceTerms { payment_hash, payment_secret, amount_msat: amount, .. } = self.invoice;
+        let (attempt_secret, claim_deadline) = (route.attempt_secret, deadline.map(|(deadline, _)| deadline));
+        let (_, payload) = &mut route.payloads[route.hops.len() - 1];
+        let lock_hash = match (reservation, self.lock_kind) {
+            (Some(reservation), _) => {
+                *payload = HopPayload::Reserve { payment_secret, payment_hash, reservation };
+                LockHash::derive_for_reservation(payment_hash, attempt_secret, claim_deadline)
+            }
+            (None, LockKind::Plain) => LockHash::plain(payment_hash),
+            (None, LockKind::Attempt) => {
+                if let Some((_, payment_id)) = deadline {
+                    *payload = HopPayload::ReceiveByDeadline {
+                        payment_secret,
+                        payment_hash,
+                        attempt_secret,
+                        amount,
+                        payment_id,
+                        flags: 0,
+                    };
+                }
+                LockHash::derive_for_attempt(payment_hash, attempt_secret, claim_deadline)
+            }
         };
         PlannedAttempt { route, lock_hash, entropy: context.rng.random() }
     }
 
     /// Returns the first hop of `plan`, whose onion has been built.
     pub(super) fn build_attempt(&mut self, plan: PlannedAttempt, onion: BuildResult) -> Result<(Offer, Attempt), Step> {
+        let final_expiry = Some(plan.route.compute_final_expiry());
         let (hop_ids, PricedRoute { hops, amount, expiry, upfront_fee, .. }) = (plan.list_hops(), plan.route);
         let (onion, secrets) = onion.map_err(|hop_index| self.exclude_channel(hops[hop_index].scid, "no_route"))?;
         let routing = AddRouting { is_endorsed: self.terms.is_endorsed, headroom: self.terms.headroom.0, onion };
         let lock = HashLock { hash: plan.lock_hash, expiry };
         let offer = Offer { scid: hops[0].scid, amount, lock, upfront_fee, routing };
-        let final_expiry = Some(Tick(expiry.0 - (hops[0].htlc.expiry_ticks - hops[hops.len() - 1].htlc.expiry_ticks)));
         let success_fee = amount - self.invoice.amount_msat;
         Ok((offer, Attempt { hops: hop_ids, secrets, success_fee, final_expiry, preimage: None }))
     }
@@ -194,7 +213,9 @@ impl ActivePayment {
                 Step::Fail(reason)
             }
             (Some(FeeInsufficient | ExpiryOutOfRange), Some(_)) if !self.has_refreshed_graph => Step::RefreshGraph,
-            (None | Some(NodeUnavailable), _) | (_, None) => {
+            // `adapt_to_deadline` decides the retry, and the route is not at fault.
+            (Some(DeadlineRefused), None) => Step::Fail(reason),
+            (None | Some(NodeUnavailable | DeadlineTooSoon), _) | (_, None) => {
                 router.penalize_node(now, &reporter);
                 self.exclude_channel(incoming_scid, reason)
             }

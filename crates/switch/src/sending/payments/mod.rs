@@ -1,7 +1,9 @@
 //! The node's own payments: idempotency, attempts and results.
 
 mod attempt;
+mod deadline;
 mod record;
+mod request_checks;
 mod reservation;
 mod route;
 mod send_window;
@@ -12,20 +14,21 @@ use std::{
     sync::Arc,
 };
 
-use sablewire_api::{CommandError, ForwardError, PaymentOptions, PaymentView, validate_idempotency_key};
+use sablewire_api::{ForwardError, PaymentOptions, PaymentView};
 use sablewire_archive::Directory;
 use sablewire_proto::{
-    LockHash, MAX_AMOUNT, Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
+    Msat, PaymentHash, Preimage, Scid, Tick, Timestamp,
     invoice::{Invoice, InvoiceTerms},
     lock::LockKind,
-    onion::{BuildResult, Failure, FailureCode, FailurePacket, MAX_HOP_COUNT},
+    onion::{BuildResult, Failure, FailureCode, FailurePacket},
     proof::HashLock,
     wire::RouteQueue,
 };
 use sablewire_routing::{AttemptOutcome, Router};
 
 use self::{
-    attempt::{MAX_ATTEMPT_COUNT, Step, UNAVAILABLE_RETRY_DELAY_MS},
+    attempt::{Step, UNAVAILABLE_RETRY_DELAY_MS},
+    deadline::{PaymentIdSource, RouteDelays},
     send_window::SendWindow,
 };
 use crate::{
@@ -38,7 +41,9 @@ use crate::{
 };
 
 pub(crate) use attempt::PlannedAttempt;
+pub(crate) use deadline::DeadlineTerms;
 pub(crate) use record::{ActivePayment, Attempt, PaymentRecord, PaymentState, compute_default_fee_limit};
+pub(crate) use request_checks::validate_request;
 pub(crate) use reservation::compute_reservation_expiry;
 pub(crate) use route::compute_default_expiry;
 
@@ -72,6 +77,8 @@ pub(crate) struct OutboundPayments {
     /// The failures that wait for the lease, by payment index.
     withheld_failures: BTreeMap<u64, Step>,
     window: SendWindow,
+    payment_ids: PaymentIdSource,
+    pub route_delays: RouteDelays,
 }
 
 impl OutboundPayments {
@@ -89,6 +96,8 @@ impl OutboundPayments {
             retry_times: BTreeMap::new(),
             withheld_failures,
             window,
+            payment_ids: PaymentIdSource::default(),
+            route_delays: RouteDelays::default(),
         }
     }
 
@@ -140,41 +149,6 @@ impl OutboundPayments {
         record.is_some_and(|record| record.to_view().preimage.is_some())
     }
 
-    /// Returns the payment that an equal request has started.
-    pub fn find_earlier_payment(
-        &self,
-        invoice: &Invoice,
-        key: Option<&str>,
-        now: Timestamp,
-    ) -> Result<Option<PaymentRecord>, CommandError> {
-        let payment_hash = invoice.payment_hash;
-        let same_hash = self
-            .history
-            .find_newest(Key::Hash(payment_hash), &[ResultClass::Paid])
-            .filter(|record| !matches!(record.state, PaymentState::Failed { .. }));
-        let conflict = match (key.and_then(|key| self.find_by_key(key)), same_hash) {
-            (Some(record), _) if record.is_for_invoice(invoice) => return Ok(Some(record)),
-            (Some(record), _) => format!("idempotency_key {:?} belongs to another invoice", record.idempotency_key),
-            (None, Some(record)) if !record.is_for_invoice(invoice) => format!(
-                "another invoice with payment_hash {payment_hash} is paid or pending under idempotency_key {:?}",
-                record.idempotency_key
-            ),
-            (None, Some(record)) if key.is_none() => return Ok(Some(record)),
-            (None, Some(record)) => {
-                format!("the invoice is paid or pending under idempotency_key {:?}", record.idempotency_key)
-            }
-            (None, None) if self.paid_invoices.contains(&(invoice.expires_at_ms, payment_hash)) => {
-                format!("invoice {payment_hash} is already paid")
-            }
-            (None, None) if self.may_lack_result(invoice, key.is_some(), now) => {
-                let cause = self.history.list_damage().next().unwrap_or("results of its age are no longer retained");
-                format!("invoice {payment_hash} may have an earlier payment: {cause}")
-            }
-            (None, None) => return Ok(None),
-        };
-        Err(CommandError::Conflict(conflict))
-    }
-
     pub fn create_payment(
         &mut self,
         context: &mut Context,
@@ -188,7 +162,7 @@ impl OutboundPayments {
                 (index..).map(|number| format!("{}{number}", record::format_generated_key_prefix(payment_hash)));
             keys.find(|key| self.find_by_key(key).is_none()).expect("the keys in use are finite")
         });
-        let active = ActivePayment::new(invoice, options);
+        let active = ActivePayment::new(invoice, options, context.now());
         let record = PaymentRecord {
             index,
             idempotency_key,
@@ -237,8 +211,19 @@ impl OutboundPayments {
         } else if has_used_attempts && active.reservation_expiry.is_none() {
             // The node stopped while the failure waited for the lease.
             Err(Step::Fail("no_route"))
+        } else if active.has_timed_out(context) {
+            Err(Step::Fail("timeout"))
         } else {
-            active.plan_route(context, links, router, active.terms.fee_limit.saturating_sub(upfront_fee), can_delay)
+            match active.plan_route(
+                context,
+                links,
+                router,
+                active.terms.fee_limit.saturating_sub(upfront_fee),
+                can_delay,
+            ) {
+                Err(step @ Step::FailAtLimit(..)) => Err(active.back_off(context, attempt_count).unwrap_or(step)),
+                result => result,
+            }
         };
         let result = result.and_then(|route| {
             let hops = route
@@ -251,6 +236,8 @@ impl OutboundPayments {
                 let active = self.get_active_mut(index).expect("the route was just planned");
                 return Err(active.exclude_channel(route.hops[hop_index].scid, reason));
             }
+            let route_ms = self.route_delays.estimate_duration_ms(context.now(), links, &route);
+            let payment_id = self.payment_ids.derive_id(context, index);
             let active = self.get_active_mut(index).expect("the route was just planned");
             match active.find_missing_reservation(context, lost_period, route.expiry) {
                 // The grant was delayed for longer than its margin.
@@ -264,7 +251,11 @@ impl OutboundPayments {
                 Some(_) if route.lacks_balance_for_reservation(context, links) => {
                     Err(Step::Fail(FailureCode::InsufficientBalance.as_str()))
                 }
-                reservation => Ok(active.plan_onion(context, route, reservation)),
+                reservation => {
+                    let deadline =
+                        active.choose_deadline(context, &route, route_ms, attempt_count, reservation.is_some());
+                    Ok(active.plan_onion(context, route, reservation, deadline.zip(Some(payment_id))))
+                }
             }
         });
         result.map_err(|step| self.take_step(context, lost_period, index, step)).ok()
@@ -365,6 +356,13 @@ impl OutboundPayments {
             Some(code) => active.interpret_expiry(context, router, &attempt, 0, code),
             None => active.interpret_failure(context, router, &attempt, failure),
         };
+        let step = active.adapt_to_deadline(
+            context,
+            attempt_count,
+            (&attempt, lock.hash.claim_deadline().is_some()),
+            failure,
+            step,
+        );
         let is_last = active.has_used_attempts(attempt_count);
         self.take_step(context, lost_period, index, if is_last { Step::Fail("no_route") } else { step });
     }
@@ -544,6 +542,11 @@ impl OutboundPayments {
                 self.retry_times.insert(index, context.now().add_ms(UNAVAILABLE_RETRY_DELAY_MS).min(deadline));
                 self.delay_payment(context, index, UNAVAILABLE_RETRY_DELAY_MS);
             }
+            Step::Backoff { delay_ms } => {
+                self.retry_times.insert(index, context.now().add_ms(delay_ms));
+                self.window.finish_payment(index);
+                context.schedule_after(Task::Payment { index }, delay_ms);
+            }
             Step::RefreshGraph => {
                 active.has_refreshed_graph = true;
                 // Without the ledger, the timeout continues the payments and nothing else clears this list.
@@ -584,43 +587,8 @@ impl OutboundPayments {
             }
         }
     }
-
-    /// Returns whether a payment of `invoice` can be among the dropped or unreadable ones. A failed payment matters only
-    /// to a request that `has_key`.
-    fn may_lack_result(&self, invoice: &Invoice, has_key: bool, now: Timestamp) -> bool {
-        let classes = ResultClass::ALL.into_iter().filter(|class| has_key || *class == ResultClass::Paid);
-        classes.flat_map(|class| self.history.get_archive(class).list_gaps()).any(|gap| {
-            let may_predate_gap = invoice.created_at_ms <= Timestamp(gap.created_at_ms).add_ms(MAX_CLOCK_SKEW_MS);
-            invoice.expires_at_ms.0 <= gap.expires_at_ms && (may_predate_gap || invoice.expires_at_ms <= now)
-        })
-    }
 }
 
 fn may_predate_with_skew(invoice: &InvoiceTerms, lost_period: LostPeriod) -> bool {
     lost_period != LostPeriod::default() && invoice.created_at_ms < lost_period.end.add_ms(MAX_CLOCK_SKEW_MS)
-}
-
-pub(crate) fn validate_request(invoice: &Invoice, options: &PaymentOptions) -> Result<(), String> {
-    if !(Msat(1)..=MAX_AMOUNT).contains(&invoice.amount_msat) {
-        return Err(format!("the invoice's amount_msat {} is outside 1 to {MAX_AMOUNT}", invoice.amount_msat));
-    }
-    LockHash::validate_plain(invoice.payment_hash)?;
-    options.idempotency_key.as_deref().map(validate_idempotency_key).transpose()?;
-    if let Some(count) = options.max_attempt_count.filter(|count| !(1..=MAX_ATTEMPT_COUNT).contains(count)) {
-        return Err(format!("max_attempt_count {count} is outside 1 to {MAX_ATTEMPT_COUNT}"));
-    }
-    if let Some((expiry, max_expiry)) = options.expiry_tick.zip(options.max_expiry_tick)
-        && expiry > max_expiry
-    {
-        return Err(format!("expiry_tick {expiry} exceeds max_expiry_tick {max_expiry}"));
-    }
-    match &options.route {
-        Some(route) if route.len() > MAX_HOP_COUNT => {
-            Err(format!("route has {} hops, and the limit is {MAX_HOP_COUNT}", route.len()))
-        }
-        Some(route) if route.last() != Some(&invoice.receiver) => {
-            Err(format!("route must end at the receiver {}", invoice.receiver))
-        }
-        _ => Ok(()),
-    }
 }

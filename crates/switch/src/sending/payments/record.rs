@@ -6,12 +6,16 @@ use sablewire_api::{OUTCOME_UNKNOWN, PaymentOptions, PaymentStatus, PaymentView}
 use sablewire_archive::TimeBounds;
 use sablewire_proto::{
     Msat, NodeId, PaymentHash, Preimage, Scid, Tick, Timestamp,
-    invoice::{Invoice, InvoiceTerms},
+    invoice::{Invoice, InvoiceTerms, LockRequest},
     lock::LockKind,
     onion::HopSecret,
 };
 
-use crate::accounting::{HistoryEntry, ResultClass};
+use super::deadline::{DeadlineHistory, DeadlineTerms};
+use crate::{
+    accounting::{HistoryEntry, ResultClass},
+    runtime::NodeTime,
+};
 
 const DEFAULT_ATTEMPT_COUNT: u32 = 8;
 const DEFAULT_BASE_FEE_LIMIT: Msat = Msat(50_000);
@@ -76,6 +80,11 @@ pub(crate) struct ActivePayment {
     /// The receiver may still hold an attempt that has expired.
     #[borsh(skip)]
     pub has_expired_attempt: bool,
+    /// It is stored in an entry of its own.
+    #[borsh(skip)]
+    pub deadline_terms: DeadlineTerms,
+    #[borsh(skip)]
+    pub deadline_history: DeadlineHistory,
 }
 
 /// The request's options, with their defaults applied.
@@ -137,8 +146,8 @@ pub(crate) struct Attempt {
 }
 
 impl ActivePayment {
-    pub fn new(invoice: Invoice, options: PaymentOptions) -> Self {
-        let (invoice, lock_kind) = invoice.into_parts();
+    pub fn new(invoice: Invoice, options: PaymentOptions, requested_at: NodeTime) -> Self {
+        let (invoice, LockRequest { kind: lock_kind, min_claim_window_ms }) = invoice.into_parts();
         // An invoice with a plain lock waits for its application, whatever hold it announces.
         let is_prompt = lock_kind == LockKind::Attempt && invoice.hold_ms <= MAX_ENDORSED_HOLD_MS;
         let terms = PaymentTerms {
@@ -161,6 +170,12 @@ impl ActivePayment {
             is_reservation_restored: false,
             refused_pairs: Vec::new(),
             has_expired_attempt: false,
+            deadline_terms: DeadlineTerms {
+                requested_at,
+                min_claim_window_ms,
+                timeout_seconds: options.timeout_seconds,
+            },
+            deadline_history: DeadlineHistory::default(),
         };
         if options.max_expiry_tick.is_some() {
             payment.restrict_swap_leg(options.max_expiry_tick);

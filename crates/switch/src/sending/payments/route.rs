@@ -26,6 +26,10 @@ pub(crate) struct PricedRoute {
 }
 
 impl PricedRoute {
+    pub(super) fn compute_final_expiry(&self) -> Tick {
+        Tick(self.expiry.0 - (self.hops[0].htlc.expiry_ticks - self.hops[self.hops.len() - 1].htlc.expiry_ticks))
+    }
+
     /// Returns whether the first hop is usable, and cannot pay the upfront fee of a reservation and then the HTLC.
     pub(super) fn lacks_balance_for_reservation(&self, context: &Context, links: &LinkTable) -> bool {
         let required_balance = self.amount.saturating_add(self.upfront_fee).saturating_add(self.upfront_fee);
@@ -141,7 +145,7 @@ impl RoutePlanner<'_> {
 pub(crate) fn compute_default_expiry(context: &Context, hold_ms: u64) -> ExpiryLimits {
     let (config, tick_ms) = (&context.config, context.ticks.tick_ms);
     let hold_ticks = hold_ms.div_ceil(tick_ms);
-    let claim_ticks = config.final_expiry_ticks.max(config.min_final_expiry_ms.div_ceil(tick_ms));
+    let claim_ticks = config.compute_final_expiry_ticks(tick_ms);
     let min_final_ticks = config.final_expiry_ticks.max(hold_ticks.saturating_add(MIN_EXPIRY_TICKS));
     ExpiryLimits {
         // The expiry and the upfront fees must suit every tick that a hop may assume around a ledger outage.

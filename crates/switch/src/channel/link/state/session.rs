@@ -233,6 +233,13 @@ impl Link {
         }
     }
 
+    /// Starts the timeout of a peer that owes no answer yet.
+    pub fn probe_peer(&mut self, context: &mut Context) {
+        if self.liveness == Liveness::Idle && self.is_active() {
+            self.send_ping(context, true);
+        }
+    }
+
     /// Sends a ping behind this cycle's updates, and starts the peer's timeout.
     pub fn request_acknowledgement(&mut self, context: &mut Context) {
         self.round_trip.record_ping(context.now());

@@ -13,6 +13,7 @@ use sablewire_api::PaymentOptions;
 use sablewire_proto::{
     Msat, Scid, Tick,
     channel::Channel,
+    invoice::LockRequest,
     ledger::ChannelStatus,
     lock::{LockKind, Opening},
     proof::SettledHtlc,
@@ -205,7 +206,7 @@ impl Migration {
             }
             _ => InvoiceState::OutcomeUnknown,
         };
-        let (lock_terms, deadline) = (LockKind::Plain.into(), None);
+        let (lock_terms, deadline) = (LockRequest::from(LockKind::Plain).into(), None);
         Entry::Invoice(Owned(InvoiceRecord {
             index,
             invoice,
@@ -327,6 +328,7 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
         headroom,
         idempotency_key: None,
         max_expiry_tick: None,
+        timeout_seconds: None,
     };
     ActivePayment {
         excluded_channels: active.excluded_channels,
@@ -343,6 +345,6 @@ fn convert_active_payment(active: old::ActivePayment) -> ActivePayment {
             secrets,
             success_fee,
         }),
-        ..ActivePayment::new(active.invoice.into_invoice(LockKind::Plain), options)
+        ..ActivePayment::new(active.invoice.into_invoice(LockKind::Plain.into()), options, Default::default())
     }
 }

@@ -1,0 +1,133 @@
+//! An invoice whose accepted HTLC has missed its claim deadline takes its sender's retry, and is paid once.
+
+use sablewire_api::{HoldAction::Settle, InvoiceStatus, PaymentStatus};
+use sablewire_proto::{invoice::Invoice, ledger::LedgerRequest};
+use sablewire_scenario::FaultAction::{Kill, Pause};
+use sablewire_sim::{LEDGER, Payload, World};
+
+use crate::{
+    deadlines::{pay_with_timeout, wait_for_result},
+    payment_flow::start_default_network,
+    support::*,
+};
+
+const OUTAGE_MS: u64 = 30_000;
+
+/// C accepts an attempt over B, and neither its fulfill nor its claim arrives. The detour leads over D and E.
+fn accept_attempt(hold_ms: u64) -> (World, Invoice) {
+    let mut world = start_default_network(&[[A, B], [B, C], [A, D], [D, E], [E, C]]);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, hold_ms));
+    world.partition_hosts(A, D, 1000);
+    drop_messages(&mut world, C, B);
+    pay_with_timeout(&mut world, A, &invoice, None);
+    world.run_for(100);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Accepted);
+    world.partition_hosts(B, C, OUTAGE_MS);
+    world.set_interceptor(|_, _| true);
+    (world, invoice)
+}
+
+/// Keeps every node from registering until the deadline of the accepted attempt.
+fn miss_deadline(world: &mut World) {
+    let deadline = get_lock(world, A, AB).deadline();
+    capture_messages(world, |envelope| matches!(envelope.payload, Payload::Request(LedgerRequest::Submit(_))));
+    wait_for_tick(world, deadline);
+    [B, C].into_iter().for_each(|node| reconnect_hosts(world, node, LEDGER));
+}
+
+#[track_caller]
+fn assert_paid_once(world: &mut World) {
+    assert_promises(world);
+    assert_gain(world, C, 1);
+}
+
+#[test]
+fn retry_replaces_a_fulfilled_htlc_that_its_payer_has_not_removed() {
+    let (mut world, invoice) = accept_attempt(0);
+    miss_deadline(&mut world);
+    assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
+    world.run_for(1000);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::Settled);
+    assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs.len(), 1);
+    assert_paid_once(&mut world);
+}
+
+#[test]
+fn other_payer_cannot_replace_a_fulfilled_htlc() {
+    let (mut world, invoice) = accept_attempt(0);
+    world.inject_fault(A, Pause, 15_000);
+    miss_deadline(&mut world);
+    world.run_for(2000);
+    pay_with_timeout(&mut world, E, &invoice, None);
+    assert_eq!(wait_for_result(&mut world).failure_reason.as_deref(), Some("invoice_payment_pending"));
+    assert_paid_once(&mut world);
+}
+
+#[test]
+fn restarted_sender_retries_only_after_the_first_htlc_is_removed() {
+    let (mut world, _) = accept_attempt(0);
+    world.inject_fault(A, Kill, 0);
+    world.run_for(100);
+    miss_deadline(&mut world);
+    assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
+    assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs, []);
+    assert_paid_once(&mut world);
+}
+
+#[test]
+fn missed_deadline_reopens_a_hold_unless_it_is_cancelled() {
+    for (is_cancelled, expected) in [(false, InvoiceStatus::Settled), (true, InvoiceStatus::Cancelled)] {
+        let (mut world, invoice) = accept_attempt(2000);
+        if is_cancelled {
+            cancel_invoice(&mut world, C, invoice.payment_hash);
+        }
+        world.inject_fault(A, Pause, OUTAGE_MS + 5000);
+        world.inject_fault(C, Kill, 15_000);
+        world.run_for(25_000);
+        assert_eq!(get_invoice_status(&world, C, &invoice) == InvoiceStatus::Open, !is_cancelled);
+        wait_for_result(&mut world);
+        assert_promises(&mut world);
+        assert_eq!(get_invoice_status(&world, C, &invoice), expected);
+    }
+}
+
+#[test]
+fn restored_receiver_does_not_reopen_an_invoice_that_a_retry_has_paid() {
+    let (mut world, invoice) = accept_attempt(0);
+    world.back_up_disk(C);
+    miss_deadline(&mut world);
+    assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
+    world.run_for(1000);
+    world.partition_hosts(E, C, 2 * OUTAGE_MS);
+    restore_disk(&mut world, C, Restore::Backup, 0);
+    world.run_for(OUTAGE_MS);
+    assert_eq!(get_channel(&world, C, BC).incoming.proof.htlcs, []);
+    assert_eq!(get_invoice_status(&world, C, &invoice), InvoiceStatus::OutcomeUnknown);
+    assert_paid_once(&mut world);
+}
+
+/// B holds the fulfill of the first attempt, and A has forgotten the retry that paid.
+#[test]
+fn rolled_back_sender_does_not_pay_an_attempt_that_its_retry_has_replaced() {
+    let mut world = start_default_network(&[[A, B], [B, C], [A, D], [D, E], [E, C]]);
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 500));
+    world.partition_hosts(A, D, 1000);
+    pay_with_timeout(&mut world, A, &invoice, None);
+    world.run_for(100);
+    world.partition_hosts(A, B, OUTAGE_MS);
+    world.back_up_disk(A);
+    miss_deadline(&mut world);
+    assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
+    world.run_for(1000);
+    world.partition_hosts(A, D, 2 * OUTAGE_MS);
+    // The ledger's statement would otherwise precede the fulfill.
+    capture_messages(&mut world, |envelope| {
+        envelope.source == A && matches!(envelope.payload, Payload::Request(LedgerRequest::QueryRegistry { .. }))
+    });
+    restore_disk(&mut world, A, Restore::HiddenRollback, 0);
+    world.run_for(OUTAGE_MS);
+    assert_eq!(get_header(&world, A, AB).transferred.0 / AMOUNT.0, 0);
+    reconnect_hosts(&mut world, A, LEDGER);
+    world.run_for(OUTAGE_MS);
+    assert_paid_once(&mut world);
+}

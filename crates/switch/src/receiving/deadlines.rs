@@ -1,0 +1,77 @@
+//! The receiver's rules for a lock with a claim deadline, which leaves it only seconds to register against a cheating payer.
+
+use sablewire_api::CommandError;
+use sablewire_proto::{
+    Msat, Scid,
+    lock::PaymentId,
+    onion::FailureCode,
+    proof::{HashLock, Htlc},
+};
+
+use crate::{
+    Switch,
+    receiving::{InvoiceRecord, InvoiceState},
+    resolution::is_deadline_out_of_range,
+};
+
+/// The unpaid HTLCs with a deadline from one peer are at most this part of its channels' capacity, or a single HTLC.
+const MAX_EXPOSURE_PERCENT: u64 = 25;
+
+impl Switch {
+    /// Returns whether `htlc` is the next attempt of the payment that the invoice `record` has accepted.
+    ///
+    /// Its sender has then given up the accepted HTLC, and will never settle that. The lost period of a restored invoice
+    /// may have accepted another retry.
+    pub(super) fn is_retry(&self, record: &InvoiceRecord, htlc: &Htlc, payment_id: Option<PaymentId>) -> bool {
+        let InvoiceState::Accepted(key) = record.state else { return false };
+        payment_id.is_some()
+            && payment_id == record.lock_terms.get_payment_id()
+            && !self.is_invoice_restored(record.index)
+            && self
+                .state
+                .circuits
+                .get_incoming(key)
+                .is_some_and(|accepted| accepted.htlc.lock.deadline() < htlc.lock.deadline())
+    }
+
+    /// Checks that this node could register the opening of `htlc`, of the channel `scid`, if that has a claim deadline.
+    pub(super) fn check_deadline(&self, record: &InvoiceRecord, scid: Scid, htlc: &Htlc) -> Result<(), FailureCode> {
+        if htlc.lock.hash.claim_deadline().is_none() {
+            return Ok(());
+        }
+        if record.lock_terms.get_request().min_claim_window_ms.is_none()
+            || !self.ledger.is_ready()
+            || self.exceeds_exposure_limit(scid, htlc.amount)
+        {
+            return Err(FailureCode::DeadlineRefused);
+        }
+        let required_ms = record.invoice.hold_ms.saturating_add(record.get_min_claim_window_ms());
+        if is_deadline_out_of_range(&self.context, htlc.lock, required_ms) {
+            Err(FailureCode::DeadlineTooSoon)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that an opening of the invoice `index` for `lock`, which has a claim deadline, could still be registered.
+    pub(super) fn check_claim_window(&self, index: u64, lock: HashLock) -> Result<(), CommandError> {
+        let window_ms = self.state.invoices.history().get(index).map_or(0, InvoiceRecord::get_min_claim_window_ms);
+        // The estimate overtakes a paused ledger, so neither refusal is final.
+        if !self.ledger.is_ready() {
+            Err(CommandError::Unavailable("the ledger is unreachable".into()))
+        } else if is_deadline_out_of_range(&self.context, lock, window_ms) {
+            Err(CommandError::Unavailable(format!("the claim deadline at tick {} is too soon", lock.deadline())))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn exceeds_exposure_limit(&self, scid: Scid, amount: Msat) -> bool {
+        let (links, circuits) = (&self.state.links, &self.state.circuits);
+        let scids = links.list_peer_scids(&links.get(scid).peer());
+        let exposure: Msat = scids.iter().map(|scid| circuits.get_counters(*scid).urgent_receipts.amount).sum();
+        let open_links = scids.iter().map(|scid| links.get(*scid)).filter(|link| !link.is_closed());
+        let capacity: Msat = open_links.map(|link| link.channel().capacity()).sum();
+        exposure > Msat::ZERO && (exposure + amount).0 > capacity.0 / 100 * MAX_EXPOSURE_PERCENT
+    }
+}

@@ -1,0 +1,211 @@
+//! The claim deadline of each attempt, and the retries that follow a missed one. See journal/claim-deadlines.md.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::Rng;
+use sablewire_proto::{
+    Scid,
+    lock::{ClaimDeadline, LockKind, PaymentId},
+    onion::{Failure, FailureCode},
+    wire::RouteQueue,
+};
+
+use super::{
+    OutboundPayments,
+    attempt::Step,
+    record::{ActivePayment, Attempt, PaymentRecord, PaymentState},
+    route::PricedRoute,
+};
+use crate::{
+    channel::LinkTable,
+    runtime::{Context, NodeTime},
+};
+
+/// Added to every deadline: the claim margin, and the part of the sender's tick that has passed.
+const EXTRA_TICKS: u64 = 4;
+/// An add, its fulfill and its settle take one and a half round trips on each hop.
+const ROUND_TRIPS_PER_HOP: u64 = 2;
+/// The add and the settle wait in the same queues, which may still be growing.
+const QUEUE_FACTOR: u64 = 4;
+const QUEUE_HALF_LIFE_MS: u64 = 4000;
+/// The wait for the only route is this, doubled for each attempt so far.
+const BASE_BACKOFF_MS: u64 = 500;
+/// Bounds the doublings of a deadline and of a backoff.
+const MAX_DOUBLING_COUNT: u32 = 6;
+
+/// What the invoice and the request say about deadlines. A payment of storage formats 1 to 4 has the default.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DeadlineTerms {
+    pub requested_at: NodeTime,
+    /// `None` if the invoice allows no deadline.
+    pub min_claim_window_ms: Option<u32>,
+    pub timeout_seconds: Option<u32>,
+}
+
+/// What the attempts since the node's start have shown.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DeadlineHistory {
+    missed_count: u32,
+    is_refused: bool,
+}
+
+/// The longest recent queueing delay of the routes that start with each channel, and when a fulfill reported it.
+#[derive(Default)]
+pub(crate) struct RouteDelays(BTreeMap<Scid, (u64, NodeTime)>);
+
+impl RouteDelays {
+    pub fn record_queue(&mut self, now: NodeTime, scid: Scid, queue: RouteQueue) {
+        if u64::from(queue.delay_ms) > self.get_queue_ms(now, scid) {
+            self.0.insert(scid, (queue.delay_ms.into(), now));
+        }
+    }
+
+    /// Returns how long an add, its fulfill and its settle may take on `route`. Every hop is assumed to resemble the first.
+    pub(super) fn estimate_duration_ms(&self, now: NodeTime, links: &LinkTable, route: &PricedRoute) -> u64 {
+        let scid = route.hops[0].scid;
+        let round_trip_ms = links.find(scid).map_or(0, |link| link.get_round_trip_ms());
+        ROUND_TRIPS_PER_HOP * route.hops.len() as u64 * u64::from(round_trip_ms)
+            + QUEUE_FACTOR * self.get_queue_ms(now, scid)
+    }
+
+    fn get_queue_ms(&self, now: NodeTime, scid: Scid) -> u64 {
+        self.0.get(&scid).map_or(0, |&(delay_ms, time)| delay_ms >> (now.ms_since(time) / QUEUE_HALF_LIFE_MS).min(63))
+    }
+}
+
+/// Gives the attempts of one payment one [`PaymentId`], for as long as the process is sure that it knows all of them.
+///
+/// It is not stored. After a rollback an earlier attempt may be settled, and the receiver must not accept another beside it.
+#[derive(Default)]
+pub(super) struct PaymentIdSource(Option<[u8; 32]>);
+
+impl PaymentIdSource {
+    pub fn derive_id(&mut self, context: &mut Context, payment_index: u64) -> PaymentId {
+        let key = self.0.get_or_insert_with(|| context.rng.random());
+        let hash = blake3::keyed_hash(key, &payment_index.to_le_bytes());
+        PaymentId(*hash.as_bytes().first_chunk().expect("a hash is longer than a PaymentId"))
+    }
+}
+
+impl OutboundPayments {
+    /// Counts the node's downtime towards each `timeout_seconds`. Call it at the start.
+    pub fn resume_timeouts(&mut self, context: &Context) {
+        let has_timeout = |record: &PaymentRecord| {
+            record.active().is_some_and(|active| active.deadline_terms.timeout_seconds.is_some())
+        };
+        self.history.update_matching(has_timeout, |record| {
+            let requested_at = context.now().0.saturating_sub(context.clock.wall_time().ms_since(record.created_at));
+            if let PaymentState::Active(active) = &mut record.state {
+                active.deadline_terms.requested_at = active.deadline_terms.requested_at.min(NodeTime(requested_at));
+            }
+        });
+    }
+
+    pub fn restore_deadline_terms(&mut self, index: u64, terms: DeadlineTerms) {
+        self.get_active_mut(index).into_iter().for_each(|active| active.deadline_terms = terms);
+    }
+
+    /// Call it when the process may have resumed from a memory snapshot.
+    pub fn renew_payment_ids(&mut self) {
+        self.payment_ids = PaymentIdSource::default();
+    }
+}
+
+impl ActivePayment {
+    /// Returns whether the request's `timeout_seconds` forbids another attempt. A granted reservation continues its attempt.
+    pub(super) fn has_timed_out(&self, context: &Context) -> bool {
+        self.deadline_terms.timeout_seconds.is_some()
+            && self.reservation_expiry.is_none()
+            && self.measure_remaining_ms(context) == 0
+    }
+
+    /// Returns the claim deadline for an attempt on `route`, which takes `route_ms`, or for its reservation if `is_reservation`.
+    pub(super) fn choose_deadline(
+        &self,
+        context: &Context,
+        route: &PricedRoute,
+        route_ms: u64,
+        attempt_count: u32,
+        is_reservation: bool,
+    ) -> Option<ClaimDeadline> {
+        let DeadlineTerms { min_claim_window_ms, timeout_seconds, .. } = self.deadline_terms;
+        let receiver_ms = match self.lock_kind {
+            _ if is_reservation => 0,
+            LockKind::Attempt => u64::from(min_claim_window_ms?).saturating_add(self.invoice.hold_ms),
+            LockKind::Plain => return None,
+        };
+        // Without a timeout, a deadline must not fail a payment that the expiry would have let settle.
+        let is_risky = self.has_used_attempts(attempt_count + 1)
+            || self.deadline_history.is_refused
+            || context.ticks.is_disconnected();
+        if self.terms.expiry.get_final_expiry().is_some() || (is_risky && timeout_seconds.is_none()) {
+            return None;
+        }
+        let base_ms = context.config.claim_deadline_ms.max(context.config.claim_deadline_ms / 2 + route_ms);
+        let start = context.tick().saturating_add(context.ticks.estimate_peer_lead(context.now()) + EXTRA_TICKS);
+        let to_tick = |window_ms: u64| {
+            start.saturating_add(window_ms.saturating_add(receiver_ms).div_ceil(context.ticks.tick_ms))
+        };
+        let doubled_ms = base_ms.saturating_mul(1 << self.deadline_history.missed_count.min(MAX_DOUBLING_COUNT));
+        let window_ms = doubled_ms.min(self.measure_remaining_ms(context)).max(base_ms);
+        let final_expiry = route.compute_final_expiry();
+        ClaimDeadline::new(to_tick(window_ms).min(final_expiry)).filter(|_| to_tick(base_ms) < final_expiry)
+    }
+
+    /// Replaces `step`, which would follow the `failure` of `attempt` if there were no deadlines.
+    pub(super) fn adapt_to_deadline(
+        &mut self,
+        context: &Context,
+        attempt_count: u32,
+        (attempt, has_deadline): (&Attempt, bool),
+        failure: Failure,
+        step: Step,
+    ) -> Step {
+        use FailureCode::*;
+        let is_from_receiver = failure.hop_index + 1 == attempt.hops.len();
+        match (failure.code, step) {
+            (Some(code @ (Expired | ExpiredUnacknowledged | DeadlineTooSoon)), step) if has_deadline => {
+                self.deadline_history.missed_count += 1;
+                // The receiver has not answered, and may be restarting.
+                let (last_scid, _) = attempt.hops[attempt.hops.len() - 1];
+                if matches!(step, Step::Fail(_)) { self.exclude_channel(last_scid, code.as_str()) } else { step }
+            }
+            (Some(DeadlineRefused), step) if is_from_receiver && has_deadline => {
+                self.deadline_history.is_refused = true;
+                match self.deadline_terms.timeout_seconds {
+                    Some(_) => self.back_off(context, attempt_count).unwrap_or(step),
+                    None => Step::Attempt,
+                }
+            }
+            // The receiver still has an earlier attempt, and only one with a deadline can replace that.
+            (Some(InvoicePaymentPending), step) if is_from_receiver => {
+                self.deadline_history.is_refused = false;
+                self.back_off(context, attempt_count).unwrap_or(step)
+            }
+            (_, step) => step,
+        }
+    }
+
+    /// Lets a payment that has missed a deadline, or had one refused, try all routes again later.
+    pub(super) fn back_off(&mut self, context: &Context, attempt_count: u32) -> Option<Step> {
+        let delay_ms = BASE_BACKOFF_MS << attempt_count.min(MAX_DOUBLING_COUNT);
+        let remaining_ms = self.measure_remaining_ms(context);
+        let DeadlineHistory { missed_count, is_refused } = self.deadline_history;
+        let may_wait = missed_count > 0 || (is_refused && self.deadline_terms.timeout_seconds.is_some());
+        (may_wait && remaining_ms > 0).then(|| {
+            self.excluded_channels.clear();
+            self.refused_pairs.clear();
+            Step::Backoff { delay_ms: delay_ms.min(remaining_ms) }
+        })
+    }
+
+    /// Returns the time until `timeout_seconds`. Its default is the time that an attempt without a deadline would have had.
+    fn measure_remaining_ms(&self, context: &Context) -> u64 {
+        let default_ms = context.ticks.to_ms(context.config.compute_final_expiry_ticks(context.ticks.tick_ms));
+        let timeout_ms = self.deadline_terms.timeout_seconds.map(|seconds| u64::from(seconds) * 1000);
+        timeout_ms
+            .unwrap_or(default_ms.saturating_add(self.invoice.hold_ms))
+            .saturating_sub(context.now().ms_since(self.deadline_terms.requested_at))
+    }
+}

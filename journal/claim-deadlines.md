@@ -1,0 +1,75 @@
+# Claim deadlines
+
+**Problem.** With default settings, a payment whose forwarder was paused or cut off took 160 to 240 s, although another route existed. Its payer could
+end an HTLC only at its expiry, and expiries must be long, because promise 2 lets a forwarder restart within its delta. But the registry is global, and a
+timeout closes nothing, so the decision needs no delta at all. [The protocol](../docs/protocol.md#claim-deadlines) has the rules, and
+[format-5.md](format-5.md) the bytes.
+
+| option | verdict |
+| --- | --- |
+| Short expiries | A simulated prototype gave 13 s. Any crash of over a few seconds would break promise 2 |
+| **One deadline in the lock, beside the expiries** | Recovery keeps its order of the hops, and promise 2 its wording |
+| Hedged attempts | Each hedged payment needs a registration. Not built |
+
+## Results
+
+Real processes on a shared machine, at 1 s ticks and 40 ms each way on every link. `experiment forwarder-failure`, one run: all 451 delayed payments
+settled, with medians of 7.4 to 8.2 s and a maximum of 8.9 s. 344 took a retry, and the others the receiver's registration.
+
+One run each of a line of six hops, with payments in both directions:
+
+| case | `c55bb2d` | with deadlines |
+| --- | --- | --- |
+| The ledger is killed or paused for 15 s, at 1 s and at 25 ms ticks | 2,400 of 2,400 settle. 5 retries, no registration | The same, with 29 retries |
+| The middle forwarder restarts for 10 s | 246 of 250. The others reach it after the kill | 247 of 250. 27 locks are registered, in 2 transactions |
+| It is paused for 10 s | 244 of 300 | 300 of 300. 26 locks, 2 transactions |
+| 250 ms per round trip and link, at either tick | No registration in 1,200 | The same |
+| 500 ms, 1 s ticks | None in 600 | The same |
+| 500 ms, 25 ms ticks | None in 600 | 9. Probably the first payments, before the first round trip was measured |
+
+A simulated burst of 150 payments on a link of 64 kbit/s used to need no registration, and now costs the forwarder and the receiver 11,000 msat. The first settles wait behind 20 s of
+adds, which their sender could not know.
+
+## What the model check changed
+
+| planned rule | counterexample | rule |
+| --- | --- | --- |
+| A restored invoice ends as its HTLC does | The lost period has reopened it or taken a retry, while the first HTLC was still in its channel. The restored node cancels a paid invoice | It becomes `outcome_unknown`, takes no retry, and asks the registry before it refuses a retransmitted one |
+| The sender pays every fulfill | After a hidden rollback it has forgotten the retry that paid, and pays the first attempt too | After a restart, a clock step or a ledger disconnection, it pays from the deadline on only what is owed |
+| The `payment_id` is stored with the payment | After a hidden rollback it has forgotten a settle, and the receiver takes its retry beside that | The id comes from a secret in memory, which those three events replace |
+| A retry needs only the same id | The first attempt arrives after the second, at a receiver whose clock is behind, and replaces it | It also needs a later deadline |
+
+Recovery needed no change, because it still orders orphans by expiry. The mutant that orders them by deadline loses funds in 18 steps, which
+explains the 41 failures in 3,000 schedules of a prototype with equal expiries.
+
+## Decisions
+
+**Blame.** The plan was to take the statement at the deadline, and then wait 400 ms for each later hop. Tick estimates differ by up to a tick, which is
+more than that, and a sender next to the silent node would wait longest. So each payer pings its payee first. Only the payer of a silent node asks at the deadline.
+The others delay the query itself, which needs no new state, and usually no query. Their slots stay taken for that time.
+
+The first version sent that ping as if an update were unacknowledged. No answer could end its timeout, so every probed channel became unusable.
+
+**A fulfill within the margin** is not relayed. A forwarder that learns of a registration fulfills after the deadline, so each earlier hop would ignore that and
+sit out its wait. An ignored fulfill therefore triggers a query.
+
+**No deadline where it could fail a payment.** A given route, a last attempt, a hold that waits for its application, and a receiver without the ledger
+all settle today after a stall of two minutes. They keep the lock of format 4, unless `timeout_seconds` asks for a bound. This also keeps the old rules in use and in the
+campaign. A receiver without the ledger could have waited in silence. It refuses with its own code, which costs one round trip and not 8 s.
+
+**The default timeout** is the last hop's expiry, so that every payment that an expiry would have let settle is still retried. It runs on the node's own
+clock, because a backward step of the wall clock would prolong the retries. Only an explicit timeout also counts the node's downtime.
+
+**Slow routes.** The deadline grows with the first channel's least round trip, and with the queueing delay that recent fulfills have reported. The age of
+an unacknowledged add was rejected as a signal: a paused peer would lengthen exactly the deadlines that matter.
+
+**Registrations are still staggered by expiry,** but by 80 ms per hop, so at 1 s ticks they share a block. Only the first claim of a lock has a fee. Forwarders keep
+their claims, because these make a sender that withholds its settle pay.
+
+## What remains
+
+- The goal of 5 s. At 1 s ticks the margin and the sender's partial tick take 3.5 of the 8 s. By calculation, `claim_deadline_ms = 1000` would need a registration on every route that settles in over 1.2 s.
+  An exact tick phase in the heartbeat would save one tick of the margin.
+- A payment that its receiver has registered settles for the sender only at the deadline, two ticks after the registration.
+- A sender can avoid a deadline with its own expiry, and can withhold a settle, so admission and upfront fees still count the expiry.
+- A hold that waits for its application has no deadline, so a forwarder that dies before it still costs minutes.
