@@ -196,8 +196,12 @@ fn inject_random_fault(world: &mut World) {
         3 => world.inject_fault(host, FaultAction::Isolate, duration_ms),
         // A full disk.
         4 => {
-            world.get_disk(host).set_full(true);
-            world.schedule_action(duration_ms.min(3000), move |world| world.get_disk(host).set_full(false));
+            // Another machine may be the primary when the fault ends.
+            let disk = world.get_disk(host).clone();
+            disk.set_full(true);
+            world.schedule_action(duration_ms.min(3000), move |world| {
+                [&disk, world.get_disk(host)].into_iter().for_each(|disk| disk.set_full(false));
+            });
         }
         // A partition into two groups.
         5 => {

@@ -1,9 +1,9 @@
 //! An invoice whose accepted HTLC has missed its claim deadline takes its sender's retry, and is paid once.
 
-use sablewire_api::{HoldAction::Settle, InvoiceStatus, PaymentStatus};
-use sablewire_proto::{invoice::Invoice, ledger::LedgerRequest};
+use sablewire_api::{HoldAction::Settle, InvoiceStatus, PaymentOptions, PaymentStatus};
+use sablewire_proto::{invoice::Invoice, ledger::LedgerRequest, wire::PeerMessage};
 use sablewire_scenario::FaultAction::{Kill, Pause};
-use sablewire_sim::{LEDGER, Payload, World};
+use sablewire_sim::{LEDGER, Payload, Situation, World};
 
 use crate::{
     deadlines::{pay_with_timeout, wait_for_result},
@@ -130,4 +130,55 @@ fn rolled_back_sender_does_not_pay_an_attempt_that_its_retry_has_replaced() {
     reconnect_hosts(&mut world, A, LEDGER);
     world.run_for(OUTAGE_MS);
     assert_paid_once(&mut world);
+}
+
+/// The same for a process whose monotonic clock has missed the deadline. Only its wall clock shows the lost period.
+#[test]
+fn resumed_sender_does_not_pay_an_attempt_that_its_retry_has_replaced() {
+    let mut world = start_network(&[[A, B], [B, C], [A, D], [D, E], [E, C]], |config| {
+        (config.ledger.tick_ms, config.snapshot_nodes) = (1000, vec![A]);
+    });
+    let invoice = create_invoice(&mut world, C, build_request(Settle, 500));
+    world.partition_hosts(A, D, 1000);
+    let options = PaymentOptions { fee_limit_msat: Some(AMOUNT), ..PaymentOptions::default() };
+    let result = world.execute_logged_command(world.get_primary(A), |switch| switch.send_payment(invoice, options));
+    result.unwrap().unwrap();
+    world.run_for(100);
+    world.partition_hosts(A, B, 15_000);
+    let (index, partition_end_ms) = (world.back_up_disk(A), world.now_ms() + 15_000);
+    miss_deadline(&mut world);
+    assert_eq!(wait_for_result(&mut world).status, PaymentStatus::Settled);
+    world.run_for(partition_end_ms - world.now_ms() - 500);
+    [D, LEDGER].into_iter().for_each(|host| world.partition_hosts(A, host, OUTAGE_MS));
+    world.resume_from_backup(A, index, 0);
+    assert_eq!(world.coverage.get_count(Situation::MemorySnapshot), 1);
+    world.run_for(OUTAGE_MS - 1000);
+    assert_eq!(get_header(&world, A, AB).transferred.0 / AMOUNT.0, 0);
+    world.run_for(OUTAGE_MS);
+    assert_paid_once(&mut world);
+}
+
+/// B has forgotten C's payment, and learns of it while it waits for A, which never settles.
+#[test]
+fn rolled_back_receiver_does_not_reopen_an_invoice_that_another_payer_has_paid() {
+    let mut world = start_default_network(&[[A, B], [B, C]]);
+    let invoice = create_invoice(&mut world, B, build_request(Settle, 0));
+    let index = world.back_up_disk(B);
+    pay_with_timeout(&mut world, C, &invoice, None);
+    wait_until(&mut world, |world| get_invoice_status(world, B, &invoice) == InvoiceStatus::Settled);
+    world.partition_hosts(B, C, 5000);
+    world.discard_disk_tokens(B);
+    world.roll_back_to_backup(B, index, 0);
+    world.run_for(2000);
+    world.set_interceptor(|_, envelope| {
+        !matches!(
+            envelope.payload,
+            Payload::Peer(PeerMessage::Fulfill { .. }) | Payload::Request(LedgerRequest::Submit(_))
+        )
+    });
+    pay_with_timeout(&mut world, A, &invoice, Some(1));
+    world.run_for(100);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::Accepted);
+    world.run_for(OUTAGE_MS);
+    assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
 }

@@ -128,6 +128,7 @@ impl LedgerSession {
     pub fn handle_clock_step(&mut self, context: &mut Context, step_ms: u64) -> bool {
         if step_ms >= MIN_CLOCK_STEP_MS {
             self.has_seen_clock_step = true;
+            context.ticks.record_clock_step(step_ms);
             self.age_heartbeat(context, step_ms);
             self.request_heartbeat(context);
         }

@@ -39,6 +39,8 @@ pub(crate) struct TickClock {
     is_running: bool,
     /// When a disconnection stopped this clock. The ledger may have continued.
     disconnected_at: Option<NodeTime>,
+    /// The forward steps of the wall clock since the last heartbeat. The monotonic clock of a memory snapshot misses them.
+    clock_step_ms: u64,
     /// What disconnected nodes may still count as ticks.
     recent_downtime: Downtime,
     /// What senders may still add to their expiries.
@@ -55,6 +57,7 @@ impl TickClock {
             reference_time: NodeTime(0),
             is_running: false,
             disconnected_at: None,
+            clock_step_ms: 0,
             recent_downtime: Downtime::default(),
             allowed_downtime: Downtime::default(),
             has_compared_origin: false,
@@ -68,6 +71,15 @@ impl TickClock {
     /// Returns the tick that the ledger has reached if it has continued since the disconnection.
     pub fn estimate_latest_tick(&self, now: NodeTime) -> Tick {
         Tick(self.estimate_latest_ms(now) / self.tick_ms)
+    }
+
+    /// Returns whether the ledger may have reached `tick`, if each step of the wall clock was a return to a memory snapshot.
+    pub fn may_have_reached(&self, now: NodeTime, tick: Tick) -> bool {
+        self.estimate_latest_ms(now).saturating_add(self.clock_step_ms) >= self.to_ms(tick.0)
+    }
+
+    pub fn record_clock_step(&mut self, step_ms: u64) {
+        self.clock_step_ms = self.clock_step_ms.saturating_add(step_ms);
     }
 
     /// Returns by how many ticks another node's latest tick may exceed [`Self::estimate_tick`].
@@ -134,7 +146,7 @@ impl TickClock {
     /// Corrects and resumes the clock with the answer to a request from `requested_at`.
     pub fn observe_heartbeat(&mut self, heartbeat: &Heartbeat, requested_at: NodeTime, now: NodeTime) {
         let latest_ms = self.estimate_latest_ms(now);
-        self.tick_ms = heartbeat.tick_ms.max(1);
+        (self.tick_ms, self.clock_step_ms) = (heartbeat.tick_ms.max(1), 0);
         self.observe_tick(heartbeat.tick, requested_at, now);
         self.set_running(now, heartbeat.is_ticking);
         let downtime_ms = latest_ms.saturating_sub(self.ledger_ms);

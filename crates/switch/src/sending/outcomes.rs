@@ -19,7 +19,7 @@ pub(crate) fn handle_attempt_fulfill(switch: &mut Switch, index: u64, key: HtlcK
     switch.record_round_trip(index, key);
     // From the deadline on, a forgotten retry may have replaced the attempt.
     let may_be_replaced = lock.hash.claim_deadline().is_some()
-        && switch.context.estimate_latest_tick() >= lock.deadline()
+        && switch.context.ticks.may_have_reached(switch.context.now(), lock.deadline())
         && switch.state.circuits.get_outgoing(key).is_some_and(OutgoingHtlc::may_predate_rollback);
     if switch.register_swap(index, key, lock.deadline(), opening) {
         switch.advance_outgoing(key)

@@ -269,12 +269,15 @@ impl InvoiceRegistry {
 
     /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `amount`.
     pub fn mark_paid_invoice_unknown(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
-        let record = self.history.find_by_hash(&preimage.compute_hash());
-        if let Some(ref record @ InvoiceRecord { index, state: InvoiceState::Open | InvoiceState::Cancelled, .. }) =
-            record
-            && amount >= record.invoice.amount_msat
-        {
-            self.set_state(context, index, InvoiceState::OutcomeUnknown);
+        let Some(record) = self.history.find_by_hash(&preimage.compute_hash()) else { return };
+        let is_unpaid = match record.state {
+            InvoiceState::Open | InvoiceState::Cancelled => true,
+            // The failure of the accepted HTLC would reopen or cancel the invoice. A swap must keep its accepted leg.
+            InvoiceState::Accepted(_) => record.lock_terms.get_request().kind == LockKind::Attempt,
+            _ => false,
+        };
+        if is_unpaid && amount >= record.invoice.amount_msat {
+            self.set_state(context, record.index, InvoiceState::OutcomeUnknown);
         }
     }
 
