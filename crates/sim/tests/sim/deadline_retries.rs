@@ -182,3 +182,27 @@ fn rolled_back_receiver_does_not_reopen_an_invoice_that_another_payer_has_paid()
     world.run_for(OUTAGE_MS);
     assert_eq!(get_invoice_status(&world, B, &invoice), InvoiceStatus::OutcomeUnknown);
 }
+
+/// C has forgotten its registration, and cannot accept the retransmitted add without the ledger.
+#[test]
+fn resumed_receiver_does_not_release_an_htlc_that_it_has_registered() {
+    let mut world = start_network(&[[A, B], [B, C]], |config| {
+        (config.ledger.tick_ms, config.snapshot_nodes) = (1000, vec![C]);
+    });
+    let view =
+        world.execute_logged_command(world.get_primary(C), |switch| switch.create_invoice(build_request(Settle, 0)));
+    let (invoice, index) = (view.unwrap().unwrap().invoice, world.back_up_disk(C));
+    drop_messages(&mut world, C, B);
+    pay_with_timeout(&mut world, A, &invoice, None);
+    wait_until(&mut world, |world| get_invoice_status(world, C, &invoice) == InvoiceStatus::Settled);
+    world.set_interceptor(|_, _| true);
+    world.partition_hosts(C, LEDGER, OUTAGE_MS);
+    world.partition_hosts(B, C, 100);
+    world.discard_disk_tokens(C);
+    world.resume_from_backup(C, index, 0);
+    assert_eq!(world.coverage.get_count(Situation::MemorySnapshot), 1);
+    let view = wait_for_result(&mut world);
+    assert_eq!((view.status, view.attempt_count), (PaymentStatus::Settled, 1));
+    world.run_for(OUTAGE_MS);
+    assert_paid_once(&mut world);
+}

@@ -55,7 +55,9 @@ impl Switch {
         // It may also have replaced or lost the accepted HTLC. The registration of a plain lock can be that HTLC's own.
         let may_be_replaced = matches!(record.state, InvoiceState::Accepted(_))
             && (attempt_secret.is_some() || record.lock_terms.get_payment_id().is_some());
-        let may_be_claimed = is_retransmitted
+        // A process that has resumed from a memory snapshot has verified the channel, and refuses a deadline that it has met.
+        let may_predate_snapshot = payment_id.is_some() && state.links.get(key.scid).is_last_update_retransmitted();
+        let may_be_claimed = (is_retransmitted || may_predate_snapshot)
             && (matches!(record.state, InvoiceState::Open | InvoiceState::OutcomeUnknown)
                 || may_be_replaced
                 || state.invoices.is_provisionally_cancelled(index));

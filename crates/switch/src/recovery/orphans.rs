@@ -22,9 +22,10 @@ impl Switch {
     /// Handles a paid incoming HTLC whose successor is unknown.
     pub(crate) fn credit_orphan(&mut self, scid: Scid, settle: SettledHtlc) {
         let Self { context, state, .. } = self;
+        let is_rebuilt = state.links.get(scid).info().was_rebuilt;
         // Only this node's own fulfill can have opened an attempt lock of its invoice.
-        if state.links.get(scid).info().was_rebuilt || settle.opening.attempt_secret.is_some() {
-            state.invoices.mark_paid_invoice_unknown(context, settle.opening.preimage, settle.amount);
+        if is_rebuilt || settle.opening.attempt_secret.is_some() {
+            state.invoices.mark_paid_invoice_unknown(context, &settle, is_rebuilt);
         }
         if !state.recovery.is_channel_stale(scid) && !state.recovery.record().has_lost_data {
             state.accounting.book_surplus(settle.amount);
@@ -35,7 +36,7 @@ impl Switch {
     /// Handles a paid incoming HTLC that pays for nothing.
     pub(crate) fn credit_surplus(&mut self, scid: Scid, settle: SettledHtlc) {
         if settle.opening.attempt_secret.is_some() {
-            self.state.invoices.mark_paid_invoice_unknown(&mut self.context, settle.opening.preimage, settle.amount);
+            self.state.invoices.mark_paid_invoice_unknown(&mut self.context, &settle, false);
         }
         self.state.accounting.book_surplus(settle.amount);
         // A process that has resumed from a memory snapshot may have forwarded the HTLC in its lost period.

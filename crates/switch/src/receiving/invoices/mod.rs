@@ -13,7 +13,7 @@ use sablewire_proto::{
     invoice::{InvoiceError, InvoiceTerms, LockRequest, MAX_DESCRIPTION_BYTES},
     lock::{LockKind, PaymentId, Reservation},
     onion::FailureCode,
-    proof::Htlc,
+    proof::{Htlc, SettledHtlc},
 };
 
 use crate::{
@@ -267,16 +267,17 @@ impl InvoiceRegistry {
         indices.into_iter().for_each(|index| self.set_state(context, index, InvoiceState::OutcomeUnknown));
     }
 
-    /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `amount`.
-    pub fn mark_paid_invoice_unknown(&mut self, context: &mut Context, preimage: Preimage, amount: Msat) {
-        let Some(record) = self.history.find_by_hash(&preimage.compute_hash()) else { return };
+    /// Does that for the one unpaid invoice that an HTLC without an onion has paid with `settle`.
+    /// Unless that HTLC's channel `is_rebuilt`, it can be an earlier hop of the accepted one.
+    pub fn mark_paid_invoice_unknown(&mut self, context: &mut Context, settle: &SettledHtlc, is_rebuilt: bool) {
+        let Some(record) = self.history.find_by_hash(&settle.opening.preimage.compute_hash()) else { return };
         let is_unpaid = match record.state {
             InvoiceState::Open | InvoiceState::Cancelled => true,
             // The failure of the accepted HTLC would reopen or cancel the invoice. A swap must keep its accepted leg.
-            InvoiceState::Accepted(_) => record.lock_terms.get_request().kind == LockKind::Attempt,
+            InvoiceState::Accepted(_) => is_rebuilt && record.lock_terms.get_request().kind == LockKind::Attempt,
             _ => false,
         };
-        if is_unpaid && amount >= record.invoice.amount_msat {
+        if is_unpaid && settle.amount >= record.invoice.amount_msat {
             self.set_state(context, record.index, InvoiceState::OutcomeUnknown);
         }
     }
