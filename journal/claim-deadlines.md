@@ -66,6 +66,22 @@ an unacknowledged add was rejected as a signal: a paused peer would lengthen exa
 **Registrations are still staggered by expiry,** but by 80 ms per hop, so at 1 s ticks they share a block. Only the first claim of a lock has a fee. Forwarders keep
 their claims, because these make a sender that withholds its settle pay.
 
+## Campaign failures
+
+Seeds 7,200,000,000 to 7,200,299,999, 7,300,000,000 to 7,300,999,999 and about 800,000 from 7,400,000,000 ran during development. Seven failures are K29 or K345. These are the others:
+
+| seed | cause | fix | test in `deadline_retries` |
+| --- | --- | --- | --- |
+| 7300107411 | A sender resumes from a memory snapshot, without the ledger. Its tick estimate is before the deadline, so it pays an attempt that its forgotten retry has replaced | The clock steps since the last heartbeat count as elapsed time | `resumed_sender_…` |
+| 7400140523 | A receiver resumes from a memory snapshot, without the ledger. It refuses the deadline of a retransmitted add that it has registered | It asks the registry before it refuses a retransmitted add with a deadline | `resumed_receiver_…` |
+| 7300075738 | No deadline is involved. A rolled-back receiver learns of a forgotten payment while another payer's HTLC is accepted, and reopens the invoice when that expires | A rebuilt channel's settle also makes an accepted invoice `outcome_unknown` | `rolled_back_receiver_…` |
+| 7400022697, 7400821991 | The first version of that fix applied to any channel, and so to a route that passes its receiver twice | Only a rebuilt channel | None |
+| 7300152591 | The generator ended a full disk on the other machine of the node, so the first one never started again | It frees the disk that it has filled | None |
+
+A sender whose wall clock also returns to the snapshot can still pay a replaced attempt before it reaches the ledger. That is K25.
+
+The final code's million is in [testing](../docs/testing.md#result). Its five failures were assigned to known issues from their traces.
+
 ## What remains
 
 - The goal of 5 s. At 1 s ticks the margin and the sender's partial tick take 3.5 of the 8 s. By calculation, `claim_deadline_ms = 1000` would need a registration on every route that settles in over 1.2 s.
