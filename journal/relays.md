@@ -58,12 +58,17 @@ docs/relays.md has the results. Up to a tenth of 100,000 clients still connect d
 
 A relay's sessions waited for up to 1,014 ms behind 100 downloads on its two threads. A yield after each response made that 141 ms.
 
+## Faults under load
+
+`run` of `mission` at 200 nodes on 4 shared cores, with three replicas and `--nodes-per-relay 100 --relay-fault-interval-ms 3000`, had a clean audit and
+victims at 100%. Seven minutes of fuzzing each found nothing: 8.5 million inputs for `multiplexer`, 0.4 million for `graph_service`, and 0.7 million for `graph`.
+
 ## What remains
 
 - **20,000 nodes on one machine.** Its one run lost the printed result. Samples every 5 s show all nodes started at 30 s, the relays losing the leader
   before 10 s, no new leader until 50 s, three more leaders by 70 s, and a saturated machine until 120 s. The count of tasks reached 32,685, with a `pid_max`
   of 32,768, because each node starts a thread to log. The suspected cause is a 300 ms election timeout on a disk that 20,000 nodes share: the run of 15,000
-  had three needless elections too. The launcher now sets 2,000 ms there, which has not been measured.
+  had three needless elections too. The launcher now sets 2,000 ms there, which has not been measured at that size. With it, 4,000 nodes on 4 shared cores had no needless election.
 - The p99 of 2.4 s for the heartbeats of 100,000 clients is not explained.
 - A fallback could ask one replica at a time, if a follower named the leader.
 - The simulator has no relays.
