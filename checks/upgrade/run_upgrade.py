@@ -15,6 +15,9 @@ from upgrade_phases import SCENARIOS, run_upgrade_phases
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old-binary", type=parse_binary, required=True, help="the released sablewire executable")
+    parser.add_argument(
+        "--old-format", type=int, choices=(1, 2, 3, 4), default=4, help="the format of --old-binary (default: 4)"
+    )
     parser.add_argument("--new-binary", type=parse_binary, required=True, help="the executable that replaces it")
     parser.add_argument("--scenario", choices=SCENARIOS, help="(default: each in turn)")
     parser.add_argument("--seed", type=int, default=1, help="selects the payments and the orders (default: 1)")
@@ -26,7 +29,13 @@ def main() -> int:
         record_file = record_run(
             arguments.old_binary,
             arguments.output_directory,
-            partial(run_upgrade_phases, seed=arguments.seed, new_binary=arguments.new_binary, scenario=SCENARIOS[name]),
+            partial(
+                run_upgrade_phases,
+                seed=arguments.seed,
+                old_format=arguments.old_format,
+                new_binary=arguments.new_binary,
+                scenario=SCENARIOS[name],
+            ),
             scenario=name,
             seed=arguments.seed,
             replica_count=arguments.ledger_replicas,

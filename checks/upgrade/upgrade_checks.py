@@ -33,10 +33,10 @@ class OldFieldFilter:
 
 
 def load_upgrade_record(record_file: Path) -> Record:
-    """Parse `record_file`. An attempt of the old binary with a plain lock has one first hop, and no reservation."""
+    """Parse `record_file`. An attempt with a plain lock by a binary without reservations has one first hop."""
     record = Record(record_file, OldFieldFilter().filter_object)
     for checkpoint in record.checkpoints.values():
-        checkpoint.unreserved_keys = {key for entry in record.entries["old_attempts"] for key in entry["keys"]}
+        checkpoint.unreserved_keys = {key for entry in record.entries["unreserved_attempts"] for key in entry["keys"]}
     return record
 
 

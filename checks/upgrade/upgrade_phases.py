@@ -33,6 +33,7 @@ SCENARIOS = {
     "kill": Scenario("kill"),
     "disk_loss": Scenario("kill", (Fault("empty_disk", "hub2"),)),
 }
+FIRST_FORMAT_WITH_RESERVATIONS = 4
 CLOSING_CHANNEL = ("sink", "hub3")
 # Holds cross every channel, and the closing one in both directions.
 HOLD_PAIRS = (("alice", "carol"), ("dave", "bob"), ("mallory", "sink"), ("sink", "mallory"))
@@ -121,14 +122,14 @@ def fetch_attempted_keys(network: Network, name: str) -> list[str]:
     return keys
 
 
-def record_old_attempts(client: Client, node: str) -> None:
+def record_unreserved_attempts(client: Client, node: str) -> None:
     """Ask the old binary, on the files that it left of `node` and without a ledger, which payments it has attempted."""
     network = client.network
     name = network.add_machine(node, network.directory / "old" / node).name
 
     def write_keys() -> bool:
         try:
-            client.recorder.write_entry("old_attempts", keys=fetch_attempted_keys(network, name))
+            client.recorder.write_entry("unreserved_attempts", keys=fetch_attempted_keys(network, name))
         except subprocess.CalledProcessError:
             return False
         return True
@@ -138,7 +139,7 @@ def record_old_attempts(client: Client, node: str) -> None:
     network.kill_daemon(name)
 
 
-def run_upgrade_phases(client: Client, seed: int, new_binary: Path, scenario: Scenario) -> None:
+def run_upgrade_phases(client: Client, seed: int, old_format: int, new_binary: Path, scenario: Scenario) -> None:
     generator, old_binary = random.Random(seed), client.network.binary
     open_channels(client)
     with client.recorder.record_interval("history"):
@@ -157,6 +158,7 @@ def run_upgrade_phases(client: Client, seed: int, new_binary: Path, scenario: Sc
     record_exports(client)
     close_channels(client)
     client.network.kill_daemons()
-    client.network.binary = old_binary
-    for node in NODES:
-        record_old_attempts(client, node)
+    if old_format < FIRST_FORMAT_WITH_RESERVATIONS:
+        client.network.binary = old_binary
+        for node in NODES:
+            record_unreserved_attempts(client, node)
