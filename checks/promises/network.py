@@ -28,7 +28,10 @@ FIRST_API_PORT = FIRST_PEER_RELAY_PORT + MAX_MACHINE_COUNT
 TRUNK_DAEMONS = (*NODES_BY_HOST_DAEMON, STANDBY_HOST_DAEMON)
 FIRST_TRUNK_PORT = FIRST_API_PORT + MAX_MACHINE_COUNT
 FIRST_TRUNK_RELAY_PORT = FIRST_TRUNK_PORT + len(TRUNK_DAEMONS)
-PORT_COUNT = FIRST_TRUNK_RELAY_PORT + len(TRUNK_DAEMONS) - FIRST_LEDGER_PORT
+# Of the `sablewire relay`, and of the TCP relay that cuts the nodes' links to it.
+LEDGER_RELAY_PORT = FIRST_TRUNK_RELAY_PORT + len(TRUNK_DAEMONS)
+LEDGER_RELAY_LINK_PORT = LEDGER_RELAY_PORT + 1
+PORT_COUNT = LEDGER_RELAY_LINK_PORT + 1 - FIRST_LEDGER_PORT
 # Each network of one process has its own ports, because a relay listens until the process exits.
 PORT_OFFSETS = itertools.count(0, PORT_COUNT)
 # The kernel kills each child when the thread that started it exits, also after a SIGKILL of this process.
@@ -65,6 +68,7 @@ class Network:
         has_peer_relays: bool,
         has_host_daemon: bool,
         has_trunks: bool,
+        has_ledger_relay: bool,
     ) -> None:
         self.binary = binary  # For the next command or start.
         self.directory = directory
@@ -75,6 +79,7 @@ class Network:
         self.host_daemons = list(self._nodes_by_host_daemon)
         self.has_trunks = has_trunks
         self.trunk_conditions = TrunkConditions()
+        self.has_ledger_relay = has_ledger_relay
         self.node_ids: dict[str, str] = {}
         # By machine name, and by alias for the machine to which clients send a node's requests.
         self.machines: dict[str, Machine] = {}
@@ -96,6 +101,8 @@ class Network:
             self._start_relay(FIRST_RELAY_PORT + index, FIRST_LEDGER_PORT + index, LEDGER)
             for index in range(replica_count)
         ]
+        if has_ledger_relay:
+            self.relays.append(self._start_relay(LEDGER_RELAY_LINK_PORT, LEDGER_RELAY_PORT, LEDGER))
         for index in range(len(TRUNK_DAEMONS) if has_trunks else 0):
             relay_address = self._get_address(FIRST_TRUNK_RELAY_PORT + index)
             TrunkRelay(relay_address, self._get_address(FIRST_TRUNK_PORT + index), self.trunk_conditions)
@@ -133,6 +140,8 @@ class Network:
         }
         for daemon in (daemon for daemon, nodes in self._nodes_by_host_daemon.items() if node in nodes):
             settings["host_directory"] = str(self.directory / (STANDBY_HOST_DAEMON if machine.is_copy else daemon))
+        if self.has_ledger_relay:
+            settings["ledger.relay_addresses"] = [self._format_address(LEDGER_RELAY_LINK_PORT)]
         if self._has_peer_relays:
             self._start_relay(relay_port, peer_port, machine.name)
             settings["announced_address"] = self._format_address(relay_port)
@@ -232,6 +241,12 @@ class Network:
             )
         if machine:
             self.links.processes[machine.name] = self.processes[name]
+
+    def build_ledger_relay_command(self) -> list[str | Path]:
+        network_id = self.run_command("ledger", "id").strip()
+        arguments = ["--listen-address", self._format_address(LEDGER_RELAY_PORT), "--network-id", network_id]
+        arguments += [f"--ledger-address={address}" for address in self.get_replica_addresses()]
+        return [*COMMAND_PREFIX, self.binary, "relay", *arguments]
 
     def have_replicas_joined(self) -> bool:
         logs = ((self.directory / f"{name}.log").read_bytes()[self._log_offsets[name] :] for name in self.replicas)

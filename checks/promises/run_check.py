@@ -57,6 +57,7 @@ def main() -> int:
     parser.add_argument("--ledger-replicas", type=int, choices=(1, 3, 5), default=1, help="(default: 1)")
     parser.add_argument("--host-daemon", action="store_true", help="run the nodes under a host daemon")
     parser.add_argument("--trunks", action="store_true", help="as --host-daemon, with three daemons and their trunks")
+    parser.add_argument("--relay", action="store_true", help="reach the ledger through a relay that fails repeatedly")
     arguments = parser.parse_args()
     arguments.host_daemon |= arguments.trunks
     if not 0 < arguments.duration <= 3600:
@@ -83,6 +84,7 @@ def main() -> int:
             has_peer_relays=scenario.has_peer_relays,
             has_host_daemon=arguments.host_daemon,
             has_trunks=arguments.trunks,
+            has_ledger_relay=arguments.relay,
             node_settings=scenario.node_settings,
         )
         exit_status |= SUITES[name].check_record(Record(record_file))

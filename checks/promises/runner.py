@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from client import Client
+from ledger_relay import run_faulty_relay
 from network import Network
 from observer import follow_events, sample_channels, sample_forwards, sample_ledger
 from recorder import Recorder
@@ -24,6 +25,16 @@ def parse_output_directory(text: str) -> Path:
     if path.exists() and (not path.is_dir() or any(path.iterdir())):
         raise argparse.ArgumentTypeError(f"{text} is not an empty directory")
     return path
+
+
+def run_ledger_relay(client: Client, seed: int) -> None:
+    run_faulty_relay(
+        client.network.build_ledger_relay_command(),
+        client.network.directory / "relay.log",
+        f"relay {seed}",
+        client.is_stopping,
+        client.recorder.write_entry,
+    )
 
 
 def run_with_samplers(client: Client, run_phases: Callable[[Client], None]) -> None:
@@ -65,13 +76,16 @@ def record_run(
     has_peer_relays: bool = False,
     has_host_daemon: bool = False,
     has_trunks: bool = False,
+    has_ledger_relay: bool = False,
     node_settings: dict[str, object] | None = None,
 ) -> Path:
     """Run `run_phases` on a new network in `output_directory / scenario`, and return the path of the record."""
     print(f"scenario {scenario}, seed {seed}", flush=True)
     directory = output_directory / scenario
     directory.mkdir(parents=True)
-    network = Network(binary, directory / "network", replica_count, has_peer_relays, has_host_daemon, has_trunks)
+    network = Network(
+        binary, directory / "network", replica_count, has_peer_relays, has_host_daemon, has_trunks, has_ledger_relay
+    )
     try:
         network.write_configuration(policy, dispute_window_ticks, node_settings or {})
     except subprocess.CalledProcessError as error:
@@ -80,5 +94,8 @@ def record_run(
     with record_file.open("w") as file:
         recorder = Recorder(file)
         recorder.write_entry("header", scenario=scenario, seed=seed, policy=policy, node_ids=network.node_ids)
-        run_with_samplers(Client(network, recorder), run_phases)
+        client = Client(network, recorder)
+        if has_ledger_relay:
+            client.samplers.append(threading.Thread(target=run_ledger_relay, args=(client, seed)))
+        run_with_samplers(client, run_phases)
     return record_file
