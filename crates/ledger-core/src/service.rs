@@ -221,7 +221,7 @@ impl LedgerService {
         let submitter = self.connections.get(&connection_id)?.node_id;
         let task = match request {
             LedgerRequest::Submit(signed) => {
-                let verification = self.state.plan_verification(submitter, &signed.body).ok()??;
+                let verification = self.state.plan_verification(&signed.body).ok()??;
                 self.check_submission(submitter, &signed.body).ok()?;
                 Task::Verify(verification)
             }

@@ -24,12 +24,11 @@ pub(crate) enum Task {
     Sign(ExpiryStatement),
 }
 
-/// Of a transaction with signatures of a channel's ends.
+/// Of a transaction that moves funds. Its session is not enough: a node that returns to a memory snapshot repeats the
+/// session's nonces, after which a relay can forge its messages.
 pub(crate) struct Verification {
-    nodes: [NodeId; 2],
-    author_side: Side,
-    /// Otherwise the submitter is the author, and its session authenticates the transaction as its signature would.
-    is_relayed: bool,
+    /// The ends of the channel and the author's side, if the operation has signatures of those ends.
+    channel: Option<([NodeId; 2], Side)>,
 }
 
 impl SignatureTask {
@@ -48,20 +47,22 @@ impl SignatureTask {
 }
 
 impl LedgerState {
-    /// Returns `None` if `transaction` has no signature that matters. Only a force-close can be relayed.
-    pub(crate) fn plan_verification(
-        &self,
-        submitter: NodeId,
-        transaction: &Transaction,
-    ) -> Result<Option<Verification>, String> {
+    /// Returns `None` if `transaction` moves no funds. Only its author can submit such a transaction.
+    pub(crate) fn plan_verification(&self, transaction: &Transaction) -> Result<Option<Verification>, String> {
         let scid = match &transaction.operation {
             Operation::SettleLateInChannel { settle, .. } => settle.scid,
             Operation::CooperativeClose { agreement, .. } => agreement.scid,
             Operation::ForceClose { scid, .. } => *scid,
-            _ => return Ok(None),
+            Operation::OpenChannel { .. } | Operation::Transfer { .. } | Operation::SettleLate(_) => {
+                return Ok(Some(Verification { channel: None }));
+            }
+            Operation::RegisterPreimages(_)
+            | Operation::AnnounceNode(_)
+            | Operation::UpdatePolicy { .. }
+            | Operation::SetChannelRules(_) => return Ok(None),
         };
         let (channel, author_side) = self.find_own_channel(&transaction.author, scid)?;
-        Ok(Some(Verification { nodes: channel.nodes, author_side, is_relayed: submitter != transaction.author }))
+        Ok(Some(Verification { channel: Some((channel.nodes, author_side)) }))
     }
 
     /// Returns the statement about those of `locks` that have expired unregistered, if there are any.
@@ -75,12 +76,13 @@ impl LedgerState {
 
 impl Verification {
     pub fn execute(&self, signed: &Signed<Transaction>, keyring: &dyn Keyring) -> Result<(), String> {
-        let (author, nodes, network_id) = (&signed.body.author, &self.nodes, &keyring.node_id());
-        if self.is_relayed && !signed.is_signed_by(author, keyring, network_id) {
+        let (author, network_id) = (&signed.body.author, &keyring.node_id());
+        if !signed.is_signed_by(author, keyring, network_id) {
             return Err(format!("invalid transaction signature for author {author}"));
         }
+        let Some((nodes, author_side)) = &self.channel else { return Ok(()) };
         if let Operation::SettleLateInChannel { settle, receipt, .. } = &signed.body.operation {
-            let payee = &nodes[self.author_side.opposite().index()];
+            let payee = &nodes[author_side.opposite().index()];
             if !receipt.is_signed_by(payee, keyring, network_id) {
                 return Err(format!("invalid carrier receipt of node {payee} for channel {}", settle.scid));
             }

@@ -38,7 +38,7 @@ impl LedgerService {
         self.check_submission(submitter, &signed.body)?;
         let verify = |verification: Verification| verification.execute(signed, &*self.keyring);
         (prepared.verification)
-            .unwrap_or_else(|| self.state.plan_verification(submitter, &signed.body)?.map_or(Ok(()), verify))
+            .unwrap_or_else(|| self.state.plan_verification(&signed.body)?.map_or(Ok(()), verify))
             .map_err(Receipt::Rejected)
     }
 

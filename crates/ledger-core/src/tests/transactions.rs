@@ -44,6 +44,21 @@ fn only_a_response_with_its_authors_signature_can_be_relayed() {
     assert_eq!(harness.execute_transaction(C, &response), Receipt::Applied);
 }
 
+#[test]
+fn session_alone_cannot_spend_a_balance() {
+    let mut harness = Harness::new(1);
+    let payee = harness.keys[B].node_id();
+    let settle = LateSettle { scid: SCID, htlc: create_settled_htlc(1, 5) };
+    let transfer = Operation::Transfer { payee, amount: Msat(5) };
+    for operation in [transfer, create_open(payee, 1_000_000, 5), Operation::SettleLate(settle)] {
+        let signed = harness.create_transaction(A, operation);
+        let forged = harness.sign(C, signed.body.clone());
+        assert_rejected(harness.execute_transaction(A, &forged), "invalid transaction signature");
+        assert!(prepare_request(&harness, A, &LedgerRequest::Submit(Box::new(forged))).is_some());
+        assert!(!matches!(harness.execute_transaction(A, &signed), Receipt::Rejected(_)));
+    }
+}
+
 fn prepare_request(harness: &Harness, sender: usize, request: &LedgerRequest) -> Option<SignatureResult> {
     let task = harness.service.prepare_request(ConnectionId(sender as u64), request)?;
     Some(task.execute(request, &Keys::from_seed(&LEDGER_SEED)))
