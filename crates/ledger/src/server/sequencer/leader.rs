@@ -295,13 +295,12 @@ impl Leader {
                 self.outputs.hold_output(self.pipeline.get_next_step(), acceptance);
                 self.service.open_connection(connection_id, node_id);
                 self.service.bind_to_current_grant(connection_id);
-                let is_funded = self.service.state().is_funded(&node_id);
-                self.requests.add_connection(connection_id, is_funded);
-                let _ = is_funded_sender.send(is_funded);
+                self.requests.add_connection(connection_id, node_id);
+                let _ = is_funded_sender.send(self.service.state().is_funded(&node_id));
                 self.hold_events();
             }
             Input::Requests { connection_id, requests, done_sender } => {
-                self.requests.push_batch(connection_id, requests, done_sender);
+                self.requests.push_batch(self.service.state(), connection_id, requests, done_sender);
             }
             Input::Checkpoint { statement, is_stored, is_accepted_sender } => {
                 let _ = is_accepted_sender.send(self.check_statement(&statement, is_stored)?);

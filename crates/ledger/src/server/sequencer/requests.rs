@@ -6,8 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use sablewire_ledger_core::{ConnectionId, LedgerService, SignatureResult, SignatureTask};
+use sablewire_ledger_core::{ConnectionId, LedgerService, LedgerState, SignatureResult, SignatureTask};
 use sablewire_proto::{
+    NodeId,
     crypto::Keyring,
     ledger::{LedgerRequest, Operation},
 };
@@ -26,7 +27,7 @@ const ALLOWANCE_TIME_PER_US: Duration = Duration::from_millis(10);
 const RUNNING_BATCHES_PER_THREAD: usize = 4;
 
 struct Priority {
-    is_funded: bool,
+    node_id: NodeId,
     /// Most claims of the connection's last batch with claims have not entered a block.
     has_unpaid_claims: bool,
     /// When the allowance is full again.
@@ -84,10 +85,10 @@ fn estimate_duration_us(request: &LedgerRequest) -> u32 {
 
 impl Priority {
     /// Returns the cost of `request` in the queues.
-    fn charge_request(&mut self, request: &LedgerRequest, now: Instant) -> u64 {
+    fn charge_request(&mut self, request: &LedgerRequest, is_funded: bool, now: Instant) -> u64 {
         let duration_us = estimate_duration_us(request);
         let refill_time = self.refill_time.max(now) + ALLOWANCE_TIME_PER_US * duration_us;
-        let factor = if !self.is_funded {
+        let factor = if !is_funded {
             PRIORITY_FACTOR * PRIORITY_FACTOR
         } else if count_claims(request).is_some() && !self.has_unpaid_claims {
             1
@@ -116,9 +117,9 @@ impl RequestQueue {
         !self.ready_batches.is_empty()
     }
 
-    pub fn add_connection(&mut self, connection_id: ConnectionId, is_funded: bool) {
+    pub fn add_connection(&mut self, connection_id: ConnectionId, node_id: NodeId) {
         self.priorities
-            .insert(connection_id, Priority { is_funded, has_unpaid_claims: false, refill_time: Instant::now() });
+            .insert(connection_id, Priority { node_id, has_unpaid_claims: false, refill_time: Instant::now() });
     }
 
     pub fn remove_connection(&mut self, connection_id: ConnectionId) {
@@ -127,14 +128,17 @@ impl RequestQueue {
 
     pub fn push_batch(
         &mut self,
+        state: &LedgerState,
         connection_id: ConnectionId,
         requests: Vec<LedgerRequest>,
         done_sender: oneshot::Sender<()>,
     ) {
         let Some(priority) = self.priorities.get_mut(&connection_id) else { return };
-        let now = Instant::now();
-        let cost = requests.iter().map(|request| priority.charge_request(request, now)).sum();
-        self.ready_batches.push(cost, Batch { connection_id, requests, done_sender, results: Vec::new(), cost });
+        // A node can get its first channel during a session.
+        let (is_funded, now) = (state.is_funded(&priority.node_id), Instant::now());
+        let cost = requests.iter().map(|request| priority.charge_request(request, is_funded, now)).sum();
+        let batch = Batch { connection_id, requests, done_sender, results: Vec::new(), cost };
+        self.ready_batches.push(connection_id, cost, batch);
     }
 
     /// Handles the next batch, unless it first goes to the pool. Returns its connection and `done_sender`.
@@ -161,14 +165,14 @@ impl RequestQueue {
         if tasks.iter().all(Option::is_none) {
             return Some(batch);
         }
-        self.unsigned_batches.push(batch.cost, (batch, tasks));
+        self.unsigned_batches.push(batch.connection_id, batch.cost, (batch, tasks));
         None
     }
 
     /// Collects the pool's results, and gives it further batches.
     pub fn poll_pool(&mut self, thread_count: usize) -> anyhow::Result<()> {
         while let Some(result) = self.running_batches.try_join_next() {
-            self.ready_batches.push(0, result?);
+            self.resume_batch(result?);
         }
         while self.running_batches.len() < thread_count * RUNNING_BATCHES_PER_THREAD
             && let Some((mut batch, tasks)) = self.unsigned_batches.pop()
@@ -188,16 +192,21 @@ impl RequestQueue {
     /// Returns once a batch has come back from the pool. Cancel-safe.
     pub async fn wait_for_pool(&mut self) -> anyhow::Result<()> {
         let Some(result) = self.running_batches.join_next().await else { return std::future::pending().await };
-        self.ready_batches.push(0, result?);
+        self.resume_batch(result?);
         Ok(())
+    }
+
+    /// The cost of `batch` has been charged before it went to the pool.
+    fn resume_batch(&mut self, batch: Batch) {
+        self.ready_batches.push(batch.connection_id, 0, batch);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use sablewire_ledger_core::LedgerState;
+    use sablewire_ledger_core::Block;
     use sablewire_proto::{
-        Msat, NodeId, Preimage, Tick,
+        Msat, Preimage, Tick,
         crypto::Keys,
         ledger::{Claim, Genesis, GenesisAccount, Transaction},
         lock::Opening,
@@ -209,12 +218,38 @@ mod tests {
     #[test]
     fn free_requests_have_priority_only_within_the_allowance() {
         let (now, request) = (Instant::now(), LedgerRequest::QueryRegistry { request_id: 0, locks: Vec::new() });
-        let mut priority = Priority { is_funded: true, has_unpaid_claims: false, refill_time: now };
+        let mut priority = Priority { node_id: NodeId([0; 32]), has_unpaid_claims: false, refill_time: now };
         for (elapsed_ms, expected_count) in [(0, 1000 / 16), (1600, 10)] {
-            let costs =
-                std::iter::repeat_with(|| priority.charge_request(&request, now + Duration::from_millis(elapsed_ms)));
+            let costs = std::iter::repeat_with(|| {
+                priority.charge_request(&request, true, now + Duration::from_millis(elapsed_ms))
+            });
             assert_eq!(costs.take_while(|cost| *cost == 16).count(), expected_count);
         }
+    }
+
+    #[test]
+    fn claim_of_a_node_that_was_funded_after_it_connected_passes_unfunded_requests() {
+        let accounts = vec![GenesisAccount { node_id: NodeId([0; 32]), balance_msat: Msat(1 << 30) }];
+        let state = LedgerState::from_genesis(&Genesis { accounts, ..Genesis::default() }, Default::default());
+        let keyring = Arc::new(Keys::from_seed(&[0; 32]));
+        let (mut service, mut queue) =
+            (LedgerService::new(state.unwrap(), keyring.clone()), RequestQueue::new(keyring));
+        for index in [1, 2] {
+            service.open_connection(ConnectionId(index.into()), NodeId([index; 32]));
+            queue.add_connection(ConnectionId(index.into()), NodeId([index; 32]));
+        }
+        let operation = Operation::Transfer { payee: NodeId([1; 32]), amount: Msat(1 << 20) };
+        let transactions = vec![Transaction { author: NodeId([0; 32]), nonce: 0, operation }];
+        service.apply_block(&Block { transactions, ..Block::default() });
+
+        let heartbeat = LedgerRequest::Heartbeat { sent_at: Default::default(), graph_version: 0 };
+        queue.push_batch(service.state(), ConnectionId(2), vec![heartbeat], oneshot::channel().0);
+        let claims = vec![Claim { opening: Opening::plain(Preimage([1; 32])), deadline: Tick(9) }];
+        let transaction =
+            Transaction { author: NodeId([1; 32]), nonce: 0, operation: Operation::RegisterPreimages(claims) };
+        let request = LedgerRequest::Submit(Box::new(Signed::without_signature(transaction)));
+        queue.push_batch(service.state(), ConnectionId(1), vec![request], oneshot::channel().0);
+        assert_eq!(queue.serve_batch(&mut service).unwrap().0, ConnectionId(1));
     }
 
     #[test]
@@ -227,21 +262,21 @@ mod tests {
         let state = LedgerState::from_genesis(
             &Genesis { accounts: accounts.collect(), ..Genesis::default() },
             Default::default(),
-        );
+        )
+        .unwrap();
         let keyring = Arc::new(Keys::from_seed(&[0; 32]));
-        let (mut service, mut queue) =
-            (LedgerService::new(state.unwrap(), keyring.clone()), RequestQueue::new(keyring));
+        let (mut service, mut queue) = (LedgerService::new(state.clone(), keyring.clone()), RequestQueue::new(keyring));
         let push_claims = |queue: &mut RequestQueue, index: u8, preimages: std::ops::Range<u8>| {
             let claims =
                 preimages.map(|byte| Claim { opening: Opening::plain(Preimage([byte; 32])), deadline: Tick(9) });
             let operation = Operation::RegisterPreimages(claims.collect());
             let transaction = Transaction { author: NodeId([index; 32]), nonce: rand::random(), operation };
             let request = LedgerRequest::Submit(Box::new(Signed::without_signature(transaction)));
-            queue.push_batch(ConnectionId(index.into()), vec![request], oneshot::channel().0);
+            queue.push_batch(&state, ConnectionId(index.into()), vec![request], oneshot::channel().0);
         };
         for index in 0..20 {
             service.open_connection(ConnectionId(index.into()), NodeId([index; 32]));
-            queue.add_connection(ConnectionId(index.into()), is_funded(&index));
+            queue.add_connection(ConnectionId(index.into()), NodeId([index; 32]));
         }
         for _ in 0..2 {
             (1..20).for_each(|index| push_claims(&mut queue, index, 0..1));
