@@ -276,9 +276,16 @@ impl Frontend {
         mut event_receiver: mpsc::Receiver<Vec<u8>>,
         arrival: Arrival,
     ) -> anyhow::Result<()> {
-        let acceptance = event_receiver.recv().await.context("the sequencer closed the session")?;
-        timeout(self.timeouts.write, writer.send(&acceptance)).await??;
-        self.verify_checkpoint(&mut reader).await?;
+        let send_acceptance = async {
+            writer.enqueue(&event_receiver.recv().await.context("the sequencer closed the session")?);
+            anyhow::Ok(timeout(self.timeouts.write, writer.flush()).await??)
+        };
+        // The acceptance waits for a majority of the replicas, and a session for claims does not wait for it.
+        tokio::select! {
+            biased;
+            Err(error) = send_acceptance => return Err(error),
+            result = self.verify_checkpoint(&mut reader) => result?,
+        }
         drop(arrival);
         loop {
             tokio::select! {

@@ -97,6 +97,25 @@ impl Harness {
     }
 }
 
+/// The acceptance waits for a round trip to the other replicas.
+#[tokio::test]
+async fn claims_reach_the_sequencer_before_their_session_is_accepted() {
+    let mut harness = Harness::connect(LONG_TIMEOUTS).await;
+    harness.hints.is_leader.send_replace(true);
+    harness.client.writer.enqueue_value(&SessionRequest::Claims);
+    harness.client.writer.enqueue_value(&None::<Signed<CheckpointStatement>>);
+    harness.client.writer.send_value(&QUERY).await.unwrap();
+    let Input::Open { event_sender, is_funded_sender, .. } = harness.receive_input().await else {
+        panic!("expected Input::Open")
+    };
+    is_funded_sender.send(true).unwrap();
+    let (requests, done_sender) = harness.receive_requests().await;
+    assert_eq!(requests, [QUERY]);
+    done_sender.send(()).unwrap();
+    event_sender.queue.try_send(vec![7; 8]).unwrap();
+    assert_eq!(harness.client.reader.receive().await.unwrap(), [7; 8]);
+}
+
 #[tokio::test]
 async fn missing_session_request_closes_the_connection() {
     Harness::connect(Timeouts { session_request: SHORT_TIMEOUT, ..LONG_TIMEOUTS }).await.assert_closed().await;
