@@ -116,7 +116,11 @@ impl GraphStorage {
         let min_position = shared.as_ref().map(get_position).unwrap_or_default();
         let own = read_position(&self.own_path).is_ok_and(|position| position > min_position).then(|| {
             let warn = |error: &_| tracing::warn!("downloading the graph again: {error:#}");
-            open_graph_file(&self.own_path, network_id).inspect_err(warn).ok()
+            let verify_checksum = |graph: Graph| {
+                ensure!(graph.has_valid_checksum(), "{} differs from its checksum", self.own_path.display());
+                Ok(graph)
+            };
+            open_graph_file(&self.own_path, network_id).and_then(verify_checksum).inspect_err(warn).ok()
         });
         Ok(Arc::new(own.flatten().or(shared).unwrap_or_default()))
     }

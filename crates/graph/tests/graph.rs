@@ -267,6 +267,22 @@ async fn hostile_relay_can_neither_forge_nor_roll_back_nor_withhold_the_graph() 
 }
 
 #[tokio::test]
+async fn stored_graph_with_a_damaged_byte_is_downloaded_again() {
+    let (ledger, directory) = (Ledger::new(LEDGER_SEED, 0, 8), TempDir::new().unwrap());
+    let (address, path) = (spawn_server(&ledger.archive), directory.path().join("graph"));
+    Node::start(&directory, &[], &address).assert_catch_up(&ledger).await;
+    let original = std::fs::read(&path).unwrap();
+    assert!(Node::start(&directory, &[], &address).client.get_position().version > 0);
+    for offset in (0..72).chain((72..original.len()).step_by(original.len() / 50)) {
+        let mut content = original.clone();
+        content[offset] ^= 1;
+        std::fs::write(&path, content).unwrap();
+        assert_eq!(Node::start(&directory, &[], &address).client.get_position().version, 0, "offset {offset}");
+    }
+    Node::start(&directory, &[], &address).assert_catch_up(&ledger).await;
+}
+
+#[tokio::test]
 async fn stored_graph_with_changes_that_the_ledger_has_lost_is_discarded() {
     for (reset_count, update_count) in [(1, 9000), (0, 0)] {
         let (mut old_ledger, directory) = (Ledger::new(LEDGER_SEED, 0, 6), TempDir::new().unwrap());

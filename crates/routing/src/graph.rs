@@ -24,7 +24,9 @@ struct Header {
     version: u64,
     node_count: u32,
     channel_count: u32,
-    text_length: u64,
+    text_length: u32,
+    /// The CRC-32 of all other bytes of the file.
+    checksum: u32,
 }
 
 /// Nodes are sorted by id.
@@ -132,6 +134,13 @@ impl Default for GraphOrigin {
 }
 
 impl Header {
+    fn compute_checksum(self, sections: &[&[u8]]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(bytemuck::bytes_of(&Self { checksum: 0, ..self }));
+        sections.iter().for_each(|section| hasher.update(section));
+        hasher.finalize()
+    }
+
     fn read_file(path: &Path) -> io::Result<Option<Self>> {
         let mut header = Self::zeroed();
         match fs::File::open(path)?.read_exact(bytemuck::bytes_of_mut(&mut header)) {
@@ -299,17 +308,17 @@ impl Graph {
             });
         }
         text.resize(text.len().next_multiple_of(8), 0);
-        let header = Header {
+        let mut header = Header {
             format_tag: FORMAT_TAG,
             network_id: origin.network_id.0,
             reset_count: origin.reset_count,
             version: snapshot.version,
             node_count: nodes.len() as u32,
             channel_count: channels.len() as u32,
-            text_length: text.len() as u64,
+            text_length: text.len() as u32,
+            checksum: 0,
         };
-        let sections = [
-            bytemuck::bytes_of(&header),
+        let sections: [&[u8]; 6] = [
             cast_slice(&nodes),
             cast_slice(&channels),
             cast_slice(&merged.edges),
@@ -317,7 +326,9 @@ impl Graph {
             cast_slice(&merged.incoming),
             &text,
         ];
-        let words = sections.concat().chunks_exact(8).map(bytemuck::pod_read_unaligned).collect();
+        header.checksum = header.compute_checksum(&sections);
+        let bytes = [&[bytemuck::bytes_of(&header)], &sections[..]].concat().concat();
+        let words = bytes.chunks_exact(8).map(bytemuck::pod_read_unaligned).collect();
         Self::from_storage(Storage::Owned(words)).expect("the sections match the header")
     }
 
@@ -336,6 +347,13 @@ impl Graph {
         Self::from_storage(Storage::Mapped(mapping)).filter(Self::has_valid_entries).ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidData, format!("{} is not a graph file", path.as_ref().display()))
         })
+    }
+
+    /// Reads every page, which [`Self::open_file`] avoids.
+    pub fn has_valid_checksum(&self) -> bool {
+        let (header, sections) = self.storage.as_bytes().split_at(size_of::<Header>());
+        let header: Header = bytemuck::pod_read_unaligned(header);
+        header.compute_checksum(&[sections]) == header.checksum
     }
 
     /// Returns whether the file starts as a graph file of this or another release does.
