@@ -23,9 +23,11 @@ A block that was proposed after a request also confirms the leadership for it. A
 
 ## Details that mattered
 
-- **The author's signature is redundant.** Only the author may submit, its session is authenticated by the same key, and no block stores
+- **The author's signature is redundant for claims.** Only the author may submit, its session is authenticated by the same key, and no block stores
   the signature. We had planned to verify it on the pool. A funded identity could then have filled the pool for free, with new claims and bad
-  signatures. It is now verified only for a relayed response. The pool has the statements, and the signatures of a close.
+  signatures. Claims and settings therefore rely on the session. At first all transactions did, which was wrong: a node that returns to a memory
+  snapshot repeats its AES-GCM nonces, and a relay that has both ciphertexts can forge messages (reasoned, not demonstrated). The pool verifies
+  every transaction that moves funds.
 - **`openraft` 0.9 has one append in flight for each follower,** of at most 16 entries as we had configured it. A commit therefore takes one
   to two round trips, and ticks arrive in groups. The limit is now 4 MiB. Confirmations have a second connection, without a limit of one.
 - **It also syncs once for each entry.** Proposals no longer wait for the disk, so a slow one would have kept the pipeline full. An entry
@@ -67,7 +69,8 @@ block with the header follows last. The format is unchanged. In a run with timer
 
 | attempt | what was wrong |
 | --- | --- |
-| Self-clocked fair queueing, as in the mempool | Equally busy connections get equal tags, so a new request waits for a whole round of them (read). Virtual time now advances by the cost over the number of sources |
+| Self-clocked fair queueing, as in the mempool | Equally busy connections get equal tags, so a new request waits for a whole round of them (read). |
+| Virtual time that advances by the cost over the number of queued items | It overshoots while a burst drains: a cheap request waited for 360 of 1,000 expensive ones. The queue now follows each connection's fluid schedule, and the request waits for none. A connection above its share now waits for its excess |
 | Equal shares for funded connections | 1,000 senders of duplicates leave a hub 1/1,001 of the thread (read). Claims now get 64 shares until they turn out to be unpaid |
 | One share for everything else | With paid claims saturating starved cores, the monitor's heartbeats waited 0.9 s, and a node's claims wait behind its own heartbeat. Each funded connection now has an allowance |
 
