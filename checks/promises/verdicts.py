@@ -19,7 +19,7 @@ class CheckSuite:
         return {**self.checks, "coverage": self.check_coverage}
 
     def check_coverage(self, record: Record) -> Iterator[str]:
-        if not record.entries["end"]:
+        if record.entries["error"] or not record.entries["end"]:
             yield f"the run did not complete: {[error['message'] for error in record.entries['error']]}"
             return
         for name, count in self.count_events(record).items():
