@@ -68,6 +68,11 @@ fn htlcs_of_format_4_resolve_with_exact_balances() {
     assert_stored_htlcs_resolve(4);
 }
 
+#[test]
+fn htlcs_of_format_5_resolve_with_exact_balances() {
+    assert_stored_htlcs_resolve(5);
+}
+
 fn assert_stored_htlcs_resolve(format_version: u32) {
     let directory = tempfile::tempdir().unwrap();
     copy_directory(&get_fixture_directory(format_version), directory.path());
