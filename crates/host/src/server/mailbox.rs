@@ -29,8 +29,7 @@ pub struct Mailbox {
     /// A semaphore that starts full. The daemon signals by reading it, because the node could make a write block: it
     /// shares the descriptor's flags, and only a read accepts `RWF_NOWAIT`.
     wake_signal: OwnedFd,
-    /// 0 lets the next wake-up come at once.
-    /// When the last wake-up would have been if none had come early.
+    /// When the last wake-up would have been if none had come early. 0 lets the next one come at once.
     paced_wake_ms: AtomicU64,
     has_backlog: AtomicBool,
     /// The backlog has what does not fit the ring.
@@ -105,14 +104,13 @@ impl Mailbox {
         let has_work = header.positions[Direction::ToNode as usize].has_unread_bytes()
             || header.durable_count.load(SeqCst) >= header.awaited_count.load(SeqCst);
         let due_ms = if has_work { 0 } else { header.wake_at_ms.load(SeqCst) };
-        let burst_ms = EARLY_WAKE_COUNT * interval_ms;
-        let paced_ms = self.paced_wake_ms.load(SeqCst).min(now_ms + burst_ms) + interval_ms;
-        let due_ms = due_ms.max(paced_ms.saturating_sub(burst_ms));
+        let [earliest_ms, paced_ms] = compute_next_wake(self.paced_wake_ms.load(SeqCst), now_ms, interval_ms);
+        let due_ms = due_ms.max(earliest_ms);
         if due_ms > now_ms {
             return Some(due_ms);
         }
         if header.is_node_waiting.swap(0, SeqCst) != 0 {
-            self.paced_wake_ms.store(paced_ms.max(now_ms), SeqCst);
+            self.paced_wake_ms.store(paced_ms, SeqCst);
             // It fails only if the node has emptied its own semaphore.
             _ = self.send_signal();
         }
@@ -127,5 +125,31 @@ impl Mailbox {
             ReadWriteFlags::NOWAIT,
         )?;
         Ok(())
+    }
+}
+
+/// Returns the earliest time of the next wake-up, and the new `paced_wake_ms` if that comes at `now_ms`.
+fn compute_next_wake(paced_wake_ms: u64, now_ms: u64, interval_ms: u64) -> [u64; 2] {
+    let burst_ms = EARLY_WAKE_COUNT * interval_ms;
+    let next_ms = paced_wake_ms.min(now_ms + burst_ms) + interval_ms;
+    [next_ms.saturating_sub(burst_ms), next_ms.max(now_ms)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_node_wakes_in_one_burst_and_then_once_in_each_interval() {
+        let (mut paced_wake_ms, mut wake_times_ms) = (0, Vec::new());
+        for now_ms in (1000..1070).chain(2000..2010) {
+            let [earliest_ms, paced_ms] = compute_next_wake(paced_wake_ms, now_ms, 20);
+            if earliest_ms <= now_ms {
+                paced_wake_ms = paced_ms;
+                wake_times_ms.push(now_ms);
+            }
+        }
+        assert_eq!(wake_times_ms, [1000, 1001, 1002, 1003, 1020, 1040, 1060, 2000, 2001, 2002, 2003]);
+        assert!(compute_next_wake(paced_wake_ms, 2004, 0)[0] <= 2004);
     }
 }
