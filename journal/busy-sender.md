@@ -27,3 +27,22 @@ So a job can delay a payment, and cannot change what happens to it. With 512 att
 
 The driver enables jobs above 200 payments in 100 ms. They run on tokio's blocking threads, which start on demand and exit when idle,
 so a lightly loaded node has no further thread and no further wake-up. One campaign seed in eight runs with jobs.
+
+The first version gave each job 24 attempts. A thread finishes at most one job in a cycle, and a cycle takes in 128 payments, so the limit of 512 was
+reached and the driver built most onions again. Jobs now divide the waiting attempts among the idle threads, and the driver took 51 µs for each payment instead of 81.
+
+## Result
+
+One run each, on 8 cores of an otherwise idle 32-core machine, for 5 s. **The sender misses its goal**, and its forwards slow down.
+
+| experiment | goodput | settled | p99 of its forwards |
+| --- | ---: | ---: | ---: |
+| `busy-sender`, 15,000 a second offered | 5,162 | 78% | 266 ms |
+| with `--count 8` | 7,610 | 100% | 281 ms |
+| both again, with `--no-host-daemon --node-setting batch_interval_ms=0` | 5,232; 7,098 | 82%; 100% | 320; 249 ms |
+| `busy-receiver`, 20,000 a second offered; the launcher gives it workers and a host daemon | 19,781 | 100% | 112 ms |
+| without the daemon, and with `worker_threads=0`, which is the default for its 10 channels | 8,776 | 50% | 403 ms |
+
+On another machine of the same type, beside other work, the third row's first command gave 10,632, and an earlier commit gave 17,219 for the last row. A hop took about half
+the CPU time there. We have not found the cause. On that machine the sender's failures were all `channel_congested`: two channels have 966 slots, which at 15,000 payments
+a second allow 64 ms for five hops and the settle. A receiver still gets no workers by its load.
