@@ -63,6 +63,10 @@ clock, because a backward step of the wall clock would prolong the retries. Only
 **Slow routes.** The deadline grows with the first channel's least round trip, and with the queueing delay that recent fulfills have reported. The age of
 an unacknowledged add was rejected as a signal: a paused peer would lengthen exactly the deadlines that matter.
 
+**The claim window** first only bounded the reveal, and the claim still waited for the margin. With a window of 20 s, a disconnection shorter than that then lost the
+payment to a peer that withheld its settle. So did a round trip of 2.5 s to the ledger, every time. The receiver now registers when its window starts, and the window includes
+the shorter of the last two heartbeats' round trips. The last one alone would count an outage as latency.
+
 **Registrations are still staggered by expiry,** but by 80 ms per hop, so at 1 s ticks they share a block. Only the first claim of a lock has a fee. Forwarders keep
 their claims, because these make a sender that withholds its settle pay.
 

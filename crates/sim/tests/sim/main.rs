@@ -4,6 +4,7 @@ mod cancellations;
 mod channel_upkeep;
 mod cheaters;
 mod checker;
+mod claim_windows;
 mod clocks;
 mod data_loss;
 mod data_loss_claims;

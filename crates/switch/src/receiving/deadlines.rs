@@ -11,7 +11,7 @@ use sablewire_proto::{
 use crate::{
     Switch,
     receiving::{InvoiceRecord, InvoiceState},
-    resolution::is_deadline_out_of_range,
+    resolution::{estimate_ledger_delay_ms, is_deadline_out_of_range},
 };
 
 /// The unpaid HTLCs with a deadline from one peer are at most this part of its channels' capacity, or a single HTLC.
@@ -48,18 +48,29 @@ impl Switch {
         let required_ms = record.invoice.hold_ms.saturating_add(record.get_min_claim_window_ms());
         if is_deadline_out_of_range(&self.context, htlc.lock, required_ms) {
             Err(FailureCode::DeadlineTooSoon)
+        } else if is_deadline_out_of_range(
+            &self.context,
+            htlc.lock,
+            required_ms + estimate_ledger_delay_ms(&self.context),
+        ) {
+            Err(FailureCode::DeadlineRefused)
         } else {
             Ok(())
         }
     }
 
+    /// Returns how long before the claim margin this node stops revealing, and registers, an opening of the invoice `index`.
+    pub(crate) fn compute_claim_window_ms(&self, index: u64) -> u64 {
+        let window_ms = self.state.invoices.history().get(index).map_or(0, InvoiceRecord::get_min_claim_window_ms);
+        window_ms + estimate_ledger_delay_ms(&self.context)
+    }
+
     /// Checks that an opening of the invoice `index` for `lock`, which has a claim deadline, could still be registered.
     pub(super) fn check_claim_window(&self, index: u64, lock: HashLock) -> Result<(), CommandError> {
-        let window_ms = self.state.invoices.history().get(index).map_or(0, InvoiceRecord::get_min_claim_window_ms);
         // The estimate overtakes a paused ledger, so neither refusal is final.
         if !self.ledger.is_ready() {
             Err(CommandError::Unavailable("the ledger is unreachable".into()))
-        } else if is_deadline_out_of_range(&self.context, lock, window_ms) {
+        } else if is_deadline_out_of_range(&self.context, lock, self.compute_claim_window_ms(index)) {
             Err(CommandError::Unavailable(format!("the claim deadline at tick {} is too soon", lock.deadline())))
         } else {
             Ok(())

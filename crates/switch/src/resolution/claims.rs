@@ -12,7 +12,7 @@ use sablewire_proto::{
 use crate::{
     Switch,
     forwarding::{HtlcKey, HtlcRef, IncomingHtlc, IncomingState, RegistryProgress, Successor},
-    resolution::compute_claim_delay_ms,
+    resolution::{compute_claim_delay_ms, measure_ms_until_margin},
     runtime::{Deadline, Task},
 };
 
@@ -72,12 +72,15 @@ impl Switch {
             return false;
         }
         let (now, htlc) = (self.context.now(), HtlcRef::Incoming(key));
-        let delay_ms = compute_claim_delay_ms(
-            &self.context,
-            opening,
-            incoming.htlc.lock.expiry,
-            self.ledger.has_recent_heartbeat(now),
-        );
+        let is_tick_known = self.ledger.has_recent_heartbeat(now);
+        let mut delay_ms = compute_claim_delay_ms(&self.context, opening, incoming.htlc.lock.expiry, is_tick_known);
+        // A receiver's first claim leaves its whole claim window for a failure of the ledger connection.
+        if let (Some(deadline), &Successor::Invoice { index, .. }, true) =
+            (opening.claim_deadline, &incoming.successor, is_tick_known)
+        {
+            let remaining_ms = measure_ms_until_margin(&self.context, deadline.to_tick());
+            delay_ms = delay_ms.min(remaining_ms.saturating_sub(self.compute_claim_window_ms(index)));
+        }
         let is_frozen = self.state.links.get(key.scid).is_frozen();
         let is_optional = !is_frozen && self.state.circuits.find_successor(key, incoming).is_some();
         let claim_time = now.add_ms(if is_frozen { 0 } else { delay_ms });

@@ -28,6 +28,11 @@ pub(crate) fn measure_ms_until_margin(context: &Context, deadline: Tick) -> u64 
     context.ticks.measure_ms_until(context.now(), deadline, 0).saturating_sub(margin_ms)
 }
 
+/// Returns by how much a slow ledger lengthens a receiver's claim window. The margin covers a round trip of half `MARGIN_MS`.
+pub(crate) fn estimate_ledger_delay_ms(context: &Context) -> u64 {
+    context.ticks.estimate_round_trip_ms().saturating_sub(MARGIN_MS / 2)
+}
+
 /// Returns whether `lock` has a claim deadline that follows its expiry, or leaves at most `required_ms` before its margin.
 pub(crate) fn is_deadline_out_of_range(context: &Context, lock: HashLock, required_ms: u64) -> bool {
     lock.hash.claim_deadline().is_some_and(|deadline| {

@@ -10,7 +10,9 @@ mod queries;
 mod registry;
 
 pub(crate) use carriers::CarrierTable;
-pub(crate) use deadlines::{compute_first_action_tick, is_deadline_out_of_range, measure_ms_until_margin};
+pub(crate) use deadlines::{
+    compute_first_action_tick, estimate_ledger_delay_ms, is_deadline_out_of_range, measure_ms_until_margin,
+};
 pub use decision::{Answer, Circuit, Decision, Downstream, SyncState, Upstream, View, resolve};
 pub(crate) use queries::{RegistryQueries, compute_claim_delay_ms};
 pub(crate) use registry::{Registrations, index_registrations};

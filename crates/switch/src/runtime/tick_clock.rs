@@ -41,6 +41,8 @@ pub(crate) struct TickClock {
     disconnected_at: Option<NodeTime>,
     /// The forward steps of the wall clock since the last heartbeat. The monotonic clock of a memory snapshot misses them.
     clock_step_ms: u64,
+    /// Of the last two heartbeats.
+    round_trips_ms: [u64; 2],
     /// What disconnected nodes may still count as ticks.
     recent_downtime: Downtime,
     /// What senders may still add to their expiries.
@@ -58,6 +60,7 @@ impl TickClock {
             is_running: false,
             disconnected_at: None,
             clock_step_ms: 0,
+            round_trips_ms: [0; 2],
             recent_downtime: Downtime::default(),
             allowed_downtime: Downtime::default(),
             has_compared_origin: false,
@@ -129,6 +132,11 @@ impl TickClock {
         self.to_ms(tick.0).saturating_add(offset_ms).saturating_sub(self.estimate_ledger_ms(now))
     }
 
+    /// Returns the round trip to the ledger. An outage delays only one heartbeat, and so does not count.
+    pub fn estimate_round_trip_ms(&self) -> u64 {
+        self.round_trips_ms[0].min(self.round_trips_ms[1])
+    }
+
     pub fn is_disconnected(&self) -> bool {
         self.disconnected_at.is_some()
     }
@@ -147,6 +155,7 @@ impl TickClock {
     pub fn observe_heartbeat(&mut self, heartbeat: &Heartbeat, requested_at: NodeTime, now: NodeTime) {
         let latest_ms = self.estimate_latest_ms(now);
         (self.tick_ms, self.clock_step_ms) = (heartbeat.tick_ms.max(1), 0);
+        self.round_trips_ms = [self.round_trips_ms[1], now.ms_since(requested_at)];
         self.observe_tick(heartbeat.tick, requested_at, now);
         self.set_running(now, heartbeat.is_ticking);
         let downtime_ms = latest_ms.saturating_sub(self.ledger_ms);
